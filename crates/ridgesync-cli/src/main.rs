@@ -1,0 +1,3 @@
+//! The `ridgesync` command.
+
+fn main() {}

@@ -1,0 +1,274 @@
+//! Sets of dots as sorted ranges. A version vector is a set whose ranges all start at 1.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Dot, WriterId};
+
+/// The dots of `writer` from `first` to `last`, inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DotRange {
+    /// The author of every dot in the range.
+    pub writer: WriterId,
+    /// The lowest sequence number, at least 1.
+    pub first: u32,
+    /// The highest sequence number, from `first` to [`Dot::MAX_SEQUENCE`].
+    pub last: u32,
+}
+
+impl DotRange {
+    /// The range from sequence number 1 to `dot`.
+    pub fn up_to(dot: Dot) -> Self {
+        Self { writer: dot.writer, first: 1, last: dot.sequence }
+    }
+
+    /// The highest dot.
+    pub fn last_dot(self) -> Dot {
+        Dot::new(self.writer, self.last)
+    }
+
+    /// Whether `first` and `last` are within their bounds.
+    pub fn is_valid(self) -> bool {
+        1 <= self.first && self.first <= self.last && self.last <= Dot::MAX_SEQUENCE
+    }
+
+    fn precedes(self, other: Self) -> bool {
+        (self.writer, self.last) < (other.writer, other.first)
+    }
+}
+
+impl From<Dot> for DotRange {
+    fn from(dot: Dot) -> Self {
+        Self { writer: dot.writer, first: dot.sequence, last: dot.sequence }
+    }
+}
+
+/// A set of dots. Cloning is O(1), and set operations are linear in the number of ranges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DotSet {
+    /// Sorted, and neither overlapping nor adjacent.
+    ranges: Arc<Vec<DotRange>>,
+}
+
+impl DotSet {
+    /// The empty set.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// The smallest version vector that contains `dots`.
+    pub fn from_prefixes(dots: impl IntoIterator<Item = Dot>) -> Self {
+        dots.into_iter().map(DotRange::up_to).collect()
+    }
+
+    /// The ranges: sorted, and neither overlapping nor adjacent.
+    pub fn ranges(&self) -> &[DotRange] {
+        &self.ranges
+    }
+
+    /// Every dot, ascending.
+    pub fn iter(&self) -> impl Iterator<Item = Dot> + '_ {
+        let ranges = self.ranges.iter();
+        ranges.flat_map(|range| (range.first..=range.last).map(|sequence| Dot::new(range.writer, sequence)))
+    }
+
+    /// The highest dot of each range.
+    pub fn last_dots(&self) -> impl Iterator<Item = Dot> + '_ {
+        self.ranges.iter().map(|range| range.last_dot())
+    }
+
+    /// Whether the set has no dot.
+    pub fn is_empty(&self) -> bool {
+        self.ranges.is_empty()
+    }
+
+    /// The number of dots.
+    pub fn count_dots(&self) -> u64 {
+        self.ranges.iter().map(|range| u64::from(range.last - range.first) + 1).sum()
+    }
+
+    /// Whether every range starts at 1.
+    pub fn is_vector(&self) -> bool {
+        self.ranges.iter().all(|range| range.first == 1)
+    }
+
+    /// The range that contains `dot`.
+    pub fn find_range(&self, dot: Dot) -> Option<DotRange> {
+        let index = self.ranges.partition_point(|range| range.precedes(dot.into()));
+        self.ranges
+            .get(index)
+            .copied()
+            .filter(|range| range.writer == dot.writer && range.first <= dot.sequence)
+    }
+
+    /// Whether `dot` is in the set.
+    pub fn contains(&self, dot: Dot) -> bool {
+        self.find_range(dot).is_some()
+    }
+
+    /// The largest `n` such that the dots 1 to `n` of `writer` are in the set.
+    pub fn get_prefix_length(&self, writer: WriterId) -> u32 {
+        self.find_range(Dot::new(writer, 1)).map_or(0, |range| range.last)
+    }
+
+    /// Whether every dot is also in `other`.
+    pub fn is_subset(&self, other: &Self) -> bool {
+        let mut candidates = other.ranges.iter().peekable();
+        Arc::ptr_eq(&self.ranges, &other.ranges)
+            || self.ranges.iter().all(|&range| {
+                while candidates.next_if(|candidate| candidate.precedes(range)).is_some() {}
+                candidates.peek().is_some_and(|candidate| {
+                    candidate.writer == range.writer
+                        && candidate.first <= range.first
+                        && range.last <= candidate.last
+                })
+            })
+    }
+
+    /// The dots in either set.
+    pub fn union(&self, other: &Self) -> Self {
+        if other.is_subset(self) {
+            return self.clone();
+        }
+        if self.is_subset(other) {
+            return other.clone();
+        }
+        let mut ranges = Vec::with_capacity(self.ranges.len().max(other.ranges.len()) + 4);
+        let mut others = other.ranges.iter().peekable();
+        for range in self.ranges.iter() {
+            while let Some(lower) = others.next_if(|candidate| *candidate < range) {
+                append_range(&mut ranges, *lower);
+            }
+            append_range(&mut ranges, *range);
+        }
+        others.for_each(|range| append_range(&mut ranges, *range));
+        Self::from_normalized(ranges)
+    }
+
+    /// Adds the dots of `other`, and returns whether any was new.
+    pub fn insert_all(&mut self, other: &Self) -> bool {
+        let union = self.union(other);
+        let has_grown = !Arc::ptr_eq(&union.ranges, &self.ranges);
+        *self = union;
+        has_grown
+    }
+
+    /// The dots in both sets.
+    pub fn intersection(&self, other: &Self) -> Self {
+        if self.is_subset(other) {
+            return self.clone();
+        }
+        let mut ranges = Vec::new();
+        self.visit_overlaps(other, |range, overlaps| {
+            ranges.extend(overlaps.iter().map(|overlap| DotRange {
+                first: range.first.max(overlap.first),
+                last: range.last.min(overlap.last),
+                ..range
+            }));
+        });
+        Self::from_normalized(ranges)
+    }
+
+    /// The dots that are not in `other`.
+    pub fn difference(&self, other: &Self) -> Self {
+        if other.is_empty() {
+            return self.clone();
+        }
+        let mut ranges = Vec::new();
+        self.visit_overlaps(other, |mut range, overlaps| {
+            for overlap in overlaps {
+                if range.first < overlap.first {
+                    ranges.push(DotRange { last: overlap.first - 1, ..range });
+                }
+                range.first = overlap.last + 1;
+            }
+            if range.first <= range.last {
+                ranges.push(range);
+            }
+        });
+        Self::from_normalized(ranges)
+    }
+
+    /// The ranges for which `predicate` holds.
+    pub fn filter_ranges(&self, predicate: impl FnMut(&DotRange) -> bool) -> Self {
+        Self::from_normalized(self.ranges.iter().copied().filter(predicate).collect())
+    }
+
+    /// Calls `visit` with each range and the ranges of `other` that overlap it.
+    fn visit_overlaps(&self, other: &Self, mut visit: impl FnMut(DotRange, &[DotRange])) {
+        let mut others = other.ranges();
+        for &range in self.ranges.iter() {
+            others = &others[others.iter().take_while(|candidate| candidate.precedes(range)).count()..];
+            visit(
+                range,
+                &others[..others.iter().take_while(|candidate| !range.precedes(**candidate)).count()],
+            );
+        }
+    }
+
+    fn from_normalized(mut ranges: Vec<DotRange>) -> Self {
+        if ranges.capacity() > ranges.len() + ranges.len() / 8 + 4 {
+            ranges.shrink_to_fit();
+        }
+        Self { ranges: Arc::new(ranges) }
+    }
+}
+
+/// Accepts ranges in any order, and ignores those that are not valid.
+impl<Range: Into<DotRange>> FromIterator<Range> for DotSet {
+    fn from_iter<Ranges: IntoIterator<Item = Range>>(ranges: Ranges) -> Self {
+        let mut unsorted: Vec<DotRange> = Vec::new();
+        for range in ranges.into_iter().map(Into::into).filter(|range| range.is_valid()) {
+            match unsorted.last() {
+                Some(previous) if range < *previous => unsorted.push(range),
+                _ => append_range(&mut unsorted, range),
+            }
+        }
+        unsorted.sort_unstable();
+        let mut normalized = Vec::with_capacity(unsorted.len());
+        unsorted.into_iter().for_each(|range| append_range(&mut normalized, range));
+        Self::from_normalized(normalized)
+    }
+}
+
+/// Appends `range`, which must not start before the last element, merging the two if they touch.
+fn append_range(ranges: &mut Vec<DotRange>, range: DotRange) {
+    match ranges.last_mut() {
+        Some(previous) if previous.writer == range.writer && range.first <= previous.last + 1 => {
+            previous.last = previous.last.max(range.last);
+        }
+        _ => ranges.push(range),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn generate_dots() -> impl Strategy<Value = Vec<Dot>> {
+        prop::collection::vec((0..3u64, 1..12u32).prop_map(|(id, n)| Dot::new(WriterId(id), n)), 0..40)
+    }
+
+    proptest! {
+        #[test]
+        fn operations_match_a_btree_set(left in generate_dots(), right in generate_dots()) {
+            let (a, b): (DotSet, DotSet) = (left.iter().copied().collect(), right.iter().copied().collect());
+            let (x, y): (BTreeSet<_>, BTreeSet<_>) = (left.into_iter().collect(), right.into_iter().collect());
+            prop_assert_eq!(a.iter().collect::<BTreeSet<_>>(), x.clone());
+            prop_assert_eq!(a.union(&b), x.union(&y).copied().collect());
+            prop_assert_eq!(a.intersection(&b), x.intersection(&y).copied().collect());
+            prop_assert_eq!(a.difference(&b), x.difference(&y).copied().collect());
+            prop_assert_eq!(a.is_subset(&b), x.is_subset(&y));
+            prop_assert_eq!(a.clone().insert_all(&b), !y.is_subset(&x));
+            prop_assert_eq!(a.count_dots(), x.len() as u64);
+            for dot in y {
+                prop_assert_eq!(a.contains(dot), x.contains(&dot));
+            }
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! Entries: one transaction as a header and one slice per board.
+//!
+//! The body is the same in memory, on disk and in bulk frames:
+//!
+//! ```text
+//! varint        0 for a trimmed entry, otherwise 1 + the dependency count
+//! dependencies  (writer: u64 LE, sequence: varint), ascending
+//! slices        (board: u64 LE, length: varint, operations), ascending by board, to the end
+//! ```
+
+use bytes::Bytes;
+
+use crate::varint::{Reader, write_prefixed, write_varint};
+use crate::{BoardId, DecodeError, Dot, Stamp, WriterId};
+
+/// The largest body that a store or a peer accepts.
+pub const MAX_ENTRY_LENGTH: usize = 16 << 20;
+
+/// An entry that owns its body. It is *whole* (dependencies and every slice) or *trimmed* (some slices).
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    /// The identity.
+    pub dot: Dot,
+    /// Exceeds the stamps of the predecessor and of the dependencies.
+    pub stamp: Stamp,
+    /// See the module documentation.
+    pub body: Bytes,
+}
+
+impl Entry {
+    /// Builds a whole entry, or a trimmed one if `dependencies` is `None`. Both lists must be ascending.
+    pub fn new<'a>(
+        dot: Dot,
+        stamp: Stamp,
+        dependencies: Option<&[Dot]>,
+        slices: impl IntoIterator<Item = (BoardId, &'a [u8])>,
+    ) -> Self {
+        let mut body = Vec::with_capacity(128);
+        write_varint(&mut body, dependencies.map_or(0, |dots| dots.len() as u64 + 1));
+        for dependency in dependencies.unwrap_or_default() {
+            body.extend_from_slice(&dependency.writer.0.to_le_bytes());
+            write_varint(&mut body, dependency.sequence.into());
+        }
+        for (board, operations) in slices {
+            body.extend_from_slice(&board.0.to_le_bytes());
+            write_prefixed(&mut body, operations);
+        }
+        Self { dot, stamp, body: body.into() }
+    }
+
+    /// Borrows the entry.
+    #[inline]
+    pub fn as_ref(&self) -> EntryRef<'_> {
+        EntryRef { dot: self.dot, stamp: self.stamp, body: &self.body }
+    }
+}
+
+/// A borrowed [`Entry`]. Its iterators stop at the first malformed byte.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntryRef<'a> {
+    /// The identity.
+    pub dot: Dot,
+    /// Exceeds the stamps of the predecessor and of the dependencies.
+    pub stamp: Stamp,
+    /// See the module documentation.
+    pub body: &'a [u8],
+}
+
+impl<'a> EntryRef<'a> {
+    /// Copies the body.
+    pub fn to_entry(self) -> Entry {
+        Entry { dot: self.dot, stamp: self.stamp, body: Bytes::copy_from_slice(self.body) }
+    }
+
+    /// Whether the entry has its dependencies and every slice.
+    #[inline]
+    pub fn is_whole(self) -> bool {
+        self.body.first().is_some_and(|&byte| byte != 0)
+    }
+
+    /// The dependencies other than the writer's previous entry. A trimmed entry has none.
+    #[inline]
+    pub fn dependencies(self) -> impl Iterator<Item = Dot> + 'a {
+        let mut reader = Reader::new(self.body);
+        let count = reader.read_varint().unwrap_or(0);
+        (1..count).map_while(move |_| read_dependency(&mut reader).ok())
+    }
+
+    /// Each board with its encoded operations, ascending by board.
+    #[inline]
+    pub fn slices(self) -> impl Iterator<Item = (BoardId, &'a [u8])> + 'a {
+        let mut reader = self.skip_dependencies().unwrap_or(Reader::new(&[]));
+        std::iter::from_fn(move || read_slice(&mut reader).ok())
+    }
+
+    /// A trimmed entry with the slices whose board satisfies `predicate`.
+    pub fn trim(self, mut predicate: impl FnMut(BoardId) -> bool) -> Entry {
+        Entry::new(self.dot, self.stamp, None, self.slices().filter(|(board, _)| predicate(*board)))
+    }
+
+    /// Checks the layout of the body, and each slice with `validate_slice`.
+    pub fn validate(
+        self,
+        validate_slice: impl Fn(&[u8]) -> Result<(), DecodeError>,
+    ) -> Result<(), DecodeError> {
+        if !self.dot.is_valid() || self.body.len() > MAX_ENTRY_LENGTH {
+            return Err(DecodeError("entry has an invalid dot or exceeds MAX_ENTRY_LENGTH"));
+        }
+        let mut reader = self.skip_dependencies()?;
+        if !self.dependencies().all(Dot::is_valid) || !self.dependencies().is_sorted_by(|a, b| a < b) {
+            return Err(DecodeError("dependencies are invalid or not ascending"));
+        }
+        let mut previous_board = None;
+        while !reader.is_empty() {
+            let (board, operations) = read_slice(&mut reader)?;
+            if previous_board.replace(board) >= Some(board) {
+                return Err(DecodeError("slices are not ascending by board"));
+            }
+            validate_slice(operations)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn skip_dependencies(self) -> Result<Reader<'a>, DecodeError> {
+        let mut reader = Reader::new(self.body);
+        for _ in 1..reader.read_varint()? {
+            read_dependency(&mut reader)?;
+        }
+        Ok(reader)
+    }
+}
+
+#[inline]
+fn read_dependency(reader: &mut Reader<'_>) -> Result<Dot, DecodeError> {
+    Ok(Dot::new(WriterId(reader.read_u64()?), reader.read_varint_u32()?))
+}
+
+#[inline]
+fn read_slice<'a>(reader: &mut Reader<'a>) -> Result<(BoardId, &'a [u8]), DecodeError> {
+    Ok((BoardId(reader.read_u64()?), reader.read_prefixed()?))
+}

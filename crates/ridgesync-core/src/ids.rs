@@ -1,0 +1,138 @@
+//! Identifiers and stamps.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+/// A text does not have the form of the identifier that was expected.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{text:?} is not a {kind}: expected {form}")]
+pub struct ParseIdError {
+    text: String,
+    kind: &'static str,
+    form: &'static str,
+}
+
+/// The index of a device in the fleet's register, at most [`DeviceId::MAX`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DeviceId(pub u32);
+
+impl DeviceId {
+    /// The largest index that fits in a [`BoardId`].
+    pub const MAX: Self = Self((1 << 24) - 1);
+}
+
+/// One run of one device: the device in the high 32 bits, and a random nonce in the low 32.
+///
+/// Each process start draws a new nonce, so a restored or cloned disk does not reuse a dot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WriterId(pub u64);
+
+impl WriterId {
+    /// Combines `device` and `nonce`.
+    pub fn new(device: DeviceId, nonce: u32) -> Self {
+        Self(u64::from(device.0) << 32 | u64::from(nonce))
+    }
+
+    /// The device that this writer ran on.
+    pub fn device(self) -> DeviceId {
+        DeviceId((self.0 >> 32) as u32)
+    }
+}
+
+/// The identity of one entry, and the transaction id that clients see.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Dot {
+    /// The author.
+    pub writer: WriterId,
+    /// Counts the author's entries from 1 to [`Dot::MAX_SEQUENCE`], without holes.
+    pub sequence: u32,
+}
+
+impl Dot {
+    /// The largest sequence number. Its successor still fits in 32 bits.
+    pub const MAX_SEQUENCE: u32 = u32::MAX - 1;
+
+    /// Combines `writer` and `sequence`.
+    pub fn new(writer: WriterId, sequence: u32) -> Self {
+        Self { writer, sequence }
+    }
+
+    /// Whether `sequence` is within its bounds.
+    pub fn is_valid(self) -> bool {
+        (1..=Self::MAX_SEQUENCE).contains(&self.sequence)
+    }
+}
+
+impl fmt::Display for Dot {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:x}-{}", self.writer.0, self.sequence)
+    }
+}
+
+impl FromStr for Dot {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdError> {
+        let parse_dot = || {
+            let (writer, sequence) = text.split_once('-')?;
+            Some(Self::new(WriterId(u64::from_str_radix(writer, 16).ok()?), sequence.parse().ok()?))
+        };
+        parse_dot().filter(|dot| dot.is_valid()).ok_or_else(|| ParseIdError {
+            text: text.to_owned(),
+            kind: "transaction id",
+            form: "a hexadecimal writer, '-' and a positive sequence number",
+        })
+    }
+}
+
+/// A board: its creator's device in the high 24 bits, then a counter with a random 40-bit start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BoardId(pub u64);
+
+impl fmt::Display for BoardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for BoardId {
+    type Err = ParseIdError;
+
+    fn from_str(text: &str) -> Result<Self, ParseIdError> {
+        let is_well_formed = text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+        u64::from_str_radix(text, 16).ok().filter(|_| is_well_formed).map(Self).ok_or_else(|| ParseIdError {
+            text: text.to_owned(),
+            kind: "board id",
+            form: "16 hexadecimal digits",
+        })
+    }
+}
+
+/// A hybrid logical time: Unix seconds in the high 40 bits, and a counter in the low 24.
+///
+/// An entry's stamp exceeds the stamp of every entry that it causally follows. Concurrent entries can
+/// have equal stamps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Stamp(pub u64);
+
+impl Stamp {
+    /// The width of the counter.
+    pub const COUNTER_BITS: u32 = 24;
+
+    /// The first stamp of the second `seconds`, saturating.
+    pub fn from_seconds(seconds: u64) -> Self {
+        Self(seconds.min(u64::MAX >> Self::COUNTER_BITS) << Self::COUNTER_BITS)
+    }
+
+    /// The Unix seconds.
+    pub fn seconds(self) -> u64 {
+        self.0 >> Self::COUNTER_BITS
+    }
+
+    /// The position within the second.
+    pub fn counter(self) -> u32 {
+        (self.0 & ((1 << Self::COUNTER_BITS) - 1)) as u32
+    }
+}

@@ -1,0 +1,83 @@
+//! What the protocol needs from a disk: a sparse log of entries and a few key-value tables.
+
+use crate::{DotRange, Entry, EntryRef};
+
+/// A failure of the disk.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum StoreError {
+    /// No space is left.
+    #[error("the disk is full")]
+    Full,
+    /// The stored entries in this range fail their checksum. Other data is readable.
+    #[error("log entries {} to {} are damaged", crate::Dot::new(.0.writer, .0.first), .0.last_dot())]
+    DamagedEntries(DotRange),
+    /// Stored data other than log entries is damaged.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// Any other failure.
+    #[error("storage failed: {0}")]
+    Io(String),
+}
+
+/// A key-value table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Table {
+    /// The replica's metadata at the last save point.
+    State = 0,
+    /// The items of each active board at the last save point.
+    Boards = 1,
+    /// The events since the last save point, in key order.
+    Journal = 2,
+    /// The transaction id for each `request_id`.
+    Requests = 3,
+    /// For each peer, the sets that the next session can refer to. Losing them costs only bytes.
+    Baselines = 4,
+}
+
+/// Read access to the log and the tables, usable while another thread writes.
+pub trait StoreReader {
+    /// Visits the stored entries within `ranges`, in ascending dot order. `ranges` is ascending and
+    /// disjoint, and may name dots that are not stored. `visit` must not call the store.
+    fn scan_entries(
+        &self,
+        ranges: &[DotRange],
+        visit: &mut dyn FnMut(EntryRef<'_>),
+    ) -> Result<(), StoreError>;
+
+    /// The value of `key`.
+    fn get_value(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// The number of [`Store::remove_entries`] calls that have begun since the store was opened. A
+    /// reader that sees the same number before and after a scan has missed no entry.
+    fn get_removal_count(&self) -> u64;
+}
+
+/// The single writer. Its reads see its uncommitted writes; other readers may see only committed ones.
+pub trait Store: StoreReader {
+    /// Stores `entries`, which are ascending by dot, replacing any with the same dot.
+    fn put_entries(&mut self, entries: &[Entry]) -> Result<(), StoreError>;
+
+    /// Removes the stored entries within `ranges`, damaged ones included.
+    fn remove_entries(&mut self, ranges: &[DotRange]) -> Result<(), StoreError>;
+
+    /// Sets `key` to `value`, or removes it if `value` is `None`.
+    fn put_value(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError>;
+
+    /// Visits each key and value of `table`, ascending by key.
+    fn scan_table(&self, table: Table, visit: &mut dyn FnMut(&[u8], &[u8])) -> Result<(), StoreError>;
+
+    /// Removes every key of `table`.
+    fn clear_table(&mut self, table: Table) -> Result<(), StoreError>;
+
+    /// Makes all writes since the last commit durable, atomically. After a failure the caller rolls back.
+    fn commit(&mut self) -> Result<(), StoreError>;
+
+    /// Discards all writes since the last commit.
+    fn roll_back(&mut self);
+
+    /// Whether the store is ever reopened. If not, the replica writes no state, boards or journal.
+    fn is_persistent(&self) -> bool {
+        true
+    }
+}

@@ -1,0 +1,1 @@
+//! Scenarios, the process runner, the simulator, the history checker and reports.

@@ -1,0 +1,1 @@
+//! The embeddable ridgesync node: storage, TLS sessions, discovery and the HTTP API.
