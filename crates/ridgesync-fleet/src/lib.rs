@@ -1,1 +1,4 @@
 //! Scenarios, the process runner, the simulator, the history checker and reports.
+
+pub mod command;
+pub mod scenario;

@@ -1,0 +1,22 @@
+//! The subcommands of `ridgesync fleet`.
+
+use std::path::PathBuf;
+
+use crate::scenario::Scenario;
+
+/// A subcommand of `ridgesync fleet`.
+#[derive(Debug, clap::Subcommand)]
+pub enum FleetCommand {
+    /// Check that a scenario is well formed, and print its size.
+    Validate {
+        /// The scenario: .jsonl or .jsonl.zst.
+        scenario: PathBuf,
+    },
+}
+
+/// Runs `command`. It blocks, so call it outside an async runtime. A violated promise is an error.
+pub fn run_command(command: FleetCommand) -> anyhow::Result<()> {
+    match command {
+        FleetCommand::Validate { scenario } => Scenario::read(&scenario).map(|valid| println!("{valid}")),
+    }
+}
