@@ -5,6 +5,7 @@
 pub mod dot_set;
 pub mod entry;
 pub mod ids;
+pub mod items;
 pub mod store;
 pub mod varint;
 

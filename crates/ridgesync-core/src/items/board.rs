@@ -1,0 +1,220 @@
+//! The materialized state of one board.
+
+use std::cell::RefCell;
+use std::fmt;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::encoding::Element;
+use super::slot_list::SlotList;
+use super::value::to_str;
+use super::{Amount, Conflict, Field, Item, ItemKind, SliceOperation, Slot, SlotData, ValueRef, parse_slice};
+use crate::varint::{Reader, write_prefixed};
+use crate::{BoardId, DecodeError, Stamp};
+
+/// The states of several boards. Cloning takes constant time.
+pub type BoardMap = imbl::OrdMap<BoardId, BoardState>;
+
+/// One slot for each item id that an applied slice has named. Slots are never removed.
+///
+/// Cloning takes constant time, and clones share the slots that neither has changed. `==` also compares
+/// repair flags, which depend on the order of application: compare [`BoardState::content_hash`] or
+/// [`BoardState::items`] to test convergence.
+#[derive(Clone, Default)]
+pub struct BoardState {
+    slots: SlotList,
+    due_ids: imbl::OrdSet<Box<str>>,
+}
+
+thread_local! {
+    static SLOT_BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+}
+
+impl BoardState {
+    /// Applies the slice on `board` of an entry with `stamp`. Call it once per entry, in causal order.
+    pub fn apply_slice(&mut self, board: BoardId, stamp: Stamp, slice: &[u8]) {
+        for operation in parse_slice(slice) {
+            self.apply_operation(board, stamp, &operation);
+        }
+    }
+
+    /// Applies one operation of a slice.
+    pub fn apply_operation(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'_>) {
+        let position = self.slots.find(operation.item);
+        let mut data = match self.slots.get(position) {
+            Some(slot) => slot.parse(),
+            None => SlotData { id: operation.item, ..SlotData::default() },
+        };
+        let was_due = data.is_due;
+        data.apply(board, stamp, operation);
+        let slot = SLOT_BUFFER.with_borrow_mut(|buffer| data.to_slot(board, buffer));
+        drop(data);
+        if slot.is_due() && !was_due {
+            self.due_ids.insert(slot.id().into());
+        } else if was_due && !slot.is_due() {
+            self.due_ids.remove(to_str(operation.item));
+        }
+        self.slots.put(position, slot);
+    }
+
+    /// The shown items, ascending by id.
+    pub fn items(&self, board: BoardId) -> impl Iterator<Item = (&str, Item)> {
+        self.shown_slots().filter_map(move |slot| Some((slot.id(), show_item(slot, board)?)))
+    }
+
+    /// The item `id`, if the board shows it.
+    pub fn get_item(&self, board: BoardId, id: &str) -> Option<Item> {
+        show_item(self.get_slot(id.as_bytes())?, board)
+    }
+
+    /// The ids of the shown tasks, ascending.
+    pub fn task_ids(&self) -> impl Iterator<Item = &str> + Clone {
+        self.task_slots().map(Slot::id)
+    }
+
+    /// The slots of the shown tasks, ascending by id. Skipping over them is cheaper than over ids.
+    pub fn task_slots(&self) -> impl Iterator<Item = &Slot> + Clone {
+        self.slots.iter().filter(|slot| slot.shown_kind() == Some(ItemKind::Task))
+    }
+
+    /// Counts the shown items.
+    pub fn count_items(&self) -> usize {
+        self.shown_slots().count()
+    }
+
+    /// Hashes the ids, fields and counts of the shown items, without their stamps.
+    pub fn content_hash(&self) -> u64 {
+        let mut buffer = Vec::new();
+        self.shown_slots().fold(0, |hash, slot| {
+            let data = slot.parse();
+            buffer.clear();
+            write_prefixed(&mut buffer, data.id);
+            for field in data.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
+                buffer.push(0);
+                Field { name: field.name, value: field.value }.write(Stamp(0), &mut buffer);
+            }
+            for counter in &data.counters {
+                buffer.push(1);
+                Amount { name: counter.name, value: counter.value() }.write(Stamp(0), &mut buffer);
+            }
+            xxh3_64_with_seed(&buffer, hash)
+        })
+    }
+
+    /// The superseded moves and the counts below zero, ascending by item id.
+    pub fn conflicts(&self, board: BoardId) -> Vec<Conflict> {
+        let mut conflicts = Vec::new();
+        self.slots.iter().for_each(|slot| slot.parse().collect_conflicts(board, &mut conflicts));
+        conflicts
+    }
+
+    /// The ids of the slots that need a repair, ascending.
+    pub fn due_items(&self) -> impl Iterator<Item = &str> {
+        self.due_ids.iter().map(AsRef::as_ref)
+    }
+
+    /// Whether any slot needs a repair.
+    pub fn has_due_items(&self) -> bool {
+        !self.due_ids.is_empty()
+    }
+
+    /// The number of slots, shown or not.
+    pub fn slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Every slot, ascending by id.
+    pub fn slots(&self) -> impl Iterator<Item = &Slot> + Clone {
+        self.slots.iter()
+    }
+
+    /// The slots whose id is at least `start`, ascending.
+    pub fn slots_from(&self, start: &str) -> impl Iterator<Item = &Slot> + use<'_> {
+        self.slots.iter_from(start.as_bytes())
+    }
+
+    /// The slot of `id`, shown or not.
+    #[inline]
+    pub fn get_slot(&self, id: &[u8]) -> Option<&Slot> {
+        self.slots.get(self.slots.find(id))
+    }
+
+    /// Appends `slot`. Fails unless its id exceeds all others.
+    pub fn push_slot(&mut self, slot: Slot) -> Result<(), DecodeError> {
+        if self.slots.last().is_some_and(|last| last.id_bytes() >= slot.id_bytes()) {
+            return Err(DecodeError("slots are not ascending by id"));
+        }
+        if slot.is_due() {
+            self.due_ids.insert(slot.id().into());
+        }
+        self.slots.push(slot);
+        Ok(())
+    }
+
+    /// The slots whose id is in `start..end`; without `end`, up to the last.
+    pub fn select_range(&self, start: &str, end: Option<&str>) -> Self {
+        if start.is_empty() && end.is_none() {
+            return self.clone();
+        }
+        let is_in_range = |slot: &&Slot| end.is_none_or(|end| slot.id_bytes() < end.as_bytes());
+        let mut selection = Self::default();
+        selection.extend(self.slots_from(start).take_while(is_in_range));
+        selection
+    }
+
+    /// Appends the slots of `higher`, except those whose id does not exceed all ids of `self`.
+    pub fn append(&mut self, higher: &Self) {
+        if self.slot_count() == 0 {
+            self.clone_from(higher);
+        } else {
+            self.extend(higher.slots());
+        }
+    }
+
+    /// The disk form: each slot with a length prefix.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.slots().map(|slot| slot.as_bytes().len() + 2).sum());
+        self.slots().for_each(|slot| write_prefixed(&mut bytes, slot.as_bytes()));
+        bytes
+    }
+
+    /// Checks and reads what [`BoardState::to_bytes`] wrote.
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let mut state = Self::default();
+        while !reader.is_empty() {
+            state.push_slot(Slot::from_bytes(reader.read_prefixed()?)?)?;
+        }
+        Ok(state)
+    }
+
+    fn shown_slots(&self) -> impl Iterator<Item = &Slot> {
+        self.slots.iter().filter(|slot| slot.shown_kind().is_some())
+    }
+
+    fn extend<'a>(&mut self, slots: impl Iterator<Item = &'a Slot>) {
+        for slot in slots {
+            // An error means that the range overlaps, and the slot that is already there stays.
+            self.push_slot(slot.clone()).ok();
+        }
+    }
+}
+
+fn show_item(slot: &Slot, board: BoardId) -> Option<Item> {
+    let data = slot.parse();
+    data.is_shown(board).then(|| data.to_item())
+}
+
+impl PartialEq for BoardState {
+    fn eq(&self, other: &Self) -> bool {
+        self.slots.is_same_allocation(&other.slots) || self.slots().eq(other.slots())
+    }
+}
+
+impl Eq for BoardState {}
+
+impl fmt::Debug for BoardState {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_list().entries(self.slots()).finish()
+    }
+}

@@ -1,0 +1,231 @@
+//! The parts that the slice layout and the slot layout share.
+
+use smallvec::{Array, SmallVec};
+
+use super::ValueRef;
+use super::limits::{MAX_ID_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
+use crate::varint::{Reader, write_prefixed, write_varint};
+use crate::{BoardId, DecodeError, Stamp};
+
+/// A field that is written with the entry's own stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Field<'a> {
+    /// UTF-8.
+    pub name: &'a [u8],
+    /// The new value.
+    pub value: ValueRef<'a>,
+}
+
+/// A last-writer-wins register: the greater `(stamp, value)` wins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StampedField<'a> {
+    /// UTF-8.
+    pub name: &'a [u8],
+    /// The stamp of the entry that wrote `value`.
+    pub stamp: Stamp,
+    /// The value, or a tombstone.
+    pub value: ValueRef<'a>,
+}
+
+/// One key of an item's location map. The greatest `(stamp, board)` says where the item is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Location {
+    /// The board that the item was created on or moved to; `None` for a delete.
+    pub board: Option<BoardId>,
+    /// The stamp of the latest such operation.
+    pub stamp: Stamp,
+    /// Whether that operation lost to a concurrent one. Only the conflict report reads it.
+    pub is_superseded: bool,
+}
+
+impl Location {
+    /// A key that is not superseded.
+    pub fn new(board: Option<BoardId>, stamp: Stamp) -> Self {
+        Self { board, stamp, is_superseded: false }
+    }
+
+    pub(super) fn rank(&self) -> (Stamp, Option<BoardId>) {
+        (self.stamp, self.board)
+    }
+}
+
+/// An element of a list whose stamps are written relative to a `base` stamp.
+pub(super) trait Element<'a>: Sized {
+    type Key: Ord + Copy;
+
+    /// Lists are strictly ascending by this key.
+    fn key(&self) -> Self::Key;
+    fn write(&self, base: Stamp, output: &mut Vec<u8>);
+    fn read(base: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError>;
+    fn is_valid(&self) -> bool;
+}
+
+impl<'a> Element<'a> for Field<'a> {
+    type Key = &'a [u8];
+
+    fn key(&self) -> &'a [u8] {
+        self.name
+    }
+
+    #[inline]
+    fn write(&self, _: Stamp, output: &mut Vec<u8>) {
+        write_prefixed(output, self.name);
+        match self.value {
+            ValueRef::Null => output.push(0),
+            ValueRef::Bool(value) => output.push(1 + u8::from(value)),
+            ValueRef::Int(value) => {
+                output.push(3);
+                write_signed(output, value);
+            }
+            ValueRef::UInt(bits) | ValueRef::Float(bits) => {
+                output.push(4 + u8::from(matches!(self.value, ValueRef::Float(_))));
+                output.extend_from_slice(&bits.to_le_bytes());
+            }
+            ValueRef::Text(text) => {
+                write_varint(output, text.len() as u64 + 6);
+                output.extend_from_slice(text);
+            }
+        }
+    }
+
+    #[inline]
+    fn read(_: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let name = reader.read_prefixed()?;
+        let value = match reader.read_varint_u32()? {
+            0 => ValueRef::Null,
+            tag @ (1 | 2) => ValueRef::Bool(tag == 2),
+            3 => ValueRef::Int(read_signed(reader)?),
+            4 => ValueRef::UInt(reader.read_u64()?),
+            5 => ValueRef::Float(reader.read_u64()?),
+            tag => ValueRef::Text(reader.read_bytes(tag as usize - 6)?),
+        };
+        Ok(Self { name, value })
+    }
+
+    fn is_valid(&self) -> bool {
+        is_valid_name(self.name)
+            && match self.value {
+                ValueRef::UInt(value) => i64::try_from(value).is_err(),
+                ValueRef::Float(bits) => f64::from_bits(bits).is_finite(),
+                ValueRef::Text(text) => is_valid_text(text, MAX_VALUE_LENGTH),
+                _ => true,
+            }
+    }
+}
+
+impl<'a> Element<'a> for StampedField<'a> {
+    type Key = &'a [u8];
+
+    fn key(&self) -> &'a [u8] {
+        self.name
+    }
+
+    #[inline]
+    fn write(&self, base: Stamp, output: &mut Vec<u8>) {
+        Field { name: self.name, value: self.value }.write(base, output);
+        write_stamp(output, self.stamp, base);
+    }
+
+    #[inline]
+    fn read(base: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let Field { name, value } = Field::read(base, reader)?;
+        Ok(Self { name, value, stamp: read_stamp(reader, base)? })
+    }
+
+    fn is_valid(&self) -> bool {
+        Field { name: self.name, value: self.value }.is_valid()
+    }
+}
+
+impl Element<'_> for Location {
+    type Key = Option<BoardId>;
+
+    fn key(&self) -> Option<BoardId> {
+        self.board
+    }
+
+    #[inline]
+    fn write(&self, base: Stamp, output: &mut Vec<u8>) {
+        output.push(u8::from(self.board.is_some()) | u8::from(self.is_superseded) << 1);
+        if let Some(board) = self.board {
+            output.extend_from_slice(&board.0.to_le_bytes());
+        }
+        write_stamp(output, self.stamp, base);
+    }
+
+    #[inline]
+    fn read(base: Stamp, reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let flags = reader.read_byte()?;
+        let board = if flags & 1 == 0 { None } else { Some(BoardId(reader.read_u64()?)) };
+        Ok(Self { board, stamp: read_stamp(reader, base)?, is_superseded: flags & 2 != 0 })
+    }
+
+    fn is_valid(&self) -> bool {
+        true
+    }
+}
+
+#[inline]
+pub(super) fn write_list<'a, T: Element<'a>>(output: &mut Vec<u8>, elements: &[T], base: Stamp) {
+    write_varint(output, elements.len() as u64);
+    for element in elements {
+        element.write(base, output);
+    }
+}
+
+#[inline]
+pub(super) fn read_list<'a, A: Array<Item: Element<'a>>>(
+    reader: &mut Reader<'a>,
+    base: Stamp,
+) -> Result<SmallVec<A>, DecodeError> {
+    let mut elements = SmallVec::new();
+    for _ in 0..reader.read_varint()? {
+        elements.push(A::Item::read(base, reader)?);
+    }
+    Ok(elements)
+}
+
+pub(super) fn is_valid_list<'a, T: Element<'a>>(elements: &[T]) -> bool {
+    elements.iter().all(T::is_valid) && elements.is_sorted_by(|a, b| a.key() < b.key())
+}
+
+pub(super) fn is_valid_id(id: &[u8]) -> bool {
+    !id.is_empty() && is_valid_text(id, MAX_ID_LENGTH)
+}
+
+pub(super) fn is_valid_name(name: &[u8]) -> bool {
+    is_valid_text(name, MAX_NAME_LENGTH)
+}
+
+fn is_valid_text(text: &[u8], max_length: usize) -> bool {
+    text.len() <= max_length && (text.is_ascii() || str::from_utf8(text).is_ok())
+}
+
+/// Appends `value` as a zigzag varint.
+#[inline]
+pub(super) fn write_signed(output: &mut Vec<u8>, value: i64) {
+    write_varint(output, (value << 1 ^ value >> 63) as u64);
+}
+
+#[inline]
+pub(super) fn read_signed(reader: &mut Reader<'_>) -> Result<i64, DecodeError> {
+    let value = reader.read_varint()?;
+    Ok((value >> 1) as i64 ^ -((value & 1) as i64))
+}
+
+/// Appends the difference in seconds from `base`, and the counter if it differs from that of `base`.
+#[inline]
+pub(super) fn write_stamp(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
+    let has_counter = stamp.counter() != base.counter();
+    write_signed(output, (stamp.seconds() as i64 - base.seconds() as i64) << 1 | i64::from(has_counter));
+    if has_counter {
+        write_varint(output, stamp.counter().into());
+    }
+}
+
+#[inline]
+pub(super) fn read_stamp(reader: &mut Reader<'_>, base: Stamp) -> Result<Stamp, DecodeError> {
+    let head = read_signed(reader)?;
+    let counter = if head & 1 == 0 { base.counter().into() } else { reader.read_varint()? };
+    Ok(Stamp(base.seconds().wrapping_add_signed(head >> 1) << Stamp::COUNTER_BITS | counter))
+}

@@ -1,0 +1,156 @@
+//! How an operation changes a slot, and when the slot becomes due for repair.
+//!
+//! A slot's *digest* is its location map, plus its content if the board does not show the item. A slot is
+//! *due* when no applied slice has stated its current digest. Slots only grow, so a digest never recurs,
+//! and one flag replaces the set of stated digests.
+
+use smallvec::{Array, SmallVec};
+
+use super::encoding::Element;
+use super::{Content, Counter, Effect, Field, Location, SliceOperation, SlotData, StampedField};
+use crate::{BoardId, Stamp};
+
+impl<'a> SlotData<'a> {
+    /// Applies `operation`, from the slice on `board` of an entry with `stamp`.
+    pub fn apply<'b: 'a>(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'b>) {
+        let mut is_stated = operation.stated_count == Some(self.tallies.slice_count);
+        self.tallies.apply(&operation.effect);
+        let has_content_changed = self.merge_values(stamp, operation);
+        let has_location_changed = match &operation.effect {
+            Effect::Update { .. } => false,
+            Effect::Create { .. } | Effect::MoveIn { .. } => {
+                self.relocate(board, Some(board), stamp, is_stated)
+            }
+            Effect::MoveOut { to } => self.relocate(board, Some(*to), stamp, is_stated),
+            Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
+            Effect::Repair { created, fields, locations } => {
+                let has_changed = self.merge_locations(locations);
+                let Content { incarnation, created: own_created, fields: own_fields } = &self.content;
+                is_stated =
+                    self.locations.iter().map(Location::rank).eq(locations.iter().map(Location::rank))
+                        && (self.is_shown(board)
+                            || (*incarnation, own_created, &own_fields[..])
+                                == (operation.incarnation, created, &fields[..]));
+                has_changed
+            }
+        };
+        if is_stated {
+            self.is_due = false;
+        } else if has_location_changed || (has_content_changed && !self.is_shown(board)) {
+            // A slot that names no other board has nobody to inform.
+            self.is_due = self.locations.iter().any(|location| location.board.is_some_and(|id| id != board));
+        }
+    }
+
+    /// Merges keys into the location map. Returns whether a stamp changed.
+    pub(super) fn merge_locations(&mut self, locations: &[Location]) -> bool {
+        let mut has_changed = false;
+        for &location in locations {
+            let (current, is_new) = find_or_insert(&mut self.locations, location);
+            has_changed |= is_new || location.stamp > current.stamp;
+            if (location.stamp, location.is_superseded) > (current.stamp, current.is_superseded) {
+                *current = location;
+            }
+        }
+        has_changed
+    }
+
+    /// Writes one location key, and marks the loser if the item had already left `board` for another target.
+    fn relocate(&mut self, board: BoardId, target: Option<BoardId>, stamp: Stamp, is_stated: bool) -> bool {
+        let location = Location::new(target, stamp);
+        let is_elsewhere = |location: &Location| location.board != Some(board);
+        let rival = self.location().filter(|rival| is_elsewhere(rival) && rival.board != target);
+        let has_changed = self.merge_locations(&[location]);
+        if is_stated {
+            self.locations.iter_mut().for_each(|location| location.is_superseded = false);
+        } else if let Some(rival) = rival.filter(|_| is_elsewhere(&location)) {
+            let loser = std::cmp::min_by_key(rival, location, Location::rank);
+            self.merge_locations(&[Location { is_superseded: true, ..loser }]);
+        }
+        has_changed
+    }
+
+    /// Merges the fields and counters of `operation`. Returns whether the content changed.
+    fn merge_values<'b: 'a>(&mut self, stamp: Stamp, operation: &SliceOperation<'b>) -> bool {
+        let incarnation = operation.incarnation;
+        if incarnation < self.content.incarnation {
+            return false;
+        }
+        if incarnation > self.content.incarnation {
+            self.counters.clear();
+        }
+        let add_stamp = |field: &Field<'b>| StampedField { name: field.name, stamp, value: field.value };
+        match &operation.effect {
+            Effect::Create { fields, counters } => {
+                for amount in counters {
+                    let counter = self.touch_counter(amount.name, stamp);
+                    (counter.initial_stamp, counter.initial) =
+                        (counter.initial_stamp, counter.initial).max((stamp, amount.value));
+                }
+                self.content.merge(incarnation, stamp, fields.iter().map(add_stamp))
+            }
+            Effect::Update { fields, deltas } => {
+                for amount in deltas {
+                    let counter = self.touch_counter(amount.name, stamp);
+                    counter.sum = counter.sum.wrapping_add(amount.value.into());
+                }
+                self.content.merge(incarnation, Stamp(0), fields.iter().map(add_stamp))
+            }
+            Effect::MoveIn { created, fields } | Effect::Repair { created, fields, .. } => {
+                self.content.merge(incarnation, *created, fields.iter().copied())
+            }
+            Effect::MoveOut { .. } | Effect::Delete { .. } => {
+                self.content.merge(incarnation, Stamp(0), std::iter::empty())
+            }
+        }
+    }
+
+    fn touch_counter(&mut self, name: &'a [u8], stamp: Stamp) -> &mut Counter<'a> {
+        let (counter, _) = find_or_insert(&mut self.counters, Counter { name, ..Counter::default() });
+        counter.changed = counter.changed.max(stamp);
+        counter
+    }
+}
+
+impl<'a> Content<'a> {
+    /// Merges the values of `incarnation`. Returns whether anything changed.
+    #[inline]
+    pub(super) fn merge<'b: 'a>(
+        &mut self,
+        incarnation: Stamp,
+        created: Stamp,
+        fields: impl IntoIterator<Item = StampedField<'b>>,
+    ) -> bool {
+        if incarnation < self.incarnation {
+            return false;
+        }
+        let mut has_changed = (incarnation, created) > (self.incarnation, self.created);
+        if incarnation > self.incarnation {
+            *self = Self { incarnation, ..Self::default() };
+        }
+        self.created = self.created.max(created);
+        for field in fields {
+            let (current, is_new) = find_or_insert(&mut self.fields, field);
+            if is_new || (field.stamp, field.value) > (current.stamp, current.value) {
+                *current = field;
+                has_changed = true;
+            }
+        }
+        has_changed
+    }
+}
+
+/// Finds the element of `list` with the key of `default`, or inserts `default`. Also returns whether it did.
+#[inline]
+pub(super) fn find_or_insert<'a, A: Array<Item: Element<'a>>>(
+    list: &mut SmallVec<A>,
+    default: A::Item,
+) -> (&mut A::Item, bool) {
+    match list.binary_search_by_key(&default.key(), Element::key) {
+        Ok(index) => (&mut list[index], false),
+        Err(index) => {
+            list.insert(index, default);
+            (&mut list[index], true)
+        }
+    }
+}

@@ -1,0 +1,29 @@
+//! Items: what a board holds, how slices change it, and how conflicts are repaired.
+//!
+//! A client's [`Operation`]s become one slice per board ([`build_slices`]). A slice holds at most one
+//! [`SliceOperation`] per item, and applies to a [`BoardState`] without the entry's other slices. The shown
+//! items are a function of the set of applied slices. See `docs/items.md` for the semantics and layouts.
+
+mod board;
+mod draft;
+mod encoding;
+mod item;
+pub mod limits;
+mod merge;
+mod operation;
+mod repair;
+mod slice;
+mod slot;
+mod slot_list;
+mod transaction;
+mod value;
+
+pub use board::{BoardMap, BoardState};
+pub use encoding::{Field, Location, StampedField};
+pub use item::{Conflict, Item, ItemKind};
+pub use operation::{Operation, OperationError};
+pub use repair::build_repair;
+pub use slice::{Amount, Effect, SliceOperation, parse_slice, slice_item_ids, validate_slice};
+pub use slot::{Content, Counter, Slot, SlotData, Tallies};
+pub use transaction::build_slices;
+pub use value::{Value, ValueRef};

@@ -1,0 +1,101 @@
+//! A copy-on-write list of slots, sorted by item id.
+
+use std::sync::Arc;
+
+use super::Slot;
+
+/// A write after a clone copies one chunk of at most this many pointers, and the list of chunks.
+const MAX_CHUNK_LENGTH: usize = 128;
+
+/// Two levels of shared vectors. No chunk is empty.
+///
+/// A general persistent map would store each id a second time as its key, in half-empty nodes.
+#[derive(Clone, Default)]
+pub(super) struct SlotList {
+    chunks: Arc<Vec<Arc<Vec<Slot>>>>,
+    length: usize,
+}
+
+/// Where an id is in a [`SlotList`], or where it would be inserted.
+#[derive(Clone, Copy)]
+pub(super) struct Position {
+    chunk_index: usize,
+    slot_index: usize,
+    is_occupied: bool,
+}
+
+impl SlotList {
+    pub fn len(&self) -> usize {
+        self.length
+    }
+
+    #[inline]
+    pub fn find(&self, id: &[u8]) -> Position {
+        let later_chunks = self.chunks.get(1..).unwrap_or_default();
+        let chunk_index = later_chunks.partition_point(|chunk| chunk[0].id_bytes() <= id);
+        let chunk = self.chunks.get(chunk_index).map_or(&[][..], |chunk| chunk);
+        let result = chunk.binary_search_by(|slot| slot.id_bytes().cmp(id));
+        Position {
+            chunk_index,
+            slot_index: result.unwrap_or_else(|index| index),
+            is_occupied: result.is_ok(),
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, position: Position) -> Option<&Slot> {
+        position.is_occupied.then(|| &self.chunks[position.chunk_index][position.slot_index])
+    }
+
+    /// Replaces or inserts `slot`. `position` must come from [`SlotList::find`] for its id.
+    #[inline]
+    pub fn put(&mut self, position: Position, slot: Slot) {
+        if self.chunks.is_empty() {
+            return self.push(slot);
+        }
+        let chunks = Arc::make_mut(&mut self.chunks);
+        let chunk = Arc::make_mut(&mut chunks[position.chunk_index]);
+        if position.is_occupied {
+            chunk[position.slot_index] = slot;
+            return;
+        }
+        if chunk.len() == chunk.capacity() {
+            chunk.reserve_exact(8);
+        }
+        chunk.insert(position.slot_index, slot);
+        self.length += 1;
+        if chunk.len() > MAX_CHUNK_LENGTH {
+            let upper_half = chunk.split_off(MAX_CHUNK_LENGTH / 2);
+            chunk.shrink_to_fit();
+            chunks.insert(position.chunk_index + 1, Arc::new(upper_half));
+        }
+    }
+
+    /// Appends `slot`, whose id must exceed all others.
+    pub fn push(&mut self, slot: Slot) {
+        let chunks = Arc::make_mut(&mut self.chunks);
+        match chunks.last_mut().filter(|chunk| chunk.len() < MAX_CHUNK_LENGTH) {
+            Some(chunk) => Arc::make_mut(chunk).push(slot),
+            None => chunks.push(Arc::new(vec![slot])),
+        }
+        self.length += 1;
+    }
+
+    pub fn last(&self) -> Option<&Slot> {
+        self.chunks.last()?.last()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Slot> + Clone {
+        self.chunks.iter().flat_map(|chunk| chunk.iter())
+    }
+
+    /// The slots whose id is at least `start`.
+    pub fn iter_from(&self, start: &[u8]) -> impl Iterator<Item = &Slot> + use<'_> {
+        let position = self.find(start);
+        self.chunks[position.chunk_index..].iter().flat_map(|chunk| chunk.iter()).skip(position.slot_index)
+    }
+
+    pub fn is_same_allocation(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.chunks, &other.chunks)
+    }
+}
