@@ -2,6 +2,7 @@
 
 #![forbid(unsafe_code)]
 
+pub mod codec;
 pub mod dot_set;
 pub mod entry;
 pub mod ids;

@@ -1,0 +1,98 @@
+//! A stateless batch of entries for fast links: varint headers, then the bodies, under zstd.
+
+use std::io::Read;
+
+use bytes::Bytes;
+
+use crate::varint::{Reader, write_varint};
+use crate::{DecodeError, Dot, Entry, Stamp, WriterId};
+
+/// The most bytes that a batch may decompress to. An entry takes its body and at most 35 more.
+pub const MAX_BULK_LENGTH: usize = 64 << 20;
+
+/// The most entries that a batch may hold.
+pub const MAX_BULK_ENTRY_COUNT: usize = 1 << 20;
+
+/// Shorter batches are not compressed.
+const MIN_COMPRESSED_LENGTH: usize = 512;
+const COMPRESSION_LEVEL: i32 = 1;
+const MAX_WINDOW_BITS: u32 = 23;
+const FORMAT_PLAIN: u8 = 0;
+const FORMAT_ZSTD: u8 = 1;
+
+/// Encodes `entries`, which must be within [`MAX_BULK_LENGTH`] and [`MAX_BULK_ENTRY_COUNT`].
+pub fn encode_bulk(entries: &[Entry]) -> Vec<u8> {
+    let mut plain = Vec::with_capacity(entries.iter().map(|entry| entry.body.len() + 12).sum::<usize>() + 16);
+    plain.push(FORMAT_PLAIN);
+    write_varint(&mut plain, entries.len() as u64);
+    let (mut dot, mut stamp) = (Dot::default(), Stamp::default());
+    for entry in entries {
+        let is_successor = entry.dot == Dot::new(dot.writer, dot.sequence.wrapping_add(1));
+        write_varint(&mut plain, (entry.body.len() as u64) << 1 | u64::from(is_successor));
+        if !is_successor {
+            plain.extend_from_slice(&entry.dot.writer.0.to_le_bytes());
+            write_varint(&mut plain, entry.dot.sequence.into());
+        }
+        let elapsed_s = entry.stamp.seconds() as i64 - stamp.seconds() as i64;
+        write_varint(&mut plain, (elapsed_s << 1 ^ elapsed_s >> 63) as u64);
+        write_varint(&mut plain, entry.stamp.counter().into());
+        (dot, stamp) = (entry.dot, entry.stamp);
+    }
+    entries.iter().for_each(|entry| plain.extend_from_slice(&entry.body));
+    if plain.len() >= MIN_COMPRESSED_LENGTH
+        && let Ok(mut compressed) = zstd::bulk::compress(&plain[1..], COMPRESSION_LEVEL)
+    {
+        compressed.insert(0, FORMAT_ZSTD);
+        return compressed;
+    }
+    plain
+}
+
+/// Reverses [`encode_bulk`]. The bodies share one buffer, and are not validated.
+pub fn decode_bulk(bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+    let mut plain = match bytes.split_first() {
+        Some((&FORMAT_PLAIN, plain)) => Bytes::copy_from_slice(plain),
+        Some((&FORMAT_ZSTD, compressed)) => decompress(compressed)?.into(),
+        _ => return Err(DecodeError("a bulk frame has an unknown format")),
+    };
+    let mut reader = Reader::new(&plain);
+    let count = reader.read_varint_u32()? as usize;
+    if count > MAX_BULK_ENTRY_COUNT.min(plain.len()) {
+        return Err(DecodeError("a bulk frame exceeds MAX_BULK_ENTRY_COUNT or its own length"));
+    }
+    let mut headers = Vec::with_capacity(count);
+    let (mut dot, mut seconds) = (Dot::default(), 0u64);
+    for _ in 0..count {
+        let length_and_flag = reader.read_varint_u32()?;
+        dot = match length_and_flag & 1 {
+            0 => Dot::new(WriterId(reader.read_u64()?), reader.read_varint_u32()?),
+            _ => Dot::new(dot.writer, dot.sequence.wrapping_add(1)),
+        };
+        let zigzag = reader.read_varint()?;
+        seconds = seconds.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        let stamp = Stamp(seconds << Stamp::COUNTER_BITS | reader.read_varint()?);
+        headers.push((dot, stamp, length_and_flag as usize >> 1));
+    }
+    let body_length = reader.remaining.len();
+    if headers.iter().map(|header| header.2 as u64).sum::<u64>() != body_length as u64 {
+        return Err(DecodeError("the body lengths of a bulk frame do not add up to its length"));
+    }
+    let mut bodies = plain.split_off(plain.len() - body_length);
+    Ok(headers
+        .into_iter()
+        .map(|(dot, stamp, length)| Entry { dot, stamp, body: bodies.split_to(length) })
+        .collect())
+}
+
+/// Memory follows the bytes that actually decompress, not the length that the frame claims.
+pub(super) fn decompress(compressed: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    let mut plain = Vec::with_capacity(compressed.len().saturating_mul(4).min(MAX_BULK_LENGTH));
+    let result = zstd::Decoder::with_buffer(compressed).and_then(|mut decoder| {
+        decoder.window_log_max(MAX_WINDOW_BITS)?;
+        decoder.take(MAX_BULK_LENGTH as u64 + 1).read_to_end(&mut plain)
+    });
+    match result {
+        Ok(length) if length <= MAX_BULK_LENGTH => Ok(plain),
+        _ => Err(DecodeError("a zstd frame is damaged or exceeds MAX_BULK_LENGTH")),
+    }
+}

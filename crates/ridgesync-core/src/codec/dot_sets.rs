@@ -1,0 +1,256 @@
+//! A set of dots as its difference from a reference set that both sides know.
+//!
+//! The writers of the reference come first, in order: runs of unchanged or absent ones, and the ranges of
+//! each changed one. The writers that the reference lacks follow.
+
+use super::numbers::{BitModel, NumberModel, SignedModel, get_width};
+use super::range_coder::{Coder, Decoder, Encoder};
+use crate::{DecodeError, DotRange, DotSet, WriterId};
+
+/// The most ranges that a decoded set may have beyond the number in its reference.
+pub const MAX_ADDED_RANGE_COUNT: usize = 1 << 22;
+
+/// Encodes `set` for a peer that knows `reference`. Equal sets take no bytes.
+pub fn encode_dot_set(set: &DotSet, reference: &DotSet) -> Vec<u8> {
+    if set == reference {
+        return Vec::new();
+    }
+    let mut encoder = Encoder::new();
+    let result = DotSetModel::default().code_set(&mut encoder, set.ranges(), reference.ranges());
+    debug_assert!(result.is_ok(), "only a decoder fails");
+    let mut bytes = encoder.finish();
+    bytes.resize(bytes.len().max(1), 0);
+    bytes
+}
+
+/// Reverses [`encode_dot_set`], given the same `reference`.
+pub fn decode_dot_set(bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
+    if bytes.is_empty() {
+        return Ok(reference.clone());
+    }
+    let mut decoder = Decoder::new(bytes);
+    let mut model =
+        DotSetModel { decoded: Vec::with_capacity(reference.ranges().len()), ..Default::default() };
+    model.code_set(&mut decoder, &[], reference.ranges())?;
+    decoder.finish()?;
+    Ok(model.decoded.into_iter().collect())
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Action {
+    #[default]
+    Change,
+    Keep,
+    Drop,
+}
+
+/// The number of contexts for the expected growth of a writer's prefix.
+const GROWTH_CLASS_COUNT: usize = 6;
+
+#[derive(Default)]
+struct DotSetModel {
+    decoded: Vec<DotRange>,
+    max_range_count: usize,
+    previous_action: Action,
+    is_changed: [[BitModel; GROWTH_CLASS_COUNT]; 3],
+    is_dropped: [BitModel; 3],
+    run_lengths: [[NumberModel; 2]; 2],
+    is_prefix: [BitModel; 2],
+    /// Decaying sums over changed prefixes. Their ratio predicts growth from the reference's length.
+    growth_sum: u64,
+    length_sum: u64,
+    /// How many of the last few prefixes grew far less than predicted, as a bit history.
+    shortfalls: u8,
+    growths: [[SignedModel; GROWTH_CLASS_COUNT]; 2],
+    range_counts: NumberModel,
+    shared_counts: NumberModel,
+    starts_at_one: BitModel,
+    first_offsets: SignedModel,
+    ends_with_reference: BitModel,
+    gaps: [NumberModel; 2],
+    lengths: [NumberModel; 2],
+    new_writer_count: NumberModel,
+    device_gaps: NumberModel,
+    nonce_gaps: NumberModel,
+}
+
+impl DotSetModel {
+    fn code_set<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        mut set: &[DotRange],
+        mut reference: &[DotRange],
+    ) -> Result<(), DecodeError> {
+        self.max_range_count = reference.len() + MAX_ADDED_RANGE_COUNT;
+        let mut new_writers = Vec::new();
+        while let Some(&DotRange { writer, last, .. }) = reference.first() {
+            while set.first().is_some_and(|range| range.writer < writer) {
+                new_writers.push(split_writer(&mut set));
+            }
+            let (action, run_length) = find_run(set, reference);
+            let mean = (u64::from(last) + 1).saturating_mul(self.growth_sum) / self.length_sum.max(1);
+            let mean = mean.min(u32::MAX.into()) as u32;
+            let class = get_width(mean.into(), GROWTH_CLASS_COUNT - 1);
+            let previous = self.previous_action as usize;
+            if self.is_changed[previous][class].code(coder, action == Action::Change) {
+                self.previous_action = Action::Change;
+                let (ranges, known) = (split_writer(&mut set), split_writer(&mut reference));
+                self.code_changed_writer(coder, ranges, known, mean)?;
+                continue;
+            }
+            let is_dropped = self.is_dropped[previous].code(coder, action == Action::Drop);
+            self.previous_action = if is_dropped { Action::Drop } else { Action::Keep };
+            let model = &mut self.run_lengths[usize::from(is_dropped)][usize::from(class > 2)];
+            let run_length = model.code_count(coder, run_length.saturating_sub(1)) + 1;
+            let run =
+                reference.split_off(..run_length).ok_or(DecodeError("a run exceeds the reference set"))?;
+            match (is_dropped, C::IS_ENCODER) {
+                (true, _) => {}
+                (false, true) => set = &set[run_length..],
+                (false, false) => self.decoded.extend_from_slice(run),
+            }
+        }
+        while !set.is_empty() {
+            new_writers.push(split_writer(&mut set));
+        }
+        self.code_new_writers(coder, &new_writers)
+    }
+
+    fn code_changed_writer<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        ranges: &[DotRange],
+        known: &[DotRange],
+        mean: u32,
+    ) -> Result<(), DecodeError> {
+        let DotRange { writer, last: known_last, .. } = known[known.len() - 1];
+        if !self.is_prefix[0].code(coder, is_prefix(ranges)) {
+            let shared_count = ranges.iter().zip(known).take_while(|(a, b)| a == b).count();
+            let shared_count = self.shared_counts.code_count(coder, shared_count);
+            let shared = known.get(..shared_count).ok_or(DecodeError("a run exceeds the reference set"))?;
+            if !C::IS_ENCODER {
+                self.decoded.extend_from_slice(shared);
+            }
+            return self.code_ranges(
+                coder,
+                writer,
+                ranges.get(shared_count..).unwrap_or_default(),
+                known_last,
+            );
+        }
+        let growth = ranges.first().map_or(0, |range| i64::from(range.last) - i64::from(known_last));
+        let context = usize::from(self.shortfalls.count_ones() > 2);
+        let model = &mut self.growths[context][get_width(mean.into(), GROWTH_CLASS_COUNT - 1)];
+        let growth = model.code_near(coder, growth, mean);
+        self.push_range::<C>(writer, 1, u64::from(known_last).wrapping_add(growth as u64))?;
+        self.shortfalls = self.shortfalls << 1 | u8::from(growth < i64::from(mean / 3));
+        let decay_shift = if self.shortfalls.count_ones() > 2 { 3 } else { 6 };
+        self.growth_sum += (growth.max(0) as u64) << 4;
+        self.length_sum += (u64::from(known_last) + 1) << 4;
+        self.growth_sum -= self.growth_sum >> decay_shift;
+        self.length_sum -= self.length_sum >> decay_shift;
+        Ok(())
+    }
+
+    fn code_new_writers<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        writers: &[&[DotRange]],
+    ) -> Result<(), DecodeError> {
+        let mut previous = 0;
+        for index in 0..self.new_writer_count.code_count(coder, writers.len()) {
+            coder.check_input()?;
+            let ranges = writers.get(index).copied().unwrap_or_default();
+            let id = ranges.first().map_or(previous, |range| range.writer.0);
+            previous = match self.device_gaps.code(coder, (id >> 32) - (previous >> 32)) {
+                0 => previous.wrapping_add(self.nonce_gaps.code(coder, id - previous)),
+                gap => (previous >> 32).wrapping_add(gap) << 32 | coder.code_raw_bits(id, 32),
+            };
+            if self.is_prefix[1].code(coder, is_prefix(ranges)) {
+                let last = self.lengths[1].code(coder, ranges.first().map_or(0, |range| range.last.into()));
+                self.push_range::<C>(WriterId(previous), 1, last)?;
+            } else {
+                self.code_ranges(coder, WriterId(previous), ranges, 0)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Codes any ranges of `writer`, whose highest dot in the reference is `known_last`, or 0.
+    fn code_ranges<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        writer: WriterId,
+        ranges: &[DotRange],
+        known_last: u32,
+    ) -> Result<(), DecodeError> {
+        let known_last = u64::from(known_last);
+        let count = self.range_counts.code_count(coder, ranges.len());
+        let (mut last, mut was_adjacent) = (0u64, false);
+        for index in 0..count {
+            coder.check_input()?;
+            let (first, next_last) =
+                ranges.get(index).map_or((0, 0), |range| (range.first.into(), range.last.into()));
+            let first = if index > 0 {
+                let gap =
+                    self.gaps[usize::from(was_adjacent)].code(coder, u64::wrapping_sub(first, last + 2));
+                was_adjacent = gap < 4;
+                gap.saturating_add(last + 2)
+            } else if self.starts_at_one.code(coder, first == 1) {
+                1
+            } else {
+                self.first_offsets.code_relative(coder, first, known_last)
+            };
+            let may_end_with_reference = index + 1 == count && first <= known_last;
+            last = if may_end_with_reference && self.ends_with_reference.code(coder, next_last == known_last)
+            {
+                known_last
+            } else {
+                let model = &mut self.lengths[usize::from(first == 1)];
+                first.saturating_add(model.code(coder, next_last.wrapping_sub(first)))
+            };
+            self.push_range::<C>(writer, first, last)?;
+        }
+        Ok(())
+    }
+
+    fn push_range<C: Coder>(&mut self, writer: WriterId, first: u64, last: u64) -> Result<(), DecodeError> {
+        if !C::IS_ENCODER {
+            let range = DotRange { writer, first: first as u32, last: last as u32 };
+            if (first | last) >> 32 != 0 || !range.is_valid() || self.decoded.len() >= self.max_range_count {
+                return Err(DecodeError("a dot set has an invalid range or exceeds MAX_ADDED_RANGE_COUNT"));
+            }
+            self.decoded.push(range);
+        }
+        Ok(())
+    }
+}
+
+/// What happens to the first writer of `reference`, and for how many ranges. Runs hold whole writers.
+fn find_run(set: &[DotRange], reference: &[DotRange]) -> (Action, usize) {
+    let Some(next) = set.first() else { return (Action::Drop, reference.len()) };
+    if next.writer > reference[0].writer {
+        return (Action::Drop, reference.partition_point(|range| range.writer < next.writer));
+    }
+    let mut length = set.iter().zip(reference).take_while(|(a, b)| a == b).count();
+    let continues_writer = |length: usize| {
+        let writer = set[length - 1].writer;
+        [set, reference].iter().any(|ranges| ranges.get(length).is_some_and(|range| range.writer == writer))
+    };
+    while length > 0 && continues_writer(length) {
+        length -= 1;
+    }
+    (if length == 0 { Action::Change } else { Action::Keep }, length)
+}
+
+/// Removes and returns the ranges of the first writer.
+fn split_writer<'a>(ranges: &mut &'a [DotRange]) -> &'a [DotRange] {
+    let head;
+    (head, *ranges) =
+        ranges.split_at(ranges.iter().take_while(|range| range.writer == ranges[0].writer).count());
+    head
+}
+
+fn is_prefix(ranges: &[DotRange]) -> bool {
+    matches!(ranges, [DotRange { first: 1, .. }])
+}

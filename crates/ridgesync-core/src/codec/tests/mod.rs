@@ -1,0 +1,3 @@
+//! Round trips and malformed input for the public encoders and decoders.
+
+mod stateless;
