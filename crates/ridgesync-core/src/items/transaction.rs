@@ -72,7 +72,7 @@ impl<'a> ItemTransaction<'a> {
         let (board, id) = operation.target();
         match operation {
             Operation::Create { fields, counters, .. } => {
-                if let Err(board) = self.follow_moves(board) {
+                if let Some(board) = self.follow_moves(board) {
                     return Err(OperationError::ItemExists { board, item: id.into() });
                 }
                 let mut draft = Draft::new(id, self.stamp);
@@ -143,32 +143,35 @@ impl<'a> ItemTransaction<'a> {
         }
     }
 
-    /// Follows the item's moves from `board`. `Err` is the board that shows it. `Ok` is whether it is known
-    /// to be on no board, which is false if it moved to a board that is not stored here.
-    fn follow_moves(&self, board: BoardId) -> Result<bool, BoardId> {
-        let (mut board, mut previous_stamp) = (board, None);
+    /// Follows the item's moves from `board`, through the boards stored here, to one that shows it.
+    fn follow_moves(&self, mut board: BoardId) -> Option<BoardId> {
+        let mut previous_stamp = None;
         loop {
             let copy = self.copies.iter().find(|copy| copy.board == board);
             if copy.is_some_and(|copy| copy.draft.is_some()) {
-                return Err(board);
+                return Some(board);
             }
-            let Some(location) = self.get_slot(board).and_then(|slot| slot.parse().location()) else {
-                return Ok(previous_stamp.is_none());
-            };
-            match location.board {
-                None => return Ok(true),
-                Some(next) if next == board && copy.is_none() => return Err(board),
-                Some(next) if next == board => return self.find_destination(board).map_or(Ok(true), Err),
-                Some(_) if previous_stamp >= Some(location.stamp) => return Ok(false),
-                Some(next) => (board, previous_stamp) = (next, Some(location.stamp)),
+            let location = self.get_slot(board)?.parse().location()?;
+            if location.board? == board {
+                return if copy.is_some() { self.find_destination(board) } else { Some(board) };
             }
+            if previous_stamp.replace(location.stamp) >= Some(location.stamp) {
+                return None;
+            }
+            board = location.board?;
         }
     }
 
-    /// The board that now shows what `origin` showed before the transaction.
+    /// The board that now shows what `origin` showed before the transaction, or else a new item with its id.
     fn find_destination(&self, origin: BoardId) -> Option<BoardId> {
-        let has_origin = |draft: &Draft<'_>| draft.origins.contains(&origin);
-        self.copies.iter().find(|copy| copy.draft.as_deref().is_some_and(has_origin)).map(|copy| copy.board)
+        let find_board = |predicate: &dyn Fn(&Draft<'_>) -> bool| {
+            self.copies
+                .iter()
+                .find(|copy| copy.draft.as_deref().is_some_and(predicate))
+                .map(|copy| copy.board)
+        };
+        find_board(&|draft| draft.origins.contains(&origin))
+            .or_else(|| find_board(&|draft| draft.origins.is_empty()))
     }
 
     fn fold_copy(&self, copy: &BoardCopy<'a>) -> Result<Option<SliceOperation<'a>>, OperationError> {
@@ -202,9 +205,8 @@ impl<'a> ItemTransaction<'a> {
     fn choose_incarnation(&self, copy: &BoardCopy<'_>) -> (Stamp, bool) {
         let is_replacement = self.copies.iter().any(|copy| copy.slot.and_then(Slot::shown_kind).is_some());
         match copy.slot.and_then(|slot| slot.parse().location()) {
-            Some(location) if location.board.is_some_and(|board| board != copy.board) => {
-                (self.stamp, location.board.is_some_and(|board| self.follow_moves(board) == Ok(true)))
-            }
+            // The task may live on where it moved to, so a repair must tell that board.
+            Some(location) if location.board.is_some_and(|board| board != copy.board) => (self.stamp, false),
             _ if is_replacement => (self.stamp, true),
             // Concurrent creates after the same delete choose the same incarnation, so they merge.
             location => (location.map_or(Stamp(0), |location| location.stamp), true),

@@ -1,0 +1,7 @@
+//! Tests of `ridgesync_core::items` through its public interface.
+
+mod conflicts;
+mod formats;
+mod network;
+mod repair_model;
+mod transactions;

@@ -1,0 +1,183 @@
+//! Devices with partial replicas, which receive entries in any causal order, and builders for operations.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ridgesync_core::items::{
+    BoardMap, BoardState, Item, Operation, OperationError, Value, build_repair, build_slices, validate_slice,
+};
+use ridgesync_core::{BoardId, Stamp};
+
+pub const X: BoardId = BoardId(1);
+pub const Y: BoardId = BoardId(2);
+pub const Z: BoardId = BoardId(3);
+
+pub type Slices = Vec<(BoardId, Vec<u8>)>;
+pub type RepairRule = fn(&BoardMap) -> Slices;
+
+#[derive(Debug)]
+pub struct LoggedEntry {
+    pub stamp: Stamp,
+    pub slices: Slices,
+    past: BTreeSet<usize>,
+}
+
+#[derive(Debug)]
+pub struct Device {
+    pub boards: BoardMap,
+    /// The wall clock, in seconds.
+    pub time_s: u64,
+    applied: BTreeSet<usize>,
+    last_stamp: Stamp,
+}
+
+#[derive(Debug)]
+pub struct Network {
+    pub devices: Vec<Device>,
+    pub log: Vec<LoggedEntry>,
+    pub repair_count: usize,
+}
+
+impl Network {
+    pub fn new(replica_sets: &[impl AsRef<[BoardId]>]) -> Self {
+        let devices = replica_sets.iter().map(|boards| Device {
+            boards: boards.as_ref().iter().map(|&board| (board, BoardState::default())).collect(),
+            time_s: 1_800_000_000,
+            applied: BTreeSet::new(),
+            last_stamp: Stamp(0),
+        });
+        Self { devices: devices.collect(), log: Vec::new(), repair_count: 0 }
+    }
+
+    pub fn try_commit(&mut self, device: usize, operations: &[Operation]) -> Result<Stamp, OperationError> {
+        let stamp = self.next_stamp(device);
+        let slices = build_slices(&self.devices[device].boards, operations, stamp)?;
+        self.append_entry(device, slices);
+        Ok(stamp)
+    }
+
+    /// Commits one second after the previous call, on every clock.
+    #[track_caller]
+    pub fn commit(&mut self, device: usize, operations: &[Operation]) -> Stamp {
+        self.devices.iter_mut().for_each(|device| device.time_s += 1);
+        self.try_commit(device, operations).unwrap()
+    }
+
+    /// Applies the entry at `index` and its causal past.
+    pub fn deliver(&mut self, device: usize, index: usize) {
+        let device = &mut self.devices[device];
+        for &index in self.log[index].past.iter().chain([&index]) {
+            if device.applied.insert(index) {
+                let entry = &self.log[index];
+                device.last_stamp = device.last_stamp.max(entry.stamp);
+                for (board, slice) in &entry.slices {
+                    if let Some(state) = device.boards.get_mut(board) {
+                        state.apply_slice(*board, entry.stamp, slice);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Even devices receive the oldest entry first, and odd ones the newest.
+    pub fn deliver_all(&mut self) {
+        let length = self.log.len();
+        for device in 0..self.devices.len() {
+            for index in 0..length {
+                self.deliver(device, if device % 2 == 0 { index } else { length - 1 - index });
+            }
+        }
+    }
+
+    pub fn repair(&mut self, device: usize, rule: RepairRule) {
+        let slices = rule(&self.devices[device].boards);
+        if !slices.is_empty() {
+            self.repair_count += 1;
+            self.append_entry(device, slices);
+        }
+    }
+
+    /// Delivers and repairs until nobody writes. Returns false if that takes more than 20 rounds.
+    pub fn converge_with(&mut self, rule: RepairRule) -> bool {
+        (0..20).any(|_| {
+            self.deliver_all();
+            let length = self.log.len();
+            (0..self.devices.len()).for_each(|device| self.repair(device, rule));
+            self.log.len() == length
+        })
+    }
+
+    #[track_caller]
+    pub fn converge(&mut self) {
+        assert!(self.converge_with(repair_due_slots), "repair does not terminate");
+    }
+
+    /// The boards that show `id`. Panics if two holders of a board show different items.
+    #[track_caller]
+    pub fn find_copies(&self, id: &str) -> BTreeMap<BoardId, Item> {
+        let mut copies = BTreeMap::new();
+        for (&board, state) in self.devices.iter().flat_map(|device| &device.boards) {
+            let item = state.get_item(board, id);
+            assert_eq!(*copies.entry(board).or_insert(item.clone()), item, "item {id} on board {board}");
+        }
+        copies.into_iter().filter_map(|(board, item)| Some((board, item?))).collect()
+    }
+
+    /// Asserts that only `board` shows `id`, with the JSON form `expected`.
+    #[track_caller]
+    pub fn assert_item(&self, id: &str, board: BoardId, expected: serde_json::Value) {
+        let copies = self.find_copies(id);
+        assert_eq!(copies.keys().collect::<Vec<_>>(), [&board]);
+        assert_eq!(serde_json::to_value(&copies[&board]).unwrap(), expected);
+    }
+
+    #[track_caller]
+    pub fn assert_task(&self, id: &str, board: BoardId, fields: serde_json::Value) {
+        self.assert_item(id, board, serde_json::json!({"fields": fields, "counters": {}}));
+    }
+
+    fn next_stamp(&self, device: usize) -> Stamp {
+        let device = &self.devices[device];
+        Stamp::from_seconds(device.time_s).max(Stamp(device.last_stamp.0 + 1))
+    }
+
+    fn append_entry(&mut self, device: usize, slices: Slices) {
+        slices.iter().for_each(|(_, slice)| validate_slice(slice).unwrap());
+        let past = self.devices[device].applied.clone();
+        self.log.push(LoggedEntry { stamp: self.next_stamp(device), slices, past });
+        self.deliver(device, self.log.len() - 1);
+    }
+}
+
+pub fn list_due_slots(boards: &BoardMap) -> Vec<(BoardId, String)> {
+    boards.iter().flat_map(|(&board, state)| state.due_items().map(move |id| (board, id.into()))).collect()
+}
+
+pub fn repair_due_slots(boards: &BoardMap) -> Slices {
+    build_repair(boards, &list_due_slots(boards))
+}
+
+pub fn create_task(board: BoardId, id: &str, fields: &[(&str, i64)]) -> Operation {
+    let fields = fields.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    Operation::Create { board, item: id.into(), fields, counters: BTreeMap::new() }
+}
+
+pub fn create_supply(board: BoardId, id: &str, count: i64) -> Operation {
+    let counters = [("count".into(), count)].into();
+    Operation::Create { board, item: id.into(), fields: BTreeMap::new(), counters }
+}
+
+pub fn set_field(board: BoardId, id: &str, name: &str, value: Option<impl Into<Value>>) -> Operation {
+    Operation::Set { board, item: id.into(), fields: [(name.into(), value.map(Into::into))].into() }
+}
+
+pub fn add_to_count(board: BoardId, id: &str, delta: i64) -> Operation {
+    Operation::Add { board, item: id.into(), counter: "count".into(), delta }
+}
+
+pub fn move_task(board: BoardId, id: &str, to: BoardId) -> Operation {
+    Operation::Move { board, item: id.into(), to }
+}
+
+pub fn delete_item(board: BoardId, id: &str) -> Operation {
+    Operation::Delete { board, item: id.into() }
+}
