@@ -1,0 +1,45 @@
+//! Files and directories that only their owner can read, and durable replacement of a file.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+#[cfg(unix)]
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+/// Creates `path` and its missing parents with mode 0700.
+pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
+    let mut builder = DirBuilder::new();
+    #[cfg(unix)]
+    builder.mode(0o700);
+    builder.recursive(true).create(path)
+}
+
+/// Opens `path` for reading and writing, and creates it with mode 0600 if it is missing.
+pub(crate) fn open_private_file(path: &Path) -> io::Result<File> {
+    let mut options = OpenOptions::new();
+    #[cfg(unix)]
+    options.mode(0o600);
+    options.read(true).write(true).create(true).truncate(false).open(path)
+}
+
+/// Replaces `path` atomically and durably with a private file that holds `content`.
+pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    let temporary_path = path.with_added_extension("new");
+    let write_and_rename = || {
+        let mut file = open_private_file(&temporary_path)?;
+        file.set_len(0)?;
+        file.write_all(content)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    };
+    write_and_rename().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+    sync_parent_directory(path)
+}
+
+/// Makes the creation or renaming of `path` durable.
+pub(crate) fn sync_parent_directory(path: &Path) -> io::Result<()> {
+    match path.parent() {
+        Some(parent) if cfg!(unix) => File::open(Path::new(".").join(parent))?.sync_all(),
+        _ => Ok(()),
+    }
+}

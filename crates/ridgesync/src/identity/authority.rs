@@ -1,0 +1,163 @@
+//! The operator's side: creating a fleet, enrolling devices and signing notices.
+
+use std::collections::HashSet;
+use std::fs;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use rayon::prelude::*;
+use rcgen::{CertifiedIssuer, KeyPair};
+use ridgesync_core::DeviceId;
+use rustls::pki_types::PrivatePkcs8KeyDer;
+use rustls::pki_types::pem::PemObject;
+
+use super::certificate::{MAX_DEVICE_NAME_LENGTH, build_authority_parameters, build_device_parameters};
+use super::device::{IDENTITY_FILE_NAME, TOKEN_FILE_NAME};
+use super::register::{DeviceRecord, Register, read_fleet_file};
+use crate::files::{create_private_directory, replace_file, sync_parent_directory};
+use crate::{Error, Result};
+
+const AUTHORITY_FILE_NAME: &str = "authority.pem";
+
+/// The PKCS #8 encoding of an Ed25519 private key, up to its 32-byte seed (RFC 8410).
+const PKCS8_PREFIX: [u8; 16] = [0x30, 0x2e, 2, 1, 0, 0x30, 5, 6, 3, 0x2b, 0x65, 0x70, 4, 0x22, 4, 0x20];
+
+/// A device to enroll.
+#[derive(Clone, Debug)]
+pub struct Enrollment {
+    /// Where its identity is written. Must be missing or empty.
+    pub data_directory: PathBuf,
+    /// From 1 to [`MAX_DEVICE_NAME_LENGTH`] bytes, without control characters.
+    pub name: String,
+    /// Whether it stores every board.
+    pub is_archive: bool,
+}
+
+/// Creates a certificate authority and an empty register in `fleet_directory`.
+pub fn init_fleet(fleet_directory: &Path) -> Result<()> {
+    init_fleet_with_seed(fleet_directory, rand::random())
+}
+
+/// Like [`init_fleet`], with `seed` as the authority's private key, so that several machines can create
+/// the same test fleet. Whoever knows the seed can enroll devices.
+pub fn init_fleet_with_seed(fleet_directory: &Path, seed: [u8; 32]) -> Result<()> {
+    create_private_directory(fleet_directory).map_err(Error::for_path("create", fleet_directory))?;
+    let mut register = Register::lock(fleet_directory)?;
+    let path = fleet_directory.join(AUTHORITY_FILE_NAME);
+    if path.exists() {
+        let directory = fleet_directory.display();
+        return Err(Error::InvalidArgument(format!("fleet directory {directory} already holds a fleet")));
+    }
+    register.save()?;
+    let authority = build_authority(derive_key(seed));
+    let pem = authority.key().serialize_pem() + &authority.pem();
+    replace_file(&path, pem.as_bytes()).map_err(Error::for_path("write", &path))
+}
+
+/// Creates a device's key, certificate and API token in `data_directory`, and returns its index.
+pub fn enroll_device(
+    fleet_directory: &Path,
+    data_directory: &Path,
+    name: &str,
+    is_archive: bool,
+) -> Result<DeviceId> {
+    let enrollment = Enrollment { data_directory: data_directory.into(), name: name.into(), is_archive };
+    Ok(enroll_devices(fleet_directory, &[enrollment])?[0])
+}
+
+/// Enrolls devices in parallel under the next free indexes, which it returns in order.
+pub fn enroll_devices(fleet_directory: &Path, enrollments: &[Enrollment]) -> Result<Vec<DeviceId>> {
+    let authority = load_authority(fleet_directory)?;
+    let register = Register::open(fleet_directory)?;
+    let next_index = register.records.iter().map(|record| record.device.0 + 1).max().unwrap_or(0);
+    let enrollments: Vec<_> = (next_index..).map(DeviceId).zip(enrollments.iter().cloned()).collect();
+    issue_identities(&authority, register, &enrollments)?;
+    Ok(enrollments.into_iter().map(|(device, _)| device).collect())
+}
+
+/// Enrolls devices under indexes that the caller picks, for a fleet that enrolls on several machines.
+/// The caller must not give one index to two devices.
+pub fn enroll_devices_with_ids(fleet_directory: &Path, enrollments: &[(DeviceId, Enrollment)]) -> Result<()> {
+    issue_identities(&load_authority(fleet_directory)?, Register::open(fleet_directory)?, enrollments)
+}
+
+type Authority = CertifiedIssuer<'static, KeyPair>;
+
+fn derive_key(seed: [u8; 32]) -> KeyPair {
+    KeyPair::try_from([&PKCS8_PREFIX[..], &seed].concat()).expect("any 32 bytes are an Ed25519 seed")
+}
+
+fn build_authority(key: KeyPair) -> Authority {
+    CertifiedIssuer::self_signed(build_authority_parameters(), key).expect("the parameters are constant")
+}
+
+fn load_authority(fleet_directory: &Path) -> Result<Authority> {
+    let path = fleet_directory.join(AUTHORITY_FILE_NAME);
+    let pem = read_fleet_file(&path)?;
+    let key =
+        PrivatePkcs8KeyDer::from_pem_slice(&pem).map_err(|reason| Error::invalid_file(&path, reason))?;
+    let key = KeyPair::try_from(&key).map_err(|reason| Error::invalid_file(&path, reason))?;
+    Ok(build_authority(key))
+}
+
+/// Saves the register before any certificate, so that a crash cannot give one index to two devices.
+fn issue_identities(
+    authority: &Authority,
+    mut register: Register,
+    enrollments: &[(DeviceId, Enrollment)],
+) -> Result<()> {
+    let mut devices: HashSet<_> = register.records.iter().map(|record| record.device).collect();
+    let mut directories = HashSet::new();
+    for &(device, ref enrollment) in enrollments {
+        validate_enrollment(enrollment)?;
+        if device > DeviceId::MAX || !devices.insert(device) {
+            let (index, maximum) = (device.0, DeviceId::MAX.0);
+            return Err(Error::InvalidArgument(format!(
+                "device index {index} is taken or exceeds {maximum}"
+            )));
+        }
+        if !directories.insert(&enrollment.data_directory) {
+            let directory = enrollment.data_directory.display();
+            return Err(Error::InvalidArgument(format!("data directory {directory} is listed twice")));
+        }
+        let (name, is_archive) = (enrollment.name.clone(), enrollment.is_archive);
+        register.records.push(DeviceRecord { device, name, is_archive, is_revoked: false });
+    }
+    for directory in directories {
+        create_private_directory(directory).map_err(Error::for_path("create", directory))?;
+    }
+    register.save()?;
+    enrollments.par_iter().try_for_each(|(device, enrollment)| write_identity(authority, *device, enrollment))
+}
+
+fn validate_enrollment(Enrollment { data_directory, name, .. }: &Enrollment) -> Result<()> {
+    if !(1..=MAX_DEVICE_NAME_LENGTH).contains(&name.len()) || name.contains(char::is_control) {
+        return Err(Error::InvalidArgument(format!(
+            "device name {name:?} must have 1 to {MAX_DEVICE_NAME_LENGTH} bytes and no control characters"
+        )));
+    }
+    let mut entries = match fs::read_dir(data_directory) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(()),
+        entries => entries.map_err(Error::for_path("list", data_directory))?,
+    };
+    // The root of a newly formatted ext4 volume holds `lost+found`.
+    if entries.any(|entry| !entry.is_ok_and(|entry| entry.file_name() == "lost+found")) {
+        let directory = data_directory.display();
+        return Err(Error::InvalidArgument(format!("data directory {directory} is not empty")));
+    }
+    Ok(())
+}
+
+fn write_identity(authority: &Authority, device: DeviceId, enrollment: &Enrollment) -> Result<()> {
+    let key = derive_key(rand::random());
+    let certificate = build_device_parameters(device, &enrollment.name, enrollment.is_archive)
+        .signed_by(&key, authority)
+        .expect("a UTF-8 name and a serial number can always be encoded");
+    let identity = key.serialize_pem() + &certificate.pem() + &authority.pem();
+    let token = hex::encode(rand::random::<[u8; 32]>());
+    let directory = &enrollment.data_directory;
+    replace_file(&directory.join(TOKEN_FILE_NAME), token.as_bytes())
+        .and_then(|()| replace_file(&directory.join(IDENTITY_FILE_NAME), identity.as_bytes()))
+        .and_then(|()| sync_parent_directory(directory))
+        .map_err(Error::for_path("write to", directory))
+}

@@ -1,0 +1,76 @@
+//! The identity files of a data directory.
+
+use std::fs;
+use std::io::ErrorKind;
+use std::path::Path;
+
+use ridgesync_core::DeviceId;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use serde::{Deserialize, Serialize};
+
+use super::certificate::FleetTrust;
+use crate::{Error, Result};
+
+/// The device's private key, its certificate and the authority's certificate.
+pub(super) const IDENTITY_FILE_NAME: &str = "identity.pem";
+pub(super) const TOKEN_FILE_NAME: &str = "api-token";
+
+/// What a device's certificate says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceInfo {
+    /// The index in the fleet's register.
+    pub device: DeviceId,
+    /// The name given at enrollment.
+    pub name: String,
+    /// Whether the device stores every board.
+    pub is_archive: bool,
+    /// The fingerprint of the fleet's authority, 16 hexadecimal digits.
+    pub fleet: String,
+}
+
+/// Reads which device `data_directory` belongs to. The node may be running.
+pub fn read_device_info(data_directory: &Path) -> Result<DeviceInfo> {
+    Ok(Identity::load(data_directory)?.info)
+}
+
+/// Reads the bearer token of the HTTP API.
+pub fn read_api_token(data_directory: &Path) -> Result<String> {
+    Ok(read_enrolled_file(data_directory, TOKEN_FILE_NAME)?.trim().to_owned())
+}
+
+/// A device's credentials.
+pub(crate) struct Identity {
+    pub info: DeviceInfo,
+    pub key: PrivateKeyDer<'static>,
+    pub certificate: CertificateDer<'static>,
+    pub trust: FleetTrust,
+}
+
+impl Identity {
+    pub(crate) fn load(data_directory: &Path) -> Result<Self> {
+        let text = read_enrolled_file(data_directory, IDENTITY_FILE_NAME)?;
+        Self::parse(text.as_bytes())
+            .map_err(|reason| Error::invalid_file(&data_directory.join(IDENTITY_FILE_NAME), reason))
+    }
+
+    fn parse(pem: &[u8]) -> Result<Self, Box<dyn std::error::Error>> {
+        let certificates = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
+        let [certificate, authority] = <[_; 2]>::try_from(certificates)
+            .map_err(|found| format!("expected 2 certificates, found {}", found.len()))?;
+        let trust = FleetTrust::new(&authority)?;
+        let info = trust.verify_device(&certificate)?;
+        Ok(Self { info, key: PrivateKeyDer::from_pem_slice(pem)?, certificate, trust })
+    }
+}
+
+fn read_enrolled_file(data_directory: &Path, file_name: &str) -> Result<String> {
+    let path = data_directory.join(file_name);
+    fs::read_to_string(&path).map_err(|cause| match cause.kind() {
+        ErrorKind::NotFound => Error::InvalidArgument(format!(
+            "data directory {} has no {file_name}; create it with `ridgesync enroll`",
+            data_directory.display()
+        )),
+        _ => Error::for_path("read", &path)(cause),
+    })
+}

@@ -1,0 +1,13 @@
+//! Who belongs to a fleet: its certificate authority and register, and each device's certificate.
+
+mod authority;
+mod certificate;
+mod device;
+mod register;
+
+pub use authority::{
+    Enrollment, enroll_device, enroll_devices, enroll_devices_with_ids, init_fleet, init_fleet_with_seed,
+};
+pub use certificate::MAX_DEVICE_NAME_LENGTH;
+pub use device::{DeviceInfo, read_api_token, read_device_info};
+pub use register::{DeviceRecord, list_devices};

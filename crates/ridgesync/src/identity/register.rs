@@ -1,0 +1,71 @@
+//! The fleet's list of devices, which assigns their indexes.
+
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use ridgesync_core::DeviceId;
+use serde::{Deserialize, Serialize};
+
+use crate::files::{open_private_file, replace_file};
+use crate::{Error, Result};
+
+const REGISTER_FILE_NAME: &str = "devices.json";
+
+/// One enrolled device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceRecord {
+    /// The index, which is never reused.
+    pub device: DeviceId,
+    /// The name given at enrollment. Names may repeat.
+    pub name: String,
+    /// Whether the device stores every board.
+    pub is_archive: bool,
+    /// Whether a revocation has been signed.
+    pub is_revoked: bool,
+}
+
+/// Lists the devices of the fleet, ascending by index.
+pub fn list_devices(fleet_directory: &Path) -> Result<Vec<DeviceRecord>> {
+    let path = fleet_directory.join(REGISTER_FILE_NAME);
+    serde_json::from_slice(&read_fleet_file(&path)?).map_err(|reason| Error::invalid_file(&path, reason))
+}
+
+/// The register of a fleet directory, locked against other processes until it is dropped.
+pub(super) struct Register {
+    pub records: Vec<DeviceRecord>,
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Register {
+    /// Waits for the lock, without reading the records.
+    pub(super) fn lock(fleet_directory: &Path) -> Result<Self> {
+        let lock_path = fleet_directory.join("register.lock");
+        let lock = open_private_file(&lock_path).map_err(Error::for_path("create", &lock_path))?;
+        lock.lock().map_err(Error::for_path("lock", &lock_path))?;
+        Ok(Self { records: Vec::new(), path: fleet_directory.join(REGISTER_FILE_NAME), _lock: lock })
+    }
+
+    pub(super) fn open(fleet_directory: &Path) -> Result<Self> {
+        let mut register = Self::lock(fleet_directory)?;
+        register.records = list_devices(fleet_directory)?;
+        Ok(register)
+    }
+
+    pub(super) fn save(&mut self) -> Result<()> {
+        self.records.sort_by_key(|record| record.device);
+        let json = serde_json::to_vec_pretty(&self.records).expect("records have only string keys");
+        replace_file(&self.path, &json).map_err(Error::for_path("write", &self.path))
+    }
+}
+
+pub(super) fn read_fleet_file(path: &Path) -> Result<Vec<u8>> {
+    fs::read(path).map_err(|cause| match cause.kind() {
+        ErrorKind::NotFound => Error::InvalidArgument(format!(
+            "{} does not exist; create the fleet directory with `ridgesync init`",
+            path.display()
+        )),
+        _ => Error::for_path("read", path)(cause),
+    })
+}

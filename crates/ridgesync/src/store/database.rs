@@ -1,0 +1,156 @@
+//! The SQLite file: its schema, its settings, and what its errors mean.
+
+use std::io;
+use std::path::Path;
+
+use ridgesync_core::DecodeError;
+use ridgesync_core::store::StoreError;
+use rusqlite::{Connection, ErrorCode, OpenFlags, Row, ffi};
+
+/// The version of the schema and of the block, commit and mirror layouts.
+pub const STORE_FORMAT_VERSION: u32 = 1;
+
+/// "Rdgs", which `file` and SQLite's tools show as the application id.
+const APPLICATION_ID: u32 = 0x5264_6773;
+
+const PAGE_SIZE: u64 = 4096;
+
+const SCHEMA: &str = "
+    CREATE TABLE blocks(start BLOB PRIMARY KEY, block BLOB);
+    CREATE TABLE commits(number INTEGER PRIMARY KEY, record BLOB);
+    CREATE TABLE pairs(key BLOB, checksum INTEGER, value BLOB);
+    CREATE INDEX pairs_by_key ON pairs(key, checksum);";
+
+/// A [`StoreError`] that `?` can produce from each error type of this module's callers.
+#[derive(Debug)]
+pub(super) struct DiskError(pub StoreError);
+
+pub(super) type DiskResult<T> = Result<T, DiskError>;
+
+impl DiskError {
+    pub(super) fn damaged(description: impl Into<String>) -> Self {
+        Self(StoreError::Damaged(description.into()))
+    }
+}
+
+impl From<DiskError> for StoreError {
+    fn from(error: DiskError) -> Self {
+        error.0
+    }
+}
+
+impl From<DiskError> for crate::Error {
+    fn from(error: DiskError) -> Self {
+        error.0.into()
+    }
+}
+
+impl From<DecodeError> for DiskError {
+    fn from(error: DecodeError) -> Self {
+        Self::damaged(error.0)
+    }
+}
+
+impl From<io::Error> for DiskError {
+    fn from(error: io::Error) -> Self {
+        Self(match error.kind() {
+            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full,
+            _ => StoreError::Io(error.to_string()),
+        })
+    }
+}
+
+impl From<rusqlite::Error> for DiskError {
+    fn from(error: rusqlite::Error) -> Self {
+        let failure = match &error {
+            rusqlite::Error::SqliteFailure(failure, _)
+            | rusqlite::Error::SqlInputError { error: failure, .. } => failure,
+            // A column has the wrong type, or a row that must exist is missing.
+            _ => return Self::damaged(error.to_string()),
+        };
+        Self(match failure.code {
+            ErrorCode::DiskFull => StoreError::Full,
+            _ if failure.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => StoreError::Full,
+            // The statements are constant, so a generic error or a violated constraint means that the
+            // stored schema or an index has changed.
+            ErrorCode::DatabaseCorrupt
+            | ErrorCode::NotADatabase
+            | ErrorCode::ConstraintViolation
+            | ErrorCode::TypeMismatch
+            | ErrorCode::Unknown => StoreError::Damaged(error.to_string()),
+            _ => StoreError::Io(error.to_string()),
+        })
+    }
+}
+
+/// Opens the connection that writes. Each commit syncs the write-ahead log.
+pub(super) fn connect_writer(path: &Path) -> DiskResult<Connection> {
+    // SQLite gives the write-ahead log the mode of this file.
+    if !path.exists() {
+        crate::files::open_private_file(path)?;
+    }
+    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;
+    connection.execute_batch(
+        "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
+         PRAGMA journal_size_limit = 8388608; PRAGMA cache_size = -1024; PRAGMA temp_store = MEMORY;",
+    )?;
+    Ok(connection)
+}
+
+/// Opens a connection that sees only committed writes.
+pub(super) fn connect_reader(path: &Path) -> DiskResult<Connection> {
+    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    // `writable_schema` lets a truncated file be read up to its end instead of being refused.
+    connection.execute_batch("PRAGMA writable_schema = ON; PRAGMA cache_size = -256;")?;
+    Ok(connection)
+}
+
+fn connect(path: &Path, access: OpenFlags) -> DiskResult<Connection> {
+    let connection = Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+    connection.set_prepared_statement_cache_capacity(32);
+    connection.execute_batch("PRAGMA cell_size_check = ON;")?;
+    Ok(connection)
+}
+
+/// Returns the format version, or `None` for a file without a schema.
+///
+/// `user_version` holds the version twice, so that a flipped byte is not taken for a newer release.
+pub(super) fn read_format_version(connection: &Connection) -> DiskResult<Option<u32>> {
+    let stored: u32 = connection.pragma_query_value(None, "user_version", |row| row.get(0))?;
+    match (stored >> 16, stored & 0xffff) {
+        (0, 0) => Ok(None),
+        (high, low) if high == low => Ok(Some(low)),
+        _ => Err(DiskError::damaged(format!("user_version {stored:#x} is not a format version"))),
+    }
+}
+
+/// Creates the tables inside the caller's transaction.
+pub(super) fn create_schema(connection: &Connection) -> DiskResult<()> {
+    connection.execute_batch(SCHEMA)?;
+    connection.pragma_update(None, "application_id", APPLICATION_ID)?;
+    Ok(connection.pragma_update(None, "user_version", STORE_FORMAT_VERSION << 16 | STORE_FORMAT_VERSION)?)
+}
+
+/// The length of the database file after a checkpoint.
+pub(super) fn get_database_length(connection: &Connection) -> DiskResult<u64> {
+    let page_count: u32 = connection.prepare_cached("PRAGMA page_count")?.query_row([], |row| row.get(0))?;
+    Ok(u64::from(page_count) * PAGE_SIZE)
+}
+
+/// The length of the pages that deleted rows have left for reuse.
+pub(super) fn get_free_length(connection: &Connection) -> DiskResult<u64> {
+    let page_count: u32 = connection.pragma_query_value(None, "freelist_count", |row| row.get(0))?;
+    Ok(u64::from(page_count) * PAGE_SIZE)
+}
+
+/// Checks the structure of every page.
+pub(super) fn check_pages(connection: &Connection) -> DiskResult<()> {
+    let result: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
+    if result == "ok" { Ok(()) } else { Err(DiskError::damaged(result)) }
+}
+
+/// Borrows a BLOB column.
+pub(super) fn get_blob<'a>(row: &'a Row<'_>, index: usize) -> DiskResult<&'a [u8]> {
+    row.get_ref(index)?.as_blob().map_err(|_| DiskError::damaged("a column is not a BLOB"))
+}

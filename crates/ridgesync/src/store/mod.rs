@@ -1,0 +1,402 @@
+//! The disk store: one SQLite database with checksums of its own. docs/storage.md gives the format.
+
+mod block;
+mod counter;
+mod database;
+mod lock;
+mod log;
+mod mirror;
+mod pairs;
+mod reader;
+mod recent;
+mod reserve;
+mod run;
+mod salvage;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
+use std::path::Path;
+
+use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
+use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef};
+use rusqlite::Connection;
+
+use self::counter::CommitCounter;
+pub use self::database::STORE_FORMAT_VERSION;
+use self::database::{DiskError, DiskResult};
+pub(crate) use self::lock::DirectoryLock;
+use self::mirror::Mirror;
+pub(crate) use self::mirror::{MirrorRecord, decode_mirror, read_mirror};
+pub use self::reader::DiskReader;
+use self::recent::RecentEntries;
+use self::reserve::Reserve;
+pub(crate) use self::salvage::DamagedStore;
+use crate::files::{create_private_directory, sync_parent_directory};
+use crate::{Error, Result};
+
+/// The subdirectory of a data directory that holds the database.
+pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
+const DATABASE_FILE_NAME: &str = "store.db";
+
+/// The key prefix of the names of the peers met, after those of [`Table`].
+pub(crate) const PEER_NAME_TABLE: u8 = 128;
+
+/// The writers that one call of [`DiskStore::merge_recent_entries`] moves, in about 2 ms.
+const MERGE_WRITER_COUNT: usize = 32;
+
+/// The [`Store`] of a data directory. It holds the directory's lock until it is dropped.
+pub struct DiskStore {
+    /// In a cell because a replica lends its store only by shared reference, and the node maintains it.
+    writer: RefCell<StoreWriter>,
+    reader: DiskReader,
+    device: DeviceId,
+    lost_commit_count: u64,
+    lock: DirectoryLock,
+}
+
+struct StoreWriter {
+    connection: Connection,
+    transaction: TransactionState,
+    staged: Contents,
+    committed: Contents,
+    staged_mirror_records: Vec<u8>,
+    mirror: Mirror,
+    counter: CommitCounter,
+    reserve: Reserve,
+    is_full: bool,
+}
+
+#[derive(Clone, Default)]
+struct Contents {
+    recent: RecentEntries,
+    pair_digest: u64,
+}
+
+enum TransactionState {
+    Idle,
+    Open,
+    /// A write failed, and SQLite may have rolled back by itself. Nothing commits until `roll_back`.
+    Failed(StoreError),
+}
+
+impl DiskStore {
+    /// Locks `data_directory`, and opens or creates the store of `device` in it.
+    ///
+    /// Damage is an error here. [`open_replica`](crate::open_replica) recovers from it.
+    pub fn open(data_directory: &Path, device: DeviceId) -> Result<Self> {
+        Self::open_locked(DirectoryLock::acquire(data_directory)?, device)
+    }
+
+    pub(crate) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {
+        let directory = lock.path.join(STORE_DIRECTORY_NAME);
+        let path = directory.join(DATABASE_FILE_NAME);
+        create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
+        let (mut reserve, mirror, (counter, recorded_commit_count)) = (|| {
+            let counter = CommitCounter::open(&directory.join("commit-count"))?;
+            Ok((Reserve::open(&directory.join("reserve"))?, Mirror::open(&lock.path)?, counter))
+        })()
+        .map_err(Error::for_path("open the files in", &lock.path))?;
+        let connection = database::connect_writer(&path).or_else(|error| match error.0 {
+            StoreError::Full => {
+                reserve.release().map_err(DiskError::from).and_then(|()| database::connect_writer(&path))
+            }
+            _ => Err(error),
+        })?;
+        let contents = match database::read_format_version(&connection)? {
+            Some(STORE_FORMAT_VERSION) => {
+                let (recent, pair_digest) = RecentEntries::load(&connection)?;
+                pairs::check_digest(&connection, pair_digest)?;
+                Contents { recent, pair_digest }
+            }
+            Some(found) => {
+                return Err(Error::UnsupportedFormat { path, found, supported: STORE_FORMAT_VERSION });
+            }
+            None if recorded_commit_count > 0 => {
+                return Err(DiskError::damaged("the database is empty").into());
+            }
+            None => {
+                let contents = create_database(&connection)?;
+                sync_parent_directory(&path)
+                    .and_then(|()| sync_parent_directory(&directory))
+                    .map_err(Error::for_path("sync", &directory))?;
+                contents
+            }
+        };
+        let lost_commit_count = recorded_commit_count.saturating_sub(contents.recent.get_commit_count());
+        let reader = DiskReader::new(path, contents.recent.clone());
+        let mut writer = StoreWriter {
+            connection,
+            transaction: TransactionState::Idle,
+            staged: contents.clone(),
+            committed: contents,
+            staged_mirror_records: Vec::new(),
+            mirror,
+            counter,
+            reserve,
+            is_full: false,
+        };
+        writer.grow_reserve();
+        Ok(Self { writer: RefCell::new(writer), reader, device, lost_commit_count, lock })
+    }
+
+    /// A handle that reads the committed state from other threads.
+    pub fn reader(&self) -> DiskReader {
+        self.reader.clone()
+    }
+
+    /// Reads the whole database and checks its structure and checksums. Damage that is confined to runs
+    /// of entries is not an error here: a scan of those entries reports it.
+    pub fn check_integrity(&self) -> Result<(), StoreError> {
+        self.read(|connection, _| {
+            database::check_pages(connection)?;
+            for table in [Table::State, Table::Boards, Table::Journal, Table::Requests] {
+                pairs::scan_table(connection, table as u8, |_, _| ())?;
+            }
+            let mut position = block::LOG_START;
+            while position != block::LOG_END {
+                position = log::read_block(connection, position, |block| Ok(block.end))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Moves a few writers' recent entries to their blocks and commits, which shortens the next start
+    /// and frees memory. Returns whether more remain. Nothing may be staged.
+    pub fn merge_recent_entries(&self) -> Result<bool, StoreError> {
+        self.write_and_commit(|connection, contents| {
+            contents.recent.merge_oldest_runs(connection, MERGE_WRITER_COUNT)
+        })?;
+        Ok(!self.writer.borrow().committed.recent.is_empty())
+    }
+
+    /// The bytes of recent entries that the next start would replay.
+    pub(crate) fn get_replay_length(&self) -> u64 {
+        self.writer.borrow().committed.recent.get_replay_length()
+    }
+
+    /// How many acknowledged commits the database had lost when it was opened.
+    pub(crate) fn lost_commit_count(&self) -> u64 {
+        self.lost_commit_count
+    }
+
+    pub(crate) fn directory_lock(&self) -> &DirectoryLock {
+        &self.lock
+    }
+
+    /// Whether the reserve is missing for lack of space.
+    pub(crate) fn is_full(&self) -> bool {
+        self.writer.borrow().is_full
+    }
+
+    /// Gives up the reserve and the write-ahead log's space. Nothing may be staged.
+    pub(crate) fn release_reserve(&self) -> Result<(), StoreError> {
+        let mut writer = self.writer.borrow_mut();
+        writer.is_full = true;
+        writer.reserve.release().map_err(DiskError::from)?;
+        Ok(writer.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").map_err(DiskError::from)?)
+    }
+
+    /// Takes the reserve again if there is space for it.
+    pub(crate) fn restore_reserve(&self) {
+        self.writer.borrow_mut().grow_reserve();
+    }
+
+    /// Appends encoded [`MirrorRecord`]s.
+    pub(crate) fn append_to_mirror(&self, records: &[u8]) {
+        self.writer.borrow_mut().mirror.append(records);
+    }
+
+    /// Replaces the mirror with encoded [`MirrorRecord`]s.
+    pub(crate) fn replace_mirror(&self, records: &[u8]) -> Result<(), StoreError> {
+        Ok(self.writer.borrow_mut().mirror.replace(records).map_err(DiskError::from)?)
+    }
+
+    pub(crate) fn get_mirror_length(&self) -> u64 {
+        self.writer.borrow().mirror.length
+    }
+
+    /// The stored names of the peers met.
+    pub(crate) fn load_peer_names(&self) -> Result<Vec<(DeviceId, String)>, StoreError> {
+        let mut names = Vec::new();
+        self.read(|connection, _| {
+            pairs::scan_table(connection, PEER_NAME_TABLE, |key, name| {
+                let device = key.try_into().map(|key| DeviceId(u32::from_be_bytes(key)));
+                names.extend(device.ok().zip(String::from_utf8(name.to_vec()).ok()));
+            })
+        })?;
+        Ok(names)
+    }
+
+    /// Stores the names of peers and commits. Nothing may be staged.
+    pub(crate) fn save_peer_names(&self, names: &[(DeviceId, String)]) -> Result<(), StoreError> {
+        self.write_and_commit(|connection, Contents { pair_digest, .. }| {
+            names.iter().try_for_each(|(device, name)| {
+                let key = device.0.to_be_bytes();
+                pairs::put_value(connection, pair_digest, PEER_NAME_TABLE, &key, Some(name.as_bytes()))
+            })
+        })
+    }
+
+    fn read<T>(&self, read: impl FnOnce(&Connection, &Contents) -> DiskResult<T>) -> Result<T, StoreError> {
+        let writer = self.writer.borrow();
+        if let TransactionState::Failed(error) = &writer.transaction {
+            return Err(error.clone());
+        }
+        Ok(read(&writer.connection, &writer.staged)?)
+    }
+
+    fn write_and_commit(
+        &self,
+        write: impl FnOnce(&Connection, &mut Contents) -> DiskResult<()>,
+    ) -> Result<(), StoreError> {
+        let mut writer = self.writer.borrow_mut();
+        assert!(matches!(writer.transaction, TransactionState::Idle), "the replica has staged writes");
+        writer.write(write).and_then(|()| writer.commit(&self.reader)).inspect_err(|_| writer.roll_back())
+    }
+}
+
+impl StoreReader for DiskStore {
+    fn scan_entries(
+        &self,
+        ranges: &[DotRange],
+        visit: &mut dyn FnMut(EntryRef<'_>),
+    ) -> Result<(), StoreError> {
+        self.read(|connection, contents| contents.recent.scan_entries(connection, ranges, visit))
+    }
+
+    fn get_value(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.read(|connection, _| read_table_value(connection, table, key))
+    }
+
+    fn get_removal_count(&self) -> u64 {
+        self.reader.get_removal_count()
+    }
+}
+
+impl Store for DiskStore {
+    fn put_entries(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        let entries: Vec<_> = entries.iter().map(Entry::as_ref).collect();
+        assert!(entries.is_sorted_by(|left, right| left.dot < right.dot), "entries are not ascending");
+        assert!(entries.iter().all(|entry| entry.dot.is_valid()), "an entry has an invalid dot");
+        let writer = self.writer.get_mut();
+        for entry in
+            entries.iter().filter(|entry| entry.dot.writer.device() == self.device && entry.is_whole())
+        {
+            let &EntryRef { dot, stamp, body } = entry;
+            MirrorRecord::Entry { dot, stamp, body }.encode(&mut writer.staged_mirror_records);
+        }
+        writer.write(|connection, contents| contents.recent.put_entries(connection, &entries))
+    }
+
+    fn remove_entries(&mut self, ranges: &[DotRange]) -> Result<(), StoreError> {
+        self.reader.count_removal();
+        self.writer.get_mut().write(|connection, contents| contents.recent.remove_entries(connection, ranges))
+    }
+
+    fn put_value(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError> {
+        self.writer.get_mut().write(|connection, contents| {
+            pairs::put_value(connection, &mut contents.pair_digest, table as u8, key, value)
+        })
+    }
+
+    fn scan_table(&self, table: Table, visit: &mut dyn FnMut(&[u8], &[u8])) -> Result<(), StoreError> {
+        self.read(|connection, _| pairs::scan_table(connection, table as u8, visit))
+    }
+
+    fn clear_table(&mut self, table: Table) -> Result<(), StoreError> {
+        let writer = self.writer.get_mut();
+        writer.write(|connection, contents| {
+            pairs::clear_table(connection, &mut contents.pair_digest, table as u8)
+        })
+    }
+
+    fn commit(&mut self) -> Result<(), StoreError> {
+        self.writer.get_mut().commit(&self.reader)
+    }
+
+    fn roll_back(&mut self) {
+        self.writer.get_mut().roll_back();
+    }
+}
+
+impl Drop for DiskStore {
+    /// Closes the readers first, so that the writer's connection is the last and checkpoints.
+    fn drop(&mut self) {
+        self.reader.close();
+    }
+}
+
+impl StoreWriter {
+    /// Runs `write` in the current transaction, and begins one if there is none.
+    fn write(
+        &mut self,
+        write: impl FnOnce(&Connection, &mut Contents) -> DiskResult<()>,
+    ) -> Result<(), StoreError> {
+        let begun = match &self.transaction {
+            TransactionState::Failed(error) => return Err(error.clone()),
+            TransactionState::Open => Ok(()),
+            TransactionState::Idle => execute(&self.connection, "BEGIN IMMEDIATE"),
+        };
+        let result = begun.and_then(|()| write(&self.connection, &mut self.staged)).map_err(StoreError::from);
+        self.transaction = result.clone().map_or_else(TransactionState::Failed, |()| TransactionState::Open);
+        result
+    }
+
+    fn commit(&mut self, reader: &DiskReader) -> Result<(), StoreError> {
+        if matches!(self.transaction, TransactionState::Idle) {
+            return Ok(());
+        }
+        self.write(|connection, contents| {
+            contents.recent.write_row(connection, contents.pair_digest)?;
+            execute(connection, "COMMIT")
+        })?;
+        self.transaction = TransactionState::Idle;
+        self.committed = self.staged.clone();
+        reader.publish(self.staged.recent.clone());
+        self.counter.write(self.staged.recent.get_commit_count());
+        self.mirror.append(&std::mem::take(&mut self.staged_mirror_records));
+        if !self.is_full {
+            self.grow_reserve();
+        }
+        Ok(())
+    }
+
+    fn roll_back(&mut self) {
+        let result =
+            if self.connection.is_autocommit() { Ok(()) } else { execute(&self.connection, "ROLLBACK") };
+        self.transaction =
+            result.map_or_else(|error| TransactionState::Failed(error.0), |()| TransactionState::Idle);
+        self.staged = self.committed.clone();
+        self.staged_mirror_records = Vec::new();
+    }
+
+    fn grow_reserve(&mut self) {
+        if let Ok(database_length) = database::get_database_length(&self.connection) {
+            self.is_full = self.reserve.grow(database_length).is_err();
+        }
+    }
+}
+
+fn create_database(connection: &Connection) -> DiskResult<Contents> {
+    let mut contents = Contents::default();
+    execute(connection, "BEGIN IMMEDIATE")?;
+    database::create_schema(connection)?;
+    log::create_log(connection)?;
+    contents.recent.write_row(connection, contents.pair_digest)?;
+    execute(connection, "COMMIT")?;
+    Ok(contents)
+}
+
+/// A damaged baseline reads as missing, because losing one costs only bytes.
+fn read_table_value(connection: &Connection, table: Table, key: &[u8]) -> DiskResult<Option<Vec<u8>>> {
+    match pairs::get_value(connection, table as u8, key) {
+        Err(DiskError(StoreError::Damaged(_))) if table == Table::Baselines => Ok(None),
+        result => result,
+    }
+}
+
+fn execute(connection: &Connection, sql: &str) -> DiskResult<()> {
+    connection.prepare_cached(sql)?.execute([])?;
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! Read access to the committed state from any thread.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use ridgesync_core::store::{StoreError, StoreReader, Table};
+use ridgesync_core::{DotRange, EntryRef};
+use rusqlite::Connection;
+
+use super::database::{DiskError, DiskResult, connect_reader, get_database_length, get_free_length};
+use super::recent::RecentEntries;
+use super::{pairs, read_table_value};
+
+/// Reads what a [`DiskStore`](super::DiskStore) has committed, until that store is dropped. Clones share
+/// a pool with one connection for each concurrent call.
+#[derive(Clone)]
+pub struct DiskReader(Arc<SharedState>);
+
+struct SharedState {
+    database_path: PathBuf,
+    recent: Mutex<RecentEntries>,
+    /// `None` once closed. Each read holds the read lock, so closing waits for it.
+    pool: RwLock<Option<Mutex<Vec<Connection>>>>,
+    removal_count: AtomicU64,
+}
+
+/// How the database's pages are used, in bytes.
+pub(crate) struct DatabaseUsage {
+    pub used_bytes: u64,
+    pub free_bytes: u64,
+    pub board_bytes: u64,
+    pub other_pair_bytes: u64,
+}
+
+impl DiskReader {
+    pub(super) fn new(database_path: PathBuf, recent: RecentEntries) -> Self {
+        let pool = RwLock::new(Some(Mutex::default()));
+        Self(Arc::new(SharedState {
+            database_path,
+            recent: Mutex::new(recent),
+            pool,
+            removal_count: 0.into(),
+        }))
+    }
+
+    /// Must follow the database commit. Entries only move from `recent` to the blocks, so a scan that
+    /// pairs an older `recent` with newer blocks misses none.
+    pub(super) fn publish(&self, recent: RecentEntries) {
+        let _previous = std::mem::replace(&mut *self.0.recent.lock(), recent);
+    }
+
+    pub(super) fn count_removal(&self) {
+        self.0.removal_count.fetch_add(1, Ordering::SeqCst);
+    }
+
+    pub(super) fn close(&self) {
+        *self.0.pool.write() = None;
+    }
+
+    /// Closes the idle connections, which frees their page caches.
+    pub(crate) fn release_memory(&self) {
+        if let Some(pool) = &*self.0.pool.read() {
+            pool.lock().clear();
+        }
+    }
+
+    pub(crate) fn measure_usage(&self) -> Result<DatabaseUsage, StoreError> {
+        self.with_connection(|connection| {
+            let free_bytes = get_free_length(connection)?;
+            let measure = |table: Table| pairs::measure_table(connection, table as u8);
+            let other_tables = [Table::State, Table::Journal, Table::Requests, Table::Baselines];
+            Ok(DatabaseUsage {
+                used_bytes: get_database_length(connection)?.saturating_sub(free_bytes),
+                free_bytes,
+                board_bytes: measure(Table::Boards)?,
+                other_pair_bytes: other_tables.into_iter().map(measure).sum::<DiskResult<u64>>()?,
+            })
+        })
+    }
+
+    fn with_connection<T>(&self, read: impl FnOnce(&Connection) -> DiskResult<T>) -> Result<T, StoreError> {
+        let pool = self.0.pool.read();
+        let pool = pool.as_ref().ok_or_else(|| DiskError(StoreError::Io("the store is closed".into())))?;
+        let idle_connection = pool.lock().pop();
+        let connection = idle_connection.map_or_else(|| connect_reader(&self.0.database_path), Ok)?;
+        let result = read(&connection);
+        pool.lock().push(connection);
+        Ok(result?)
+    }
+}
+
+impl StoreReader for DiskReader {
+    fn scan_entries(
+        &self,
+        ranges: &[DotRange],
+        visit: &mut dyn FnMut(EntryRef<'_>),
+    ) -> Result<(), StoreError> {
+        let recent = self.0.recent.lock().clone();
+        self.with_connection(|connection| recent.scan_entries(connection, ranges, visit))
+    }
+
+    fn get_value(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.with_connection(|connection| read_table_value(connection, table, key))
+    }
+
+    fn get_removal_count(&self) -> u64 {
+        self.0.removal_count.load(Ordering::SeqCst)
+    }
+}

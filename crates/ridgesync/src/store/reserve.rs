@@ -1,0 +1,45 @@
+//! Disk space that is set aside, because deleting rows also writes to the write-ahead log.
+
+use std::fs::File;
+use std::io;
+use std::path::Path;
+
+use crate::files::open_private_file;
+
+const MIN_LENGTH: u64 = 512 << 10;
+const MAX_LENGTH: u64 = 64 << 20;
+/// A checkpoint can grow the database by this much.
+const CHECKPOINT_LENGTH: u64 = 6 << 20;
+
+/// A file of allocated, unused blocks.
+pub(super) struct Reserve {
+    file: File,
+    length: u64,
+}
+
+impl Reserve {
+    pub(super) fn open(path: &Path) -> io::Result<Self> {
+        let file = open_private_file(path)?;
+        Ok(Self { length: file.metadata()?.len(), file })
+    }
+
+    /// Grows to the space that deleting everything from a database of `database_length` bytes takes.
+    pub(super) fn grow(&mut self, database_length: u64) -> io::Result<()> {
+        let needed = MIN_LENGTH + database_length.min(CHECKPOINT_LENGTH) + database_length / 8;
+        let needed = needed.min(MAX_LENGTH).next_multiple_of(MIN_LENGTH);
+        if self.length < needed {
+            match fs4::FileExt::allocate(&self.file, needed) {
+                // Without `fallocate` the store works, with no reserve.
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
+                result => result.inspect_err(|_| drop(self.file.set_len(self.length)))?,
+            }
+            self.length = needed;
+        }
+        Ok(())
+    }
+
+    pub(super) fn release(&mut self) -> io::Result<()> {
+        self.length = 0;
+        self.file.set_len(0)
+    }
+}

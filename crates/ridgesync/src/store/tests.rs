@@ -1,0 +1,320 @@
+//! The store against an in-memory model, and against damaged files.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use ridgesync_core::{Dot, DotSet, Stamp, WriterId};
+use tempfile::{TempDir, tempdir};
+
+use super::block::Block;
+use super::recent::CommitRecord;
+use super::*;
+
+const DEVICE: DeviceId = DeviceId(0);
+const WRITER_COUNT: u64 = 40;
+const TABLES: [Table; 3] = [Table::State, Table::Boards, Table::Requests];
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Model {
+    entries: BTreeMap<Dot, Entry>,
+    values: BTreeMap<(Table, Vec<u8>), Vec<u8>>,
+}
+
+impl Model {
+    fn read(store: &DiskStore) -> Result<Self, StoreError> {
+        let entries = scan(store, &list_all_ranges())?.into_iter().map(|entry| (entry.dot, entry)).collect();
+        let mut values = BTreeMap::new();
+        for table in TABLES {
+            store.scan_table(table, &mut |key, value| {
+                drop(values.insert((table, key.to_vec()), value.to_vec()))
+            })?;
+        }
+        Ok(Self { entries, values })
+    }
+
+    fn select(&self, dots: &DotSet) -> Vec<Entry> {
+        self.entries.values().filter(|entry| dots.contains(entry.dot)).cloned().collect()
+    }
+
+    /// Makes the same random write to the model and to `store`.
+    fn write_randomly(&mut self, store: &mut DiskStore, random: &mut StdRng) {
+        let (table, key) = (TABLES[random.random_range(0..3)], vec![random.random_range(0..20)]);
+        match random.random_range(0..20) {
+            0..10 => {
+                let max_length = [20, 300, 300, 3000][random.random_range(0..4)];
+                let dots = generate_dots(random);
+                let entries: Vec<_> = dots
+                    .iter()
+                    .map(|dot| build_entry(dot, random.random(), random.random_range(1..max_length)))
+                    .collect();
+                store.put_entries(&entries).unwrap();
+                self.entries.extend(entries.into_iter().map(|entry| (entry.dot, entry)));
+            }
+            10..13 => {
+                let dots = generate_dots(random);
+                store.remove_entries(dots.ranges()).unwrap();
+                self.entries.retain(|&dot, _| !dots.contains(dot));
+            }
+            13..17 => {
+                let value = vec![random.random(); random.random_range(0..6000)];
+                store.put_value(table, &key, Some(&value)).unwrap();
+                self.values.insert((table, key), value);
+            }
+            17..19 => {
+                store.put_value(table, &key, None).unwrap();
+                self.values.remove(&(table, key));
+            }
+            _ => {
+                store.clear_table(table).unwrap();
+                self.values.retain(|(other_table, _), _| *other_table != table);
+            }
+        }
+    }
+}
+
+fn build_entry(dot: Dot, stamp: u64, length: usize) -> Entry {
+    let body: Vec<u8> = (stamp | 1).to_le_bytes().into_iter().cycle().take(length).collect();
+    Entry { dot, stamp: Stamp(stamp), body: body.into() }
+}
+
+fn generate_dots(random: &mut StdRng) -> DotSet {
+    let max_span = [1, 4, 300][random.random_range(0..3)];
+    let generate_range = |random: &mut StdRng| {
+        let (writer, first) = (WriterId(random.random_range(0..WRITER_COUNT)), random.random_range(1..300));
+        DotRange { writer, first, last: first + random.random_range(0..max_span) }
+    };
+    (0..random.random_range(1..30)).map(|_| generate_range(random)).collect()
+}
+
+fn list_all_ranges() -> Vec<DotRange> {
+    (0..WRITER_COUNT).map(|writer| DotRange::up_to(Dot::new(WriterId(writer), Dot::MAX_SEQUENCE))).collect()
+}
+
+fn scan(reader: &dyn StoreReader, ranges: &[DotRange]) -> Result<Vec<Entry>, StoreError> {
+    let mut entries = Vec::new();
+    reader.scan_entries(ranges, &mut |entry| entries.push(entry.to_entry()))?;
+    Ok(entries)
+}
+
+fn open_store(directory: &TempDir) -> DiskStore {
+    DiskStore::open(directory.path(), DEVICE).unwrap()
+}
+
+fn get_database_path(directory: &TempDir) -> std::path::PathBuf {
+    directory.path().join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME)
+}
+
+#[test]
+fn random_operations_match_the_model() {
+    for seed in 0..6 {
+        let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(seed));
+        let mut store = open_store(&directory);
+        let (mut staged, mut committed) = (Model::default(), Model::default());
+        for step in 0..250 {
+            staged.write_randomly(&mut store, &mut random);
+            let dots = generate_dots(&mut random);
+            assert!(scan(&store, dots.ranges()).unwrap() == staged.select(&dots), "seed {seed}, step {step}");
+            assert!(scan(&store.reader(), dots.ranges()).unwrap() == committed.select(&dots), "seed {seed}");
+            match random.random_range(0..20) {
+                0..10 => {
+                    store.commit().unwrap();
+                    committed = staged.clone();
+                    if random.random_bool(0.1) {
+                        store.merge_recent_entries().unwrap();
+                    }
+                    continue;
+                }
+                10 => store.roll_back(),
+                11 => {
+                    drop(store);
+                    store = open_store(&directory);
+                }
+                _ => continue,
+            }
+            staged = committed.clone();
+            assert!(Model::read(&store).unwrap() == committed, "seed {seed}, step {step}");
+        }
+        store.check_integrity().unwrap();
+    }
+}
+
+#[test]
+fn scattered_writes_keep_the_replay_bounded() {
+    let directory = tempdir().unwrap();
+    let mut store = open_store(&directory);
+    let dots = |sequence| (1..=2000).map(move |device| Dot::new(WriterId(device << 32), sequence));
+    for sequence in 1..=60 {
+        store.put_entries(&dots(sequence).map(|dot| build_entry(dot, 7, 100)).collect::<Vec<_>>()).unwrap();
+        store.commit().unwrap();
+        assert!(store.get_replay_length() < 6 << 20, "{} bytes to replay", store.get_replay_length());
+    }
+    drop(store);
+    assert_eq!(
+        scan(&open_store(&directory), DotSet::from_prefixes(dots(60)).ranges()).unwrap().len(),
+        120_000
+    );
+}
+
+#[test]
+fn concurrent_scans_miss_nothing_while_entries_move() {
+    let directory = tempdir().unwrap();
+    let mut store = open_store(&directory);
+    let (reader, is_finished) = (store.reader(), AtomicBool::new(false));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            let mut previous_count = 0;
+            while !is_finished.load(Ordering::Relaxed) {
+                let entries = scan(&reader, &list_all_ranges()).unwrap();
+                assert!(entries.is_sorted_by(|left, right| left.dot < right.dot));
+                let dots: DotSet = entries.iter().map(|entry| entry.dot).collect();
+                assert!(dots.is_vector() && entries.len() >= previous_count);
+                previous_count = entries.len();
+            }
+        });
+        for sequence in 1..200 {
+            let dots = (0..WRITER_COUNT).map(|writer| Dot::new(WriterId(writer), sequence));
+            store.put_entries(&dots.map(|dot| build_entry(dot, 3, 200)).collect::<Vec<_>>()).unwrap();
+            store.commit().unwrap();
+            if sequence % 7 == 0 {
+                store.merge_recent_entries().unwrap();
+            }
+        }
+        is_finished.store(true, Ordering::Relaxed);
+    });
+}
+
+#[test]
+fn a_damaged_run_is_reported_until_its_range_is_removed() {
+    let directory = tempdir().unwrap();
+    let mut store = open_store(&directory);
+    let entries: Vec<_> =
+        (1..4).map(|writer| build_entry(Dot::new(WriterId(writer), 1), writer << 40, 64)).collect();
+    store.put_entries(&entries).unwrap();
+    store.commit().unwrap();
+    store.merge_recent_entries().unwrap();
+    drop(store);
+    let mut bytes = fs::read(get_database_path(&directory)).unwrap();
+    while let Some(index) = bytes.windows(64).position(|window| window == entries[1].body) {
+        bytes[index + 9] ^= 1;
+    }
+    fs::write(get_database_path(&directory), bytes).unwrap();
+
+    let mut store = open_store(&directory);
+    let damaged_range = DotRange::from(entries[1].dot);
+    assert_eq!(scan(&store, &[entries[2].dot.into()]).unwrap(), entries[2..]);
+    // Rewriting the block must neither drop the run silently nor give it a valid checksum.
+    store.remove_entries(&[entries[0].dot.into()]).unwrap();
+    assert_eq!(scan(&store, &list_all_ranges()), Err(StoreError::DamagedEntries(damaged_range)));
+    store.remove_entries(&[damaged_range]).unwrap();
+    assert_eq!(scan(&store, &list_all_ranges()).unwrap(), entries[2..]);
+}
+
+#[test]
+fn a_newer_format_is_refused_and_left_unchanged() {
+    let directory = tempdir().unwrap();
+    drop(open_store(&directory));
+    let path = get_database_path(&directory);
+    Connection::open(&path).unwrap().pragma_update(None, "user_version", 9 << 16 | 9).unwrap();
+    let bytes = fs::read(&path).unwrap();
+    let error = DiskStore::open(directory.path(), DEVICE).err().unwrap();
+    assert!(matches!(error, Error::UnsupportedFormat { found: 9, .. }), "{error}");
+    assert!(fs::read(&path).unwrap() == bytes);
+}
+
+#[test]
+fn mutated_files_never_give_a_wrong_answer() {
+    run_mutation_campaign(1, 400);
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn mutated_files_never_give_a_wrong_answer_in_a_long_campaign() {
+    (2..42).for_each(|seed| run_mutation_campaign(seed, 2500));
+}
+
+/// Flips a byte or truncates the database. Reading it must give the model or report damage.
+fn run_mutation_campaign(seed: u64, mutation_count: usize) {
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(seed));
+    let (mut store, mut model) = (open_store(&directory), Model::default());
+    while model.entries.len() < 300 || model.values.len() < 5 {
+        model.write_randomly(&mut store, &mut random);
+        store.commit().unwrap();
+    }
+    store.merge_recent_entries().unwrap();
+    drop(store);
+    let path = get_database_path(&directory);
+    let original = fs::read(&path).unwrap();
+    let mut detected_count = 0;
+    for mutation_index in 0..mutation_count {
+        let mut bytes = original.clone();
+        // Page headers and cell pointers are a small share of the bytes, so they are picked on purpose.
+        let page_offset = random.random_range(0..bytes.len()) / 4096 * 4096;
+        let max_offset = [12, 128, 4096][random.random_range(0..3)];
+        let offset = page_offset + random.random_range(0..max_offset);
+        match mutation_index % 20 {
+            0 => bytes.truncate(offset),
+            _ => bytes[offset] ^= 1 << random.random_range(0..8),
+        }
+        for extension in ["db-wal", "db-shm"] {
+            let _ = fs::remove_file(path.with_extension(extension));
+        }
+        fs::write(&path, bytes).unwrap();
+        let context = format!("seed {seed}, mutation {mutation_index} at offset {offset}");
+        match DiskStore::open(directory.path(), DEVICE).and_then(|store| Ok(Model::read(&store)?)) {
+            Ok(found) => assert!(found == model, "{context}: wrong answer"),
+            Err(Error::Store(StoreError::Damaged(_) | StoreError::DamagedEntries(_))) => detected_count += 1,
+            Err(error) => panic!("{context}: {error}"),
+        }
+        if mutation_index % 10 == 0 {
+            let damaged_store = DamagedStore::open(path.parent().unwrap());
+            let check_entries = |entries: Vec<Entry>| {
+                assert!(
+                    entries
+                        .iter()
+                        .all(|entry| *entry == build_entry(entry.dot, entry.stamp.0, entry.body.len()))
+                );
+                Ok(())
+            };
+            damaged_store.scan_entries(check_entries).unwrap();
+        }
+    }
+    assert!(detected_count > mutation_count / 10, "only {detected_count} mutations hit live data");
+}
+
+#[test]
+fn the_mirror_skips_only_a_damaged_record() {
+    let records =
+        [1, 2, 3].map(|id| MirrorRecord::Joined { board: ridgesync_core::BoardId(id), name: Some("a") });
+    let mut bytes = Vec::new();
+    records.iter().for_each(|record| record.encode(&mut bytes));
+    let record_length = bytes.len() / 3;
+    for offset in record_length..2 * record_length {
+        let mut damaged = bytes.clone();
+        damaged[offset] ^= 0x10;
+        assert_eq!(decode_mirror(&damaged).collect::<Vec<_>>(), [records[0].clone(), records[2].clone()]);
+    }
+}
+
+proptest! {
+    /// The checksum is made valid, so that the bytes reach the parsers behind it.
+    #[test]
+    fn decoders_yield_only_ascending_entries(
+        header in prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..80),
+        payload in prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..80),
+    ) {
+        let mut bytes = Vec::new();
+        block::write_checksummed(&mut bytes, &header);
+        bytes.extend_from_slice(&payload);
+        if let Ok(block) = Block::decode(&bytes) {
+            prop_assert!(block.runs.is_sorted_by(|left, right| left.range.last_dot() < right.range.last_dot()));
+        }
+        let updates: Vec<_> = CommitRecord::decode(&bytes).iter().flat_map(CommitRecord::updates).collect();
+        for (writer, run) in updates.into_iter().chain([(WriterId(1), &payload[..])]) {
+            prop_assert!(run::decode_run(writer, run).map(|entry| entry.dot).is_sorted_by(|a, b| a < b));
+        }
+    }
+}
