@@ -6,7 +6,10 @@ use crate::scenario::Scenario;
 
 /// A subcommand of `ridgesync fleet`.
 #[derive(Debug, clap::Subcommand)]
+#[allow(clippy::large_enum_variant)]
 pub enum FleetCommand {
+    /// Write a seeded scenario. The defaults are the mission's figures.
+    Generate(crate::generate::GenerateArguments),
     /// Check that a scenario is well formed, and print its size.
     Validate {
         /// The scenario: .jsonl or .jsonl.zst.
@@ -17,6 +20,7 @@ pub enum FleetCommand {
 /// Runs `command`. It blocks, so call it outside an async runtime. A violated promise is an error.
 pub fn run_command(command: FleetCommand) -> anyhow::Result<()> {
     match command {
+        FleetCommand::Generate(arguments) => crate::generate::write_scenario(&arguments),
         FleetCommand::Validate { scenario } => Scenario::read(&scenario).map(|valid| println!("{valid}")),
     }
 }

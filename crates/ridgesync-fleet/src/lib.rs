@@ -1,5 +1,6 @@
 //! Scenarios, the process runner, the simulator, the history checker and reports.
 
 pub mod command;
+pub mod generate;
 pub mod run;
 pub mod scenario;

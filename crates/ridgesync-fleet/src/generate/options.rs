@@ -1,0 +1,181 @@
+//! The parameters of the generator.
+
+use anyhow::{Result, ensure};
+use clap::{Args, FromArgMatches};
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use super::random::Random;
+
+/// What to generate. The defaults are the mission's figures.
+#[derive(Clone, Debug, Args)]
+pub struct GenerateOptions {
+    /// The same seed and options give the same scenario.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Hours with writes and faults. A fault-free phase follows, in which all devices meet headquarters.
+    #[arg(long, default_value_t = 96.0)]
+    pub hours: f64,
+    /// The number of tablets, from 2 to 100,000. Forty crews share an incident and its satellite link.
+    #[arg(long, default_value_t = 4000)]
+    pub tablets: usize,
+    /// Tablets in a crew.
+    #[arg(long, default_value_t = 5)]
+    pub tablets_per_crew: usize,
+    /// The number of boards [default: 5 for each tablet].
+    #[arg(long)]
+    pub boards: Option<usize>,
+    /// The mean number of boards on a tablet [default: 400, or 40% of the boards if that is fewer].
+    #[arg(long)]
+    pub boards_per_tablet: Option<usize>,
+    /// Items on a board at the start, at least 2. A quarter are supplies.
+    #[arg(long, default_value_t = 100)]
+    pub items_per_board: usize,
+    /// Mean transactions of a tablet in a day.
+    #[arg(long, default_value_t = 75.0)]
+    pub transactions_per_day: f64,
+    /// Mean joins and leaves of a crew in a day.
+    #[arg(long, default_value_t = 2.5)]
+    pub replica_changes_per_day: f64,
+    /// How often in a day a crew leaves all its boards and joins those of another incident.
+    #[arg(long, default_value_t = 0.0)]
+    pub reassignments_per_day: f64,
+    /// The number of archives, at most 2. With none, headquarters is a relay without boards.
+    #[arg(long, default_value_t = 1)]
+    pub archives: usize,
+    /// Give each camp a gateway without boards, which alone uses the satellite link.
+    #[arg(long)]
+    pub gateways: bool,
+    /// Devices without boards that travel between crews and headquarters.
+    #[arg(long, default_value_t = 0)]
+    pub couriers: usize,
+    /// The share of a crew's boards that belong to its incident, from 0 to 1.
+    #[arg(long, default_value_t = 0.95)]
+    pub locality: f64,
+    /// Boards that every tablet stores, and that take --hot-share of the writes.
+    #[arg(long, default_value_t = 0)]
+    pub hot_boards: usize,
+    /// The share of the writes that goes to the hot boards, from 0 to 1.
+    #[arg(long, default_value_t = 0.05)]
+    pub hot_share: f64,
+    /// Use UUIDs as item ids.
+    #[arg(long)]
+    pub uuid_ids: bool,
+    /// Write more and longer notes, and draw notes and titles from a vocabulary of 200,000 words.
+    #[arg(long)]
+    pub free_text: bool,
+    /// The share of transactions that delete an item or create a deleted one anew, from 0 to 1.
+    #[arg(long, default_value_t = 0.0)]
+    pub delete_share: f64,
+    /// Multiplies the rate of Wi-Fi meetings and camp passes.
+    #[arg(long, default_value_t = 1.0)]
+    pub meeting_rate: f64,
+    /// The mean satellite window of a camp pass, in seconds.
+    #[arg(long, default_value_t = 240.0)]
+    pub window_s: f64,
+    /// The relay budget of every tablet [default: the engine's].
+    #[arg(long)]
+    pub relay_budget_bytes: Option<u64>,
+    /// The length of one outage of all satellite links, in the middle of --hours.
+    #[arg(long, default_value_t = 0.0)]
+    pub satellite_outage_hours: f64,
+    /// Mean faults of a device in a day, of all seven kinds.
+    #[arg(long, default_value_t = 0.0)]
+    pub faults_per_day: f64,
+    /// Let the first archive be restored and wiped too, which can destroy the last copy of an entry.
+    #[arg(long)]
+    pub archive_data_loss: bool,
+}
+
+impl Default for GenerateOptions {
+    fn default() -> Self {
+        let matches = Self::augment_args(clap::Command::new("generate")).get_matches_from(["generate"]);
+        Self::from_arg_matches(&matches).expect("every option has a default")
+    }
+}
+
+impl GenerateOptions {
+    /// Random options for 3 to 8 devices and about 20 to 150 transactions, with every kind of variation.
+    pub fn draw_tiny(seed: u64) -> Self {
+        let random = &mut Random::seed_from_u64(seed);
+        let hours = *[2.0, 12.0, 48.0, 240.0].choose(random).expect("the list is not empty");
+        let tablets = random.random_range(2..=5);
+        let per_day = 24.0 / hours;
+        let boards = random.random_range(2..=6);
+        Self {
+            seed,
+            hours,
+            tablets,
+            tablets_per_crew: random.random_range(1..=2),
+            boards: Some(boards),
+            boards_per_tablet: Some(random.random_range(1..=boards.min(4))),
+            items_per_board: random.random_range(2..=12),
+            transactions_per_day: random.random_range(20.0..150.0) * per_day / tablets as f64,
+            replica_changes_per_day: random.random_range(0.0..4.0) * per_day,
+            reassignments_per_day: if random.random_bool(0.2) { 0.5 * per_day } else { 0.0 },
+            archives: [0, 1, 1, 2][random.random_range(0..4)],
+            gateways: tablets < 5 && random.random_bool(0.2),
+            couriers: usize::from(random.random_bool(0.3)),
+            locality: random.random(),
+            hot_boards: usize::from(random.random_bool(0.2)),
+            hot_share: 0.3,
+            uuid_ids: random.random_bool(0.3),
+            free_text: random.random_bool(0.3),
+            delete_share: if random.random_bool(0.5) { 0.15 } else { 0.0 },
+            meeting_rate: random.random_range(1.0..5.0) * per_day,
+            window_s: [4.0, 10.0, 60.0, 240.0][random.random_range(0..4)],
+            relay_budget_bytes: [None, None, Some(0), Some(2000)][random.random_range(0..4)],
+            satellite_outage_hours: if random.random_bool(0.2) { hours / 2.0 } else { 0.0 },
+            faults_per_day: if random.random_bool(0.75) {
+                random.random_range(0.0..3.0) * per_day
+            } else {
+                0.0
+            },
+            archive_data_loss: false,
+        }
+    }
+
+    pub(super) fn board_count(&self) -> usize {
+        self.boards.unwrap_or(self.tablets * 5)
+    }
+
+    pub(super) fn mean_boards_per_tablet(&self) -> usize {
+        self.boards_per_tablet.unwrap_or((self.board_count() * 2 / 5).clamp(1, 400))
+    }
+
+    /// The length of the phase with writes and faults.
+    pub(super) fn active_duration_s(&self) -> f64 {
+        self.hours * super::HOUR_S
+    }
+
+    pub(super) fn validate(&self) -> Result<()> {
+        check_range("tablets", self.tablets as f64, 2.0, 100_000.0)?;
+        let board_count = self.board_count() as f64;
+        let ranges = [
+            ("hours", self.hours, 0.01, 100_000.0),
+            ("tablets-per-crew", self.tablets_per_crew as f64, 1.0, 100.0),
+            ("boards", board_count, 1.0, 1e6),
+            ("boards-per-tablet", self.mean_boards_per_tablet() as f64, 1.0, board_count),
+            ("items-per-board", self.items_per_board as f64, 2.0, 1e6),
+            ("transactions-per-day", self.transactions_per_day, 0.0, 1e6),
+            ("replica-changes-per-day", self.replica_changes_per_day, 0.0, 1e4),
+            ("reassignments-per-day", self.reassignments_per_day, 0.0, 1e3),
+            ("archives", self.archives as f64, 0.0, 2.0),
+            ("couriers", self.couriers as f64, 0.0, 1e4),
+            ("locality", self.locality, 0.0, 1.0),
+            ("hot-boards", self.hot_boards as f64, 0.0, board_count),
+            ("hot-share", self.hot_share, 0.0, 1.0),
+            ("delete-share", self.delete_share, 0.0, 1.0),
+            ("meeting-rate", self.meeting_rate, 0.001, 1e4),
+            ("window-s", self.window_s, 0.1, 1e5),
+            ("satellite-outage-hours", self.satellite_outage_hours, 0.0, self.hours),
+            ("faults-per-day", self.faults_per_day, 0.0, 1e4),
+        ];
+        ranges.into_iter().try_for_each(|(name, value, low, high)| check_range(name, value, low, high))
+    }
+}
+
+fn check_range(name: &str, value: f64, low: f64, high: f64) -> Result<()> {
+    ensure!((low..=high).contains(&value), "--{name} {value} is outside the range {low} to {high}");
+    Ok(())
+}
