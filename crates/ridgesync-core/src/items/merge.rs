@@ -38,8 +38,12 @@ impl<'a> SlotData<'a> {
             self.is_due = false;
         } else if has_location_changed || (has_content_changed && !self.is_shown(board)) {
             // A slot that names no other board has nobody to inform.
-            self.is_due = self.locations.iter().any(|location| location.board.is_some_and(|id| id != board));
+            self.is_due = self.names_other_board(board);
         }
+    }
+
+    pub(super) fn names_other_board(&self, board: BoardId) -> bool {
+        self.locations.iter().any(|location| location.board.is_some_and(|id| id != board))
     }
 
     /// Merges keys into the location map. Returns whether a stamp changed.

@@ -127,6 +127,18 @@ fn create_of_a_moved_id_is_refused_or_replaces_the_task() {
 }
 
 #[test]
+fn creates_on_two_boards_that_held_the_id_become_one_item() {
+    let mut network = create_network();
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(2, &[delete_item(X, "t")]);
+    network.converge();
+    network.commit(2, &[create_task(X, "t", &[("b", 2)])]);
+    network.commit(3, &[create_task(Y, "t", &[("c", 3)])]);
+    network.converge();
+    network.assert_task("t", Y, json!({"b": 2, "c": 3}));
+}
+
+#[test]
 fn move_onto_a_copy_of_the_same_id_merges_both() {
     let mut network = create_network();
     network.commit(3, &[create_task(Y, "t", &[("b", 2)])]);

@@ -10,6 +10,7 @@ use serde_json::json;
 
 use crate::network::*;
 
+type OperationBuilder<'a> = &'a dyn Fn(usize) -> Vec<Operation>;
 type Model = BTreeMap<String, (BoardId, Item)>;
 
 fn run_on_model(model: &mut Model, operation: &Operation) -> Result<(), &'static str> {
@@ -108,7 +109,7 @@ fn each_limit_admits_its_value_and_names_the_next() {
     let add_counter =
         |index: usize| Operation::Add { board: X, item: "s".into(), counter: index.to_string(), delta: 1 };
     let half = limits::MAX_ITEM_LENGTH / 2;
-    let cases: [(usize, &dyn Fn(usize) -> Vec<Operation>); 8] = [
+    let cases: [(usize, OperationBuilder<'_>); 8] = [
         (limits::MAX_ID_LENGTH, &|length| vec![create_task(X, &create_text(length), &[])]),
         (limits::MAX_NAME_LENGTH, &|length| vec![set_text(&create_text(length), 0)]),
         (limits::MAX_VALUE_LENGTH, &|length| vec![set_text("a", length)]),
