@@ -2,5 +2,6 @@
 
 pub mod command;
 pub mod generate;
+pub mod prepare;
 pub mod run;
 pub mod scenario;

@@ -9,7 +9,9 @@ use smallvec::SmallVec;
 
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
-use super::{BoardMap, Effect, ItemKind, Location, Operation, OperationError, SliceOperation, Slot, Value, ValueRef};
+use super::{
+    BoardMap, Effect, ItemKind, Location, Operation, OperationError, SliceOperation, Slot, Value, ValueRef,
+};
 use crate::{BoardId, Stamp};
 
 /// The slices of a transaction with `stamp`, ascending by board. `stamp` must exceed every stamp in `boards`.

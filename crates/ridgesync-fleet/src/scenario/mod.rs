@@ -2,6 +2,7 @@
 //!
 //! In memory, links, devices and boards go by their index in declaration order.
 
+mod convert;
 mod line;
 mod operation;
 mod reader;
@@ -12,6 +13,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub use convert::resolve_picks_on_boards;
 pub use operation::{Action, ItemSelector, Operation, ResolvedOperation, resolve_picks};
 pub use value::{Counters, Fields, Pairs, Scalar, Text};
 
