@@ -12,8 +12,30 @@ const MAX_CHUNK_LENGTH: usize = 128;
 /// A general persistent map would store each id a second time as its key, in half-empty nodes.
 #[derive(Clone, Default)]
 pub(super) struct SlotList {
-    chunks: Arc<Vec<Arc<Vec<Slot>>>>,
+    chunks: Arc<Vec<Arc<Vec<KeyedSlot>>>>,
     length: usize,
+}
+
+/// A slot with the first bytes of its id, so that a search seldom follows a pointer into cold memory.
+#[derive(Clone)]
+struct KeyedSlot {
+    prefix: u64,
+    slot: Slot,
+}
+
+impl KeyedSlot {
+    fn new(slot: Slot) -> Self {
+        Self { prefix: extract_prefix(slot.id_bytes()), slot }
+    }
+}
+
+/// The first 8 bytes of `id`, padded with zeros. A smaller prefix implies a smaller id.
+#[inline]
+fn extract_prefix(id: &[u8]) -> u64 {
+    match id.first_chunk() {
+        Some(bytes) => u64::from_be_bytes(*bytes),
+        None => id.iter().zip((0..8).rev()).map(|(&byte, index)| u64::from(byte) << (8 * index)).sum(),
+    }
 }
 
 /// Where an id is in a [`SlotList`], or where it would be inserted.
@@ -31,10 +53,13 @@ impl SlotList {
 
     #[inline]
     pub fn find(&self, id: &[u8]) -> Position {
+        let prefix = extract_prefix(id);
+        let compare =
+            |other: &KeyedSlot| other.prefix.cmp(&prefix).then_with(|| other.slot.id_bytes().cmp(id));
         let later_chunks = self.chunks.get(1..).unwrap_or_default();
-        let chunk_index = later_chunks.partition_point(|chunk| chunk[0].id_bytes() <= id);
+        let chunk_index = later_chunks.partition_point(|chunk| compare(&chunk[0]).is_le());
         let chunk = self.chunks.get(chunk_index).map_or(&[][..], |chunk| chunk);
-        let result = chunk.binary_search_by(|slot| slot.id_bytes().cmp(id));
+        let result = chunk.binary_search_by(compare);
         Position {
             chunk_index,
             slot_index: result.unwrap_or_else(|index| index),
@@ -44,7 +69,7 @@ impl SlotList {
 
     #[inline]
     pub fn get(&self, position: Position) -> Option<&Slot> {
-        position.is_occupied.then(|| &self.chunks[position.chunk_index][position.slot_index])
+        position.is_occupied.then(|| &self.chunks[position.chunk_index][position.slot_index].slot)
     }
 
     /// Replaces or inserts `slot`. `position` must come from [`SlotList::find`] for its id.
@@ -56,13 +81,13 @@ impl SlotList {
         let chunks = Arc::make_mut(&mut self.chunks);
         let chunk = Arc::make_mut(&mut chunks[position.chunk_index]);
         if position.is_occupied {
-            chunk[position.slot_index] = slot;
+            chunk[position.slot_index].slot = slot;
             return;
         }
         if chunk.len() == chunk.capacity() {
             chunk.reserve_exact(8);
         }
-        chunk.insert(position.slot_index, slot);
+        chunk.insert(position.slot_index, KeyedSlot::new(slot));
         self.length += 1;
         if chunk.len() > MAX_CHUNK_LENGTH {
             let upper_half = chunk.split_off(MAX_CHUNK_LENGTH / 2);
@@ -75,24 +100,28 @@ impl SlotList {
     pub fn push(&mut self, slot: Slot) {
         let chunks = Arc::make_mut(&mut self.chunks);
         match chunks.last_mut().filter(|chunk| chunk.len() < MAX_CHUNK_LENGTH) {
-            Some(chunk) => Arc::make_mut(chunk).push(slot),
-            None => chunks.push(Arc::new(vec![slot])),
+            Some(chunk) => Arc::make_mut(chunk).push(KeyedSlot::new(slot)),
+            None => chunks.push(Arc::new(vec![KeyedSlot::new(slot)])),
         }
         self.length += 1;
     }
 
     pub fn last(&self) -> Option<&Slot> {
-        self.chunks.last()?.last()
+        Some(&self.chunks.last()?.last()?.slot)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Slot> + Clone {
-        self.chunks.iter().flat_map(|chunk| chunk.iter())
+        self.chunks.iter().flat_map(|chunk| chunk.iter()).map(|keyed| &keyed.slot)
     }
 
     /// The slots whose id is at least `start`.
     pub fn iter_from(&self, start: &[u8]) -> impl Iterator<Item = &Slot> + use<'_> {
         let position = self.find(start);
-        self.chunks[position.chunk_index..].iter().flat_map(|chunk| chunk.iter()).skip(position.slot_index)
+        self.chunks[position.chunk_index..]
+            .iter()
+            .flat_map(|chunk| chunk.iter())
+            .skip(position.slot_index)
+            .map(|keyed| &keyed.slot)
     }
 
     pub fn is_same_allocation(&self, other: &Self) -> bool {

@@ -1,5 +1,8 @@
 //! Commits a scenario's transactions as if all devices were always connected, without running them.
 
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
 use ridgesync_core::items::{self, BoardMap, build_slices};
 use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp, WriterId};
 
@@ -21,37 +24,34 @@ pub struct ConnectedFleet<'a> {
     devices: Vec<Author>,
     /// For each board, its holders that commit at least once.
     readers: Vec<Vec<u32>>,
-    /// The causal graph. The first node is the last initial entry.
-    nodes: Vec<Node>,
-    search_count: u32,
 }
 
 struct Author {
     boards: Vec<usize>,
-    last_node: Option<u32>,
-    /// The nodes of the entries that it has shown since its last commit, ascending.
-    shown_nodes: Vec<u32>,
-    /// The last search for dependencies that followed this author's entries.
-    search_mark: u32,
+    last_entry: Option<Rc<Node>>,
+    /// The maximal entries among those that it has shown since its last commit.
+    dependencies: Vec<(Dot, Rc<Node>)>,
 }
 
+/// An entry that a later one may depend on.
 struct Node {
-    dot: Dot,
     stamp: Stamp,
-    /// The dependencies and the writer's previous entry.
-    parents: Box<[u32]>,
-    /// The last search for dependencies that reached this one.
-    search_mark: u32,
+    /// The entry's causal past, itself included, as a sequence number for each device.
+    vector_clock: Vec<u32>,
 }
 
 impl<'a> ConnectedFleet<'a> {
     /// Starts at time 0.
     pub fn new(scenario: &'a Scenario, initial: &InitialBoards) -> Self {
-        let last_entry = initial.entries.last();
-        let (dot, stamp) = last_entry.map_or_else(Default::default, |entry| (entry.dot, entry.stamp));
-        let create_author = |boards| {
-            let shown_nodes = last_entry.map_or_else(Vec::new, |_| vec![0]);
-            Author { boards, last_node: None, shown_nodes, search_mark: 0 }
+        let initial_dependency = initial.entries.last().map(|entry| {
+            let mut vector_clock = vec![0; scenario.devices.len()];
+            vector_clock.push(entry.dot.sequence);
+            (entry.dot, Rc::new(Node { stamp: entry.stamp, vector_clock }))
+        });
+        let create_author = |boards| Author {
+            boards,
+            last_entry: None,
+            dependencies: Vec::from_iter(initial_dependency.clone()),
         };
         let devices: Vec<Author> = scenario.list_initial_boards().into_iter().map(create_author).collect();
         let mut is_author = vec![false; devices.len()];
@@ -72,8 +72,6 @@ impl<'a> ConnectedFleet<'a> {
             start_wall_s: initial.start_wall_s,
             devices,
             readers,
-            search_count: 0,
-            nodes: vec![Node { dot, stamp, parents: Box::default(), search_mark: 0 }],
         }
     }
 
@@ -106,75 +104,45 @@ impl<'a> ConnectedFleet<'a> {
         let resolved = resolve_picks_on_boards(operations, &self.boards, &self.board_ids);
         let operations: Vec<items::Operation> =
             resolved.iter().map(|operation| operation.to_core(&self.board_ids)).collect();
-        let (mut parents, last_node) = (self.find_dependencies(device), self.devices[device].last_node);
-        let mut dependencies: Vec<Dot> = parents.iter().map(|&node| self.nodes[node as usize].dot).collect();
-        dependencies.sort_unstable();
-        parents.extend(last_node);
-        let stamp = (parents.iter().map(|&node| Stamp(self.nodes[node as usize].stamp.0 + 1)))
-            .fold(Stamp::from_seconds(self.start_wall_s + at as u64), Stamp::max);
+        let author = &mut self.devices[device];
+        let parents = || author.last_entry.iter().chain(author.dependencies.iter().map(|(_, node)| node));
+        let wall_stamp = Stamp::from_seconds(self.start_wall_s + at as u64);
+        let stamp = parents().map(|node| Stamp(node.stamp.0 + 1)).fold(wall_stamp, Stamp::max);
         let Ok(slices) = build_slices(&self.boards, &operations, stamp) else {
             self.refused_count += usize::from(!operations.is_empty());
             return None;
         };
+        let mut vector_clock = join_vector_clocks(parents());
+        vector_clock[device] += 1;
         let id = DeviceId(device as u32);
-        let sequence = last_node.map_or(0, |node| self.nodes[node as usize].dot.sequence) + 1;
-        let dot = Dot::new(WriterId::new(id, derive_nonce(id)), sequence);
-        let entry = Entry::new(
-            dot,
-            stamp,
-            Some(&dependencies),
-            slices.iter().map(|(board, slice)| (*board, &slice[..])),
-        );
+        let dot = Dot::new(WriterId::new(id, derive_nonce(id)), vector_clock[device]);
+        let mut dependencies: Vec<Dot> = author.dependencies.drain(..).map(|(dot, _)| dot).collect();
+        dependencies.sort_unstable();
+        let slices = slices.iter().map(|(board, slice)| (*board, &slice[..]));
+        let entry = Entry::new(dot, stamp, Some(&dependencies), slices);
         apply_entry(&mut self.boards, &entry);
 
-        let node = self.nodes.len() as u32;
-        self.nodes.push(Node { dot, stamp, parents: parents.into(), search_mark: 0 });
-        for board in resolved.iter().flat_map(|resolved| resolved.operation.boards()) {
-            for &reader in &self.readers[board] {
-                let shown_nodes = &mut self.devices[reader as usize].shown_nodes;
-                if shown_nodes.last() != Some(&node) {
-                    shown_nodes.push(node);
-                }
+        let node = Rc::new(Node { stamp, vector_clock });
+        let is_concurrent = |dot: &Dot| node.vector_clock[dot.writer.device().0 as usize] < dot.sequence;
+        let boards: BTreeSet<usize> =
+            resolved.iter().flat_map(|resolved| resolved.operation.boards()).collect();
+        for &reader in boards.iter().flat_map(|&board| &self.readers[board]) {
+            let dependencies = &mut self.devices[reader as usize].dependencies;
+            if reader as usize != device && dependencies.last().is_none_or(|(last, _)| *last != dot) {
+                dependencies.retain(|(dot, _)| is_concurrent(dot));
+                dependencies.push((dot, node.clone()));
             }
         }
-        self.devices[device].shown_nodes.clear();
-        self.devices[device].last_node = Some(node);
+        self.devices[device].last_entry = Some(node);
         Some(entry)
     }
+}
 
-    /// Reduces what `device` has shown since its last commit to the entries that no other of them follows.
-    ///
-    /// The search follows only the entries of the authors that `device` has shown, which keeps its cost
-    /// independent of the fleet's size. A path through other authors leaves a redundant dependency.
-    fn find_dependencies(&mut self, device: usize) -> Vec<u32> {
-        self.search_count += 1;
-        let mark = self.search_count;
-        let shown_nodes = std::mem::take(&mut self.devices[device].shown_nodes);
-        for &node in &shown_nodes {
-            let author = self.nodes[node as usize].dot.writer.device();
-            if let Some(author) = self.devices.get_mut(author.0 as usize) {
-                author.search_mark = mark;
-            }
-        }
-        let (mut maximal_nodes, mut stack) = (Vec::new(), Vec::new());
-        for &candidate in shown_nodes.iter().rev() {
-            if self.nodes[candidate as usize].search_mark != mark {
-                maximal_nodes.push(candidate);
-                stack.push(candidate);
-            }
-            while let Some(index) = stack.pop() {
-                let node = &mut self.nodes[index as usize];
-                let author = self.devices.get(node.dot.writer.device().0 as usize);
-                if std::mem::replace(&mut node.search_mark, mark) != mark
-                    && author.is_some_and(|author| author.search_mark == mark)
-                {
-                    stack.extend(node.parents.iter().filter(|&&parent| parent >= shown_nodes[0]));
-                }
-            }
-        }
-        // Every entry follows the initial ones.
-        maximal_nodes.retain(|&node| node != 0 || shown_nodes.len() == 1);
-        self.devices[device].shown_nodes = shown_nodes;
-        maximal_nodes
+/// There is at least one node: a device that can commit depends on the initial entries.
+fn join_vector_clocks<'a>(mut nodes: impl Iterator<Item = &'a Rc<Node>>) -> Vec<u32> {
+    let mut joined = nodes.next().map_or_else(Vec::new, |node| node.vector_clock.clone());
+    for node in nodes {
+        joined.iter_mut().zip(&node.vector_clock).for_each(|(joined, &other)| *joined = other.max(*joined));
     }
+    joined
 }
