@@ -9,9 +9,7 @@ use smallvec::SmallVec;
 
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
-use super::{
-    BoardMap, Effect, ItemKind, Location, Operation, OperationError, SliceOperation, Slot, Value, ValueRef,
-};
+use super::{BoardMap, Effect, ItemKind, Operation, OperationError, SliceOperation, Slot, Value, ValueRef};
 use crate::{BoardId, Stamp};
 
 /// The slices of a transaction with `stamp`, ascending by board. `stamp` must exceed every stamp in `boards`.
@@ -207,14 +205,12 @@ impl<'a> ItemTransaction<'a> {
     fn choose_incarnation(&self, copy: &BoardCopy<'_>) -> (Stamp, bool) {
         let previous = copy.slot.map(Slot::parse).unwrap_or_default();
         let is_replacement = self.copies.iter().any(|copy| copy.slot.and_then(Slot::shown_kind).is_some());
-        let incarnation = match previous.location() {
-            _ if is_replacement => self.stamp,
-            None => Stamp(0),
-            // Concurrent creates after the same delete choose the same incarnation, so they merge.
-            Some(Location { board: None, stamp, .. }) => stamp,
-            Some(_) => self.stamp,
-        };
-        // On a board that held the id before, it may live on, or be created anew as well.
-        (incarnation, !previous.names_other_board(copy.board))
+        // On another board that held the id, it may live on, or have been created anew since.
+        let is_shared = previous.names_other_board(copy.board);
+        if is_shared || is_replacement {
+            return (self.stamp, !is_shared);
+        }
+        // Concurrent creates after the same delete choose the same incarnation, so they merge.
+        (previous.location().map_or(Stamp(0), |deletion| deletion.stamp), true)
     }
 }

@@ -127,7 +127,7 @@ fn create_of_a_moved_id_is_refused_or_replaces_the_task() {
 }
 
 #[test]
-fn creates_on_two_boards_that_held_the_id_become_one_item() {
+fn creates_on_two_boards_that_held_the_id_leave_the_later_one() {
     let mut network = create_network();
     network.commit(0, &[move_task(X, "t", Y)]);
     network.commit(2, &[delete_item(X, "t")]);
@@ -135,7 +135,7 @@ fn creates_on_two_boards_that_held_the_id_become_one_item() {
     network.commit(2, &[create_task(X, "t", &[("b", 2)])]);
     network.commit(3, &[create_task(Y, "t", &[("c", 3)])]);
     network.converge();
-    network.assert_task("t", Y, json!({"b": 2, "c": 3}));
+    network.assert_task("t", Y, json!({"c": 3}));
 }
 
 #[test]

@@ -1,0 +1,78 @@
+# Items and repair
+
+## Problem
+
+A board's items must be a function of the slices applied to it, a task must end on one board although no device may store
+both destinations, 2 million items must fit a simulator that shares them between devices, and the catch-up codec must be able to
+derive the receiver's slots from the sender's.
+
+## Slot representation
+
+One `Arc<[u8]>` per slot, parsed on use, in a two-level copy-on-write vector. Reference scenario: 100 B per slot on average,
+plus the allocation's header and a 24 B entry in the vector. A general persistent map was not built: it needs the id a second
+time as the key.
+
+Applying an operation is bound by cache misses, not by parsing (44 to 106 ns per operation). One tablet's 24,429 operations on
+about 37,000 slots, on a shared 32-core EPYC VM:
+
+| case | ns per operation |
+|---|--:|
+| Entry order, a reader holds a clone of every board | 1,620 to 2,020 |
+| Board by board, a reader holds a clone | 700 |
+| Entry order, no clone | 630 |
+
+The aim was 300 ns, which is missed. Half of `apply_operation`'s own samples are the load in the binary search. Keeping the first
+8 bytes of the id beside the pointer took another tablet's 50,424 operations from 2,400 to 2,700 ns down to 900 to 2,000 ns
+(in a 2 GB heap; the spread is the machine's load).
+
+## Digests without hashes
+
+The starting design keeps the set of stated digests. A slot only grows, so a digest that it has left never comes back, and one flag does the
+same. The flag depends on the order of application: a `set` that loses to the moved fields makes the slot due only
+if it arrives before the move. That costs at most a needless repair after a real concurrent write.
+
+Two additions:
+
+- A slot whose location map names no other board is never due. Without this, a delete with a concurrent `add`, or two creates,
+  would write a repair that only its own board reads.
+- A repair first merges the author's slots on all boards that the map reaches. Otherwise each board that the task passed through holds
+  more than the payload and needs a round of its own.
+
+## Evidence
+
+`tests/items/repair_model.rs`: one task, 5 boards, 8 to 11 devices, up to 80 steps, any causal order, tied stamps. The oracle is the latest
+location and the latest write per field over the clients' operations.
+
+| rule | workload | executions | failures |
+|---|---|--:|---|
+| This one | sequential; concurrent; concurrent with re-creation | 300,000 each | none |
+| Forward along the location only | concurrent | 2,000 | 308 duplicates, 8 lost edits |
+| Merge any two slots that differ | sequential | 200 | 123 write although nothing conflicts |
+
+## Incarnations
+
+| option | result |
+|---|---|
+| Drop values older than the delete | Not built: a late `set` of the old item has a newer stamp, and shows on the new one. |
+| A generation counter | Not built: boards count separately, so a stale higher count on one board would erase a newer item on another. |
+| The create's own stamp | Two concurrent creates would not merge. Used only where other boards held the id. |
+| The stamp of the delete that the creator saw, 0 for a new id | Chosen. It costs no bytes unless an id is reused. |
+
+Wrong guesses that the model found:
+
+1. *A create needs no repair if the creator can follow the task's moves to a delete.* A concurrent move from that last board leaves a
+   duplicate (5 of 2,000 executions, together with a plain bug for boards that are not stored).
+2. *A create needs no repair if its own slot says "deleted".* After a repair two boards say so, and each can create the id (1 of 300,000).
+3. *Such a create can keep the delete's stamp as its incarnation.* Its repair then reached a board with a later, deleted incarnation,
+   whose values replaced the new ones. The sequential model in `tests/items/transactions.rs` found this one.
+
+Now a create whose slot names another board is unstated, and its own stamp is its incarnation. Reusing the id of a task that has moved costs one repair.
+
+An id that is deleted on X, created on Y and moved to X meets its old fields there under the same incarnation 0. The mover sends
+tombstones for them. A new incarnation would be simpler, but would drop an edit on Y that is concurrent with the move. It is still
+used if X held a supply or a later incarnation, and there such an edit is lost.
+
+## Counters
+
+The sum of additions has 128 bits, and reads saturate. A wrapping 64-bit sum also converges, but shows two large deliveries as a
+negative count.
