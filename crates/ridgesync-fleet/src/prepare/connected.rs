@@ -12,12 +12,14 @@ use crate::scenario::{Event, EventKind, Operation, Scenario, resolve_picks_on_bo
 
 /// A fleet in which every device shows each entry on its own boards at once.
 ///
-/// Each device has one writer, whose [`DeviceId`] is the device's index, and keeps its boards of time 0.
+/// A device's [`DeviceId`] is its index, and it keeps its boards of time 0.
 pub struct ConnectedFleet<'a> {
     /// The state of every board.
     pub boards: BoardMap,
     /// The transactions that named a board outside their device's replica set, or that did not fit the items.
     pub refused_count: usize,
+    /// How often a device takes a new writer, evenly over its transactions and at most once for each. Default 0.
+    pub restart_count: u32,
     events: &'a [Event],
     board_ids: Vec<BoardId>,
     start_wall_s: u64,
@@ -28,16 +30,20 @@ pub struct ConnectedFleet<'a> {
 
 struct Author {
     boards: Vec<usize>,
+    transaction_count: u32,
     last_entry: Option<Rc<Node>>,
     /// The maximal entries among those that it has shown since its last commit.
-    dependencies: Vec<(Dot, Rc<Node>)>,
+    dependencies: Vec<Rc<Node>>,
 }
 
 /// An entry that a later one may depend on.
 struct Node {
+    dot: Dot,
     stamp: Stamp,
-    /// The entry's causal past, itself included, as a sequence number for each device.
+    /// The entry's causal past, itself included, as a count of entries for each device.
     vector_clock: Vec<u32>,
+    /// The author's element of `vector_clock`.
+    ordinal: u32,
 }
 
 impl<'a> ConnectedFleet<'a> {
@@ -46,27 +52,29 @@ impl<'a> ConnectedFleet<'a> {
         let initial_dependency = initial.entries.last().map(|entry| {
             let mut vector_clock = vec![0; scenario.devices.len()];
             vector_clock.push(entry.dot.sequence);
-            (entry.dot, Rc::new(Node { stamp: entry.stamp, vector_clock }))
+            Rc::new(Node { dot: entry.dot, stamp: entry.stamp, vector_clock, ordinal: entry.dot.sequence })
         });
         let create_author = |boards| Author {
             boards,
+            transaction_count: 0,
             last_entry: None,
             dependencies: Vec::from_iter(initial_dependency.clone()),
         };
-        let devices: Vec<Author> = scenario.list_initial_boards().into_iter().map(create_author).collect();
-        let mut is_author = vec![false; devices.len()];
+        let mut devices: Vec<Author> =
+            scenario.list_initial_boards().into_iter().map(create_author).collect();
         for event in &scenario.events {
             if let EventKind::Transaction { device, .. } = event.kind {
-                is_author[device] = true;
+                devices[device].transaction_count += 1;
             }
         }
         let mut readers = vec![Vec::new(); scenario.boards.len()];
-        for (index, device) in devices.iter().enumerate().filter(|(index, _)| is_author[*index]) {
+        for (index, device) in devices.iter().enumerate().filter(|(_, device)| device.transaction_count > 0) {
             device.boards.iter().for_each(|&board| readers[board].push(index as u32));
         }
         Self {
             boards: initial.build_boards(),
             refused_count: 0,
+            restart_count: 0,
             events: &scenario.events,
             board_ids: initial.board_ids.clone(),
             start_wall_s: initial.start_wall_s,
@@ -105,7 +113,7 @@ impl<'a> ConnectedFleet<'a> {
         let operations: Vec<items::Operation> =
             resolved.iter().map(|operation| operation.to_core(&self.board_ids)).collect();
         let author = &mut self.devices[device];
-        let parents = || author.last_entry.iter().chain(author.dependencies.iter().map(|(_, node)| node));
+        let parents = || author.last_entry.iter().chain(&author.dependencies);
         let wall_stamp = Stamp::from_seconds(self.start_wall_s + at as u64);
         let stamp = parents().map(|node| Stamp(node.stamp.0 + 1)).fold(wall_stamp, Stamp::max);
         let Ok(slices) = build_slices(&self.boards, &operations, stamp) else {
@@ -114,23 +122,28 @@ impl<'a> ConnectedFleet<'a> {
         };
         let mut vector_clock = join_vector_clocks(parents());
         vector_clock[device] += 1;
-        let id = DeviceId(device as u32);
-        let dot = Dot::new(WriterId::new(id, derive_nonce(id)), vector_clock[device]);
-        let mut dependencies: Vec<Dot> = author.dependencies.drain(..).map(|(dot, _)| dot).collect();
+        let (id, ordinal) = (DeviceId(device as u32), vector_clock[device]);
+        let run_length = author.transaction_count.div_ceil(self.restart_count.saturating_add(1));
+        let writer = WriterId::new(id, derive_nonce(id, (ordinal - 1) / run_length));
+        let dot = Dot::new(writer, (ordinal - 1) % run_length + 1);
+        let mut dependencies: Vec<Dot> =
+            parents().map(|node| node.dot).filter(|dot| dot.writer != writer).collect();
+        author.dependencies.clear();
         dependencies.sort_unstable();
         let slices = slices.iter().map(|(board, slice)| (*board, &slice[..]));
         let entry = Entry::new(dot, stamp, Some(&dependencies), slices);
         apply_entry(&mut self.boards, &entry);
 
-        let node = Rc::new(Node { stamp, vector_clock });
-        let is_concurrent = |dot: &Dot| node.vector_clock[dot.writer.device().0 as usize] < dot.sequence;
+        let node = Rc::new(Node { dot, stamp, vector_clock, ordinal });
+        let is_concurrent =
+            |other: &Rc<Node>| node.vector_clock[other.dot.writer.device().0 as usize] < other.ordinal;
         let boards: BTreeSet<usize> =
             resolved.iter().flat_map(|resolved| resolved.operation.boards()).collect();
         for &reader in boards.iter().flat_map(|&board| &self.readers[board]) {
             let dependencies = &mut self.devices[reader as usize].dependencies;
-            if reader as usize != device && dependencies.last().is_none_or(|(last, _)| *last != dot) {
-                dependencies.retain(|(dot, _)| is_concurrent(dot));
-                dependencies.push((dot, node.clone()));
+            if reader as usize != device && dependencies.last().is_none_or(|last| last.dot != dot) {
+                dependencies.retain(is_concurrent);
+                dependencies.push(node.clone());
             }
         }
         self.devices[device].last_entry = Some(node);

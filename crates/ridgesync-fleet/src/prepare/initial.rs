@@ -12,6 +12,9 @@ const AGE_S: u64 = 8 * 24 * 3600;
 /// An upper bound on the encoded length of an item, a field or a counter, without its text.
 const ELEMENT_LENGTH: usize = 16;
 
+/// The items of one transaction, by board index.
+type Batch<'a> = Vec<(usize, &'a [Item])>;
+
 /// The ids and entries of a scenario's boards. They depend only on the scenario and on the time.
 ///
 /// Their author is a device outside the scenario, whose id follows those of the scenario's devices.
@@ -19,7 +22,7 @@ const ELEMENT_LENGTH: usize = 16;
 pub struct InitialBoards {
     /// The id of each board, by index. Ascending.
     pub board_ids: Vec<BoardId>,
-    /// One writer's whole entries, in order. Each board has at least one.
+    /// One writer's whole entries, in order: the largest transactions allowed, as in a bulk import.
     pub entries: Vec<Entry>,
     /// The Unix time of the scenario's time 0.
     pub start_wall_s: u64,
@@ -31,36 +34,33 @@ impl InitialBoards {
         Self::new_partial(scenario, start_wall_s, |_| true)
     }
 
-    /// Builds the boards whose index satisfies `is_needed`. The entries of the others have the same dots and
-    /// stamps as in [`InitialBoards::new`] but no slices, so they must not reach a device of the fleet.
+    /// Builds the boards whose index satisfies `is_needed`. The entries have the same dots and stamps as in
+    /// [`InitialBoards::new`] but lack the other boards' slices, so they must not reach a device of the fleet.
     pub fn new_partial(
         scenario: &Scenario,
         start_wall_s: u64,
         is_needed: impl Fn(usize) -> bool + Sync,
     ) -> Result<Self> {
         let author = DeviceId(scenario.devices.len() as u32);
-        let first_id = u64::from(author.0) << 40 | u64::from(derive_nonce(author)) << 7;
+        let first_id = u64::from(author.0) << 40 | u64::from(derive_nonce(author, 0)) << 7;
         let board_ids: Vec<_> = (first_id..).map(BoardId).take(scenario.boards.len()).collect();
-        let batches: Vec<(usize, &[Item])> = (scenario.boards.iter().enumerate())
-            .flat_map(|(index, board)| split_items(&board.items).into_iter().map(move |items| (index, items)))
-            .collect();
         let first_stamp = Stamp::from_seconds(start_wall_s.saturating_sub(AGE_S));
-        let build_entry = |(index, &(board, items)): (usize, &(usize, &[Item]))| {
-            let dot = Dot::new(WriterId::new(author, derive_nonce(author)), index as u32 + 1);
+        let build_entry = |(index, batch): (usize, Batch<'_>)| {
+            let dot = Dot::new(WriterId::new(author, derive_nonce(author, 0)), index as u32 + 1);
             let stamp = Stamp(first_stamp.0 + index as u64);
-            let slices = match (is_needed(board), items) {
-                (false, _) => Vec::new(),
-                (true, []) => vec![(board_ids[board], Vec::new())],
-                (true, _) => {
-                    let operations: Vec<_> =
-                        items.iter().map(|item| item.to_create(board_ids[board])).collect();
-                    build_slices(&BoardMap::new(), &operations, stamp)
-                        .with_context(|| format!("cannot create board {:?}", scenario.boards[board].name))?
-                }
-            };
+            let mut slices = Vec::new();
+            for (board, items) in batch.into_iter().filter(|(board, _)| is_needed(*board)) {
+                let operations: Vec<_> = items.iter().map(|item| item.to_create(board_ids[board])).collect();
+                slices.extend(match items {
+                    [] => vec![(board_ids[board], Vec::new())],
+                    _ => build_slices(&BoardMap::new(), &operations, stamp)
+                        .with_context(|| format!("cannot create board {:?}", scenario.boards[board].name))?,
+                });
+            }
             Ok(Entry::new(dot, stamp, Some(&[]), slices.iter().map(|(board, slice)| (*board, &slice[..]))))
         };
-        let entries = batches.par_iter().enumerate().map(build_entry).collect::<Result<_>>()?;
+        let entries =
+            split_items(scenario).into_par_iter().enumerate().map(build_entry).collect::<Result<_>>()?;
         Ok(Self { board_ids, entries, start_wall_s })
     }
 
@@ -79,24 +79,30 @@ pub(super) fn apply_entry(boards: &mut BoardMap, entry: &Entry) {
 }
 
 /// A nonce that is repeatable, and as incompressible as the random one of a real process.
-pub(super) fn derive_nonce(device: DeviceId) -> u32 {
-    xxhash_rust::xxh3::xxh3_64(&device.0.to_le_bytes()) as u32
+pub(super) fn derive_nonce(device: DeviceId, run_index: u32) -> u32 {
+    xxhash_rust::xxh3::xxh3_64_with_seed(&device.0.to_le_bytes(), run_index.into()) as u32
 }
 
-/// Splits `items` into at least one batch, each within the limits of a transaction.
-fn split_items(items: &[Item]) -> Vec<&[Item]> {
-    let (mut batches, mut start, mut length) = (Vec::new(), 0, 0);
-    for (index, item) in items.iter().enumerate() {
-        let item_length = estimate_length(item);
-        if index - start == limits::MAX_OPERATION_COUNT
-            || (index > start && length + item_length > limits::MAX_TRANSACTION_LENGTH)
-        {
-            batches.push(&items[start..index]);
-            (start, length) = (index, 0);
+/// Splits the items of all boards into batches within the limits of a transaction.
+fn split_items(scenario: &Scenario) -> Vec<Batch<'_>> {
+    let (mut batches, mut batch) = (Vec::new(), Batch::new());
+    let (mut item_count, mut length) = (0, 0);
+    for (board, items) in scenario.boards.iter().map(|board| &board.items).enumerate() {
+        let mut start = 0;
+        for (index, item_length) in items.iter().map(estimate_length).enumerate() {
+            (item_count, length) = (item_count + 1, length + item_length);
+            if item_count > limits::MAX_OPERATION_COUNT || length > limits::MAX_TRANSACTION_LENGTH {
+                batch.push((board, &items[start..index]));
+                batches.push(std::mem::take(&mut batch));
+                (start, item_count, length) = (index, 1, item_length);
+            }
         }
-        length += item_length;
+        batch.push((board, &items[start..]));
+        if batch.len() == limits::MAX_BOARD_COUNT || board + 1 == scenario.boards.len() {
+            batches.push(std::mem::take(&mut batch));
+            (item_count, length) = (0, 0);
+        }
     }
-    batches.push(&items[start..]);
     batches
 }
 
