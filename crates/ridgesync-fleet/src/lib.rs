@@ -3,5 +3,6 @@
 pub mod command;
 pub mod generate;
 pub mod prepare;
+pub mod history;
 pub mod run;
 pub mod scenario;
