@@ -10,6 +10,8 @@ use crate::scenario::Scenario;
 pub enum FleetCommand {
     /// Write a seeded scenario. The defaults are the mission's figures.
     Generate(crate::generate::GenerateArguments),
+    /// Merge the histories of a run's shards, and check every promise.
+    Check(crate::check::CheckArguments),
     /// Check that a scenario is well formed, and print its size.
     Validate {
         /// The scenario: .jsonl or .jsonl.zst.
@@ -21,6 +23,7 @@ pub enum FleetCommand {
 pub fn run_command(command: FleetCommand) -> anyhow::Result<()> {
     match command {
         FleetCommand::Generate(arguments) => crate::generate::write_scenario(&arguments),
+        FleetCommand::Check(arguments) => crate::check::check_files(&arguments),
         FleetCommand::Validate { scenario } => Scenario::read(&scenario).map(|valid| println!("{valid}")),
     }
 }

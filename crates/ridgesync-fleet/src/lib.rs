@@ -1,8 +1,10 @@
 //! Scenarios, the process runner, the simulator, the history checker and reports.
 
+pub mod check;
 pub mod command;
 pub mod generate;
-pub mod prepare;
 pub mod history;
+pub mod prepare;
+pub mod report;
 pub mod run;
 pub mod scenario;

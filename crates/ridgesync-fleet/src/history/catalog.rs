@@ -7,11 +7,11 @@ use indexmap::IndexSet;
 use rayon::prelude::*;
 use ridgesync_core::WriterId;
 
-use super::content::hash_initial_item;
+use super::content::{list_initial_hashes, sum_hashes};
 use crate::scenario::{Action, Counters, EventKind, ItemSelector, Scenario, Text};
 
 /// Stands for an id that the scenario never names.
-pub(crate) const UNKNOWN_ITEM: u32 = u32::MAX;
+const UNKNOWN_ITEM: u32 = u32::MAX;
 /// Sums of amounts below this stay far from the saturation of a 64-bit counter.
 const MAX_LINEAR_AMOUNT: u64 = 1 << 36;
 /// Up to this many devices, each records its final boards item by item.
@@ -57,7 +57,9 @@ impl Catalog {
         catalog.index_operations(scenario);
         let items: Vec<_> = scenario.boards.iter().flat_map(|board| &board.items).collect();
         catalog.initial_hashes = (items.par_iter().enumerate())
-            .map(|(index, item)| hash_initial_item(item, catalog.is_permanent_supply(index as u32)))
+            .map(|(index, item)| {
+                sum_hashes(list_initial_hashes(item, catalog.is_permanent_supply(index as u32)))
+            })
             .collect();
         catalog
     }

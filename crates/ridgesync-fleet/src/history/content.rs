@@ -120,15 +120,14 @@ pub(crate) fn get_counter_weight(item: u32, name: &str) -> u32 {
     xxh3_64_with_seed(name.as_bytes(), item.into()) as u32 | 1
 }
 
-pub(super) fn hash_initial_item(item: &Item, is_permanent_supply: bool) -> u64 {
+/// The hashes that a digest of `item` has while it is unchanged.
+pub(crate) fn list_initial_hashes(item: &Item, is_permanent_supply: bool) -> impl Iterator<Item = u64> {
     let fields = item.fields.iter().filter(|(_, value)| **value != Scalar::Null);
-    let counters = item.counters.iter().filter(|(_, value)| !is_permanent_supply && **value != 0);
-    sum_hashes(
-        (fields.map(|(name, value)| hash_field(name, value)))
-            .chain(counters.map(|(name, &value)| hash_counter(name, value))),
-    )
+    let counters = item.counters.iter().filter(move |(_, value)| !is_permanent_supply && **value != 0);
+    (fields.map(|(name, value)| hash_field(name, value)))
+        .chain(counters.map(|(name, &value)| hash_counter(name, value)))
 }
 
-fn sum_hashes(hashes: impl Iterator<Item = u64>) -> u64 {
+pub(super) fn sum_hashes(hashes: impl Iterator<Item = u64>) -> u64 {
     hashes.fold(0, u64::wrapping_add)
 }

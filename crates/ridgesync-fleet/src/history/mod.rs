@@ -3,8 +3,6 @@
 //! A runner keeps one [`Recorder`] for each device. Its [`Segment`]s go to the checker directly, or through
 //! one file for each shard. A history refers to its scenario by index, so it is read together with it.
 
-#![allow(dead_code, unused_imports)]
-
 mod catalog;
 mod content;
 mod file;
@@ -13,9 +11,10 @@ mod recorder;
 mod segment;
 
 pub use catalog::Catalog;
-pub(crate) use catalog::UNKNOWN_ITEM;
 pub use content::BoardContent;
-pub(crate) use content::{ItemChanges, ValueHash, get_counter_weight, hash_counter, hash_field};
+pub(crate) use content::{
+    ItemChanges, ValueHash, get_counter_weight, hash_counter, hash_field, list_initial_hashes,
+};
 pub use file::{HistoryWriter, read_history};
 pub(crate) use record::{BoardRead, Commit, CommitResult, Record, RecordKind};
 pub use record::{CatchUp, Disk, Traffic};

@@ -1,0 +1,356 @@
+//! The main pass over one device: checks each record, and collects what later checks compare.
+
+use std::iter::Peekable;
+use std::ops::Range;
+use std::sync::Arc;
+
+use fixedbitset::FixedBitSet;
+use foldhash::{HashMap, HashSet};
+
+use super::Run;
+use super::authorship::{DiskEvent, SentOperation, resolve_commit};
+use super::findings::{Findings, Promise};
+use super::item_logs::{ItemLogs, OperationPast};
+use super::step::Step;
+use super::timeline::Timeline;
+use super::visibility::Visibility;
+use crate::history::{BoardRead, Commit, CommitResult, Disk, ItemChanges, Record, RecordKind};
+use crate::report::Measurements;
+use crate::scenario::{Action, ItemSelector};
+
+/// One board in one read.
+#[derive(Clone, Copy)]
+pub(super) struct Observation {
+    pub board: u32,
+    pub set_hash: u64,
+    pub content_hash: u32,
+    pub device: usize,
+    pub at: f64,
+}
+
+/// An observation with its items.
+pub(super) struct DetailedObservation {
+    pub observation: Observation,
+    /// The transactions that the board showed, ascending.
+    pub shown: Vec<u32>,
+    pub changes: Arc<ItemChanges>,
+}
+
+/// A device that was alive at the end.
+pub(super) struct FinalState {
+    pub at: f64,
+    pub boards: Vec<(Observation, Option<Arc<ItemChanges>>)>,
+    pub shown: FixedBitSet,
+    /// The transactions on active boards that are not shown.
+    pub absent: Vec<u32>,
+    /// The boards still joining, with the time since which they are.
+    pub open_joins: Vec<(usize, f64)>,
+}
+
+#[derive(Default)]
+pub(super) struct DeviceResult {
+    pub findings: Findings,
+    pub pasts: Vec<OperationPast>,
+    pub observations: Vec<Observation>,
+    pub detailed_observations: Vec<DetailedObservation>,
+    /// The other devices' transactions that reached a board while it was active here. Delay is over these.
+    pub delivered: FixedBitSet,
+    /// The last time that the device restarted, wrote, or showed a new transaction or board.
+    pub last_progress_at: f64,
+    /// The last time that its visible state changed, by another device's repair too.
+    pub last_change_at: f64,
+    pub final_state: Option<FinalState>,
+}
+
+pub(super) fn check_device(
+    run: &Run,
+    logs: &ItemLogs,
+    timeline: &Timeline,
+    measurements: &mut Measurements,
+) -> DeviceResult {
+    let device = timeline.device;
+    let mut checker = DeviceChecker {
+        run,
+        logs,
+        device,
+        measurements,
+        state: Visibility::new(run, &run.initial_boards[device]),
+        backup: None,
+        own_entries: run.entries.by_device[device].clone().peekable(),
+        join_times: HashMap::default(),
+        last_loss_at: None,
+        observed: HashSet::default(),
+        result: DeviceResult { delivered: run.entries.create_empty_set(), ..DeviceResult::default() },
+    };
+    let mut held_back = Vec::new();
+    for (position, record) in timeline.records().enumerate() {
+        match &record.kind {
+            RecordKind::HeldBack { count } => held_back.push((record.at, *count)),
+            RecordKind::Traffic(traffic) => checker.measurements.add_traffic(traffic),
+            RecordKind::CatchUp(catch_up) => checker.measurements.add_catch_up(run.scenario, catch_up),
+            _ => checker.check_record(position, &record),
+        }
+    }
+    checker.measurements.add_held_back(run.scenario, &held_back);
+    checker.result
+}
+
+struct DeviceChecker<'a> {
+    run: &'a Run<'a>,
+    logs: &'a ItemLogs<'a>,
+    device: usize,
+    measurements: &'a mut Measurements,
+    state: Visibility,
+    backup: Option<Visibility>,
+    /// The device's entries that are written at later records.
+    own_entries: Peekable<Range<u32>>,
+    join_times: HashMap<usize, f64>,
+    last_loss_at: Option<f64>,
+    /// The board, set hash and content hash of each observation, and whether it was detailed.
+    observed: HashSet<(u32, u64, u32, bool)>,
+    result: DeviceResult,
+}
+
+impl DeviceChecker<'_> {
+    fn check_record(&mut self, position: usize, record: &Record) {
+        let entries = self.run.entries;
+        while let Some(entry) =
+            self.own_entries.next_if(|&entry| entries.get_detail(entry).position == position)
+        {
+            self.write_entry(entry, record);
+        }
+        match &record.kind {
+            RecordKind::Change { .. } => self.check_step(record, true),
+            RecordKind::Commit(commit) => self.check_answer(record.at, commit),
+            RecordKind::Join { board } if !self.state.requested_boards.put(*board) => {
+                self.join_times.insert(*board, record.at);
+            }
+            RecordKind::Leave { board } => self.state.requested_boards.remove(*board),
+            RecordKind::Backup => self.backup = Some(self.state.clone()),
+            RecordKind::Restart { disk, .. } => self.check_restart(record, *disk),
+            RecordKind::Read { boards, is_final } => self.check_read(position, record.at, boards, *is_final),
+            _ => {}
+        }
+    }
+
+    /// An entry follows what was shown before its step. What the same step shows may be later.
+    fn write_entry(&mut self, entry: u32, record: &Record) {
+        let (run, state) = (self.run, &mut self.state);
+        let replaced_boards = match &record.kind {
+            RecordKind::Change { replaced_boards, .. }
+            | RecordKind::Restart { active_boards: replaced_boards, .. } => &replaced_boards[..],
+            _ => &[],
+        };
+        let is_inactive =
+            |board: &usize| !state.active_boards.contains(*board) && !replaced_boards.contains(board);
+        if let Some(board) = run.entries.get(entry).boards().find(is_inactive) {
+            let describe = || {
+                format!("accepted {} while {} was not active", run.describe(entry), run.get_board_name(board))
+            };
+            self.result.findings.add(Promise::Available, self.device, record.at, describe);
+        }
+        state.show(run, entry);
+        // Its predecessors were shown here, so they are checked already.
+        state.extend_closure(run, entry, |_| {});
+        self.logs.collect_pasts(run.entries, entry, &state.closure, &mut self.result.pasts);
+        self.result.last_progress_at = record.at;
+    }
+
+    fn check_restart(&mut self, record: &Record, disk: Disk) {
+        if let Some(event) = DiskEvent::from_record(&record.kind) {
+            let requested_boards = self.state.requested_boards.clone();
+            let create_empty = || Visibility { requested_boards, ..Visibility::new(self.run, &[]) };
+            event.apply(&mut self.state, &mut self.backup, create_empty);
+            self.last_loss_at = Some(record.at);
+            self.join_times.clear();
+        }
+        self.check_step(record, disk == Disk::Kept);
+        self.result.last_progress_at = record.at;
+    }
+
+    fn check_step(&mut self, record: &Record, is_delay_measured: bool) {
+        let (run, at) = (self.run, record.at);
+        let step = Step::new(run.entries, record, &mut self.state.active_boards);
+        let new_entries = self.state.apply_step(run, self.device, record, &step, &mut self.result.findings);
+        for &board in &step.removed_boards {
+            if self.state.requested_boards.contains(board) {
+                self.report(Promise::Available, at, || {
+                    format!("dropped {} without a leave", run.get_board_name(board))
+                });
+            }
+        }
+        for board in &step.activated_boards {
+            if let Some(requested_at) = self.join_times.remove(board) {
+                self.measurements.joins.add(at - requested_at);
+            }
+        }
+        let activated_boards: FixedBitSet = step.activated_boards.iter().copied().collect();
+        let mut has_progress = !step.replaced_boards.is_clear();
+        for entry in new_entries.into_iter().filter(|&entry| !run.entries.get(entry).is_repair()) {
+            has_progress = true;
+            let was_active =
+                |board: usize| self.state.active_boards.contains(board) && !activated_boards.contains(board);
+            let is_delivery = is_delay_measured
+                && !run.entries.by_device[self.device].contains(&entry)
+                && run.entries.get(entry).boards().any(was_active);
+            if is_delivery && !self.result.delivered.put(entry as usize) {
+                self.measurements.delays.add(at - run.entries.get(entry).at);
+            }
+        }
+        self.result.last_change_at = at;
+        if has_progress {
+            self.result.last_progress_at = at;
+        }
+    }
+
+    fn check_answer(&mut self, at: f64, commit: &Commit) {
+        let operations = resolve_commit(self.run.scenario, self.run.catalog, commit);
+        let boards = || operations.iter().flat_map(|sent| sent.operation.boards());
+        let is_replicated = boards().all(|board| self.state.requested_boards.contains(board));
+        let event = commit.event;
+        match &commit.result {
+            CommitResult::Accepted if !is_replicated => {
+                self.report(Promise::Available, at, || {
+                    format!("accepted event {event} outside its replica set")
+                });
+            }
+            CommitResult::Refused(code)
+                if is_replicated && boards().all(|board| self.state.active_boards.contains(board)) =>
+            {
+                let is_justified = match code.as_str() {
+                    "item_not_found" | "item_exists" | "wrong_item_kind" => !self.must_fit(&operations),
+                    "invalid_request" | "limit_exceeded" => true,
+                    other => other.starts_with("storage_"),
+                };
+                if !is_justified {
+                    self.report(Promise::Available, at, || {
+                        format!("refused event {event} on active boards with {code}")
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether `operations` fit their items in every state, even if one changed between a read and the commit.
+    fn must_fit(&self, operations: &[SentOperation]) -> bool {
+        let catalog = self.run.catalog;
+        operations.iter().all(|&SentOperation { item, operation }| {
+            let is_moved_or_deleted = self.logs.uncertain_items.contains(item as usize)
+                || self
+                    .logs
+                    .get_log(item)
+                    .iter()
+                    .any(|logged| logged.get_location().is_some() && !logged.is_create());
+            match (&operation.item, &operation.action) {
+                (ItemSelector::Pick(_), Action::Set { .. } | Action::Move { .. }) => {
+                    !is_moved_or_deleted && (item as usize) < catalog.item_count()
+                }
+                (ItemSelector::Id(_), Action::Set { .. } | Action::Add { .. }) => {
+                    catalog.is_permanent_supply(item)
+                        && catalog.get_initial_items(operation.board).contains(&item)
+                }
+                _ => false,
+            }
+        })
+    }
+
+    fn check_read(&mut self, position: usize, at: f64, reads: &[BoardRead], is_final: bool) {
+        let run = self.run;
+        let is_acknowledged = |entry: &u32| {
+            run.entries.get_detail(*entry).acknowledged_position.is_some_and(|other| other < position)
+        };
+        if let Some(entry) = self.own_entries.peek().copied().filter(is_acknowledged) {
+            self.report(Promise::Saved, at, || {
+                format!("a read lacks the acknowledged {}", run.describe(entry))
+            });
+        }
+        let mut boards = Vec::new();
+        for read in reads {
+            if let Some(observation) = self.check_board_read(at, read).filter(|_| is_final) {
+                boards.push((observation, read.changes.clone()));
+            }
+        }
+        if !is_final {
+            return;
+        }
+        let read_boards: FixedBitSet = reads.iter().map(|read| read.board).collect();
+        for board in self.state.active_boards.clone().difference(&read_boards) {
+            self.report(Promise::Available, at, || {
+                format!("the final read lacks {}", run.get_board_name(board))
+            });
+        }
+        let get_start = |board| self.join_times.get(&board).copied().or(self.last_loss_at).unwrap_or(0.0);
+        let joining_boards = self.state.requested_boards.difference(&self.state.active_boards);
+        self.result.final_state = Some(FinalState {
+            at,
+            boards,
+            shown: self.state.shown.clone(),
+            absent: self.state.absent.ones().map(|entry| entry as u32).collect(),
+            open_joins: joining_boards.map(|board| (board, get_start(board))).collect(),
+        });
+    }
+
+    fn check_board_read(&mut self, at: f64, read: &BoardRead) -> Option<Observation> {
+        let (run, board) = (self.run, read.board);
+        if !(self.state.active_boards.contains(board) && self.state.requested_boards.contains(board)) {
+            self.report(Promise::Available, at, || {
+                format!("a read shows {}, which is not active", run.get_board_name(board))
+            });
+            return None;
+        }
+        let sums = self.state.sums[board];
+        // An archive activates a board on first sight, so after a loss it can lack even the set-up.
+        let is_recovering_archive = run.scenario.devices[self.device].archive && self.last_loss_at.is_some();
+        if is_recovering_archive && sums.set_hash == 0 && read.content_hash == 0 {
+            return None;
+        }
+        let surplus = read
+            .counter_checksum
+            .wrapping_sub(run.initial_checksums[board])
+            .wrapping_sub(sums.checksum_change);
+        if surplus != 0 && !self.logs.uncertain_boards.contains(board) {
+            self.report_wrong_counters(at, board, surplus);
+        }
+        // The counters are settled above, so observations compare only the rest.
+        let observation = Observation {
+            board: board as u32,
+            set_hash: sums.set_hash,
+            content_hash: read.content_hash,
+            device: self.device,
+            at,
+        };
+        self.measurements.board_read_count += 1;
+        if self.observed.insert((observation.board, sums.set_hash, read.content_hash, read.changes.is_some()))
+        {
+            self.result.observations.push(observation);
+            if let Some(changes) = read.changes.clone() {
+                let transactions = run.entries.by_board[board].iter().copied();
+                let shown = transactions.filter(|&entry| self.state.shown[entry as usize]).collect();
+                self.result.detailed_observations.push(DetailedObservation { observation, shown, changes });
+            }
+        }
+        Some(observation)
+    }
+
+    /// If one transaction explains the checksum's `surplus`, the board shows part of it.
+    fn report_wrong_counters(&mut self, at: f64, board: usize, surplus: u32) {
+        let (run, name) = (self.run, self.run.get_board_name(board));
+        let explains_surplus = |entry: &&u32| {
+            let change = if self.state.shown[**entry as usize] { surplus.wrapping_neg() } else { surplus };
+            run.entries.get(**entry).effects.contains(&(board as u32, change))
+        };
+        match run.entries.by_board[board].iter().find(explains_surplus) {
+            Some(&entry) => self.report(Promise::Atomic, at, || {
+                format!("the counters of {name} and the change stream disagree about {}", run.describe(entry))
+            }),
+            None => self.report(Promise::Convergent, at, || {
+                format!("the counters of {name} are not the sums of the shown additions")
+            }),
+        }
+    }
+
+    fn report(&mut self, promise: Promise, at: f64, describe: impl FnOnce() -> String) {
+        self.result.findings.add(promise, self.device, at, describe);
+    }
+}

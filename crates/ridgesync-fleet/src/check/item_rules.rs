@@ -1,0 +1,232 @@
+//! The specification of item values, written from the interface and without the engine's item code.
+//!
+//! Clients do not see stamps, so any of several concurrent writes may win. One rule covers an item's
+//! location and each of its fields: the value is that of a write that can have reached the board, and that
+//! does not happen before a write that is known to have reached it.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+
+use super::item_logs::{LoggedOperation, are_concurrent};
+use crate::history::{ValueHash, hash_counter, hash_field};
+use crate::scenario::{Action, Counters, Fields, Item, Pairs, Scalar};
+
+/// One item's history.
+pub(super) struct ItemModel<'a> {
+    /// The board and the content at time 0.
+    pub initial: Option<(usize, &'a Item)>,
+    pub log: &'a [LoggedOperation<'a>],
+    /// Whether the counters are left to the board's checksum.
+    is_permanent_supply: bool,
+    /// Whether the operations are totally ordered, and only an absent item is created.
+    is_sequential: bool,
+}
+
+/// Which operations of a log have reached a board, by their index.
+pub(super) struct Reach {
+    certain: FixedBitSet,
+    possible: FixedBitSet,
+    is_initial_location_certain: bool,
+}
+
+/// A write by the operation with an index, or by the set-up.
+type Write<Value> = (Option<usize>, Value);
+
+impl<'a> ItemModel<'a> {
+    pub fn new(
+        initial: Option<(usize, &'a Item)>,
+        log: &'a [LoggedOperation<'a>],
+        is_permanent_supply: bool,
+    ) -> Self {
+        let is_ordered = (0..log.len()).all(|right| (0..right).all(|left| !are_concurrent(log, left, right)));
+        let is_absent_before = |create: &LoggedOperation| {
+            let locations = create.past.ones().filter(|&index| log[index].get_location().is_some());
+            let last = locations.max_by_key(|&index| log[index].past.count_ones(..));
+            last.map_or(initial.is_none(), |index| log[index].get_location() == Some(None))
+        };
+        let is_sequential =
+            is_ordered && log.iter().filter(|logged| logged.is_create()).all(is_absent_before);
+        Self { initial, log, is_permanent_supply, is_sequential }
+    }
+
+    /// Whether repairs can change what a board shows of the item.
+    pub fn needs_repair(&self) -> bool {
+        !self.is_sequential && self.log.iter().any(LoggedOperation::is_move)
+    }
+
+    /// Whether the id was created on two boards independently. No device needs to learn of both.
+    pub fn has_separate_origins(&self) -> bool {
+        let creates =
+            self.log.iter().filter(|logged| logged.is_create()).map(|logged| logged.operation.board);
+        let mut boards = creates.chain(self.initial.map(|(board, _)| board));
+        !self.is_sequential && boards.next().is_some_and(|first| boards.any(|board| board != first))
+    }
+
+    /// The reach on `board` while it shows the entries for which `is_shown` holds.
+    pub fn compute_reach(&self, board: usize, is_shown: impl Fn(u32) -> bool) -> Reach {
+        let mut certain = self.select_operations(|logged| {
+            logged.operation.boards().any(|named| named == board) && is_shown(logged.entry)
+        });
+        if self.is_sequential {
+            // A move carries the effects of all earlier operations.
+            certain.clone().ones().for_each(|index| certain.union_with(&self.log[index].past));
+        }
+        let possible = if self.needs_repair() { self.select_operations(|_| true) } else { certain.clone() };
+        let is_initial_location_certain =
+            self.initial.is_some_and(|(initial_board, _)| initial_board == board);
+        Reach { certain, possible, is_initial_location_certain }
+    }
+
+    /// The reach on every board once the `surviving` entries and all their repairs have spread.
+    pub fn compute_final_reach(&self, surviving: &FixedBitSet) -> Reach {
+        let certain = self.select_operations(|logged| surviving.contains(logged.entry as usize));
+        Reach { possible: certain.clone(), certain, is_initial_location_certain: self.initial.is_some() }
+    }
+
+    /// The boards that the item may be on, with `None` if it may be deleted or not there yet.
+    pub fn list_locations(&self, reach: &Reach) -> Vec<Option<usize>> {
+        let logged =
+            reach.possible.ones().filter_map(|index| Some((Some(index), self.log[index].get_location()?)));
+        let writes: Vec<_> =
+            self.initial.map(|(board, _)| (None, Some(board))).into_iter().chain(logged).collect();
+        let (mut locations, has_certain_write) = self.list_candidates(&writes, &reach.certain);
+        if !has_certain_write && !reach.is_initial_location_certain {
+            locations.push(None);
+        }
+        locations
+    }
+
+    /// Explains why the item cannot have the fields and counters that `actual` digests.
+    pub fn check_values(&self, mut reach: Reach, actual: &[ValueHash]) -> Result<(), String> {
+        let creates = self.select_operations(LoggedOperation::is_create);
+        let origin_count = creates.count_ones(..) + usize::from(self.initial.is_some());
+        let has_left_board =
+            self.log.iter().any(|logged| logged.get_location().is_some() && !logged.is_create());
+        // When a create races with the item's removal, the stamps decide whose values are dropped.
+        let is_incarnation_unknown = origin_count > 1 && !self.is_sequential && has_left_board;
+        let mut initial = self.initial.map(|(_, item)| item);
+        if is_incarnation_unknown {
+            reach.certain.clear();
+        } else if origin_count == 1 {
+            reach.certain.union_with(&creates);
+            reach.possible.union_with(&creates);
+        } else if self.is_sequential {
+            for create in creates.intersection(&reach.certain.clone()) {
+                reach.possible.difference_with(&self.log[create].past);
+                initial = None;
+            }
+        }
+
+        let mut expected = Vec::new();
+        for (name, writes) in self.list_writes(initial.map(|item| &item.fields), &reach, get_fields) {
+            let (mut values, has_certain_write) = self.list_candidates(&writes, &reach.certain);
+            if is_incarnation_unknown || !(has_certain_write || writes[0].0.is_none()) {
+                values.push(&Scalar::Null);
+            }
+            let hash_value = |value: &&Scalar| (**value != Scalar::Null).then(|| hash_field(name, value));
+            check_register(actual, values.iter().map(hash_value), &mut expected)
+                .map_err(|()| format!("field {name:?} is none of {}", serde_json::json!(values)))?;
+        }
+        let counts = self.list_counts(initial, &reach);
+        if is_incarnation_unknown && !counts.is_empty() {
+            return Ok(());
+        }
+        for (name, values) in counts {
+            let hash_value = |&value: &i64| (value != 0).then(|| hash_counter(name, value));
+            check_register(actual, values.iter().map(hash_value), &mut expected)
+                .map_err(|()| format!("counter {name:?} is none of {values:?}"))?;
+        }
+        if actual.iter().all(|hash| expected.contains(hash)) {
+            return Ok(());
+        }
+        Err("it has a value that is overwritten, or that no shown transaction wrote".to_owned())
+    }
+
+    /// The values that each counter may have: a winning create's, plus every addition.
+    fn list_counts(&self, initial: Option<&'a Item>, reach: &Reach) -> BTreeMap<&'a str, Vec<i64>> {
+        if self.is_permanent_supply {
+            return BTreeMap::new();
+        }
+        let starts = self.list_writes(initial.map(|item| &item.counters), reach, get_counters);
+        let mut sums: BTreeMap<&str, i128> = starts.keys().map(|&name| (name, 0)).collect();
+        for index in reach.possible.ones() {
+            if let Action::Add { counter, delta } = &self.log[index].operation.action {
+                *sums.entry(counter).or_default() += i128::from(*delta);
+            }
+        }
+        let list_values = |(name, sum): (&'a str, i128)| {
+            let candidates =
+                starts.get(name).map_or(vec![&0], |writes| self.list_candidates(writes, &reach.certain).0);
+            let saturate =
+                |start: &i64| (sum + i128::from(*start)).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+            (name, candidates.into_iter().map(saturate).collect())
+        };
+        sums.into_iter().map(list_values).collect()
+    }
+
+    /// The possible writes to each name. That of the set-up comes first.
+    fn list_writes<Value>(
+        &self,
+        initial: Option<&'a Pairs<Value>>,
+        reach: &Reach,
+        get_pairs: fn(&Action) -> Option<&Pairs<Value>>,
+    ) -> BTreeMap<&'a str, Vec<Write<&'a Value>>> {
+        let logged = reach
+            .possible
+            .ones()
+            .filter_map(|index| Some((Some(index), get_pairs(&self.log[index].operation.action)?)));
+        let mut writes: BTreeMap<&str, Vec<_>> = BTreeMap::new();
+        for (index, pairs) in initial.map(|pairs| (None, pairs)).into_iter().chain(logged) {
+            pairs.iter().for_each(|(name, value)| writes.entry(name).or_default().push((index, value)));
+        }
+        writes
+    }
+
+    /// The values of the `writes` that no `certain` one overwrites, and whether any write is certain.
+    fn list_candidates<Value: Copy>(
+        &self,
+        writes: &[Write<Value>],
+        certain: &FixedBitSet,
+    ) -> (Vec<Value>, bool) {
+        let (mut overwritten, mut has_certain_write) = (FixedBitSet::new(), false);
+        for index in writes.iter().filter_map(|(index, _)| *index).filter(|&index| certain.contains(index)) {
+            overwritten.union_with(&self.log[index].past);
+            has_certain_write = true;
+        }
+        let is_candidate =
+            |index: Option<usize>| index.map_or(!has_certain_write, |index| !overwritten.contains(index));
+        (
+            writes.iter().filter(|(index, _)| is_candidate(*index)).map(|(_, value)| *value).collect(),
+            has_certain_write,
+        )
+    }
+
+    fn select_operations(&self, predicate: impl Fn(&LoggedOperation<'a>) -> bool) -> FixedBitSet {
+        (0..self.log.len()).filter(|&index| predicate(&self.log[index])).collect()
+    }
+}
+
+/// Fails unless `actual` has one of the `candidates`, of which `None` is absence. Adds them to `expected`.
+fn check_register(
+    actual: &[ValueHash],
+    candidates: impl Iterator<Item = Option<u64>>,
+    expected: &mut Vec<ValueHash>,
+) -> Result<(), ()> {
+    let candidates: Vec<Option<ValueHash>> =
+        candidates.map(|hash| hash.map(|hash| hash as ValueHash)).collect();
+    expected.extend(candidates.iter().flatten());
+    if candidates.iter().any(|hash| hash.is_none_or(|hash| actual.contains(&hash))) {
+        Ok(())
+    } else {
+        Err(())
+    }
+}
+
+fn get_fields(action: &Action) -> Option<&Fields> {
+    if let Action::Create { fields, .. } | Action::Set { fields } = action { Some(fields) } else { None }
+}
+
+fn get_counters(action: &Action) -> Option<&Counters> {
+    if let Action::Create { counters, .. } = action { Some(counters) } else { None }
+}

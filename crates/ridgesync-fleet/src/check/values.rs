@@ -1,0 +1,214 @@
+//! Checks the items that reads showed against the item rules, and against other devices' reads.
+
+use std::collections::BTreeMap;
+
+use fixedbitset::FixedBitSet;
+use foldhash::{HashMap, HashSet};
+use rayon::prelude::*;
+
+use super::Run;
+use super::device::{DetailedObservation, DeviceResult, Observation};
+use super::findings::{Findings, Promise};
+use super::item_logs::{ItemLogs, LoggedOperation};
+use super::item_rules::{ItemModel, Reach};
+use crate::history::{ItemChanges, ValueHash, list_initial_hashes};
+
+pub(super) struct ValueChecker<'a> {
+    pub run: &'a Run<'a>,
+    pub logs: &'a ItemLogs<'a>,
+}
+
+/// The hashes of each item's values, or `None` if the board does not show it.
+type BoardItems = BTreeMap<u32, Option<Vec<ValueHash>>>;
+
+impl ValueChecker<'_> {
+    /// Checks every read by itself, and that reads with the same transactions agree where no repair matters.
+    pub fn check_reads(&self, devices: &[DeviceResult]) -> Findings {
+        let mut seen = HashSet::default();
+        let mut detailed: Vec<&DetailedObservation> =
+            devices.iter().flat_map(|device| &device.detailed_observations).collect();
+        detailed.retain(|read| {
+            seen.insert((read.observation.board, read.observation.set_hash, read.observation.content_hash))
+        });
+        let check_detailed = |read: &&DetailedObservation| {
+            let is_shown = |entry| read.shown.binary_search(&entry).is_ok();
+            let board = read.observation.board as usize;
+            let items = self.list_items(board, &read.changes);
+            self.check_board(&read.observation, &items, |model| Some(model.compute_reach(board, is_shown)))
+        };
+        let findings = detailed.par_iter().map(check_detailed).reduce(Findings::default, Findings::merge);
+
+        let is_comparable = |board: usize| {
+            !self.logs.uncertain_boards.contains(board)
+                && !self.logs.items_by_board[board].iter().any(|&item| self.build_model(item).needs_repair())
+        };
+        let comparable_boards: Vec<bool> =
+            (0..self.run.scenario.boards.len()).into_par_iter().map(is_comparable).collect();
+        let observations = devices.iter().flat_map(|device| &device.observations);
+        findings.merge(self.compare_observations(
+            observations.filter(|observation| comparable_boards[observation.board as usize]),
+        ))
+    }
+
+    /// Reports each of `observations` that differs from the first with the same board and transactions.
+    pub fn compare_observations<'b>(&self, observations: impl Iterator<Item = &'b Observation>) -> Findings {
+        let (mut findings, mut first_observations) = (Findings::default(), HashMap::default());
+        for observation in observations
+            .filter(|observation| !self.logs.uncertain_boards.contains(observation.board as usize))
+        {
+            let first =
+                *first_observations.entry((observation.board, observation.set_hash)).or_insert(observation);
+            if first.content_hash != observation.content_hash {
+                findings.add(Promise::Convergent, observation.device, observation.at, || {
+                    let (board, other) = (
+                        self.run.get_board_name(observation.board as usize),
+                        &self.run.scenario.devices[first.device].name,
+                    );
+                    format!(
+                        "{board} differs from what {other} showed at {} s with the same transactions",
+                        first.at
+                    )
+                });
+            }
+        }
+        findings
+    }
+
+    /// Checks one read of each board, taken after the `surviving` transactions and their repairs have spread.
+    /// An item that was ever on a board without a read is exempt, since that board has nobody to repair it.
+    pub fn check_final_state(
+        &self,
+        reads: &[(&Observation, &ItemChanges)],
+        surviving: &FixedBitSet,
+    ) -> Findings {
+        let mut by_board = vec![None; self.run.scenario.boards.len()];
+        reads.iter().for_each(|(observation, _)| by_board[observation.board as usize] = Some(*observation));
+        let compute_reach = |model: &ItemModel| {
+            let is_held = model
+                .log
+                .iter()
+                .flat_map(|logged| logged.operation.boards())
+                .all(|board| by_board[board].is_some());
+            (is_held && !model.has_separate_origins()).then(|| model.compute_final_reach(surviving))
+        };
+        let check_read = |(observation, changes): &(&Observation, &ItemChanges)| {
+            let items = self.list_items(observation.board as usize, changes);
+            let shown = items
+                .iter()
+                .filter(|(_, hashes)| hashes.is_some())
+                .map(|(&item, _)| (item, observation.board));
+            (self.check_board(observation, &items, compute_reach), shown.collect::<Vec<_>>())
+        };
+        let (findings, positions): (Vec<_>, Vec<_>) = reads.par_iter().map(check_read).unzip();
+        let mut positions = positions.concat();
+        positions.par_sort_unstable();
+
+        let check_count = |item: u32| {
+            let (mut findings, model) = (Findings::default(), self.build_model(item));
+            let reach = compute_reach(&model)
+                .filter(|_| model.needs_repair() && !self.logs.uncertain_items.contains(item as usize))?;
+            let start = positions.partition_point(|&(other, _)| other < item);
+            let boards = positions[start..].iter().take_while(|(other, _)| *other == item);
+            let names: Vec<&str> =
+                boards.map(|&(_, board)| self.run.get_board_name(board as usize)).collect();
+            if names.len() > 1 || (names.is_empty() && !model.list_locations(&reach).contains(&None)) {
+                let observation = by_board[model.log[0].operation.board]?;
+                let describe = || {
+                    format!(
+                        "task {:?} ends on the boards {names:?}, expected one",
+                        self.run.catalog.get_item_id(item)
+                    )
+                };
+                findings.add(Promise::Convergent, observation.device, observation.at, describe);
+            }
+            Some(findings)
+        };
+        let count_findings =
+            self.logs.list_items().filter_map(check_count).reduce(Findings::default, Findings::merge);
+        findings.into_iter().fold(count_findings, Findings::merge)
+    }
+
+    fn check_board(
+        &self,
+        observation: &Observation,
+        items: &BoardItems,
+        compute_reach: impl Fn(&ItemModel) -> Option<Reach>,
+    ) -> Findings {
+        let (mut findings, board) = (Findings::default(), observation.board as usize);
+        for (&item, hashes) in
+            items.iter().filter(|(item, _)| !self.logs.uncertain_items.contains(**item as usize))
+        {
+            let model = self.build_model(item);
+            let Some(reach) = compute_reach(&model) else { continue };
+            let locations = model.list_locations(&reach);
+            let location_promise = if model.log.iter().any(|logged| logged.is_move()) {
+                Promise::Atomic
+            } else {
+                Promise::Convergent
+            };
+            let result = match hashes {
+                None if locations.iter().all(|&location| location == Some(board)) => {
+                    Err((location_promise, "it is missing".to_owned()))
+                }
+                None => Ok(()),
+                Some(_) if !locations.contains(&Some(board)) => {
+                    Err((location_promise, "it does not belong there".to_owned()))
+                }
+                Some(hashes) => {
+                    model.check_values(reach, hashes).map_err(|reason| (Promise::Convergent, reason))
+                }
+            };
+            if let Err((promise, reason)) = result {
+                findings.add(promise, observation.device, observation.at, || {
+                    let (id, name) = (self.run.catalog.get_item_id(item), self.run.get_board_name(board));
+                    format!("item {id:?} on {name}: {reason}; its operations: {}", self.describe_log(&model))
+                });
+            }
+        }
+        findings
+    }
+
+    /// The items that differ from time 0 or that an operation names. The others are right as they are.
+    fn list_items(&self, board: usize, changes: &ItemChanges) -> BoardItems {
+        let (catalog, mut items): (_, BoardItems) = (self.run.catalog, changes.iter().collect());
+        for &item in &self.logs.items_by_board[board] {
+            items.entry(item).or_insert_with(|| {
+                let (_, index) = catalog
+                    .find_initial_position(item)
+                    .filter(|(initial_board, _)| *initial_board == board)?;
+                let hashes = list_initial_hashes(
+                    &self.run.scenario.boards[board].items[index],
+                    catalog.is_permanent_supply(item),
+                );
+                Some(hashes.map(|hash| hash as ValueHash).collect())
+            });
+        }
+        items
+    }
+
+    fn build_model(&self, item: u32) -> ItemModel<'_> {
+        let position = self.run.catalog.find_initial_position(item);
+        let initial = position.map(|(board, index)| (board, &self.run.scenario.boards[board].items[index]));
+        ItemModel::new(initial, self.logs.get_log(item), self.run.catalog.is_permanent_supply(item))
+    }
+
+    fn describe_log(&self, model: &ItemModel) -> String {
+        const MAX_OPERATION_COUNT: usize = 12;
+        let describe = |(index, logged): (usize, &LoggedOperation)| {
+            let action = match logged.get_location() {
+                Some(Some(board)) if logged.is_create() => {
+                    format!("create on {}", self.run.get_board_name(board))
+                }
+                Some(Some(board)) => format!("move to {}", self.run.get_board_name(board)),
+                Some(None) => "delete".to_owned(),
+                None => "edit".to_owned(),
+            };
+            let past: Vec<usize> = logged.past.ones().collect();
+            format!("[{index}] {action} in {} after {past:?}", self.run.describe(logged.entry))
+        };
+        let mut parts: Vec<String> =
+            model.log.iter().enumerate().take(MAX_OPERATION_COUNT).map(describe).collect();
+        parts.push(format!("{} in all", model.log.len()));
+        parts.join("; ")
+    }
+}

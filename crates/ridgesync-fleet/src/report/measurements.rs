@@ -1,0 +1,75 @@
+//! The figures that a history holds, summed over devices.
+
+use std::collections::BTreeMap;
+
+use super::Distribution;
+use crate::history::{CatchUp, Traffic};
+use crate::scenario::Scenario;
+
+/// Catch-ups are reported for links up to this rate.
+const MAX_CATCH_UP_BYTES_PER_S: f64 = 20_000.0;
+/// Hold-back is reported for this many equal intervals of the scenario.
+pub(super) const INTERVAL_COUNT: usize = 200;
+
+#[derive(Default)]
+pub(crate) struct Measurements {
+    pub delays: Distribution,
+    pub joins: Distribution,
+    pub board_read_count: u64,
+    pub(super) catch_up_durations: Distribution,
+    pub(super) catch_up_sizes: Distribution,
+    pub(super) incomplete_catch_up_count: u64,
+    pub(super) traffic_by_link: BTreeMap<usize, Traffic>,
+    /// The largest `held_back_count` of any device, by interval. Intervals with 0 are left out.
+    pub(super) held_back_peaks: BTreeMap<usize, u64>,
+}
+
+impl Measurements {
+    pub fn add_traffic(&mut self, traffic: &Traffic) {
+        let total = self
+            .traffic_by_link
+            .entry(traffic.link)
+            .or_insert(Traffic { link: traffic.link, ..Traffic::default() });
+        total.bytes += traffic.bytes;
+        total.operation_bytes += traffic.operation_bytes;
+        total.transaction_count += traffic.transaction_count;
+    }
+
+    pub fn add_catch_up(&mut self, scenario: &Scenario, catch_up: &CatchUp) {
+        if scenario.links[catch_up.link].bytes_per_s > MAX_CATCH_UP_BYTES_PER_S {
+            return;
+        }
+        if catch_up.is_complete {
+            self.catch_up_durations.add(catch_up.duration_s);
+            self.catch_up_sizes.add(catch_up.bytes as f64);
+        } else {
+            self.incomplete_catch_up_count += 1;
+        }
+    }
+
+    /// Adds one device's `samples`, each a time and the count from then on.
+    pub fn add_held_back(&mut self, scenario: &Scenario, samples: &[(f64, u64)]) {
+        let find_interval =
+            |at: f64| ((at / scenario.duration_s * INTERVAL_COUNT as f64) as usize).min(INTERVAL_COUNT - 1);
+        for (index, &(at, count)) in samples.iter().enumerate().filter(|(_, (_, count))| *count > 0) {
+            let until = samples.get(index + 1).map_or(scenario.duration_s, |next| next.0).max(at);
+            (find_interval(at)..=find_interval(until)).for_each(|interval| self.raise_peak(interval, count));
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.delays.merge(&other.delays);
+        self.joins.merge(&other.joins);
+        self.board_read_count += other.board_read_count;
+        self.catch_up_durations.merge(&other.catch_up_durations);
+        self.catch_up_sizes.merge(&other.catch_up_sizes);
+        self.incomplete_catch_up_count += other.incomplete_catch_up_count;
+        other.traffic_by_link.values().for_each(|traffic| self.add_traffic(traffic));
+        other.held_back_peaks.iter().for_each(|(&interval, &count)| self.raise_peak(interval, count));
+    }
+
+    fn raise_peak(&mut self, interval: usize, count: u64) {
+        let peak = self.held_back_peaks.entry(interval).or_default();
+        *peak = count.max(*peak);
+    }
+}

@@ -1,0 +1,292 @@
+//! The report of `fleet run`, `fleet simulate` and `fleet check`: JSON, a summary and an HTML page.
+
+mod distribution;
+mod html;
+mod measurements;
+mod plot;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::Serialize;
+
+pub(crate) use self::distribution::Distribution;
+pub use self::distribution::Summary;
+use self::measurements::INTERVAL_COUNT;
+pub(crate) use self::measurements::Measurements;
+use crate::check::Violation;
+use crate::history::Traffic;
+use crate::scenario::Scenario;
+
+/// The summary lists this many violations. The JSON has more.
+const PRINTED_VIOLATION_COUNT: usize = 10;
+
+/// Where to write a report.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct ReportArguments {
+    /// Write the report as JSON to this file.
+    #[arg(long, value_name = "FILE.json")]
+    pub report: Option<PathBuf>,
+    /// Write the report as one self-contained page with plots to this file.
+    #[arg(long, value_name = "FILE.html")]
+    pub html: Option<PathBuf>,
+}
+
+/// The verdict on a run, and its figures. docs/fleet.md describes each field.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Report {
+    /// The scenario's name.
+    pub scenario: String,
+    /// The scenario's length.
+    pub duration_s: f64,
+    /// The number of violated promises.
+    pub violation_count: u64,
+    /// The earliest of them.
+    pub violations: Vec<Violation>,
+    /// The state at the end, with `undelivered_count`.
+    #[serde(flatten)]
+    pub ending: Ending,
+    /// What was written.
+    #[serde(flatten)]
+    pub totals: Totals,
+    /// How many times a board's values were verified.
+    pub board_read_count: u64,
+    /// From commit to visible, over (transaction, holder) pairs.
+    pub delay_s: Summary,
+    /// The same for flooding with unlimited bandwidth.
+    pub lower_bound_delay_s: Summary,
+    /// Link time until a tablet is current, on links of at most 20,000 B/s.
+    pub catch_up_s: Summary,
+    /// The bytes of those catch-ups.
+    pub catch_up_bytes: Summary,
+    /// Meetings on those links that ended before the tablet was current.
+    pub incomplete_catch_up_count: u64,
+    /// From the request to the board being active.
+    pub join_s: Summary,
+    /// The largest `held_back_count` on any device at any time.
+    pub max_held_back_count: u64,
+    /// Wire bytes other than operations, per transaction sent.
+    pub metadata_bytes_per_transaction: f64,
+    /// Bytes by link name.
+    pub bytes_by_link: BTreeMap<String, u64>,
+    /// The percentiles 0 to 100 of the delay.
+    pub delay_percentiles_s: Vec<f64>,
+    /// The percentiles 0 to 100 of its lower bound.
+    pub lower_bound_delay_percentiles_s: Vec<f64>,
+    /// The largest `held_back_count` in each of 200 equal intervals of the scenario.
+    pub held_back_over_time: Vec<u64>,
+}
+
+/// The state of the fleet at the end of a run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Ending {
+    /// (transaction, holder) pairs not shown although a chain of meetings with enough capacity existed.
+    pub undelivered_count: usize,
+    /// The oldest undelivered transaction of a few devices.
+    pub undelivered_examples: Vec<String>,
+    /// The other pairs that are not shown.
+    pub unreachable_count: usize,
+    /// Acknowledged transactions that no live device shows, such as the last ones of a destroyed tablet.
+    pub lost_transaction_count: usize,
+    /// Boards still joining, summed over devices.
+    pub open_join_count: usize,
+    /// Devices with a final read.
+    pub live_device_count: usize,
+    /// Those that all repairs had time to reach, so that their boards must be equal.
+    pub settled_device_count: usize,
+    /// Final boards that differ from another device's with the same transactions, settled or not.
+    pub differing_board_count: u64,
+    /// Whether the run ended in a state in which every task must be on exactly one board.
+    pub is_task_placement_checked: bool,
+}
+
+/// What a run wrote.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Totals {
+    /// Acknowledged transactions.
+    pub transaction_count: usize,
+    /// Scripted transactions that were refused or not sent.
+    pub refused_count: usize,
+    /// Entries that the engine wrote by itself. One can repair many tasks.
+    pub repair_count: usize,
+    /// Operations that are concurrent with an earlier one on the same task, where either is a move.
+    pub conflict_count: u64,
+}
+
+impl ReportArguments {
+    /// Writes the requested files and prints the summary. Fails if `report` is not a success.
+    pub fn publish(&self, report: &Report) -> Result<()> {
+        println!("{report}");
+        let write_file = |path: &Path, text: String| {
+            std::fs::write(path, text).with_context(|| format!("cannot write report {}", path.display()))
+        };
+        if let Some(path) = &self.report {
+            write_file(path, serde_json::to_string_pretty(report)? + "\n")?;
+        }
+        if let Some(path) = &self.html {
+            write_file(path, report.to_html())?;
+        }
+        report.ensure_success()
+    }
+}
+
+impl Report {
+    pub(crate) fn new(
+        scenario: &Scenario,
+        violation_count: u64,
+        violations: Vec<Violation>,
+        ending: Ending,
+        totals: Totals,
+        measurements: &Measurements,
+        lower_bound: &Distribution,
+    ) -> Self {
+        let sum_traffic = |get_field: fn(&Traffic) -> u64| {
+            measurements.traffic_by_link.values().map(get_field).sum::<u64>()
+        };
+        let metadata_bytes = sum_traffic(|traffic| traffic.bytes)
+            .saturating_sub(sum_traffic(|traffic| traffic.operation_bytes));
+        let get_link_bytes =
+            |link: usize| measurements.traffic_by_link.get(&link).map_or(0, |traffic| traffic.bytes);
+        let get_peak = |interval: usize| measurements.held_back_peaks.get(&interval).copied().unwrap_or(0);
+        let list_percentiles = |delays: &Distribution| {
+            (0..=100).map(|percentile| delays.get_percentile(percentile.into())).collect()
+        };
+        Self {
+            scenario: scenario.name.clone(),
+            duration_s: scenario.duration_s,
+            violation_count,
+            violations,
+            ending,
+            totals,
+            board_read_count: measurements.board_read_count,
+            delay_s: measurements.delays.summarize(),
+            lower_bound_delay_s: lower_bound.summarize(),
+            catch_up_s: measurements.catch_up_durations.summarize(),
+            catch_up_bytes: measurements.catch_up_sizes.summarize(),
+            incomplete_catch_up_count: measurements.incomplete_catch_up_count,
+            join_s: measurements.joins.summarize(),
+            max_held_back_count: (0..INTERVAL_COUNT).map(get_peak).max().unwrap_or(0),
+            metadata_bytes_per_transaction: metadata_bytes as f64
+                / sum_traffic(|traffic| traffic.transaction_count).max(1) as f64,
+            bytes_by_link: scenario
+                .links
+                .iter()
+                .enumerate()
+                .map(|(index, link)| (link.name.clone(), get_link_bytes(index)))
+                .collect(),
+            delay_percentiles_s: list_percentiles(&measurements.delays),
+            lower_bound_delay_percentiles_s: list_percentiles(lower_bound),
+            held_back_over_time: (0..INTERVAL_COUNT).map(get_peak).collect(),
+        }
+    }
+
+    /// Fails if a promise was violated or a transaction was not delivered.
+    pub fn ensure_success(&self) -> Result<()> {
+        let (violation_count, undelivered_count) = (self.violation_count, self.ending.undelivered_count);
+        let first = self.list_failures().next().unwrap_or_default();
+        ensure!(
+            violation_count == 0 && undelivered_count == 0,
+            "violation_count is {violation_count} and undelivered_count is {undelivered_count}; the first: {first}"
+        );
+        Ok(())
+    }
+
+    fn list_failures(&self) -> impl Iterator<Item = String> {
+        let undelivered =
+            self.ending.undelivered_examples.iter().map(|example| format!("Undelivered: {example}"));
+        self.violations.iter().map(Violation::to_string).chain(undelivered)
+    }
+
+    /// The main figures, each with its label.
+    fn list_figures(&self) -> Vec<(&'static str, String)> {
+        let (ending, totals) = (&self.ending, &self.totals);
+        let format_durations = |summary: &Summary| {
+            let [mean, p50, p99] = [summary.mean, summary.p50, summary.p99].map(format_duration);
+            format!("mean {mean}, p50 {p50}, p99 {p99} (count {})", summary.count)
+        };
+        let placement = if ending.is_task_placement_checked { "checked" } else { "not checked" };
+        let [p50_bytes, p99_bytes] = [self.catch_up_bytes.p50, self.catch_up_bytes.p99].map(format_bytes);
+        vec![
+            (
+                "Violations",
+                format!("{} ({} board reads verified)", self.violation_count, self.board_read_count),
+            ),
+            (
+                "Undelivered",
+                format!(
+                    "{} ({} more had no sufficient chain of meetings)",
+                    ending.undelivered_count, ending.unreachable_count
+                ),
+            ),
+            (
+                "Transactions",
+                format!(
+                    "{} ({} refused, {} on no live device)",
+                    totals.transaction_count, totals.refused_count, ending.lost_transaction_count
+                ),
+            ),
+            ("Repairs", format!("{} for {} conflicts", totals.repair_count, totals.conflict_count)),
+            (
+                "Convergence",
+                format!(
+                    "{} of {} devices settled, {} boards differ, task placement {placement}",
+                    ending.settled_device_count, ending.live_device_count, ending.differing_board_count
+                ),
+            ),
+            ("Delay", format_durations(&self.delay_s)),
+            ("Lower bound", format_durations(&self.lower_bound_delay_s)),
+            (
+                "Catch-up time",
+                format!(
+                    "{}, {} incomplete",
+                    format_durations(&self.catch_up_s),
+                    self.incomplete_catch_up_count
+                ),
+            ),
+            ("Catch-up size", format!("p50 {p50_bytes}, p99 {p99_bytes}")),
+            ("Join time", format!("{}, {} open", format_durations(&self.join_s), ending.open_join_count)),
+            ("Held back", format!("at most {}", self.max_held_back_count)),
+            (
+                "Traffic",
+                format!(
+                    "{}, {:.1} B of metadata per transaction",
+                    format_bytes(self.bytes_by_link.values().sum::<u64>() as f64),
+                    self.metadata_bytes_per_transaction
+                ),
+            ),
+        ]
+    }
+}
+
+/// A summary of about a dozen lines.
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:<15}{}", "Scenario", self.scenario)?;
+        self.list_figures()
+            .iter()
+            .try_for_each(|(label, value)| write!(formatter, "\n{label:<15}{value}"))?;
+        self.list_failures()
+            .take(PRINTED_VIOLATION_COUNT)
+            .try_for_each(|failure| write!(formatter, "\n{failure}"))
+    }
+}
+
+/// The length in seconds and the symbol of the unit that suits `seconds`.
+fn choose_time_unit(seconds: f64) -> (f64, &'static str) {
+    [(3600.0, "h"), (60.0, "min")]
+        .into_iter()
+        .find(|(length, _)| seconds >= 3.0 * length)
+        .unwrap_or((1.0, "s"))
+}
+
+fn format_duration(seconds: f64) -> String {
+    let (length, symbol) = choose_time_unit(seconds);
+    format!("{:.2} {symbol}", seconds / length)
+}
+
+fn format_bytes(bytes: f64) -> String {
+    let unit = [(1e9, "GB"), (1e6, "MB"), (1e3, "kB")].into_iter().find(|(size, _)| bytes >= *size);
+    unit.map_or_else(|| format!("{bytes:.0} B"), |(size, symbol)| format!("{:.1} {symbol}", bytes / size))
+}
