@@ -54,7 +54,7 @@ pub(super) fn compute_assured_knowledge(run: &Run, schedule: &Schedule) -> Vec<K
             Occurrence::Disk { device, event } => {
                 event.apply(&mut flood.knowledge[device], &mut backups[device], || Knowledge::new(run))
             }
-            Occurrence::ContactStart(contact) if schedule.contacts[contact].has_dialer => {
+            Occurrence::ContactStart(contact) if schedule.contacts[contact].is_assured => {
                 flood.start_exchange(at, contact)
             }
             Occurrence::ContactStart(_) | Occurrence::ContactEnd(_) => {}

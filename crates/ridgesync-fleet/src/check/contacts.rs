@@ -13,8 +13,8 @@ pub(super) struct Contact {
     pub link: usize,
     /// At least two.
     pub devices: Vec<usize>,
-    /// Whether the device that dials is among `devices`.
-    pub has_dialer: bool,
+    /// Whether it starts with its meeting and has the device that dials. Others depend on reconnects.
+    pub is_assured: bool,
 }
 
 /// Something that changes what devices know or can reach. At equal times, they come in this order.
@@ -106,7 +106,7 @@ fn list_contacts(scenario: &Scenario, authorships: &[Authorship]) -> Vec<Contact
                     start: part[0],
                     end: part[1],
                     link,
-                    has_dialer: present[0] == devices[0],
+                    is_assured: part[0] == start && present[0] == devices[0],
                     devices: present,
                 });
             }

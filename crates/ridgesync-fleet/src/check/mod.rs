@@ -191,3 +191,6 @@ fn collect_history_paths(path: &Path, paths: &mut Vec<PathBuf>) -> Result<()> {
     children.sort();
     children.iter().try_for_each(|child| collect_history_paths(child, paths))
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,95 @@
+//! The checker passes a correct engine, fails each broken one, and measures a known schedule exactly.
+
+mod model_engine;
+mod scripted;
+
+use rayon::prelude::*;
+
+use self::model_engine::{Defect, check_scenario};
+use super::Promise;
+use crate::generate::generate_tiny_scenario;
+use crate::report::Report;
+
+fn check_seeds(defect: Defect, seed_count: u64) -> Vec<Report> {
+    (0..seed_count)
+        .into_par_iter()
+        .map(|seed| check_scenario(&generate_tiny_scenario(seed), defect))
+        .collect()
+}
+
+#[test]
+fn a_correct_engine_passes() {
+    let reports = check_seeds(Defect::None, 200);
+    for (seed, report) in reports.iter().enumerate() {
+        assert!(report.ensure_success().is_ok(), "seed {seed}:\n{report}");
+        assert_eq!(report.lower_bound_delay_s.count, report.delay_s.count, "seed {seed}");
+        assert!(report.lower_bound_delay_s.mean <= report.delay_s.mean, "seed {seed}:\n{report}");
+    }
+    let is_fully_checked = |report: &&Report| {
+        report.ending.is_task_placement_checked
+            && report.ending.settled_device_count == report.ending.live_device_count
+    };
+    let fully_checked_count = reports.iter().filter(is_fully_checked).count();
+    assert!(fully_checked_count >= 170, "fully_checked_count {fully_checked_count}");
+}
+
+#[test]
+fn each_defect_violates_its_promise() {
+    let cases = [
+        (Defect::DropsLastOperation, Promise::Atomic, "disagree about"),
+        (Defect::SyncsOnlySharedBoards, Promise::Causal, "without its predecessor"),
+        (Defect::LosesWriteOnRestart, Promise::Saved, "the restarted device lacks"),
+        (Defect::AppliesInArrivalOrder, Promise::Convergent, "with the same transactions"),
+        (Defect::AddsTwice, Promise::Convergent, "not the sums"),
+        (Defect::KeepsDuplicates, Promise::Convergent, "ends on the boards"),
+        (Defect::RefusesWhileJoining, Promise::Available, "on active boards with board_joining"),
+        (Defect::AcceptsAnyBoard, Promise::Available, "outside its replica set"),
+        (Defect::JoinsWithStaleSnapshot, Promise::Join, "a snapshot lacks"),
+        (Defect::NeverActivates, Promise::Join, "is joining since"),
+    ];
+    for (defect, promise, text) in cases {
+        let reports = check_seeds(defect, 30);
+        let mut violations = reports.iter().flat_map(|report| &report.violations);
+        assert!(
+            violations.any(|violation| violation.promise == promise && violation.message.contains(text)),
+            "{defect:?}"
+        );
+    }
+}
+
+#[test]
+fn an_engine_that_does_not_deliver_fails() {
+    let reports = check_seeds(Defect::NeverDownloads, 10);
+    let report =
+        reports.iter().find(|report| report.ending.undelivered_count > 0).expect("an undelivered pair");
+    assert!(report.ensure_success().is_err());
+}
+
+#[test]
+#[ignore = "takes minutes; prints how often each defect is caught"]
+fn measure_detection_rates() {
+    use Defect::*;
+    for defect in [
+        None,
+        DropsLastOperation,
+        SyncsOnlySharedBoards,
+        LosesWriteOnRestart,
+        AppliesInArrivalOrder,
+        AddsTwice,
+        KeepsDuplicates,
+        RefusesWhileJoining,
+        AcceptsAnyBoard,
+        JoinsWithStaleSnapshot,
+        NeverActivates,
+        NeverDownloads,
+    ] {
+        let seed_count = if defect == None { 10_000 } else { 500 };
+        let reports = check_seeds(defect, seed_count);
+        let failures: Vec<_> = reports
+            .iter()
+            .filter_map(|report| Some((&report.scenario, report.ensure_success().err()?)))
+            .collect();
+        println!("{defect:?}: {} of {seed_count} seeds fail", failures.len());
+        assert_eq!(failures.is_empty(), defect == None, "{defect:?}: {:?}", failures.first());
+    }
+}
