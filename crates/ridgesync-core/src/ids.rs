@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 /// A text does not have the form of the identifier that was expected.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -43,6 +43,7 @@ impl WriterId {
 
 /// The identity of one entry, and the transaction id that clients see.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Dot {
     /// The author.
     pub writer: WriterId,
@@ -89,6 +90,7 @@ impl FromStr for Dot {
 
 /// A board: its creator's device in the high 24 bits, then a counter with a random 40-bit start.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct BoardId(pub u64);
 
 impl fmt::Display for BoardId {
@@ -109,6 +111,31 @@ impl FromStr for BoardId {
         })
     }
 }
+
+/// Uses the text that clients see in human-readable formats, and the derived form in binary ones.
+macro_rules! serialize_as_text {
+    ($($name:ident),*) => {$(
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                match serializer.is_human_readable() {
+                    true => serializer.collect_str(self),
+                    false => Self::serialize(self, serializer),
+                }
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                match deserializer.is_human_readable() {
+                    true => String::deserialize(deserializer)?.parse().map_err(de::Error::custom),
+                    false => Self::deserialize(deserializer),
+                }
+            }
+        }
+    )*};
+}
+
+serialize_as_text!(Dot, BoardId);
 
 /// A hybrid logical time: Unix seconds in the high 40 bits, and a counter in the low 24.
 ///

@@ -1,16 +1,46 @@
 //! The ridgesync protocol, without I/O, clock or runtime.
+//!
+//! A [`Replica`] is the single writer of one device's state, over a [`store::Store`]. Readers and
+//! [`Session`]s use an immutable [`View`] of it. A session turns a peer's bytes into [`Delivery`] values
+//! for the replica. The node and the simulator are both hosts of this code; [`local`] shows the smallest.
 
 #![forbid(unsafe_code)]
 
+mod board_set;
+mod causality;
+mod change;
+mod clock;
 pub mod codec;
+mod coverage;
+mod delivery;
 pub mod dot_set;
 pub mod entry;
 pub mod ids;
 pub mod items;
+pub mod local;
+pub mod memory_store;
+mod notice;
+mod replica;
+mod session;
+mod state;
+mod status;
 pub mod store;
 pub mod varint;
+mod view;
 
+pub use board_set::{BoardSet, Scope};
+pub use change::{Change, Cursor};
+pub use clock::Time;
+pub use delivery::Delivery;
 pub use dot_set::{DotRange, DotSet};
 pub use entry::{Entry, EntryRef};
 pub use ids::{BoardId, DeviceId, Dot, Stamp, WriterId};
+pub use memory_store::MemoryStore;
+pub use notice::{Notice, SignedNotice};
+pub use replica::{
+    MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Replica, ReplicaConfig, ReplicaError,
+};
+pub use session::{Context, Hub, PROTOCOL_VERSION, Progress, Session, SessionConfig, SessionError};
+pub use status::{BlockedTransaction, PeerMeeting, ReplicaStatus};
 pub use varint::DecodeError;
+pub use view::{BoardInfo, BoardStatus, TransactionState, View};

@@ -1,0 +1,183 @@
+//! Traversals of the dependency graph: forward to extend a cut, backward to find a causal past.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use smallvec::SmallVec;
+
+use crate::store::{StoreError, StoreReader};
+use crate::{Dot, DotRange, DotSet, EntryRef, WriterId};
+
+/// The most entries of one writer whose dependencies are in memory during a walk.
+const READ_AHEAD_COUNT: u32 = 32;
+
+/// Extends a cut through the whole entries above it.
+///
+/// Waiting entries stay in the log. Between calls the walker holds one missing dot per blocked writer.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Walker {
+    /// For the next entry of a writer, a dependency that was outside the cut.
+    missing: HashMap<Dot, Dot>,
+}
+
+/// The walk's position in one writer's entries.
+struct Cursor {
+    /// The entries that have not entered the cut.
+    remaining: DotRange,
+    /// The dependencies of the first few of them.
+    read_ahead: VecDeque<SmallVec<[Dot; 2]>>,
+    /// The cursors that wait for this writer, each with the sequence number that it needs.
+    waiters: Vec<(WriterId, u32)>,
+}
+
+impl Walker {
+    /// Returns `cut` extended by at most `limit` entries of `whole`.
+    pub fn walk(
+        &mut self,
+        store: &dyn StoreReader,
+        cut: &DotSet,
+        whole: &DotSet,
+        limit: u64,
+    ) -> Result<DotSet, StoreError> {
+        let candidates = whole
+            .difference(cut)
+            .filter_ranges(|range| range.first == cut.get_prefix_length(range.writer) + 1);
+        let create_cursor =
+            |&remaining: &DotRange| Cursor { remaining, read_ahead: VecDeque::new(), waiters: Vec::new() };
+        let mut cursors: HashMap<WriterId, Cursor> =
+            candidates.ranges().iter().map(|range| (range.writer, create_cursor(range))).collect();
+        self.missing.retain(|waiting, _| !cut.contains(*waiting));
+        let mut ready: Vec<WriterId> = candidates.ranges().iter().map(|range| range.writer).collect();
+        let mut walked_count = 0;
+        while walked_count < limit
+            && let Some(&writer) = ready.last()
+        {
+            let remaining = cursors[&writer].remaining;
+            let next = Dot::new(writer, remaining.first);
+            let is_missing = |cursors: &HashMap<WriterId, Cursor>, dot: &Dot| match cursors.get(&dot.writer) {
+                Some(cursor) => dot.sequence >= cursor.remaining.first,
+                None => !cut.contains(*dot),
+            };
+            let mut missing = self.missing.remove(&next).filter(|dot| is_missing(&cursors, dot));
+            if missing.is_none() {
+                cursors.get_mut(&writer).expect("ready writers have a cursor").fill_read_ahead(store)?;
+                let Some(dependencies) = cursors[&writer].read_ahead.front() else {
+                    ready.pop();
+                    continue;
+                };
+                missing = dependencies.iter().copied().find(|dot| is_missing(&cursors, dot));
+            }
+            if let Some(missing) = missing {
+                self.missing.insert(next, missing);
+                cursors
+                    .entry(missing.writer)
+                    .and_modify(|cursor| cursor.waiters.push((writer, missing.sequence)));
+                ready.pop();
+                continue;
+            }
+            let cursor = cursors.get_mut(&writer).expect("ready writers have a cursor");
+            cursor.read_ahead.pop_front();
+            cursor.remaining.first += 1;
+            ready.extend(
+                cursor
+                    .waiters
+                    .extract_if(.., |(_, sequence)| *sequence <= next.sequence)
+                    .map(|(waiter, _)| waiter),
+            );
+            walked_count += 1;
+        }
+        let walked = candidates
+            .ranges()
+            .iter()
+            .map(|range| DotRange { last: cursors[&range.writer].remaining.first - 1, ..*range });
+        Ok(cut.union(&walked.collect()))
+    }
+
+    /// A dependency that keeps `waiting`, the next entry of its writer, out of the cut.
+    pub fn get_missing_dependency(&self, waiting: Dot) -> Option<Dot> {
+        self.missing.get(&waiting).copied()
+    }
+}
+
+impl Cursor {
+    fn fill_read_ahead(&mut self, store: &dyn StoreReader) -> Result<(), StoreError> {
+        let DotRange { first, last, .. } = self.remaining;
+        if !self.read_ahead.is_empty() || first > last {
+            return Ok(());
+        }
+        let range = DotRange { last: last.min(first.saturating_add(READ_AHEAD_COUNT - 1)), ..self.remaining };
+        store.scan_entries(&[range], &mut |entry| {
+            if entry.is_whole() && entry.dot.sequence == first + self.read_ahead.len() as u32 {
+                self.read_ahead.push_back(entry.dependencies().collect());
+            }
+        })
+    }
+}
+
+/// Returns the cut `base` joined with the causal past of `seeds`, which must be whole outside `base`.
+pub(crate) fn close_cut(
+    store: &dyn StoreReader,
+    base: &DotSet,
+    seeds: &DotSet,
+) -> Result<DotSet, StoreError> {
+    let mut reached: HashMap<WriterId, u32> = HashMap::default();
+    let mut pending: Vec<Dot> = seeds.last_dots().collect();
+    while let Some(dot) = pending.pop() {
+        let length = reached.entry(dot.writer).or_insert_with(|| base.get_prefix_length(dot.writer));
+        if dot.sequence > *length {
+            let range = DotRange { first: std::mem::replace(length, dot.sequence) + 1, ..dot.into() };
+            store.scan_entries(&[range], &mut |entry| pending.extend(entry.dependencies()))?;
+        }
+    }
+    Ok(base
+        .union(&DotSet::from_prefixes(reached.into_iter().map(|(writer, length)| Dot::new(writer, length)))))
+}
+
+/// The dependencies of the entries of one log scan, for reducing a set of dots to its maximal ones.
+#[derive(Debug, Default)]
+pub(crate) struct DependencyGraph {
+    /// For each writer, its range of `edges`.
+    spans: HashMap<WriterId, std::ops::Range<usize>>,
+    edges: Vec<Edge>,
+}
+
+#[derive(Debug)]
+struct Edge {
+    sequence: u32,
+    dependency_sequence: u32,
+    dependency_writer: WriterId,
+}
+
+impl DependencyGraph {
+    /// Adds `entry`. Calls must be in ascending dot order.
+    #[inline]
+    pub fn insert(&mut self, entry: EntryRef<'_>) {
+        let start = self.edges.len();
+        self.edges.extend(entry.dependencies().map(|dependency| Edge {
+            sequence: entry.dot.sequence,
+            dependency_sequence: dependency.sequence,
+            dependency_writer: dependency.writer,
+        }));
+        if self.edges.len() > start {
+            self.spans.entry(entry.dot.writer).or_insert(start..start).end = self.edges.len();
+        }
+    }
+
+    /// Drops each writer of the vector `heads` whose last dot is known to precede another head.
+    pub fn reduce_heads(mut self, heads: &DotSet) -> DotSet {
+        let mut referenced: HashMap<WriterId, u32> = HashMap::default();
+        let mut pending: Vec<Dot> = heads.last_dots().collect();
+        while let Some(dot) = pending.pop() {
+            let Some(span) = self.spans.get_mut(&dot.writer) else { continue };
+            for edge in self.edges[span.clone()].iter().take_while(|edge| edge.sequence <= dot.sequence) {
+                span.start += 1;
+                let length = referenced.entry(edge.dependency_writer).or_default();
+                if edge.dependency_sequence > *length {
+                    *length = edge.dependency_sequence;
+                    pending.push(Dot::new(edge.dependency_writer, edge.dependency_sequence));
+                }
+            }
+        }
+        heads.filter_ranges(|head| referenced.get(&head.writer).is_none_or(|&length| length < head.last))
+    }
+}

@@ -1,0 +1,70 @@
+//! The atomic steps of what a device shows.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::state::compute_hash;
+use crate::{BoardId, DecodeError, Dot, DotSet};
+
+/// One atomic step of the visible state.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Change {
+    /// Names the state after the step.
+    pub cursor: Cursor,
+    /// The transactions that became visible, in a causal order.
+    pub transactions: Vec<Dot>,
+    /// The active boards that those transactions touch.
+    pub boards: Vec<BoardId>,
+    /// The boards that were created, activated or replaced by a snapshot. They show all of `cut`.
+    pub replaced_boards: Vec<BoardId>,
+    /// The boards that were left.
+    pub removed_boards: Vec<BoardId>,
+    /// The visible cut after the step.
+    pub cut: DotSet,
+}
+
+/// Names one visible state of one device. It survives restarts, and differs after a restore from a backup.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cursor {
+    /// The number of changes so far.
+    pub change_count: u64,
+    /// A hash chain over those changes.
+    pub digest: u32,
+}
+
+impl Cursor {
+    /// The cursor after `change`.
+    pub(crate) fn advance(self, change: &Change) -> Self {
+        let summary = (
+            self,
+            change.transactions.len(),
+            change.transactions.last(),
+            &change.replaced_boards,
+            &change.removed_boards,
+        );
+        Self { change_count: self.change_count + 1, digest: compute_hash(&summary) as u32 }
+    }
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:08x}", self.change_count, self.digest)
+    }
+}
+
+impl FromStr for Cursor {
+    type Err = DecodeError;
+
+    fn from_str(text: &str) -> Result<Self, DecodeError> {
+        let parse_cursor = || {
+            let (change_count, digest) = text.split_once('-')?;
+            Some(Self {
+                change_count: change_count.parse().ok()?,
+                digest: u32::from_str_radix(digest, 16).ok()?,
+            })
+        };
+        parse_cursor().ok_or(DecodeError("expected a cursor from a read or a change event"))
+    }
+}

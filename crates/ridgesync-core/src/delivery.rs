@@ -1,0 +1,48 @@
+//! What sessions hand to the replica.
+
+use crate::board_set::Scope;
+use crate::state::{JoinRequest, KnownCut, Origin, Piece};
+use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Entry, SignedNotice};
+
+/// Validated data or knowledge from a peer. Deliveries of one session must be ingested in order.
+#[derive(Clone, Debug)]
+#[non_exhaustive]
+pub enum Delivery {
+    /// Whole entries. Those that touch no active board are subject to the relay budget.
+    Entries(Vec<Entry>),
+    /// Whole or trimmed entries that a cut needs, whatever the budget.
+    NeededEntries(Vec<Entry>),
+    /// For these dots, every slice on the scope has been delivered.
+    Coverage(Scope, DotSet),
+    /// A version vector that is closed under dependencies.
+    Cut(KnownCut),
+    /// A cut that archives store.
+    Archived(DotSet),
+    /// Entries that the peer stores.
+    PeerStores(DotSet),
+    /// Pieces of snapshots that were taken at one cut.
+    Snapshots(Origin, Vec<(BoardId, Piece)>),
+    /// The peer no longer serves the history below this cut.
+    Stale(DotSet),
+    /// Whether a response is still arriving. Repairs wait, since the rest may hold the same ones.
+    Streaming(bool),
+    /// Board names.
+    Names(Vec<(BoardId, String)>),
+    /// The host must drop the notices whose signature is invalid before it ingests these.
+    Notices(Vec<SignedNotice>),
+    /// The boards of tablets that are one, two and three meetings away.
+    Neighbors([BoardSet; 3]),
+    /// The join requests that a peer knows of.
+    JoinRequests(Vec<JoinRequest>),
+    /// The own boards are current with a peer.
+    Met {
+        /// The peer.
+        peer: DeviceId,
+        /// Whether it is an archive.
+        is_archive: bool,
+    },
+    /// A value that saves bytes in a later session; `None` removes the key.
+    Cache(Vec<u8>, Option<Vec<u8>>),
+    /// A session found these log entries damaged.
+    Damaged(DotRange),
+}

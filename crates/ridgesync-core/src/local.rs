@@ -1,0 +1,92 @@
+//! Meetings between replicas in one process: the smallest host of a [`Session`].
+//!
+//! ```
+//! use ridgesync_core::memory_store::MemoryStore;
+//! use ridgesync_core::{DeviceId, Replica, ReplicaConfig, Time, local};
+//!
+//! let open = |id| Replica::open(ReplicaConfig::new(DeviceId(id), false, id.into()), MemoryStore::new());
+//! let (mut holder, mut joiner, now) = (open(1)?, open(2)?, Time::default());
+//! let board = holder.create_board("Division A tasks", now)?;
+//! joiner.change_replica_set(&[board], &[], now)?;
+//! local::run_meeting(&mut joiner, &mut holder, true, now)?;
+//! assert!(joiner.view().get_board(board).is_ok());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+
+use crate::store::{Store, StoreError};
+use crate::{Change, Context, Delivery, Hub, Replica, Session, SessionConfig, SessionError, Time};
+
+/// Ingests `deliveries`, applies what can be applied, and flushes. Notices are taken as verified.
+pub fn apply_deliveries<S: Store>(
+    replica: &mut Replica<S>,
+    deliveries: Vec<Delivery>,
+    now: Time,
+) -> Result<Vec<Change>, StoreError> {
+    deliveries.into_iter().try_for_each(|delivery| replica.ingest(delivery, now))?;
+    while replica.advance(now)? {}
+    replica.flush()
+}
+
+/// Plays one complete meeting on a link without delay, and returns the bytes of both directions.
+/// `relay` applies to the dialer. The changes that the replicas flush are discarded.
+pub fn run_meeting<A: Store, B: Store>(
+    dialer: &mut Replica<A>,
+    listener: &mut Replica<B>,
+    relay: bool,
+    now: Time,
+) -> Result<u64, SessionError> {
+    let (mut dialing, mut listening) =
+        (open_session(dialer, listener, relay, now)?, open_session(listener, dialer, true, now)?);
+    let (mut to_dialer, mut byte_count) = (Vec::new(), 0);
+    loop {
+        let to_listener = exchange_bytes(dialer, &mut dialing, &to_dialer, now)?;
+        to_dialer = exchange_bytes(listener, &mut listening, &to_listener, now)?;
+        byte_count += (to_listener.len() + to_dialer.len()) as u64;
+        if dialing.progress().is_complete {
+            return Ok(byte_count);
+        }
+        if to_listener.is_empty() && to_dialer.is_empty() {
+            return Err(SessionError::Protocol("both sides wait although the meeting is not complete"));
+        }
+    }
+}
+
+fn open_session<A: Store, B: Store>(
+    replica: &mut Replica<A>,
+    peer: &Replica<B>,
+    relay: bool,
+    now: Time,
+) -> Result<Session, StoreError> {
+    apply_deliveries(replica, Vec::new(), now)?;
+    let peer = peer.view();
+    let config = SessionConfig {
+        peer: peer.0.device,
+        is_peer_archive: peer.0.is_archive,
+        relay,
+        round_trip_ms: 0,
+        link_group: 0,
+    };
+    Ok(Session::new(config, &Hub::default(), &Context { view: &replica.view(), store: replica.store(), now }))
+}
+
+/// Gives `input` to `session`, and returns all that it has to send.
+fn exchange_bytes<S: Store>(
+    replica: &mut Replica<S>,
+    session: &mut Session,
+    input: &[u8],
+    now: Time,
+) -> Result<Vec<u8>, SessionError> {
+    session.receive(input, &Context { view: &replica.view(), store: replica.store(), now })?;
+    let (mut output, mut is_idle) = (Vec::new(), false);
+    loop {
+        let deliveries = session.take_deliveries();
+        if !deliveries.is_empty() {
+            apply_deliveries(replica, deliveries, now)?;
+        } else if is_idle {
+            return Ok(output);
+        }
+        let bytes = session.poll_transmit(&Context { view: &replica.view(), store: replica.store(), now })?;
+        is_idle = bytes.is_none();
+        output.extend(bytes.unwrap_or_default());
+    }
+}

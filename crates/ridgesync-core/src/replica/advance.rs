@@ -1,0 +1,178 @@
+//! Decides how far the visible cut can grow, and which snapshots can be shown.
+
+use super::Replica;
+use crate::causality::Walker;
+use crate::state::{Event, JoinRequest};
+use crate::store::{Store, StoreError};
+use crate::{BoardId, BoardSet, DotSet, Time};
+
+/// The most entries that one call walks, so that a local commit does not wait long.
+const WALK_LIMIT: u64 = 8_192;
+
+/// An open join request is renewed this often, so that relays keep it.
+const REQUEST_RENEWAL_S: u64 = 86_400;
+
+/// What is known about the entries above the visible cut. It is reset when the active boards change or
+/// the log loses entries.
+#[derive(Debug, Default)]
+pub(super) struct Frontier {
+    /// A cut that could become visible. Its entries outside the visible cut are unarchived relay data.
+    reachable: DotSet,
+    walker: Walker,
+}
+
+impl<S: Store> Replica<S> {
+    /// Does one bounded unit of applying, activating or repairing. Returns whether there may be more.
+    pub fn advance(&mut self, now: Time) -> Result<bool, StoreError> {
+        self.run_staged(|replica| {
+            let latest = replica.state.counters.clock.latest;
+            let has_worked =
+                replica.install_snapshots()? || replica.extend_visible_cut()? || replica.repair_slots(now)?;
+            if replica.state.counters.clock.latest != latest {
+                replica.state.counters.clock.synchronize(now.wall_s);
+            }
+            if !has_worked {
+                replica.publish_join_request(now)?;
+                replica.drop_unneeded_snapshots()?;
+            }
+            Ok(has_worked)
+        })
+    }
+
+    fn extend_visible_cut(&mut self) -> Result<bool, StoreError> {
+        let state = &self.state;
+        let previous = self.frontier.reachable.union(&state.visible);
+        let mut candidates = state
+            .known_cuts
+            .iter()
+            .map(|known| &known.cut)
+            .filter(|cut| !cut.is_subset(&previous))
+            .peekable();
+        let covered =
+            candidates.peek().filter(|_| !state.is_archive).map(|_| state.find_covered(&state.active));
+        let reachable = match covered
+            .and_then(|covered| candidates.find(|cut| state.can_join_cut(&previous, cut, &covered)))
+        {
+            Some(cut) => previous.union(cut),
+            None => self.frontier.walker.walk(&self.store, &previous, &state.whole, WALK_LIMIT)?,
+        };
+        let added = match state.is_archive {
+            true => reachable.clone(),
+            false => {
+                let required = state.find_required_dots();
+                state.select_needed_cut(
+                    &self.store,
+                    &previous,
+                    &state.visible,
+                    &reachable,
+                    &state.volatile.active_filter,
+                    &required,
+                )?
+            }
+        }
+        .difference(&state.visible);
+        let has_worked = reachable != previous || !added.is_empty();
+        self.frontier.reachable = reachable;
+        if !added.is_empty() {
+            self.record(Event::Advanced(added))?;
+        }
+        Ok(has_worked)
+    }
+
+    /// Activates joining boards at the visible cut, or replaces all active boards at a later cut.
+    fn install_snapshots(&mut self) -> Result<bool, StoreError> {
+        let state = &self.state;
+        if state.is_archive {
+            let unseen = state.directory.difference(&state.active);
+            return if unseen.is_empty() {
+                Ok(false)
+            } else {
+                self.record(Event::BoardsCreated(unseen)).map(|()| true)
+            };
+        }
+        let choose_snapshots = |boards: &BoardSet, cut: &DotSet| -> Vec<(BoardId, bool)> {
+            let is_retained = |board, pieces| {
+                !state.snapshots.get_staged(board).is_some_and(|staged| std::ptr::eq(staged, pieces))
+            };
+            state
+                .find_replayable(boards, cut)
+                .into_iter()
+                .map(|(board, pieces)| (board, is_retained(board, pieces)))
+                .collect()
+        };
+        if state.needs_rebase()
+            && !state.active.is_empty()
+            && state.active.iter().all(|board| state.snapshots.get_staged(board).is_some())
+        {
+            let cut = state.find_rebase_cut();
+            let (boards, added) = (choose_snapshots(&state.active, &cut), cut.difference(&state.visible));
+            if boards.len() == state.boards.len() && added.difference(&state.archived).is_subset(&state.whole)
+            {
+                return self.record(Event::Installed { boards, added }).map(|()| true);
+            }
+        }
+        let boards = if state.joining.is_empty() {
+            Vec::new()
+        } else {
+            choose_snapshots(&state.joining, &state.visible)
+        };
+        if boards.is_empty() {
+            Ok(false)
+        } else {
+            self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)
+        }
+    }
+
+    /// Keeps this device's join request equal to the snapshots that it needs.
+    fn publish_join_request(&mut self, now: Time) -> Result<(), StoreError> {
+        let state = &self.state;
+        let boards = state.list_needed_snapshots();
+        let is_published = match state.neighborhood.requests.get(&state.device) {
+            Some((request, wall_s)) => {
+                request.boards == boards
+                    && (boards.is_empty() || wall_s.abs_diff(now.wall_s) < REQUEST_RENEWAL_S)
+            }
+            None => boards.is_empty(),
+        };
+        if is_published || state.is_archive {
+            return Ok(());
+        }
+        let request = JoinRequest {
+            device: state.device,
+            version: self.state.counters.clock.issue_stamp(now.wall_s),
+            boards,
+            hop_count: 0,
+        };
+        self.record(Event::JoinRequested { request, wall_s: now.wall_s })
+    }
+
+    /// Drops staged snapshots that nobody is known to need, and retained ones that an archive covers.
+    fn drop_unneeded_snapshots(&mut self) -> Result<(), StoreError> {
+        let (state, snapshots) = (&self.state, &self.state.snapshots);
+        if snapshots.origins.is_empty() {
+            return Ok(());
+        }
+        let carried = state.neighborhood.collect_requested_boards().difference(&state.active);
+        let staged = snapshots
+            .staged
+            .keys()
+            .copied()
+            .collect::<BoardSet>()
+            .difference(&carried)
+            .difference(&state.list_needed_snapshots());
+        // The heads of an empty board are in every cut, though no archive may know of the board.
+        let is_archived = |heads: &DotSet| !heads.is_empty() && heads.is_subset(&state.archived);
+        let retained: BoardSet = snapshots
+            .retained
+            .iter()
+            .filter(|(_, piece)| is_archived(&piece.heads))
+            .map(|(board, _)| *board)
+            .collect();
+        let retained = retained.difference(&state.joining);
+        if staged.is_empty() && retained.is_empty() {
+            Ok(())
+        } else {
+            self.record(Event::SnapshotsDropped { staged, retained })
+        }
+    }
+}

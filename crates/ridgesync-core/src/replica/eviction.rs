@@ -1,0 +1,183 @@
+//! Keeps the log within the retention period and the relay budget, and forgets damaged entries.
+
+use super::{Frontier, Replica};
+use crate::board_set::Scope;
+use crate::state::Event;
+use crate::store::{Store, StoreError};
+use crate::{DotSet, Time};
+
+/// History expires in this many parts per retention period.
+const MILESTONES_PER_RETENTION: u64 = 10;
+
+impl<S: Store> Replica<S> {
+    /// Stages the periodic work: expiry, eviction, delayed repairs and save points.
+    pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
+        self.run_staged(|replica| {
+            let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
+            // A milestone from before a clock jump expires early, which costs bytes but is safe.
+            let milestones = &replica.state.milestones;
+            if let Some(index) =
+                milestones.iter().rposition(|(set_s, _)| wall_s.saturating_sub(*set_s) >= retention_s)
+            {
+                replica.expire_history(milestones[index].1.clone())?;
+            }
+            replica.state.milestones.retain(|(set_s, _)| *set_s <= wall_s.saturating_add(retention_s));
+            let is_recent =
+                |(set_s, _): &(u64, DotSet)| set_s.abs_diff(wall_s) < retention_s / MILESTONES_PER_RETENTION;
+            if !replica.state.milestones.last().is_some_and(is_recent)
+                && !replica.find_evictable().is_subset(&replica.state.expired)
+            {
+                replica.record(Event::MilestoneSet { wall_s })?;
+            }
+            if replica.state.neighborhood.is_expiry_due(wall_s) {
+                replica.record(Event::NeighborhoodExpired { wall_s })?;
+            }
+            if replica.state.count_relay_bytes() > replica.config.relay_budget_bytes {
+                replica.free_relay_budget(0)?;
+            }
+            // Old relay data makes room for new, but the latest period stays.
+            let state = &replica.state;
+            let oldest = state
+                .milestones
+                .iter()
+                .rev()
+                .skip(1)
+                .map(|(_, cut)| cut)
+                .rfind(|cut| !cut.is_subset(&state.relay_floor));
+            if let Some(cut) =
+                oldest.filter(|_| state.count_spare_relay_bytes() == 0 && state.count_relay_bytes() > 0)
+            {
+                replica.trim_to_active_boards(&cut.clone())?;
+            }
+            replica.is_streaming = false;
+            while replica.repair_slots(now)? {}
+            if replica.is_save_point_due() { replica.write_save_point() } else { Ok(()) }
+        })
+    }
+
+    /// Treats all archived history as past retention.
+    pub fn compact(&mut self, _now: Time) -> Result<(), StoreError> {
+        self.run_staged(|replica| replica.expire_history(replica.find_evictable()))
+    }
+
+    /// Drops all relay data that custody allows, to make room on a full disk.
+    pub fn release_space(&mut self) -> Result<(), StoreError> {
+        self.run_staged(|replica| {
+            let state = &replica.state;
+            if state.is_archive {
+                return Ok(());
+            }
+            let waiting = state.whole.difference(&state.visible);
+            replica.trim_to_active_boards(&replica.find_evictable())?;
+            let mut foreign = Vec::new();
+            replica.store.scan_entries(waiting.ranges(), &mut |entry| {
+                foreign.extend((replica.state.count_foreign_bytes(entry) > 0).then_some(entry.dot));
+            })?;
+            replica.forget_entries(&foreign.into_iter().collect())
+        })
+    }
+
+    /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
+    pub(super) fn free_relay_budget(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
+        let milestones = self.state.milestones.iter().map(|(_, cut)| cut.clone());
+        for cut in milestones.chain([self.find_evictable()]).collect::<Vec<_>>() {
+            if self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes {
+                break;
+            }
+            if !cut.is_subset(&self.state.relay_floor) && self.state.count_relay_bytes() > 0 {
+                self.trim_to_active_boards(&cut)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn forget_damaged_entries(&mut self) -> Result<(), StoreError> {
+        let damaged: DotSet = std::mem::take(&mut self.damaged).into_iter().collect();
+        // Peers are asked for them again, like for any other relay data above the floor.
+        self.forget_entries(&damaged)
+    }
+
+    /// Removes `dots` from the log and from everything that vouches for them.
+    pub(super) fn forget_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
+        if dots.is_empty() {
+            return Ok(());
+        }
+        self.remove_entries(dots)?;
+        self.finish_removal()
+    }
+
+    pub(super) fn sum_foreign_bytes(&self, dots: &DotSet) -> Result<u64, StoreError> {
+        let mut byte_count = 0;
+        self.store
+            .scan_entries(dots.ranges(), &mut |entry| byte_count += self.state.count_foreign_bytes(entry))?;
+        Ok(byte_count)
+    }
+
+    /// Custody: only archived entries may leave the log once they are visible.
+    fn find_evictable(&self) -> DotSet {
+        self.state.visible.intersection(&self.state.archived)
+    }
+
+    fn expire_history(&mut self, cut: DotSet) -> Result<(), StoreError> {
+        let state = &mut self.state;
+        state.expired = state.expired.union(&cut);
+        state.relay_floor = state.relay_floor.union(&cut);
+        state.milestones.retain(|(_, milestone)| !milestone.is_subset(&state.expired));
+        state.known_cuts.retain(|known| !known.cut.is_subset(&state.expired));
+        if state.is_archive {
+            return self.write_save_point();
+        }
+        let removed = state.expired.difference(&state.select_own_dots(&state.expired));
+        self.remove_entries(&removed)?;
+        self.finish_removal()
+    }
+
+    /// Keeps of the other devices' entries in `cut` only the slices on the active boards.
+    fn trim_to_active_boards(&mut self, cut: &DotSet) -> Result<(), StoreError> {
+        let state = &self.state;
+        let removed = cut.difference(&state.select_own_dots(cut));
+        let covered = removed.intersection(&state.find_covered(&state.active));
+        let (filter, mut kept) = (&state.volatile.active_filter, Vec::new());
+        self.store.scan_entries(covered.ranges(), &mut |entry| {
+            kept.extend(filter.is_touched_by(entry).then(|| entry.trim(|board| filter.contains(board))));
+        })?;
+        self.remove_entries(&removed)?;
+        self.store.put_entries(&kept)?;
+        let state = &mut self.state;
+        state.coverage.insert(Scope::Only(state.active.clone()), covered, &state.whole);
+        state.relay_floor = state.relay_floor.union(cut);
+        self.finish_removal()
+    }
+
+    fn remove_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
+        self.store.remove_entries(dots.ranges())?;
+        self.state.whole = self.state.whole.difference(dots);
+        self.state.coverage.remove_dots(dots);
+        self.frontier = Frontier::default();
+        Ok(())
+    }
+
+    /// Recounts the foreign bytes, and writes a save point, since the journal can refer to removed entries.
+    fn finish_removal(&mut self) -> Result<(), StoreError> {
+        while !self.state.is_archive {
+            let state = &self.state;
+            let custody = state.visible.difference(&state.archived);
+            let others = state.whole.union(&state.coverage.collect_dots()).difference(&custody);
+            match self
+                .sum_foreign_bytes(&custody)
+                .and_then(|bytes| Ok((bytes, self.sum_foreign_bytes(&others)?)))
+            {
+                Ok((custody_bytes, relay_bytes)) => {
+                    self.state.counters.custody_bytes = custody_bytes;
+                    self.state.counters.foreign_bytes = custody_bytes + relay_bytes;
+                    break;
+                }
+                Err(StoreError::DamagedEntries(range)) => {
+                    self.remove_entries(&[range].into_iter().collect())?
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        self.write_save_point()
+    }
+}

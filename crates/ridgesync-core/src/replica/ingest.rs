@@ -1,0 +1,175 @@
+//! Stores what sessions deliver. Showing it is the job of `advance`.
+
+use std::collections::BTreeMap;
+
+use super::Replica;
+use crate::state::{Event, JoinRequest, Origin, Piece};
+use crate::store::{Store, StoreError, Table};
+use crate::{BoardId, Delivery, Dot, DotSet, Entry, EntryRef, Notice, SignedNotice, Stamp, Time};
+
+impl<S: Store> Replica<S> {
+    /// Stages `delivery`. Call [`Replica::advance`] afterwards.
+    pub fn ingest(&mut self, delivery: Delivery, now: Time) -> Result<(), StoreError> {
+        self.run_staged(|replica| replica.ingest_delivery(delivery, now.wall_s))
+    }
+
+    fn ingest_delivery(&mut self, delivery: Delivery, wall_s: u64) -> Result<(), StoreError> {
+        let state = &self.state;
+        match delivery {
+            Delivery::Entries(entries) => {
+                let admitted = self.admit_entries(entries)?;
+                self.store_entries(admitted)
+            }
+            Delivery::NeededEntries(entries) => self.store_entries(entries),
+            Delivery::Coverage(_, dots) if dots.is_subset(&state.whole) => Ok(()),
+            Delivery::Coverage(scope, dots) => self.record(Event::Covered(scope, dots)),
+            Delivery::Cut(known) => self.record(Event::CutLearned(known)),
+            Delivery::Archived(cut) => self.learn_archived(&cut),
+            Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
+            Delivery::Snapshots(origin, pieces) => self.stage_snapshots(origin, pieces),
+            Delivery::Stale(_) if !state.stale_until.is_subset(&state.visible) => Ok(()),
+            Delivery::Stale(cut) => self.record(Event::FoundStale(cut)),
+            Delivery::Streaming(is_streaming) => {
+                self.is_streaming = is_streaming;
+                Ok(())
+            }
+            Delivery::Names(mut names) => {
+                names.retain(|(board, _)| !state.directory.contains(*board));
+                if names.is_empty() { Ok(()) } else { self.record(Event::BoardsNamed(names)) }
+            }
+            Delivery::Notices(notices) => {
+                notices.into_iter().try_for_each(|signed| self.learn_notice(signed))
+            }
+            Delivery::Neighbors(boards) if state.neighborhood.is_known(&boards) => Ok(()),
+            Delivery::Neighbors(boards) => self.record(Event::NeighborsLearned(boards)),
+            Delivery::JoinRequests(requests) => {
+                requests.into_iter().try_for_each(|request| self.learn_request(request, wall_s))
+            }
+            Delivery::Met { peer, is_archive } => self.record(Event::Met { peer, is_archive, wall_s }),
+            Delivery::Cache(key, value) => self.store.put_value(Table::Baselines, &key, value.as_deref()),
+            Delivery::Damaged(range) => {
+                self.damaged.push(range);
+                self.forget_damaged_entries()
+            }
+        }
+    }
+
+    /// Keeps the new whole entries that touch an active board or fit in the relay budget.
+    fn admit_entries(&mut self, mut entries: Vec<Entry>) -> Result<Vec<Entry>, StoreError> {
+        entries.retain(|entry| entry.as_ref().is_whole() && !self.state.whole.contains(entry.dot));
+        let foreign_bytes = entries.iter().map(|entry| self.state.count_foreign_bytes(entry.as_ref())).sum();
+        if foreign_bytes > self.state.count_free_relay_bytes() {
+            self.free_relay_budget(foreign_bytes)?;
+            let mut free_bytes = self.state.count_free_relay_bytes();
+            entries.retain(|entry| {
+                let remaining = free_bytes.checked_sub(self.state.count_foreign_bytes(entry.as_ref()));
+                free_bytes = remaining.unwrap_or(0);
+                remaining.is_some()
+            });
+        }
+        Ok(entries)
+    }
+
+    /// Adds `entries` to the log. A whole entry replaces a trimmed one, and trimmed ones are merged.
+    fn store_entries(&mut self, mut entries: Vec<Entry>) -> Result<(), StoreError> {
+        entries.sort_unstable_by_key(|entry| (entry.dot, !entry.as_ref().is_whole()));
+        entries.dedup_by(|later, earlier| {
+            let is_duplicate = later.dot == earlier.dot;
+            if is_duplicate {
+                merge_slices(earlier, later.as_ref());
+            }
+            is_duplicate
+        });
+        let state = &self.state;
+        let dots = entries.iter().map(|entry| entry.dot).collect::<DotSet>();
+        let new_dots = dots.difference(&state.whole);
+        if new_dots != dots {
+            entries.retain(|entry| new_dots.contains(entry.dot));
+        }
+        if entries.is_empty() {
+            return Ok(());
+        }
+        let mut replaced_bytes = 0;
+        self.store.scan_entries(
+            new_dots.intersection(&state.coverage.collect_dots()).ranges(),
+            &mut |stored| {
+                if let Ok(index) = entries.binary_search_by_key(&stored.dot, |entry| entry.dot) {
+                    replaced_bytes += state.count_foreign_bytes(stored);
+                    merge_slices(&mut entries[index], stored);
+                }
+            },
+        )?;
+        let added_bytes: u64 = entries.iter().map(|entry| state.count_foreign_bytes(entry.as_ref())).sum();
+        self.store.put_entries(&entries)?;
+        let counters = &mut self.state.counters;
+        counters.foreign_bytes = (counters.foreign_bytes + added_bytes).saturating_sub(replaced_bytes);
+        let whole: DotSet =
+            entries.iter().filter(|entry| entry.as_ref().is_whole()).map(|entry| entry.dot).collect();
+        if whole.is_empty() { Ok(()) } else { self.record(Event::Stored(whole)) }
+    }
+
+    fn learn_archived(&mut self, cut: &DotSet) -> Result<(), StoreError> {
+        let added = cut.difference(&self.state.archived);
+        if added.is_empty() {
+            return Ok(());
+        }
+        if self.state.counters.custody_bytes > 0 {
+            let released_bytes = self.sum_foreign_bytes(&added.intersection(&self.state.visible))?;
+            self.state.counters.custody_bytes =
+                self.state.counters.custody_bytes.saturating_sub(released_bytes);
+        }
+        self.record(Event::Archived(added))?;
+        self.learn_forwarded(cut)
+    }
+
+    fn learn_forwarded(&mut self, stored: &DotSet) -> Result<(), StoreError> {
+        self.state.find_forwarded(stored).map_or(Ok(()), |dot| self.record(Event::Forwarded(dot)))
+    }
+
+    fn stage_snapshots(
+        &mut self,
+        origin: Origin,
+        mut pieces: Vec<(BoardId, Piece)>,
+    ) -> Result<(), StoreError> {
+        let state = &self.state;
+        let can_rebase = state.needs_rebase() && state.written_off.is_subset(&origin.cut);
+        pieces.retain(|(board, _)| can_rebase || !state.active.contains(*board));
+        if !pieces.is_empty() && !state.snapshots.origins.contains_key(&pieces[0].1.origin_id) {
+            self.record(Event::OriginLearned(origin))?;
+        }
+        pieces.into_iter().try_for_each(|(board, piece)| self.record(Event::PieceStaged(board, piece)))
+    }
+
+    fn learn_notice(&mut self, signed: SignedNotice) -> Result<(), StoreError> {
+        let notice = signed.notice;
+        if !notice.is_valid() || self.state.notices.contains_key(&notice) {
+            return Ok(());
+        }
+        self.record(Event::NoticeLearned(signed))?;
+        let Notice::WriteOff { range } = notice else { return Ok(()) };
+        let dots: DotSet = [range].into_iter().collect();
+        if self.state.is_archive {
+            let create_empty_entry = |dot: Dot| Entry::new(dot, Stamp::default(), Some(&[]), []);
+            self.store_entries(dots.difference(&self.state.whole).iter().map(create_empty_entry).collect())
+        } else {
+            // Trimmed copies must not spread further. A whole copy can still reach an archive in time.
+            self.forget_entries(&dots.difference(&self.state.whole))
+        }
+    }
+
+    fn learn_request(&mut self, mut request: JoinRequest, wall_s: u64) -> Result<(), StoreError> {
+        request.hop_count = request.hop_count.saturating_add(1);
+        if request.device == self.state.device || !self.state.neighborhood.accepts_request(&request) {
+            return Ok(());
+        }
+        self.record(Event::JoinRequested { request, wall_s })
+    }
+}
+
+/// Adds to `entry`, unless it is whole, the slices that only `other` has.
+fn merge_slices(entry: &mut Entry, other: EntryRef<'_>) {
+    if !entry.as_ref().is_whole() {
+        let slices: BTreeMap<BoardId, &[u8]> = other.slices().chain(entry.as_ref().slices()).collect();
+        *entry = Entry::new(entry.dot, entry.stamp, None, slices);
+    }
+}

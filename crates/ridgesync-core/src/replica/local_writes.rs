@@ -1,0 +1,132 @@
+//! What local clients change: boards, the replica set and transactions.
+
+use super::{Replica, ReplicaError};
+use crate::items::{Operation, build_slices};
+use crate::state::{Event, serialize};
+use crate::store::{Store, StoreError, Table};
+use crate::{BoardId, BoardSet, Dot, Entry, Stamp, Time};
+
+/// The longest board name, in bytes.
+pub const MAX_BOARD_NAME_LENGTH: usize = 1_024;
+
+/// The longest `request_id`, in bytes.
+pub const MAX_REQUEST_ID_LENGTH: usize = 256;
+
+/// The most boards that a tablet stores or joins.
+pub const MAX_REPLICA_SET_SIZE: usize = 250_000;
+
+const BOARD_COUNTER_BITS: u32 = 40;
+
+impl<S: Store> Replica<S> {
+    /// Creates a board that is active here at once.
+    pub fn create_board(&mut self, name: &str, _now: Time) -> Result<BoardId, ReplicaError> {
+        check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
+        if !self.state.is_archive {
+            check_limit("board count", self.state.boards.len() + 1, MAX_REPLICA_SET_SIZE)?;
+        }
+        let board = loop {
+            self.next_board_counter =
+                self.next_board_counter.wrapping_add(1) & ((1 << BOARD_COUNTER_BITS) - 1);
+            let board =
+                BoardId(u64::from(self.config.device.0) << BOARD_COUNTER_BITS | self.next_board_counter);
+            if !self.state.directory.contains(board) {
+                break board;
+            }
+        };
+        self.run_staged(|replica| {
+            replica.record(Event::BoardsNamed(vec![(board, name.to_owned())]))?;
+            replica.record(Event::BoardsCreated([board].into_iter().collect()))
+        })?;
+        Ok(board)
+    }
+
+    /// Shows `boards` as empty, so that salvaged entries can rebuild them. The visible cut must be empty.
+    pub fn restore_boards(&mut self, boards: &[BoardId]) -> Result<(), ReplicaError> {
+        if !self.state.visible.is_empty() {
+            return Err(ReplicaError::InvalidRequest(
+                "boards can be restored only on an empty replica".to_owned(),
+            ));
+        }
+        Ok(self
+            .run_staged(|replica| replica.record(Event::BoardsCreated(boards.iter().copied().collect())))?)
+    }
+
+    /// Starts joining the boards `join`, and hides the boards `leave` at once.
+    pub fn change_replica_set(
+        &mut self,
+        join: &[BoardId],
+        leave: &[BoardId],
+        _now: Time,
+    ) -> Result<(), ReplicaError> {
+        let (join, leave): (BoardSet, BoardSet) =
+            (join.iter().copied().collect(), leave.iter().copied().collect());
+        if let Some(board) = join.intersection(&leave).iter().next() {
+            return Err(ReplicaError::InvalidRequest(format!("board {board} is in both join and leave")));
+        }
+        if let Some(board) = leave.iter().next().filter(|_| self.state.is_archive) {
+            return Err(ReplicaError::InvalidRequest(format!(
+                "leave names board {board}, but an archive stores every board"
+            )));
+        }
+        let replica_set = self.state.active.union(&self.state.joining).union(&join).difference(&leave);
+        check_limit("board count", replica_set.len(), MAX_REPLICA_SET_SIZE)?;
+        Ok(self.run_staged(|replica| replica.record(Event::ReplicaSetChanged { join, leave }))?)
+    }
+
+    /// Stages a transaction and returns its id. A repeated `request_id` returns the first id and writes nothing.
+    pub fn commit(
+        &mut self,
+        operations: &[Operation],
+        request_id: Option<&str>,
+        now: Time,
+    ) -> Result<Dot, ReplicaError> {
+        if let Some(request_id) = request_id {
+            check_limit("request_id length", request_id.len(), MAX_REQUEST_ID_LENGTH)?;
+            if let Some(dot) = self.run_staged(|replica| replica.find_request(request_id))? {
+                return Ok(dot);
+            }
+        }
+        for board in operations.iter().flat_map(Operation::boards) {
+            self.state.get_board(board)?;
+        }
+        let mut clock = self.state.counters.clock;
+        let stamp = clock.issue_stamp(now.wall_s);
+        let slices = build_slices(&self.state.boards, operations, stamp)?;
+        Ok(self.run_staged(|replica| {
+            replica.state.counters.clock = clock;
+            let dot = replica.append_entry(stamp, &slices)?;
+            if let Some(request_id) = request_id {
+                replica.store.put_value(Table::Requests, request_id.as_bytes(), Some(&serialize(&dot)))?;
+            }
+            Ok(dot)
+        })?)
+    }
+
+    /// Appends and shows an entry that follows everything shown so far.
+    pub(super) fn append_entry(
+        &mut self,
+        stamp: Stamp,
+        slices: &[(BoardId, Vec<u8>)],
+    ) -> Result<Dot, StoreError> {
+        if self.state.visible.get_prefix_length(self.writer) == Dot::MAX_SEQUENCE {
+            self.start_new_writer();
+        }
+        let dot = Dot::new(self.writer, self.state.visible.get_prefix_length(self.writer) + 1);
+        let dependencies: Vec<Dot> =
+            self.state.dependencies.last_dots().filter(|head| head.writer != dot.writer).collect();
+        let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
+        self.store.put_entries(&[Entry::new(dot, stamp, Some(&dependencies), slices)])?;
+        self.record(Event::Committed(dot))?;
+        Ok(dot)
+    }
+
+    fn find_request(&self, request_id: &str) -> Result<Option<Dot>, StoreError> {
+        let value = self.store.get_value(Table::Requests, request_id.as_bytes())?;
+        let describe_damage = |error| StoreError::Damaged(format!("request_id {request_id:?}: {error}"));
+        value.map(|bytes| postcard::from_bytes(&bytes).map_err(describe_damage)).transpose()
+    }
+}
+
+fn check_limit(parameter: &'static str, value: usize, limit: usize) -> Result<(), ReplicaError> {
+    if value > limit { Err(ReplicaError::LimitExceeded { parameter, value, limit }) } else { Ok(()) }
+}

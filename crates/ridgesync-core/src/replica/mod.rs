@@ -1,0 +1,244 @@
+//! The single writer of one device's state.
+
+mod advance;
+mod eviction;
+mod ingest;
+mod local_writes;
+mod persistence;
+mod repair;
+
+use std::sync::Arc;
+
+use self::advance::Frontier;
+pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH};
+use crate::items::OperationError;
+use crate::state::{Event, State, compute_hash};
+use crate::store::{Store, StoreError};
+use crate::{BoardId, BoardSet, Change, DeviceId, DotRange, View, WriterId};
+
+/// The settings of a [`Replica`].
+#[derive(Clone, Copy, Debug)]
+pub struct ReplicaConfig {
+    /// This device.
+    pub device: DeviceId,
+    /// Whether it stores every board and all history.
+    pub is_archive: bool,
+    /// Fresh entropy at every start. The writer id and new board ids derive from it.
+    pub seed: u64,
+    /// The most bytes carried for other devices, besides those that custody requires.
+    pub relay_budget_bytes: u64,
+    /// How long archived history is kept and served.
+    pub retention_s: u64,
+}
+
+impl ReplicaConfig {
+    /// 256 MiB.
+    pub const DEFAULT_RELAY_BUDGET_BYTES: u64 = 256 << 20;
+    /// Seven days.
+    pub const DEFAULT_RETENTION_S: u64 = 7 * 86_400;
+
+    /// The default settings.
+    pub fn new(device: DeviceId, is_archive: bool, seed: u64) -> Self {
+        Self {
+            device,
+            is_archive,
+            seed,
+            relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
+            retention_s: Self::DEFAULT_RETENTION_S,
+        }
+    }
+}
+
+/// A refused local request. Except for [`ReplicaError::Store`], it changes nothing.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ReplicaError {
+    /// The board is outside the replica set.
+    #[error("board {0} is not in this device's replica set")]
+    BoardNotReplicated(BoardId),
+    /// The board's data has not arrived.
+    #[error("board {0} is joining: its data has not arrived yet")]
+    BoardJoining(BoardId),
+    /// An operation does not fit its item, or exceeds a limit.
+    #[error(transparent)]
+    Operation(#[from] OperationError),
+    /// A parameter has an invalid value.
+    #[error("{0}")]
+    InvalidRequest(String),
+    /// A parameter is too large.
+    #[error("{parameter} {value} exceeds the limit {limit}")]
+    LimitExceeded {
+        /// What was measured.
+        parameter: &'static str,
+        /// Its size.
+        value: usize,
+        /// The largest size allowed.
+        limit: usize,
+    },
+    /// The disk failed. Everything since the last flush was rolled back.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl ReplicaError {
+    /// The error code of the HTTP API.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::BoardNotReplicated(_) => "board_not_replicated",
+            Self::BoardJoining(_) => "board_joining",
+            Self::Operation(error) => error.code(),
+            Self::InvalidRequest(_) => "invalid_request",
+            Self::LimitExceeded { .. } => "limit_exceeded",
+            Self::Store(StoreError::Full) => "storage_full",
+            Self::Store(_) => "storage_failed",
+        }
+    }
+}
+
+/// One device's boards, log and knowledge, over a [`Store`].
+///
+/// Every mutation is staged, and [`Replica::flush`] makes all staged ones durable together. Nothing may be
+/// acknowledged, shown or sent before that: [`Replica::view`] returns only flushed state. A
+/// [`StoreError`] from any method rolls back everything since the last flush.
+///
+/// After [`Replica::open`], [`Replica::ingest`] or [`Replica::change_replica_set`], call
+/// [`Replica::advance`] until it returns `false`. Call [`Replica::maintain`] about once a minute.
+#[derive(Debug)]
+pub struct Replica<S> {
+    config: ReplicaConfig,
+    store: S,
+    state: State,
+    flushed: View,
+    /// The serialized events since the last flush or save point.
+    journal_record: Vec<u8>,
+    changes: Vec<Change>,
+    writer: WriterId,
+    /// The number of values drawn from `config.seed`.
+    draw_count: u64,
+    next_board_counter: u64,
+    frontier: Frontier,
+    /// The boards that may have slots that became due, or stopped being due.
+    unchecked_boards: BoardSet,
+    is_streaming: bool,
+    /// Log entries that failed their checksum and are still counted as held.
+    damaged: Vec<DotRange>,
+}
+
+impl<S: Store> Replica<S> {
+    /// Recovers the last flushed state of `store`, or starts empty.
+    pub fn open(config: ReplicaConfig, store: S) -> Result<Self, StoreError> {
+        let state = persistence::load_state(&config, &store)?;
+        let mut replica = Self {
+            config,
+            store,
+            flushed: View(Arc::new(state.clone())),
+            unchecked_boards: state.active.clone(),
+            state,
+            journal_record: Vec::new(),
+            changes: Vec::new(),
+            writer: WriterId::default(),
+            draw_count: 0,
+            next_board_counter: 0,
+            frontier: Frontier::default(),
+            is_streaming: false,
+            damaged: Vec::new(),
+        };
+        replica.start_new_writer();
+        replica.next_board_counter = replica.draw_random();
+        Ok(replica)
+    }
+
+    /// The last flushed state.
+    pub fn view(&self) -> View {
+        self.flushed.clone()
+    }
+
+    /// The store, with the staged writes.
+    pub fn store(&self) -> &S {
+        &self.store
+    }
+
+    /// Discards what was not flushed, and returns the store.
+    pub fn into_store(mut self) -> S {
+        self.store.roll_back();
+        self.store
+    }
+
+    /// Makes the staged mutations durable, and returns the steps that users may now see.
+    pub fn flush(&mut self) -> Result<Vec<Change>, StoreError> {
+        self.run_staged(|replica| {
+            replica.write_journal_record()?;
+            replica.store.commit()
+        })?;
+        self.publish_state();
+        Ok(std::mem::take(&mut self.changes))
+    }
+
+    /// Runs `mutation`, and rolls back to the last flush if it fails.
+    fn run_staged<T>(
+        &mut self,
+        mutation: impl FnOnce(&mut Self) -> Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        let result = self.forget_damaged_entries().and_then(|()| mutation(self));
+        if let Err(error) = &result {
+            self.store.roll_back();
+            // A commit that reported a failure may still be on the disk, so its dots are never used again.
+            if self.state.whole.get_prefix_length(self.writer)
+                != self.flushed.0.whole.get_prefix_length(self.writer)
+            {
+                self.start_new_writer();
+            }
+            self.state = State::clone(&self.flushed.0);
+            self.publish_state();
+            self.journal_record.clear();
+            self.changes.clear();
+            self.frontier = Frontier::default();
+            self.unchecked_boards = self.state.active.clone();
+            if let StoreError::DamagedEntries(range) = error {
+                self.damaged.push(*range);
+            }
+        }
+        result
+    }
+
+    fn publish_state(&mut self) {
+        self.state.volatile.removal_count = self.store.get_removal_count();
+        self.flushed = View(Arc::new(self.state.clone()));
+    }
+
+    /// Applies `event` and stages it for the journal.
+    fn record(&mut self, event: Event) -> Result<(), StoreError> {
+        if self.store.is_persistent() {
+            let record = std::mem::take(&mut self.journal_record);
+            self.journal_record =
+                postcard::to_extend(&event, record).expect("serializing to a vector cannot fail");
+        }
+        if let Some(mut change) = self.state.apply_event(event, &self.store)? {
+            change.cursor = self.state.counters.cursor.advance(&change);
+            change.cut = self.state.visible.clone();
+            self.state.counters.cursor = change.cursor;
+            let changed_boards =
+                change.boards.iter().chain(&change.replaced_boards).chain(&change.removed_boards);
+            self.unchecked_boards = self.unchecked_boards.union(&changed_boards.copied().collect());
+            if !change.replaced_boards.is_empty() || !change.removed_boards.is_empty() {
+                self.frontier = Frontier::default();
+            }
+            self.changes.push(change);
+        }
+        Ok(())
+    }
+
+    fn start_new_writer(&mut self) {
+        loop {
+            self.writer = WriterId::new(self.config.device, self.draw_random() as u32);
+            if self.state.visible.union(&self.state.whole).get_prefix_length(self.writer) == 0 {
+                return;
+            }
+        }
+    }
+
+    fn draw_random(&mut self) -> u64 {
+        self.draw_count += 1;
+        compute_hash(&(self.config.seed, self.draw_count))
+    }
+}

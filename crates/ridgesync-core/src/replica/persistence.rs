@@ -1,0 +1,141 @@
+//! Save points and the journal. Recovery loads the last save point and replays the journal's events.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Replica, ReplicaConfig};
+use crate::items::BoardState;
+use crate::state::{Counters, Event, State, board_bytes, serialize};
+use crate::store::{Store, StoreError, Table};
+use crate::{BoardId, DotSet};
+
+const STATE_KEY: &[u8] = b"state";
+
+/// A save point is due above this many journal bytes.
+const MAX_JOURNAL_BYTES: u64 = 4 << 20;
+
+/// A save point is due above this many entries to replay, plus `REPLAY_COUNT_PER_BOARD` for each board
+/// that it would write.
+const MIN_REPLAY_COUNT: u64 = 10_000;
+const REPLAY_COUNT_PER_BOARD: u64 = 16;
+
+#[derive(Serialize, Deserialize)]
+struct SavedBoard {
+    heads: DotSet,
+    #[serde(with = "board_bytes")]
+    slots: BoardState,
+}
+
+impl<S: Store> Replica<S> {
+    /// Stages a save point, which shortens the next start.
+    pub fn save(&mut self) -> Result<(), StoreError> {
+        self.run_staged(Self::write_save_point)
+    }
+
+    pub(super) fn is_save_point_due(&self) -> bool {
+        let volatile = &self.state.volatile;
+        let board_count = volatile.unsaved_boards.len() as u64;
+        volatile.journal_bytes > MAX_JOURNAL_BYTES + board_count * 1024
+            || volatile.unsaved_entry_count > MIN_REPLAY_COUNT + board_count * REPLAY_COUNT_PER_BOARD
+    }
+
+    pub(super) fn write_save_point(&mut self) -> Result<(), StoreError> {
+        let unsaved_boards = std::mem::take(&mut self.state.volatile.unsaved_boards);
+        let volatile = &mut self.state.volatile;
+        (volatile.unsaved_entry_count, volatile.journal_length, volatile.journal_bytes) = (0, 0, 0);
+        self.journal_record.clear();
+        if !self.store.is_persistent() {
+            return Ok(());
+        }
+        self.store.clear_table(Table::Journal)?;
+        for board in unsaved_boards {
+            let heads = self.state.board_heads.get(&board).cloned().unwrap_or_default();
+            let saved = self
+                .state
+                .boards
+                .get(&board)
+                .map(|slots| serialize(&SavedBoard { heads, slots: slots.clone() }));
+            self.store.put_value(Table::Boards, &board.0.to_be_bytes(), saved.as_deref())?;
+        }
+        self.store.put_value(Table::State, STATE_KEY, Some(&serialize(&self.state)))
+    }
+
+    /// A record is the counters after its events, then the events.
+    pub(super) fn write_journal_record(&mut self) -> Result<(), StoreError> {
+        let has_changed = !self.journal_record.is_empty() || self.state.counters != self.flushed.0.counters;
+        if !has_changed || !self.store.is_persistent() {
+            return Ok(());
+        }
+        let mut record = serialize(&self.state.counters);
+        record.extend(std::mem::take(&mut self.journal_record));
+        let volatile = &mut self.state.volatile;
+        volatile.journal_length += 1;
+        volatile.journal_bytes += record.len() as u64;
+        self.store.put_value(Table::Journal, &volatile.journal_length.to_be_bytes(), Some(&record))
+    }
+}
+
+pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<State, StoreError> {
+    let mut state = match store.get_value(Table::State, STATE_KEY)? {
+        Some(bytes) => postcard::from_bytes(&bytes).map_err(describe_damage)?,
+        None => State { device: config.device, is_archive: config.is_archive, ..State::default() },
+    };
+    if (state.device, state.is_archive) != (config.device, config.is_archive) {
+        return Err(StoreError::Io(format!(
+            "the store belongs to device {}, not {}",
+            state.device.0, config.device.0
+        )));
+    }
+    state.volatile.relay_budget_bytes = config.relay_budget_bytes;
+    state.volatile.removal_count = store.get_removal_count();
+    state.set_active_boards(state.active.clone());
+    load_boards(&mut state, store)?;
+    let mut records = Vec::new();
+    store.scan_table(Table::Journal, &mut |key, record| records.push((key.to_vec(), record.to_vec())))?;
+    for (key, record) in records {
+        state.volatile.journal_length += 1;
+        state.volatile.journal_bytes += record.len() as u64;
+        if key != state.volatile.journal_length.to_be_bytes() {
+            return Err(describe_damage(format_args!(
+                "journal record {} is missing",
+                state.volatile.journal_length
+            )));
+        }
+        replay_record(&mut state, &record, store).map_err(|error| match error {
+            StoreError::DamagedEntries(_) => describe_damage(error),
+            _ => error,
+        })?;
+    }
+    Ok(state)
+}
+
+fn load_boards(state: &mut State, store: &impl Store) -> Result<(), StoreError> {
+    store.scan_table(Table::Boards, &mut |key, value| {
+        if let (Ok(key), Ok(saved)) = (key.try_into(), postcard::from_bytes::<SavedBoard>(value)) {
+            let board = BoardId(u64::from_be_bytes(key));
+            state.boards.insert(board, saved.slots);
+            state.board_heads.insert(board, saved.heads);
+        }
+    })?;
+    match state.active.iter().eq(state.boards.keys().copied()) {
+        true => Ok(()),
+        false => Err(describe_damage("the saved boards differ from the active boards")),
+    }
+}
+
+fn replay_record(state: &mut State, record: &[u8], store: &impl Store) -> Result<(), StoreError> {
+    let (counters, mut remaining) = postcard::take_from_bytes::<Counters>(record).map_err(describe_damage)?;
+    while !remaining.is_empty() {
+        let event;
+        (event, remaining) = postcard::take_from_bytes::<Event>(remaining).map_err(describe_damage)?;
+        state.apply_event(event, store)?;
+    }
+    // The log can hold more dependencies now than at first, and so lead to heads with later stamps.
+    let latest = state.counters.clock.latest;
+    state.counters = counters;
+    state.counters.clock.observe(latest);
+    Ok(())
+}
+
+fn describe_damage(cause: impl std::fmt::Display) -> StoreError {
+    StoreError::Damaged(format!("the replica state cannot be recovered: {cause}"))
+}

@@ -1,0 +1,109 @@
+//! Decides when this device repairs the slots that conflicting moves and edits left due.
+
+use std::collections::BTreeSet;
+
+use super::Replica;
+use crate::items::{build_repair, slice_item_ids};
+use crate::state::Event;
+use crate::store::{Store, StoreError};
+use crate::{BoardId, DotRange, DotSet, Time};
+
+/// A holder that is neither an archive nor an author of the conflict waits 48 to 72 hours, so that the
+/// holders of a board do not all write the same repair.
+const MIN_REPAIR_DELAY_S: u64 = 48 * 3_600;
+const REPAIR_DELAY_SPREAD_S: u64 = 24 * 3_600;
+
+/// The most slots that one entry repairs.
+const MAX_SLOT_COUNT: usize = 64;
+
+/// Above this many bytes, a repair of several slots is split.
+const MAX_REPAIR_LENGTH: usize = 16 << 10;
+
+/// How many of each own writer's latest unarchived entries make this device an author.
+const AUTHOR_HISTORY_COUNT: u32 = 4_096;
+
+type Slot = (BoardId, String);
+
+impl<S: Store> Replica<S> {
+    /// Writes one entry that repairs slots whose deadline has passed. Returns whether there were any.
+    pub(super) fn repair_slots(&mut self, now: Time) -> Result<bool, StoreError> {
+        if self.is_streaming {
+            return Ok(false);
+        }
+        self.schedule_repairs(now)?;
+        // A deadline that is further away than any delay was set before the wall clock jumped back.
+        let has_passed = |deadline: u64| {
+            !(1..=MIN_REPAIR_DELAY_S + REPAIR_DELAY_SPREAD_S).contains(&deadline.saturating_sub(now.wall_s))
+        };
+        let deadlines = self.state.repair_deadlines.iter().filter(|(_, deadline)| has_passed(**deadline));
+        let mut slots: Vec<Slot> = deadlines.map(|(slot, _)| slot.clone()).take(MAX_SLOT_COUNT).collect();
+        if slots.is_empty() {
+            return Ok(false);
+        }
+        let slices = loop {
+            let slices = build_repair(&self.state.boards, &slots);
+            if slots.len() == 1
+                || slices.iter().map(|(_, slice)| slice.len()).sum::<usize>() <= MAX_REPAIR_LENGTH
+            {
+                break slices;
+            }
+            slots.truncate(slots.len() / 2);
+        };
+        self.state.counters.repair_count += slots.len() as u64;
+        self.record(Event::RepairsScheduled(slots.into_iter().map(|slot| (slot, None)).collect()))?;
+        if !slices.is_empty() {
+            let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
+            self.append_entry(stamp, &slices)?;
+        }
+        Ok(true)
+    }
+
+    /// Makes `repair_deadlines` name exactly the due slots.
+    fn schedule_repairs(&mut self, now: Time) -> Result<(), StoreError> {
+        let (mut newly_due, mut updates) = (BTreeSet::<Slot>::new(), Vec::new());
+        for board in std::mem::take(&mut self.unchecked_boards).iter() {
+            let due_items = self.state.boards.get(&board).into_iter().flat_map(|slots| slots.due_items());
+            newly_due.extend(due_items.map(|item| (board, item.to_owned())));
+            let scheduled = self.state.repair_deadlines.range((board, String::new())..).map(|(slot, _)| slot);
+            let no_longer_due =
+                scheduled.take_while(|slot| slot.0 == board).filter(|slot| !newly_due.remove(*slot));
+            updates.extend(no_longer_due.map(|slot| (slot.clone(), None)));
+        }
+        let authored =
+            if self.state.is_archive { newly_due.clone() } else { self.select_authored(&newly_due)? };
+        for slot in newly_due {
+            let delay_s = if authored.contains(&slot) {
+                0
+            } else {
+                MIN_REPAIR_DELAY_S + self.draw_random() % REPAIR_DELAY_SPREAD_S
+            };
+            updates.push((slot, Some(now.wall_s.saturating_add(delay_s))));
+        }
+        if updates.is_empty() { Ok(()) } else { self.record(Event::RepairsScheduled(updates)) }
+    }
+
+    /// The members of `slots` that this device changed in an unarchived entry. The archive that has the
+    /// other entries repairs their conflicts itself.
+    fn select_authored(&self, slots: &BTreeSet<Slot>) -> Result<BTreeSet<Slot>, StoreError> {
+        let mut authored = BTreeSet::new();
+        if slots.is_empty() {
+            return Ok(authored);
+        }
+        let unarchived = self.state.select_own_dots(&self.state.visible).difference(&self.state.archived);
+        let keep_latest = |range: &DotRange| DotRange {
+            first: range.first.max(range.last.saturating_sub(AUTHOR_HISTORY_COUNT)),
+            ..*range
+        };
+        let recent: DotSet = unarchived.ranges().iter().map(keep_latest).collect();
+        self.store.scan_entries(recent.ranges(), &mut |entry| {
+            for (board, slice) in entry.slices() {
+                authored.extend(
+                    slice_item_ids(slice)
+                        .map(|item| (board, item.to_owned()))
+                        .filter(|slot| slots.contains(slot)),
+                );
+            }
+        })?;
+        Ok(authored)
+    }
+}

@@ -1,0 +1,344 @@
+//! Runs rounds of requests, and turns the responses into deliveries.
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+
+use super::flow::{ACK_INTERVAL_BYTES, URGENT_ACK_INTERVAL_BYTES};
+use super::gossip::Inventory;
+use super::hub::Phase;
+use super::relay::decode_names;
+use super::schedule::{ARCHIVE_STAGES, Round, Stage, TABLET_STAGES};
+use super::sets::{Direction, Register, store_baselines};
+use super::snapshots::SnapshotReceiver;
+use super::steps::StepReceiver;
+use super::wire::{Message, Purpose, Request, Response, decode_vector};
+use super::{Context, Session, SessionError};
+use crate::codec::decode_bulk;
+use crate::items::BoardMap;
+use crate::state::State;
+use crate::store::StoreError;
+use crate::{BoardSet, Delivery, DotSet};
+
+/// After claiming a slow link, a device waits this long for the claims of its neighbors.
+const CLAIM_DELAY_MS: u64 = 100;
+
+/// On a slow link, a round that is busy with relay data starts over for news at most this often.
+const SLOW_RESTART_INTERVAL_MS: u64 = 30_000;
+
+#[derive(Default)]
+pub(super) struct Download {
+    /// An index into the stages; their length once the round is over.
+    stage_index: usize,
+    pub round: Round,
+    round_start_ms: u64,
+    outstanding: Option<Outstanding>,
+    /// The request whose response has ended, until its deliveries are in the view.
+    ended: Option<(Outstanding, bool)>,
+    pub is_restart_due: bool,
+    pub has_finished_round: bool,
+    /// The boards whose snapshots this session has asked for again, which it does once.
+    pub refreshed_boards: BoardSet,
+    /// The cut of the last response on the active boards.
+    pub own_cut: DotSet,
+    /// The active boards and the requested snapshots when the round started.
+    demand: (BoardSet, BoardSet),
+    /// This device's download phase, if it leads its neighbors on this slow link, and since when.
+    lead: Option<(Phase, u64)>,
+}
+
+struct Outstanding {
+    stage: Stage,
+    request: Request<DotSet>,
+    /// The state when the request was made.
+    whole: DotSet,
+    news_count: u64,
+    boards: Option<BoardMap>,
+    receiver: Receiver,
+}
+
+enum Receiver {
+    None,
+    Steps(Box<StepReceiver>),
+    Snapshots(Box<SnapshotReceiver>),
+}
+
+impl Download {
+    pub fn is_awaiting_urgent(&self) -> bool {
+        self.outstanding
+            .as_ref()
+            .is_some_and(|outstanding| !outstanding.stage.is_relay() || outstanding.stage == Stage::Mates)
+    }
+
+    pub fn get_ack_interval(&self) -> u64 {
+        if self.is_awaiting_urgent() { URGENT_ACK_INTERVAL_BYTES } else { ACK_INTERVAL_BYTES }
+    }
+
+    /// Voids the outstanding request, which the peer has ignored.
+    pub fn cancel_request(&mut self) {
+        (self.outstanding, self.stage_index, self.round) = Default::default();
+    }
+}
+
+impl Session {
+    /// Sends the next request, if one is due and may be sent.
+    pub(super) fn advance_round(&mut self, context: &Context<'_>) -> Result<(), StoreError> {
+        let (state, now_ms) = (&*context.view.0, context.now.monotonic_ms);
+        let stages = if state.is_archive { ARCHIVE_STAGES } else { TABLET_STAGES };
+        if self.download.outstanding.is_some() {
+            return Ok(());
+        }
+        if let Some((ended, has_more)) = self.download.ended.take() {
+            self.conclude_request(ended, has_more, context);
+        }
+        if self.download.stage_index == stages.len()
+            && (self.download.is_restart_due || self.download.demand != find_demand(state, self.relay))
+        {
+            self.download.stage_index = 0;
+        }
+        while let Some(&stage) = stages.get(self.download.stage_index) {
+            if stage.is_relay() && !self.progress.is_current {
+                self.mark_current(context);
+            }
+            let ControlFlow::Continue(request) = self.prepare_request(stage, state, now_ms) else {
+                return Ok(());
+            };
+            if let Some(request) = request {
+                return self.send_request(stage, request, context);
+            }
+            (self.download.stage_index, self.download.round.request_count) =
+                (self.download.stage_index + 1, 0);
+        }
+        self.registration.end_turn(now_ms);
+        self.set_lead(None, now_ms);
+        if !std::mem::replace(&mut self.download.has_finished_round, true) {
+            self.send(Message::Synced);
+        }
+        Ok(())
+    }
+
+    /// The next request of `stage`, if it has one. Breaks if the stage must wait.
+    fn prepare_request(
+        &mut self,
+        stage: Stage,
+        state: &State,
+        now_ms: u64,
+    ) -> ControlFlow<(), Option<Request<DotSet>>> {
+        if stage.is_relay() && !self.relay {
+            return ControlFlow::Continue(None);
+        }
+        self.wait_for_leader(stage, state, now_ms)?;
+        // Only the first request of a tablet can do without the peer's inventory.
+        let peer = match self.gossip.get_peer_inventory() {
+            Some(inventory) => inventory.clone(),
+            None if stage == Stage::Own => Inventory::default(),
+            None => return ControlFlow::Break(()),
+        };
+        let is_round_start = self.download.stage_index == 0 && self.download.round.request_count == 0;
+        if stage == Stage::Own && !self.is_slow {
+            self.wait_until(self.registration.wait_for_turn(now_ms))?;
+        }
+        if is_round_start {
+            let download = &mut self.download;
+            (download.round, download.round_start_ms) = (Round::default(), now_ms);
+            (download.is_restart_due, download.demand) = (false, find_demand(state, self.relay));
+        }
+        let request = self.create_request(stage, state, &peer);
+        if request.is_some() && !self.is_slow {
+            self.wait_until(self.registration.wait_for_turn(now_ms))?;
+        }
+        ControlFlow::Continue(request)
+    }
+
+    /// Tablets that share a fast network and a slow link download once: one leads, and serves the others.
+    fn wait_for_leader(&mut self, stage: Stage, state: &State, now_ms: u64) -> ControlFlow<()> {
+        let is_leading = self.download.lead.is_some_and(|(phase, _)| phase > Phase::Claimed);
+        if !self.is_slow || state.is_archive {
+            return ControlFlow::Continue(());
+        }
+        if let Some((phase, deadline_ms)) = self.registration.find_leader(state.device, now_ms) {
+            self.set_lead(None, now_ms);
+            // Once the leader has served its neighbors, each checks for itself, and gets its joins.
+            let may_proceed = !stage.is_relay()
+                && !(stage == Stage::Own && (phase < Phase::Relaying || self.progress.is_current));
+            return self.wait_until((!may_proceed).then_some(deadline_ms));
+        }
+        if self.relay && !is_leading && self.registration.lock().has_fast_link() {
+            let claimed_ms = self.download.lead.map_or(now_ms, |(_, since_ms)| since_ms);
+            self.set_lead(Some(Phase::Claimed), claimed_ms);
+            self.wait_until(Some(claimed_ms + CLAIM_DELAY_MS).filter(|deadline_ms| now_ms < *deadline_ms))?;
+        }
+        let is_urgent = !stage.is_relay() || matches!(stage, Stage::Unarchived | Stage::Mates);
+        let phase = if is_urgent { Phase::Urgent } else { Phase::Relaying };
+        self.set_lead(
+            self.relay.then_some(phase.max(self.download.lead.map_or(phase, |(phase, _)| phase))),
+            now_ms,
+        );
+        ControlFlow::Continue(())
+    }
+
+    fn set_lead(&mut self, phase: Option<Phase>, now_ms: u64) {
+        if self.download.lead.map(|(phase, _)| phase) != phase {
+            self.download.lead = phase.map(|phase| (phase, now_ms));
+            self.registration.update_link(|link| link.phase = phase);
+        }
+    }
+
+    fn send_request(
+        &mut self,
+        stage: Stage,
+        request: Request<DotSet>,
+        context: &Context<'_>,
+    ) -> Result<(), StoreError> {
+        let state = &*context.view.0;
+        let mut boards = None;
+        let receiver = match &request {
+            Request::CatchUp(request) if request.purpose == Purpose::Own => {
+                self.start_own_request(context)?;
+                (self.download.round.required, boards) =
+                    (request.required.clone(), Some(state.boards.clone()));
+                Receiver::None
+            }
+            Request::Snapshots { boards, from, .. } => {
+                let asked = BoardSet::from_dots(boards.clone()).unwrap_or_default();
+                let replaced = asked.iter().filter(|board| state.snapshots.get_staged(*board).is_some());
+                self.download.refreshed_boards = self.download.refreshed_boards.union(&replaced.collect());
+                Receiver::Snapshots(Box::new(SnapshotReceiver::new(from.clone())))
+            }
+            _ => Receiver::None,
+        };
+        let Ok(coded) =
+            request.map_sets(|register, set| Ok::<_, Infallible>(self.outgoing.encode(register, set)));
+        self.send(Message::Request(coded));
+        self.download.round.request_count += 1;
+        if boards.is_some() {
+            self.own_registers = self.outgoing.clone();
+        }
+        let (whole, news_count) = (state.whole.clone(), state.volatile.news_count);
+        self.download.outstanding = Some(Outstanding { stage, request, whole, news_count, boards, receiver });
+        Ok(())
+    }
+
+    /// Decides whether the stage of `ended` runs again. The view has all of its deliveries.
+    fn conclude_request(&mut self, ended: Outstanding, has_more: bool, context: &Context<'_>) {
+        let (state, now_ms) = (&*context.view.0, context.now.monotonic_ms);
+        self.registration.end_turn(now_ms);
+        let mut is_repeated =
+            has_more && (state.whole != ended.whole || state.volatile.news_count != ended.news_count);
+        if let (Request::CatchUp(request), Receiver::Steps(receiver)) = (&ended.request, &ended.receiver) {
+            if request.purpose >= Purpose::Mates {
+                self.download.round.served_boards = self.download.round.served_boards.union(&receiver.scope);
+                is_repeated = true;
+            } else if request.purpose == Purpose::Own {
+                self.finish_own_request();
+                if !state.needs_rebase() {
+                    self.mark_current(context);
+                }
+            }
+        }
+        let has_news = self.download.is_restart_due || self.download.demand != find_demand(state, self.relay);
+        let may_restart = !self.is_slow || now_ms >= self.download.round_start_ms + SLOW_RESTART_INTERVAL_MS;
+        let download = &mut self.download;
+        if !is_repeated {
+            (download.stage_index, download.round.request_count) = (download.stage_index + 1, 0);
+        } else if has_more && has_news && may_restart && ended.stage.is_relay() {
+            (download.stage_index, download.round.request_count) = (0, 0);
+        }
+    }
+
+    pub(super) fn receive_response(&mut self, response: Response) -> Result<(), SessionError> {
+        let unexpected = SessionError::Protocol("a response does not fit the outstanding request");
+        let Some(outstanding) = &mut self.download.outstanding else { return Err(unexpected) };
+        match (response, &outstanding.request, &mut outstanding.receiver) {
+            (Response::Chunk { hash, total_length, offset, bytes }, ..) => {
+                match self.reassembly.insert_chunk(
+                    (hash, total_length, offset),
+                    &bytes,
+                    &mut self.deliveries,
+                )? {
+                    Some(Response::Chunk { .. }) => return Err(unexpected),
+                    Some(response) => return self.receive_response(response),
+                    None => {}
+                }
+            }
+            (Response::End { has_more }, ..) => {
+                self.deliver_buffered();
+                self.deliveries.push(Delivery::Streaming(false));
+                self.download.ended = self.download.outstanding.take().map(|ended| (ended, has_more));
+            }
+            (Response::Begin(begin), Request::CatchUp(request), receiver @ Receiver::None) => {
+                *receiver =
+                    Receiver::Steps(Box::new(StepReceiver::new(&begin, request, outstanding.boards.take())?));
+                if request.purpose == Purpose::Own {
+                    self.progress.expected_entries =
+                        self.progress.entries_received.saturating_add(begin.entry_count);
+                }
+            }
+            (Response::Stale(cut), Request::CatchUp(request), _) if request.purpose == Purpose::Own => {
+                self.deliveries.push(Delivery::Stale(decode_vector(&cut, &request.from)?));
+            }
+            (Response::Entries(bytes), _, Receiver::Steps(receiver)) => {
+                let entries = receiver.decode_frame(&bytes);
+                self.registration.lock().is_dictionary_suspect |=
+                    entries.is_err() && receiver.uses_dictionary;
+                receiver.insert_entries(self.gossip.accept_entries(entries?, &mut self.progress)?);
+            }
+            (Response::Bulk(bytes), _, Receiver::Steps(receiver)) => {
+                receiver
+                    .insert_entries(self.gossip.accept_entries(decode_bulk(&bytes)?, &mut self.progress)?);
+            }
+            (Response::Step(step), Request::CatchUp(request), Receiver::Steps(receiver)) => {
+                self.deliveries.push(Delivery::Streaming(true));
+                let cut = receiver.receive_step(&step, &mut self.deliveries)?;
+                let Some(last) = step.last else { return Ok(()) };
+                if request.purpose == Purpose::Own {
+                    self.registration.lock().is_dictionary_suspect = false;
+                    self.download.own_cut = cut.clone();
+                }
+                if last.is_baseline {
+                    let baseline = self.own_registers.create_baseline(&cut);
+                    self.deliveries.push(store_baselines(Direction::Outgoing, self.config.peer, &[baseline]));
+                }
+                self.incoming.set(Register::From, &cut);
+                self.outgoing.set(Register::From, &cut);
+                self.send(Message::CutAdopted);
+            }
+            (response @ (Response::Entries(_) | Response::Bulk(_)), Request::Entries { limit, .. }, _) => {
+                let is_urgent = limit.is_urgent;
+                let entries = match response {
+                    Response::Bulk(bytes) => decode_bulk(&bytes)?,
+                    Response::Entries(bytes) => self.get_decoder().decode_frame(&bytes)?,
+                    _ => return Err(unexpected),
+                };
+                self.deliver_whole_entries(entries, is_urgent, true)?;
+            }
+            (Response::Names(bytes), Request::Names { .. }, _) => {
+                self.deliveries.push(Delivery::Names(decode_names(&bytes)?))
+            }
+            (response, _, Receiver::Snapshots(receiver)) => {
+                receiver.receive(response, &mut self.deliveries)?
+            }
+            _ => return Err(unexpected),
+        }
+        Ok(())
+    }
+
+    /// Hands over what the receivers have buffered.
+    pub(super) fn deliver_buffered(&mut self) {
+        match self.download.outstanding.as_mut().map(|outstanding| &mut outstanding.receiver) {
+            Some(Receiver::Steps(receiver)) => receiver.deliver_entries(&mut self.deliveries),
+            Some(Receiver::Snapshots(receiver)) => receiver.deliver_pieces(&mut self.deliveries),
+            _ => {}
+        }
+        self.deliveries.extend(self.reassembly.take_delivery());
+    }
+}
+
+/// What starts a new round when it changes: the active boards, and the snapshots to ask for.
+fn find_demand(state: &State, relay: bool) -> (BoardSet, BoardSet) {
+    let carried = if relay { state.neighborhood.collect_requested_boards() } else { BoardSet::default() };
+    if state.is_archive {
+        Default::default()
+    } else {
+        (state.active.clone(), state.list_needed_snapshots().union(&carried))
+    }
+}

@@ -1,0 +1,198 @@
+//! Coordinates the sessions of one device, so that they neither download the same data twice nor delay
+//! each other's urgent data. Nothing here affects safety, and every wait is bounded.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BoardSet, DeviceId};
+
+/// A session waits for its turn to download while the one before it has received data this recently...
+const TURN_SILENCE_MS: u64 = 1_000;
+/// ...and for at most this long.
+const MAX_TURN_WAIT_MS: u64 = 10_000;
+
+/// A link that has been silent for this long holds nobody back.
+const LINK_SILENCE_MS: u64 = 15_000;
+
+/// A device tells its neighbors on fast links that it downloads from `peer` on a slow one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Uplink {
+    pub peer: DeviceId,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Phase {
+    /// About to start. Among claims, the lowest device wins.
+    Claimed,
+    /// Downloading its own boards, then its neighbors'.
+    Urgent,
+    /// Downloading relay data.
+    Relaying,
+}
+
+/// The state that the sessions of one device share. Clones refer to the same state.
+#[derive(Clone, Debug, Default)]
+pub struct Hub(Arc<Mutex<Shared>>);
+
+#[derive(Debug, Default)]
+pub(super) struct Shared {
+    version: u64,
+    next_id: u64,
+    links: BTreeMap<u64, Link>,
+    /// The fast sessions that have a request to make, each with the time since when. The first has its turn.
+    turns: VecDeque<(u64, u64)>,
+    /// Set after a dictionary failed its checksum, until a catch-up without one completes.
+    pub is_dictionary_suspect: bool,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Link {
+    pub peer: DeviceId,
+    pub is_slow: bool,
+    pub group: u64,
+    pub last_received_ms: u64,
+    pub peer_scope: BoardSet,
+    pub peer_uplink: Option<Uplink>,
+    /// This device's download on this link, if it is slow.
+    pub phase: Option<Phase>,
+    /// Whether urgent data is on its way to the peer.
+    pub is_sending_urgent: bool,
+}
+
+impl Hub {
+    /// Changes whenever the device's other sessions must be polled.
+    pub fn version(&self) -> u64 {
+        self.lock().version
+    }
+
+    pub(super) fn register(&self, link: Link) -> Registration {
+        let mut shared = self.lock();
+        shared.next_id += 1;
+        let id = shared.next_id;
+        shared.links.insert(id, link);
+        Registration { hub: self.clone(), id }
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// One session's entry in a [`Hub`], removed on drop.
+#[derive(Debug)]
+pub(super) struct Registration {
+    hub: Hub,
+    id: u64,
+}
+
+impl Registration {
+    pub fn lock(&self) -> MutexGuard<'_, Shared> {
+        self.hub.lock()
+    }
+
+    /// Changes this session's link, and wakes the other sessions if they may wait for the change.
+    pub fn update_link(&self, update: impl FnOnce(&mut Link)) {
+        let mut shared = self.lock();
+        let link = shared.links.get_mut(&self.id).expect("a registration has a link");
+        let (before, group) = ((link.peer_uplink, link.phase, link.is_sending_urgent), link.group);
+        update(link);
+        let has_ended_urgent = before.2 && !link.is_sending_urgent;
+        let has_changed_uplink = (before.0, before.1) != (link.peer_uplink, link.phase);
+        if has_changed_uplink
+            || (has_ended_urgent
+                && !shared.links.values().any(|link| link.group == group && link.is_sending_urgent))
+        {
+            shared.version += 1;
+        }
+    }
+
+    /// Queues for a turn to download. Returns the time to ask again, or `None` if the turn has come.
+    pub fn wait_for_turn(&self, now_ms: u64) -> Option<u64> {
+        let mut shared = self.lock();
+        if !shared.turns.iter().any(|(id, _)| *id == self.id) {
+            shared.turns.push_back((self.id, now_ms));
+        }
+        loop {
+            let (first_id, since_ms) = shared.turns[0];
+            let last_active_ms = since_ms.max(shared.links[&first_id].last_received_ms);
+            let deadline_ms = (last_active_ms + TURN_SILENCE_MS).min(since_ms + MAX_TURN_WAIT_MS);
+            if first_id == self.id || now_ms < deadline_ms {
+                return (first_id != self.id).then_some(deadline_ms);
+            }
+            shared.end_turn(first_id, now_ms);
+        }
+    }
+
+    pub fn end_turn(&self, now_ms: u64) {
+        self.lock().end_turn(self.id, now_ms);
+    }
+
+    /// If another slow session of the same link group has urgent data in flight, the time to ask again.
+    pub fn wait_for_group(&self, now_ms: u64) -> Option<u64> {
+        let shared = self.lock();
+        let group = shared.links[&self.id].group;
+        let rivals = shared
+            .links
+            .iter()
+            .filter(|(id, link)| **id != self.id && link.group == group && link.is_sending_urgent);
+        rivals
+            .map(|(_, link)| link.last_received_ms + LINK_SILENCE_MS)
+            .max()
+            .filter(|deadline_ms| now_ms < *deadline_ms)
+    }
+
+    /// The phase of a neighbor that downloads from this session's peer ahead of `device`, and the time to ask again.
+    pub fn find_leader(&self, device: DeviceId, now_ms: u64) -> Option<(Phase, u64)> {
+        let shared = self.lock();
+        let own = &shared.links[&self.id];
+        let leaders = shared.links.values().filter_map(|link| {
+            let phase = link.peer_uplink.filter(|uplink| uplink.peer == own.peer)?.phase;
+            let is_ahead = match own.phase {
+                Some(Phase::Claimed) => phase > Phase::Claimed || link.peer < device,
+                Some(_) => phase > Phase::Claimed && link.peer < device,
+                None => true,
+            };
+            let deadline_ms = link.last_received_ms + LINK_SILENCE_MS;
+            (is_ahead && now_ms < deadline_ms).then_some((phase, deadline_ms))
+        });
+        leaders.min()
+    }
+}
+
+impl Shared {
+    /// What this device announces on its fast links.
+    pub fn find_uplink(&self) -> Option<Uplink> {
+        self.links.values().find_map(|link| Some(Uplink { peer: link.peer, phase: link.phase? }))
+    }
+
+    pub fn has_fast_link(&self) -> bool {
+        self.links.values().any(|link| !link.is_slow)
+    }
+
+    /// The boards of the tablets on fast links.
+    pub fn collect_mate_boards(&self) -> BoardSet {
+        let mates = self.links.values().filter(|link| !link.is_slow);
+        mates.fold(BoardSet::default(), |boards, link| boards.union(&link.peer_scope))
+    }
+
+    fn end_turn(&mut self, id: u64, now_ms: u64) {
+        let Some(index) = self.turns.iter().position(|(waiting, _)| *waiting == id) else { return };
+        self.turns.remove(index);
+        if let Some((_, since_ms)) = self.turns.front_mut().filter(|_| index == 0) {
+            *since_ms = now_ms.max(*since_ms);
+            self.version += 1;
+        }
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.update_link(|link| (link.peer_uplink, link.phase, link.is_sending_urgent) = (None, None, false));
+        let mut shared = self.lock();
+        let last_active_ms = shared.links.remove(&self.id).map_or(0, |link| link.last_received_ms);
+        shared.end_turn(self.id, last_active_ms);
+    }
+}

@@ -1,0 +1,369 @@
+//! One meeting with one peer, over any reliable and authenticated byte stream.
+//!
+//! A session is symmetric. Each side runs rounds of requests in priority order (`schedule`, `download`),
+//! serves the other's requests (`upload`), and keeps the peer informed while the link lasts (`gossip`).
+
+mod chunks;
+mod download;
+mod flow;
+mod gossip;
+mod hub;
+mod plan;
+mod relay;
+mod schedule;
+mod sets;
+mod snapshots;
+mod steps;
+mod upload;
+mod wire;
+
+use std::ops::ControlFlow;
+
+use self::chunks::Reassembly;
+use self::download::Download;
+use self::flow::Flow;
+use self::gossip::{Gossip, compute_notice_digest};
+pub use self::hub::Hub;
+use self::hub::{Link, Registration};
+use self::sets::{Direction, Register, Registers, load_baselines};
+use self::upload::Upload;
+pub use self::wire::PROTOCOL_VERSION;
+use self::wire::{Hello, Message, read_frame, write_frame};
+use crate::codec::{EntryDecoder, EntryEncoder, StreamContext, decode_dot_set};
+use crate::store::{StoreError, StoreReader};
+use crate::{DecodeError, Delivery, DeviceId, DotSet, Entry, Time, View};
+
+/// From this round trip on, a link counts as slow: scarce, and possibly shared with other devices.
+const SLOW_ROUND_TRIP_MS: u64 = 100;
+
+const KEEP_ALIVE_INTERVAL_MS: u64 = 10_000;
+
+/// A session ends after this long without a byte from the peer. A satellite stall can last 70 s.
+const SILENCE_TIMEOUT_MS: u64 = 100_000;
+
+/// What the host knows about a connection.
+#[derive(Clone, Copy, Debug)]
+pub struct SessionConfig {
+    /// The authenticated peer.
+    pub peer: DeviceId,
+    /// Whether the peer is an archive.
+    pub is_peer_archive: bool,
+    /// Whether this side downloads relay data. An archive always does.
+    pub relay: bool,
+    /// The round trip of the handshake.
+    pub round_trip_ms: u64,
+    /// Equal for sessions that probably share a slow link, such as those from one IP address.
+    pub link_group: u64,
+}
+
+/// The device's state at the time of one call.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    /// The latest flushed state. It must include every delivery that was taken from the session.
+    pub view: &'a View,
+    /// The replica's store.
+    pub store: &'a dyn StoreReader,
+    /// The current time.
+    pub now: Time,
+}
+
+/// The reason why a session cannot continue.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum SessionError {
+    /// The peer's bytes do not follow the wire format.
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+    /// A well-formed message is not allowed at this point.
+    #[error("protocol violation: {0}")]
+    Protocol(&'static str),
+    /// The peer has been silent for too long.
+    #[error("the peer was silent for {} s", SILENCE_TIMEOUT_MS / 1000)]
+    Timeout,
+    /// The fleet authority has revoked the peer.
+    #[error("device {} is revoked", .0.0)]
+    Revoked(DeviceId),
+    /// The local store failed.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// How far a session has come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Progress {
+    /// Whether this side's active boards have caught up with the peer.
+    pub is_current: bool,
+    /// Whether each side has stored and applied what it wants of what the other had at the start.
+    pub is_complete: bool,
+    /// Entries sent, whole or trimmed.
+    pub entries_sent: u64,
+    /// Entries received, whole or trimmed.
+    pub entries_received: u64,
+    /// The value of `entries_received` at which the active boards will be current.
+    pub expected_entries: u64,
+    /// The uncompressed length of the slices sent.
+    pub operation_bytes_sent: u64,
+}
+
+impl Progress {
+    fn count_sent(&mut self, entries: &[Entry]) {
+        self.entries_sent += entries.len() as u64;
+        let slices = entries.iter().flat_map(|entry| entry.as_ref().slices());
+        self.operation_bytes_sent += slices.map(|(_, slice)| slice.len() as u64).sum::<u64>();
+    }
+}
+
+/// The protocol state of one connection. It only reads the replica, so sessions run in parallel.
+///
+/// After every [`Session::receive`] or [`Session::poll_transmit`], failed ones included, the host ingests
+/// [`Session::take_deliveries`], advances and flushes the replica, and only then calls the session again.
+/// It polls until `None`, and again when bytes arrive, the view or [`Hub::version`] changes, or
+/// [`Session::next_deadline_ms`] passes. [`crate::local`] is the smallest such host.
+pub struct Session {
+    config: SessionConfig,
+    is_archive: bool,
+    relay: bool,
+    is_slow: bool,
+    registration: Registration,
+    input: Vec<u8>,
+    output: Vec<u8>,
+    deliveries: Vec<Delivery>,
+    /// The registers of the sets that this side sends, and of those that it receives.
+    outgoing: Registers,
+    incoming: Registers,
+    /// `outgoing` as of the last request on the active boards.
+    own_registers: Registers,
+    has_hello: bool,
+    /// Set from `UnknownBaseline` to `Restart`.
+    is_ignoring_sets: bool,
+    peer_partial_frame: Option<(u64, u32)>,
+    reassembly: Reassembly,
+    /// For whole entries outside steps.
+    encoder: Option<EntryEncoder>,
+    decoder: Option<EntryDecoder>,
+    flow: Flow,
+    received_bytes: u64,
+    reported_bytes: u64,
+    last_received_ms: u64,
+    last_sent_ms: u64,
+    /// The earliest time at which something that waits can continue.
+    wake_ms: u64,
+    download: Download,
+    upload: Upload,
+    gossip: Gossip,
+    is_peer_synced: bool,
+    progress: Progress,
+}
+
+impl Session {
+    /// Starts a session on a new connection. `hub` is the same for all sessions of the device.
+    pub fn new(config: SessionConfig, hub: &Hub, context: &Context<'_>) -> Self {
+        let (state, now_ms) = (&context.view.0, context.now.monotonic_ms);
+        let is_slow = config.round_trip_ms >= SLOW_ROUND_TRIP_MS;
+        let baseline = load_baselines(context.store, Direction::Outgoing, config.peer).into_iter().next();
+        let link = Link {
+            peer: config.peer,
+            is_slow,
+            group: config.link_group,
+            last_received_ms: now_ms,
+            ..Link::default()
+        };
+        let mut session = Self {
+            config,
+            is_archive: state.is_archive,
+            relay: state.is_archive || (config.relay && state.volatile.relay_budget_bytes > 0),
+            is_slow,
+            registration: hub.register(link),
+            input: Vec::new(),
+            output: Vec::new(),
+            deliveries: Vec::new(),
+            outgoing: baseline.as_ref().map(Registers::from_baseline).unwrap_or_default(),
+            incoming: Registers::default(),
+            own_registers: Registers::default(),
+            has_hello: false,
+            is_ignoring_sets: false,
+            peer_partial_frame: None,
+            reassembly: Reassembly::load(context.store, state.is_archive.then_some(config.peer)),
+            encoder: None,
+            decoder: None,
+            flow: Flow::new(config.round_trip_ms, is_slow),
+            received_bytes: 0,
+            reported_bytes: 0,
+            last_received_ms: now_ms,
+            last_sent_ms: now_ms,
+            wake_ms: now_ms,
+            download: Download::default(),
+            upload: Upload::default(),
+            gossip: Gossip::default(),
+            is_peer_synced: false,
+            progress: Progress::default(),
+        };
+        session.send(Message::Hello(Hello {
+            relay: session.relay,
+            baseline_id: baseline.map(|baseline| baseline.compute_id()),
+            notice_digest: compute_notice_digest(state),
+            partial_frame: session.reassembly.describe_partial_frame(),
+        }));
+        session
+    }
+
+    /// Processes the next bytes of the stream, in any chunking.
+    pub fn receive(&mut self, bytes: &[u8], context: &Context<'_>) -> Result<(), SessionError> {
+        self.check_revocation(context)?;
+        self.last_received_ms = context.now.monotonic_ms;
+        self.registration.update_link(|link| link.last_received_ms = context.now.monotonic_ms);
+        self.received_bytes += bytes.len() as u64;
+        let mut input = std::mem::take(&mut self.input);
+        input.extend_from_slice(bytes);
+        let mut remaining = input.as_slice();
+        let mut receive_frames = || -> Result<(), SessionError> {
+            while let Some(message) = read_frame(&mut remaining)? {
+                self.receive_message(message, context)?;
+            }
+            Ok(())
+        };
+        let result = receive_frames();
+        self.input = if remaining.len() == input.len() { input } else { remaining.to_vec() };
+        self.deliver_buffered();
+        result
+    }
+
+    /// Returns the next bytes to send, if any.
+    pub fn poll_transmit(&mut self, context: &Context<'_>) -> Result<Option<Vec<u8>>, SessionError> {
+        self.check_revocation(context)?;
+        let now_ms = context.now.monotonic_ms;
+        if now_ms >= self.last_received_ms + SILENCE_TIMEOUT_MS {
+            return Err(SessionError::Timeout);
+        }
+        self.wake_ms = u64::MAX;
+        let is_relay_data = match self.fill_output(context) {
+            Err(SessionError::Store(StoreError::DamagedEntries(range))) => {
+                // The replica forgets them, and the next poll plans without them.
+                self.deliveries.push(Delivery::Damaged(range));
+                self.wake_ms = now_ms;
+                false
+            }
+            result => result?,
+        };
+        self.progress.is_complete = self.download.has_finished_round && self.is_peer_synced;
+        let is_idle = self.output.is_empty() && now_ms >= self.last_sent_ms + KEEP_ALIVE_INTERVAL_MS;
+        if is_idle || self.received_bytes - self.reported_bytes >= self.download.get_ack_interval() {
+            self.reported_bytes = self.received_bytes;
+            self.send(Message::Ack(self.received_bytes));
+        }
+        if self.output.is_empty() {
+            return Ok(None);
+        }
+        self.flow.record_write(self.output.len(), is_relay_data, now_ms);
+        self.last_sent_ms = now_ms;
+        Ok(Some(std::mem::take(&mut self.output)))
+    }
+
+    /// What the replica must ingest, in order, before the next call.
+    pub fn take_deliveries(&mut self) -> Vec<Delivery> {
+        std::mem::take(&mut self.deliveries)
+    }
+
+    /// The monotonic time of the next poll, unless something else causes one earlier.
+    pub fn next_deadline_ms(&self) -> u64 {
+        self.wake_ms
+            .min(self.last_sent_ms + KEEP_ALIVE_INTERVAL_MS)
+            .min(self.last_received_ms + SILENCE_TIMEOUT_MS)
+    }
+
+    /// How far the session has come, as of the last poll.
+    pub fn progress(&self) -> Progress {
+        self.progress
+    }
+
+    fn fill_output(&mut self, context: &Context<'_>) -> Result<bool, SessionError> {
+        self.send_gossip(context)?;
+        self.advance_round(context)?;
+        self.serve_request(context)
+    }
+
+    fn receive_message(&mut self, message: Message, context: &Context<'_>) -> Result<(), SessionError> {
+        if matches!(message, Message::Hello(_)) == std::mem::replace(&mut self.has_hello, true) {
+            return Err(SessionError::Protocol("Hello must be the first message, and only that"));
+        }
+        match message {
+            Message::Hello(hello) => self.receive_hello(&hello, context),
+            Message::UnknownBaseline => {
+                self.outgoing = Registers::default();
+                self.send(Message::Restart);
+                self.gossip.forget_sent_inventory();
+                self.download.cancel_request();
+            }
+            Message::Restart => self.is_ignoring_sets = false,
+            Message::Inventory(_) | Message::Request(_) if self.is_ignoring_sets => {}
+            Message::CutAdopted => self.incoming.set(Register::From, &self.upload.last_cut),
+            Message::Notices(notices) => self.deliveries.push(Delivery::Notices(notices)),
+            Message::Inventory(coded) => self.receive_inventory(&coded, &context.view.0)?,
+            Message::Neighbors(coded) => self.receive_neighbors(&coded)?,
+            Message::JoinRequests(requests) => self.receive_join_requests(requests)?,
+            Message::Uplink(uplink) => self.receive_uplink(uplink),
+            Message::Request(coded) => {
+                let request = coded.map_sets(|register, set| self.incoming.decode(register, set))?;
+                self.receive_request(request)?;
+            }
+            Message::Response(response) => self.receive_response(response)?,
+            Message::Push(bytes) => {
+                let entries = self.get_decoder().decode_frame(&bytes)?;
+                self.deliver_whole_entries(entries, false, false)?;
+            }
+            Message::Receipt(bytes) => {
+                self.deliveries.push(Delivery::PeerStores(decode_dot_set(&bytes, &DotSet::new())?))
+            }
+            Message::Ack(byte_count) => self.flow.record_ack(byte_count, context.now.monotonic_ms),
+            Message::Synced => self.is_peer_synced = true,
+        }
+        Ok(())
+    }
+
+    fn receive_hello(&mut self, hello: &Hello, context: &Context<'_>) {
+        self.gossip.is_peer_relaying = hello.relay;
+        self.gossip.peer_notice_digest = Some(hello.notice_digest);
+        self.peer_partial_frame = hello.partial_frame;
+        if let Some(id) = hello.baseline_id {
+            let mut baselines =
+                load_baselines(context.store, Direction::Incoming, self.config.peer).into_iter();
+            self.upload.peer_baseline = baselines.find(|baseline| baseline.compute_id() == id);
+            match &self.upload.peer_baseline {
+                Some(baseline) => self.incoming = Registers::from_baseline(baseline),
+                None => {
+                    self.is_ignoring_sets = true;
+                    self.send(Message::UnknownBaseline);
+                }
+            }
+        }
+        self.send_neighbors(context);
+        self.send_join_requests(context);
+    }
+
+    fn check_revocation(&self, context: &Context<'_>) -> Result<(), SessionError> {
+        if context.view.is_revoked(self.config.peer) {
+            Err(SessionError::Revoked(self.config.peer))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn send(&mut self, message: Message) {
+        write_frame(&mut self.output, &message);
+    }
+
+    /// Breaks, and asks for a poll at `deadline_ms`, unless that is `None`.
+    fn wait_until(&mut self, deadline_ms: Option<u64>) -> ControlFlow<()> {
+        let Some(deadline_ms) = deadline_ms else { return ControlFlow::Continue(()) };
+        self.wake_ms = self.wake_ms.min(deadline_ms);
+        ControlFlow::Break(())
+    }
+
+    fn get_encoder(&mut self) -> &mut EntryEncoder {
+        self.encoder.get_or_insert_with(|| EntryEncoder::new(&StreamContext::default(), None))
+    }
+
+    fn get_decoder(&mut self) -> &mut EntryDecoder {
+        self.decoder.get_or_insert_with(|| EntryDecoder::new(&StreamContext::default(), None))
+    }
+}

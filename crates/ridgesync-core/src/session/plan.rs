@@ -1,0 +1,225 @@
+//! Plans the response to `CatchUp`: the largest cut that this device can vouch for, and what to send for it.
+
+use foldhash::HashSet;
+
+use super::wire::{CatchUp, Purpose};
+use crate::board_set::BoardFilter;
+use crate::causality::{DependencyGraph, Walker};
+use crate::items::BoardMap;
+use crate::state::State;
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardId, BoardSet, Dot, DotSet, Entry, Stamp};
+
+/// The omitted boards are named up to this count, so that the receiver can vouch for all others.
+const MAX_OMITTED_BOARD_COUNT: usize = 64;
+
+pub(super) struct Plan {
+    pub base: DotSet,
+    pub scope: BoardSet,
+    pub omitted: Option<BoardSet>,
+    /// Ascending cuts from above `base` to the target. Empty if there is nothing to vouch for.
+    pub segments: Vec<Segment>,
+    /// Segment by segment, and in stamp order within each.
+    pub entries: Vec<Entry>,
+    /// The stamp of each scanned entry, ascending by dot.
+    pub stamps: Vec<(Dot, Stamp)>,
+    pub archived: DotSet,
+    pub heads: Option<(DotSet, Stamp)>,
+    /// The boards of the scope, and the entries on them above `base` that are not sent.
+    pub dictionary: Option<(BoardMap, Vec<Entry>)>,
+    /// The receiver needs snapshots unless it reaches this cut through another peer.
+    pub stale_until: Option<DotSet>,
+}
+
+pub(super) struct Segment {
+    pub cut: DotSet,
+    /// The index in `entries` after the segment's last entry.
+    pub end: usize,
+    /// Whether the stamps of all its entries are known, so that a step can end anywhere in it.
+    pub is_divisible: bool,
+}
+
+impl Plan {
+    /// `peer_whole` holds unarchived entries that the receiver already has whole.
+    pub fn new(
+        state: &State,
+        store: &dyn StoreReader,
+        request: &CatchUp<DotSet>,
+        scope: BoardSet,
+        peer_whole: &DotSet,
+    ) -> Result<Self, StoreError> {
+        let is_own = request.purpose == Purpose::Own;
+        let base = if is_own { request.from.clone() } else { request.from.union(&state.expired) };
+        let have = request.have.union(&base).union(peer_whole);
+        let (scope, covered) = match request.purpose {
+            Purpose::Own | Purpose::Joining => (scope.clone(), state.find_covered(&scope)),
+            Purpose::Mates | Purpose::Neighborhood => narrow_scope(state, scope, &have),
+        };
+        let filter = BoardFilter::new(&scope);
+        // An archive has all history, but past the retention period snapshots are smaller.
+        let prefers_snapshots = state.is_archive && !scope.is_empty() && !state.expired.is_subset(&base);
+        let target =
+            if prefers_snapshots || (!is_own && covered.intersection(&state.archived).is_subset(&have)) {
+                base.clone()
+            } else {
+                let joined = state.join_known_cuts(&base, &covered.union(&have));
+                let walkable =
+                    if is_own { state.whole.clone() } else { state.whole.intersection(&state.archived) };
+                let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
+                let checked = if is_own { &base } else { &reachable };
+                state.select_needed_cut(store, checked, &base, &reachable, &filter, &request.required)?
+            };
+        let mut plan = Self {
+            stale_until: (!scope.is_empty() && !state.expired.is_subset(&target))
+                .then(|| state.expired.clone()),
+            archived: state.archived.clone(),
+            base,
+            scope,
+            omitted: None,
+            segments: Vec::new(),
+            entries: Vec::new(),
+            stamps: Vec::new(),
+            heads: None,
+            dictionary: None,
+        };
+        if target != plan.base {
+            let unsent = plan.collect_entries(state, store, request, &target, &have, peer_whole)?;
+            plan.divide_into_segments(state, &target);
+            let can_undo = target.is_subset(&state.visible)
+                && (state.is_archive || plan.scope.is_subset(&state.active))
+                && state.visible.difference(&plan.base).is_subset(&covered);
+            if is_own && request.allows_dictionary && can_undo && !plan.entries.is_empty() {
+                let boards = plan
+                    .scope
+                    .iter()
+                    .map(|board| (board, state.boards.get(&board).cloned().unwrap_or_default()));
+                plan.dictionary = Some((boards.collect(), unsent));
+            }
+        }
+        Ok(plan)
+    }
+
+    /// Fills `entries`, `stamps`, `omitted` and `heads`. Returns the entries on the scope that the receiver has.
+    fn collect_entries(
+        &mut self,
+        state: &State,
+        store: &dyn StoreReader,
+        request: &CatchUp<DotSet>,
+        target: &DotSet,
+        have: &DotSet,
+        peer_whole: &DotSet,
+    ) -> Result<Vec<Entry>, StoreError> {
+        let added = target.difference(&self.base);
+        let unarchived = added.difference(&state.archived);
+        let (needed_whole, known) = (unarchived.difference(peer_whole), have.intersection(&added));
+        let is_scanned = !self.scope.is_empty() && (request.purpose == Purpose::Own || known != added);
+        let filter = BoardFilter::new(&self.scope);
+        let mut omitted: Option<HashSet<BoardId>> = state
+            .coverage
+            .find_gap_boards(&added, &state.whole)
+            .filter(|_| is_scanned)
+            .map(|boards| boards.difference(&self.scope).iter().collect());
+        let (mut graph, mut unsent) = (DependencyGraph::default(), Vec::new());
+        store.scan_entries(if is_scanned { &added } else { &needed_whole }.ranges(), &mut |entry| {
+            graph.insert(entry);
+            self.stamps.push((entry.dot, entry.stamp));
+            if needed_whole.contains(entry.dot) {
+                return self.entries.push(entry.to_entry());
+            }
+            if filter.is_touched_by(entry) {
+                let destination = if known.contains(entry.dot) { &mut unsent } else { &mut self.entries };
+                destination.push(entry.trim(|board| filter.contains(board)));
+            }
+            if let Some(boards) = omitted.as_mut().filter(|_| !unarchived.contains(entry.dot)) {
+                boards
+                    .extend(entry.slices().map(|(board, _)| board).filter(|board| !filter.contains(*board)));
+                omitted.take_if(|boards| boards.len() > MAX_OMITTED_BOARD_COUNT);
+            }
+        })?;
+        self.omitted =
+            omitted.filter(|boards| boards.len() <= MAX_OMITTED_BOARD_COUNT).map(BoardSet::from_iter);
+        if !is_scanned {
+            self.stamps.clear();
+        }
+        if unarchived != added && self.entries.is_empty() {
+            self.heads = Some(Default::default());
+        } else if unarchived != added {
+            let delivered = DotSet::from_prefixes(self.entries.iter().map(|entry| entry.dot));
+            let (heads, stamp) = state.summarize_heads(delivered.union(&request.dependencies), target);
+            let stamp = self.entries.iter().fold(stamp, |latest, entry| latest.max(entry.stamp));
+            self.heads = Some((graph.reduce_heads(&heads), stamp));
+        }
+        Ok(unsent)
+    }
+
+    /// Where dependencies are missing here, a step can end only at a cut that a peer vouched for.
+    fn divide_into_segments(&mut self, state: &State, target: &DotSet) {
+        let is_whole = |from: &DotSet, to: &DotSet| to.difference(from).is_subset(&state.whole);
+        let needs_known_cuts = self.entries.len() > 1 && !is_whole(&self.base, target);
+        let mut previous = self.base.clone();
+        for known in state.list_cuts().filter(|_| needs_known_cuts).chain([target]) {
+            let cut = previous.union(&known.intersection(target));
+            if cut != previous {
+                let is_divisible = !self.stamps.is_empty() && is_whole(&previous, &cut);
+                self.segments.push(Segment { cut: cut.clone(), end: 0, is_divisible });
+                previous = cut;
+            }
+        }
+        let segments = &self.segments[..self.segments.len() - 1];
+        let find_segment =
+            |entry: &Entry| segments.partition_point(|segment| !segment.cut.contains(entry.dot));
+        self.entries.sort_by_cached_key(|entry| (find_segment(entry), entry.stamp, entry.dot));
+        for segment in &mut self.segments {
+            segment.end = self.entries.partition_point(|entry| segment.cut.contains(entry.dot));
+        }
+    }
+
+    /// The last cut of the response.
+    pub fn get_target(&self) -> &DotSet {
+        self.segments.last().map_or(&self.base, |segment| &segment.cut)
+    }
+
+    /// The largest known cut that has the entries before `index` and no other, if there is one.
+    pub fn find_cut_before(&self, index: usize) -> Option<DotSet> {
+        let position = self.segments.partition_point(|segment| segment.end <= index);
+        let lower = position.checked_sub(1).map(|position| &self.segments[position]);
+        if let Some(lower) = lower.filter(|lower| lower.end == index) {
+            return Some(lower.cut.clone());
+        }
+        let segment = self.segments.get(position).filter(|segment| segment.is_divisible)?;
+        let lower_cut = lower.map_or(&self.base, |lower| &lower.cut);
+        // Dependencies have lower stamps, so the entries below any stamp are closed under them.
+        let limit = (self.entries[index].stamp, self.entries[index].dot);
+        let added = segment.cut.difference(lower_cut);
+        let last_dots = added.ranges().iter().filter_map(|range| {
+            let start = self.stamps.partition_point(|(dot, _)| *dot < Dot::new(range.writer, range.first));
+            let stamps = self.stamps[start..]
+                .iter()
+                .take_while(|(dot, stamp)| *dot <= range.last_dot() && (*stamp, *dot) < limit);
+            stamps.last().map(|(dot, _)| *dot)
+        });
+        Some(lower_cut.union(&DotSet::from_prefixes(last_dots)))
+    }
+}
+
+/// The class of `scope`, with its coverage, for which this device has the most that the receiver lacks.
+fn narrow_scope(state: &State, scope: BoardSet, have: &DotSet) -> (BoardSet, DotSet) {
+    let count_new = |(boards, covered): &(BoardSet, DotSet)| {
+        covered
+            .intersection(&state.archived)
+            .difference(have)
+            .count_dots()
+            .saturating_mul(boards.len() as u64)
+    };
+    let classes = state.coverage.partition(&scope, &state.whole);
+    let Some((_, best)) =
+        classes.iter().max_by_key(|class| count_new(class)).filter(|class| count_new(class) > 0)
+    else {
+        return (scope, DotSet::new());
+    };
+    let new = best.intersection(&state.archived).difference(have);
+    let included = classes.iter().filter(|(_, covered)| new.is_subset(covered));
+    let boards = included.fold(BoardSet::default(), |boards, (class, _)| boards.union(class));
+    let covered = state.find_covered(&boards);
+    (boards, covered)
+}

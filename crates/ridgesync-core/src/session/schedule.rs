@@ -1,0 +1,332 @@
+//! What a device asks a peer for, in priority order. One pass through the stages is a *round*.
+
+use super::Session;
+use super::gossip::Inventory;
+use super::wire::{CatchUp, Limit, Purpose, Request};
+use crate::state::State;
+use crate::{BoardSet, DotSet};
+
+/// The most bytes of entries in one response. Higher stages can run again between two responses.
+const SLOW_BYTE_LIMIT: u64 = 1 << 20;
+const FAST_BYTE_LIMIT: u64 = 16 << 20;
+
+/// The most requests for one class of neighborhood boards in a round.
+const MAX_NEIGHBORHOOD_REQUEST_COUNT: u32 = 4;
+
+/// The most boards, and the most distinct cuts, of the snapshots that a relay carries.
+const MAX_CARRIED_BOARD_COUNT: usize = 2_048;
+const MAX_CARRIED_ORIGIN_COUNT: usize = 16;
+
+/// A carried snapshot is replaced when a request for it is this much newer.
+const MAX_CARRIED_AGE_S: u64 = 86_400;
+
+/// Up to this many ranges, listing the missing entries is shorter than listing the stored ones.
+const MAX_LISTED_RANGE_COUNT: usize = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// The steps on the active boards.
+    Own,
+    /// On an archive: the peer's own entries and their causal past.
+    Uploads,
+    /// The snapshots that this device needs and does not have.
+    Snapshots,
+    /// `Own` again, to reach the heads of those snapshots.
+    Required,
+    /// The slices that those snapshots lack of the visible cut.
+    Gaps,
+    /// Newer snapshots, where the gaps remain.
+    Refresh,
+    /// The unarchived entries of the snapshots that replace the active boards.
+    Custody,
+    Unarchived,
+    /// The boards of the tablets on this device's fast links.
+    Mates,
+    /// The boards of the tablets met in the last days.
+    Near,
+    /// The boards of the tablets that those have met.
+    Far,
+    /// The snapshots that other devices ask for.
+    Carried,
+    Names,
+    Archived,
+}
+
+use Stage::*;
+
+pub(super) const TABLET_STAGES: &[Stage] = &[
+    Own, Snapshots, Required, Gaps, Refresh, Required, Gaps, Custody, Unarchived, Mates, Near, Far, Carried,
+    Names, Archived,
+];
+pub(super) const ARCHIVE_STAGES: &[Stage] = &[Uploads, Names, Unarchived, Archived];
+
+impl Stage {
+    /// Whether the device's own boards can do without it.
+    pub fn is_relay(self) -> bool {
+        matches!(self, Unarchived | Mates | Near | Far | Carried | Names | Archived)
+    }
+}
+
+/// What a round has already asked for.
+#[derive(Debug, Default)]
+pub(super) struct Round {
+    pub required: DotSet,
+    /// The neighborhood boards for which the peer has sent all it has.
+    pub served_boards: BoardSet,
+    /// The requests of the current stage.
+    pub request_count: u32,
+}
+
+impl Session {
+    /// The next request of `stage`, or `None` if the peer has nothing to add to it.
+    pub(super) fn create_request(
+        &self,
+        stage: Stage,
+        state: &State,
+        peer: &Inventory,
+    ) -> Option<Request<DotSet>> {
+        let round = &self.download.round;
+        let spare_bytes = state.count_spare_relay_bytes();
+        match stage {
+            Own => Some(self.request_own_steps(state)),
+            Required => (!state.find_required_dots().is_subset(&round.required))
+                .then(|| self.request_own_steps(state)),
+            Uploads => self
+                .request_entries(peer.unarchived.intersection(&peer.visible).difference(&state.whole), None),
+            Snapshots => {
+                let is_missing = |board: &_| state.snapshots.get_staged(*board).is_none();
+                self.request_snapshots(
+                    state,
+                    self.list_snapshots_to_ask(state).iter().filter(is_missing).collect(),
+                    None,
+                )
+            }
+            Gaps => {
+                let boards = find_boards_with_gaps(state);
+                let from = state
+                    .snapshots
+                    .list_staged_cuts(&boards)
+                    .cloned()
+                    .reduce(|left, right| left.intersection(&right))?;
+                Some(request_steps(Purpose::Joining, &boards, from, &state.find_covered(&boards)))
+            }
+            Refresh => {
+                let boards = find_boards_with_gaps(state).difference(&self.download.refreshed_boards);
+                self.request_snapshots(state, boards.intersection(&self.list_snapshots_to_ask(state)), None)
+            }
+            Custody if state.needs_rebase() => {
+                let added = state.find_rebase_cut().difference(&state.visible);
+                self.request_entries(added.difference(&state.archived).difference(&state.whole), None)
+            }
+            Unarchived => {
+                let dots = peer.unarchived.difference(&state.whole).difference(&state.relay_floor);
+                // Archived relay data is evicted to make room.
+                let can_evict = !state.visible.intersection(&state.archived).is_subset(&state.relay_floor);
+                let free_bytes = state.count_free_relay_bytes().max(if can_evict {
+                    state.get_relay_reserve_bytes()
+                } else {
+                    0
+                });
+                self.request_entries(dots, Some(free_bytes))
+            }
+            Mates if self.is_slow => self.request_neighborhood(
+                Purpose::Mates,
+                self.registration.lock().collect_mate_boards(),
+                state,
+                peer,
+            ),
+            Near => self.request_neighborhood(
+                Purpose::Neighborhood,
+                state.neighborhood.get_boards(0).union(&state.active),
+                state,
+                peer,
+            ),
+            Far => {
+                let boards = state.neighborhood.get_boards(1).union(&state.neighborhood.get_boards(2));
+                self.request_neighborhood(Purpose::Neighborhood, boards, state, peer)
+            }
+            Carried => self.request_snapshots(state, self.list_snapshots_to_carry(state), Some(spare_bytes)),
+            Names => match &peer.directory {
+                Some(directory) => Some(directory.difference(&state.directory))
+                    .filter(|boards| !boards.is_empty())
+                    .map(|boards| Request::Names { boards: boards.as_dots().clone(), is_exclusion: false }),
+                None => {
+                    Some(Request::Names { boards: state.directory.as_dots().clone(), is_exclusion: true })
+                }
+            },
+            Archived => {
+                let stored = if state.is_archive {
+                    state.whole.clone()
+                } else {
+                    state.whole.union(&state.relay_floor)
+                };
+                let missing = peer.archived.difference(&stored);
+                if missing.ranges().len() <= MAX_LISTED_RANGE_COUNT {
+                    return self.request_entries(missing, Some(spare_bytes));
+                }
+                Some(Request::Entries {
+                    dots: stored,
+                    is_exclusion: true,
+                    limit: self.create_limit(Some(spare_bytes))?,
+                })
+            }
+            Custody | Mates => None,
+        }
+    }
+
+    fn request_own_steps(&self, state: &State) -> Request<DotSet> {
+        // Without boards nothing is covered in particular, and `find_covered` would name every known cut.
+        let covered = if state.active.is_empty() { DotSet::new() } else { state.find_covered(&state.active) };
+        Request::CatchUp(CatchUp {
+            purpose: Purpose::Own,
+            scope: state.active.as_dots().clone(),
+            from: state.visible.clone(),
+            // The inventory already names the unarchived entries.
+            have: state.visible.union(&covered.difference(&state.whole.difference(&state.archived))),
+            required: state.find_required_dots(),
+            dependencies: state.dependencies.clone(),
+            allows_dictionary: !self.registration.lock().is_dictionary_suspect,
+        })
+    }
+
+    /// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut.
+    fn request_neighborhood(
+        &self,
+        purpose: Purpose,
+        boards: BoardSet,
+        state: &State,
+        peer: &Inventory,
+    ) -> Option<Request<DotSet>> {
+        let round = &self.download.round;
+        let boards = boards.difference(&round.served_boards);
+        if boards.is_empty()
+            || round.request_count >= MAX_NEIGHBORHOOD_REQUEST_COUNT
+            || state.count_free_relay_bytes() == 0
+        {
+            return None;
+        }
+        // An archive moves on during a round. Reaching the own boards' cut is what lets this device serve others.
+        let goal = if self.config.is_peer_archive {
+            self.download.own_cut.intersection(&peer.archived)
+        } else {
+            peer.archived.clone()
+        };
+        let goal = goal.difference(&state.relay_floor);
+        let mut classes = state.coverage.partition(&boards, &state.whole);
+        classes.retain(|(_, covered)| !goal.is_subset(covered));
+        let is_last_request = round.request_count + 1 == MAX_NEIGHBORHOOD_REQUEST_COUNT;
+        let (boards, covered) = match is_last_request {
+            true => classes
+                .into_iter()
+                .reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))?,
+            false => classes.into_iter().max_by_key(|(boards, _)| boards.len())?,
+        };
+        let covered = covered.union(&state.relay_floor);
+        let from = state.join_known_cuts(&state.relay_floor, &covered);
+        Some(request_steps(purpose, &boards, from, &covered.intersection(&state.archived)))
+    }
+
+    /// `relay_bytes` is the budget for relay data, or `None` for data that the own boards need.
+    fn request_entries(&self, dots: DotSet, relay_bytes: Option<u64>) -> Option<Request<DotSet>> {
+        let limit = self.create_limit(relay_bytes).filter(|_| !dots.is_empty())?;
+        Some(Request::Entries { dots, is_exclusion: false, limit })
+    }
+
+    fn request_snapshots(
+        &self,
+        state: &State,
+        boards: BoardSet,
+        relay_bytes: Option<u64>,
+    ) -> Option<Request<DotSet>> {
+        let limit = self.create_limit(relay_bytes).filter(|_| !boards.is_empty())?;
+        let resume_ids =
+            boards.iter().filter_map(|board| Some((board, state.snapshots.get_resume_id(board)?.to_owned())));
+        Some(Request::Snapshots {
+            resume_ids: resume_ids.collect(),
+            active: boards.intersection(&state.active).as_dots().clone(),
+            boards: boards.as_dots().clone(),
+            from: state.visible.clone(),
+            limit,
+        })
+    }
+
+    fn create_limit(&self, relay_bytes: Option<u64>) -> Option<Limit> {
+        let link_bytes =
+            if self.is_slow && relay_bytes.is_some() { SLOW_BYTE_LIMIT } else { FAST_BYTE_LIMIT };
+        let byte_count = link_bytes.min(relay_bytes.unwrap_or(u64::MAX)) as u32;
+        (byte_count > 0).then_some(Limit { byte_count, is_urgent: relay_bytes.is_none() })
+    }
+
+    /// The needed snapshots that this peer may serve. After a write-off, only archives replace active boards.
+    fn list_snapshots_to_ask(&self, state: &State) -> BoardSet {
+        if self.config.is_peer_archive || state.written_off.is_empty() {
+            state.list_needed_snapshots()
+        } else {
+            state.joining.clone()
+        }
+    }
+
+    fn list_snapshots_to_carry(&self, state: &State) -> BoardSet {
+        let snapshots = &state.snapshots;
+        let mut boards = BoardSet::default();
+        let mut requests: Vec<_> = state.neighborhood.requests.values().map(|(request, _)| request).collect();
+        requests.retain(|request| request.hop_count > 0 && request.device != self.config.peer);
+        requests.sort_by_key(|request| request.hop_count);
+        for request in requests {
+            let is_missing = |board: &_| match snapshots.get_staged(*board) {
+                Some(pieces) => {
+                    let taken_s = snapshots.origins[&pieces[0].origin_id].stamp.seconds();
+                    request.version.seconds() > taken_s + MAX_CARRIED_AGE_S
+                        && !self.download.refreshed_boards.contains(*board)
+                }
+                None => true,
+            };
+            let has_room = snapshots.staged.len() + boards.len() < MAX_CARRIED_BOARD_COUNT
+                && (snapshots.origins.len() < MAX_CARRIED_ORIGIN_COUNT || request.hop_count == 1);
+            if has_room {
+                let foreign = request.boards.difference(&state.active).difference(&state.joining);
+                boards =
+                    boards.union(&foreign.iter().filter(is_missing).take(MAX_CARRIED_BOARD_COUNT).collect());
+            }
+        }
+        boards
+    }
+}
+
+fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &DotSet) -> Request<DotSet> {
+    Request::CatchUp(CatchUp {
+        purpose,
+        scope: boards.as_dots().clone(),
+        have: covered.union(&from),
+        from,
+        required: DotSet::new(),
+        dependencies: DotSet::new(),
+        allows_dictionary: false,
+    })
+}
+
+/// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.
+fn find_boards_with_gaps(state: &State) -> BoardSet {
+    let staged: BoardSet = state
+        .list_needed_snapshots()
+        .iter()
+        .filter(|board| state.snapshots.get_staged(*board).is_some())
+        .collect();
+    let find_blocked = |boards: BoardSet, cut: DotSet| {
+        boards.difference(&state.find_replayable(&boards, &cut).into_iter().map(|(board, _)| board).collect())
+    };
+    if staged.is_empty() {
+        return staged;
+    }
+    // The required dots are the job of `Stage::Required`, so only coverage decides here.
+    let joining = staged
+        .intersection(&state.joining)
+        .iter()
+        .filter(|board| {
+            let pieces = state.snapshots.get_staged(*board).unwrap_or_default();
+            pieces.iter().all(|piece| piece.heads.is_subset(&state.visible))
+        })
+        .collect();
+    find_blocked(joining, state.visible.clone())
+        .union(&find_blocked(staged.intersection(&state.active), state.find_rebase_cut()))
+}

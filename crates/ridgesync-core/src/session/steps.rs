@@ -1,0 +1,251 @@
+//! Both ends of the response to `CatchUp`: entries in stamp order, and a step wherever they reach a cut.
+//!
+//! Entries are stored as they arrive and count as coverage, so an interrupted step resumes where it
+//! stopped, from any peer. Only a step makes them visible.
+
+use super::chunks::LARGE_ENTRY_LENGTH;
+use super::plan::Plan;
+use super::wire::{Begin, CatchUp, LastStep, Response, Step, decode_heads, decode_vector, encode_heads};
+use crate::board_set::Scope;
+use crate::codec::{
+    EntryDecoder, EntryEncoder, SenderDictionary, StreamContext, decode_dot_set, encode_bulk, encode_dot_set,
+};
+use crate::items::BoardMap;
+use crate::state::{HeadSummary, KnownCut};
+use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
+
+const FIRST_FRAME_LENGTH: usize = 2 << 10;
+const MAX_FRAME_LENGTH: usize = 8 << 10;
+
+/// A step has at least this many bytes...
+const MIN_STEP_LENGTH: usize = 8 << 10;
+/// ...and this many for each writer in the response, which keeps the cuts near 4% of the bytes.
+const STEP_LENGTH_PER_WRITER: usize = 14;
+
+pub(super) struct StepSender {
+    plan: Plan,
+    encoder: Option<EntryEncoder>,
+    next_index: usize,
+    /// The last step's cut, and the index of the first entry after it.
+    previous: (DotSet, usize),
+    step_length: usize,
+    min_step_length: usize,
+    frame_length: usize,
+}
+
+impl StepSender {
+    /// Returns the sender and the first responses.
+    pub fn new(mut plan: Plan, request: &CatchUp<DotSet>) -> (Self, Vec<Response>) {
+        let dictionary = plan.dictionary.take();
+        let begin = Begin {
+            base: encode_dot_set(&plan.base, &request.from),
+            scope: encode_dot_set(plan.scope.as_dots(), &request.scope),
+            omitted: plan.omitted.as_ref().map(|boards| encode_dot_set(boards.as_dots(), &DotSet::new())),
+            uses_dictionary: dictionary.is_some(),
+            entry_count: plan.entries.len() as u64,
+        };
+        let encoder = (!plan.entries.is_empty()).then(|| {
+            let context = create_context(&plan.base, &plan.scope);
+            let Some((boards, mut unsent)) = dictionary else { return EntryEncoder::new(&context, None) };
+            let (large, sent): (Vec<Entry>, Vec<Entry>) = plan.entries.iter().cloned().partition(is_large);
+            unsent.extend(large);
+            EntryEncoder::new(
+                &context,
+                Some(SenderDictionary { boards: &boards, sent: &sent, unsent: &unsent }),
+            )
+        });
+        let stale = plan.stale_until.as_ref().map(|cut| Response::Stale(encode_dot_set(cut, &request.from)));
+        let writer_count = plan.get_target().difference(&plan.base).ranges().len();
+        let sender = Self {
+            previous: (plan.base.clone(), 0),
+            plan,
+            encoder,
+            next_index: 0,
+            step_length: 0,
+            min_step_length: MIN_STEP_LENGTH.max(writer_count * STEP_LENGTH_PER_WRITER),
+            frame_length: FIRST_FRAME_LENGTH,
+        };
+        (sender, [Response::Begin(begin)].into_iter().chain(stale).collect())
+    }
+
+    /// The next responses and the entries in them, or `None` if only the last step remains.
+    pub fn encode_next(&mut self) -> Option<(Vec<Response>, &[Entry])> {
+        let (plan, start) = (&self.plan, self.next_index);
+        let segment = plan.segments.iter().find(|segment| segment.end > start)?;
+        let (entry_count, response) =
+            encode_entries(self.encoder.as_mut()?, &plan.entries[start..segment.end], self.frame_length);
+        self.next_index += entry_count;
+        self.frame_length = MAX_FRAME_LENGTH.min(self.frame_length * 2);
+        if let Response::Entries(bytes) | Response::Bulk(bytes) = &response {
+            self.step_length += bytes.len();
+        }
+        let mut responses = vec![response];
+        // A short remainder joins the current step.
+        let has_remainder = plan.entries.len() - self.next_index > (self.next_index - self.previous.1) / 4;
+        if self.step_length >= self.min_step_length
+            && has_remainder
+            && let Some(cut) = plan.find_cut_before(self.next_index)
+        {
+            responses.push(Response::Step(self.encode_step(cut)));
+        }
+        Some((responses, &self.plan.entries[start..self.next_index]))
+    }
+
+    /// Returns the last step and its cut.
+    pub fn finish(mut self) -> (Step, DotSet) {
+        let cut = self.plan.get_target().clone();
+        let heads = self.plan.heads.as_ref().map(|(heads, stamp)| (encode_heads(heads, &cut), *stamp));
+        (Step { last: Some(LastStep { heads, is_baseline: false }), ..self.encode_step(cut.clone()) }, cut)
+    }
+
+    fn encode_step(&mut self, cut: DotSet) -> Step {
+        let (previous_cut, start) = std::mem::replace(&mut self.previous, (cut.clone(), self.next_index));
+        let delivered =
+            DotSet::from_prefixes(self.plan.entries[start..self.next_index].iter().map(|entry| entry.dot));
+        self.step_length = 0;
+        // With no new dot, the archived part would only repeat the inventory.
+        let archived = if cut == previous_cut { cut.clone() } else { cut.intersection(&self.plan.archived) };
+        Step {
+            cut: encode_dot_set(&cut, &previous_cut.union(&delivered)),
+            archived: encode_dot_set(&archived, &cut),
+            last: None,
+        }
+    }
+}
+
+/// Encodes a prefix of `entries`, which is not empty, and returns its length.
+pub(super) fn encode_entries(
+    encoder: &mut EntryEncoder,
+    entries: &[Entry],
+    frame_length: usize,
+) -> (usize, Response) {
+    // No entry takes less than a byte, so looking further ahead would be wasted.
+    match entries.iter().take(frame_length).take_while(|entry| !is_large(entry)).count() {
+        0 => (1, Response::Bulk(encode_bulk(&entries[..1]))),
+        small_count => {
+            let (entry_count, bytes) = encoder.encode_frame(&entries[..small_count], frame_length);
+            (entry_count, Response::Entries(bytes))
+        }
+    }
+}
+
+pub(super) fn is_large(entry: &Entry) -> bool {
+    entry.body.len() > LARGE_ENTRY_LENGTH
+}
+
+fn create_context(base: &DotSet, scope: &BoardSet) -> StreamContext {
+    StreamContext { from: base.clone(), boards: scope.iter().collect() }
+}
+
+pub(super) struct StepReceiver {
+    pub scope: BoardSet,
+    pub uses_dictionary: bool,
+    base: DotSet,
+    covered_scope: Scope,
+    /// The dots that need no coverage record.
+    known: DotSet,
+    dependencies: DotSet,
+    dictionary: Option<BoardMap>,
+    decoder: Option<EntryDecoder>,
+    previous_cut: DotSet,
+    /// The smallest vector that has every entry of the response so far.
+    delivered: DotSet,
+    /// The entries that have not been handed to the replica.
+    entries: Vec<Entry>,
+}
+
+impl StepReceiver {
+    /// `boards` is the state at the request's `from`, if the request allowed a dictionary.
+    pub fn new(
+        begin: &Begin,
+        request: &CatchUp<DotSet>,
+        boards: Option<BoardMap>,
+    ) -> Result<Self, DecodeError> {
+        let base = decode_vector(&begin.base, &request.from)?;
+        let scope = BoardSet::from_dots(decode_dot_set(&begin.scope, &request.scope)?)?;
+        let (covered_scope, known) = match &begin.omitted {
+            Some(bytes) => {
+                (Scope::Except(BoardSet::from_dots(decode_dot_set(bytes, &DotSet::new())?)?), DotSet::new())
+            }
+            None => (Scope::Only(scope.clone()), request.have.clone()),
+        };
+        Ok(Self {
+            scope,
+            uses_dictionary: begin.uses_dictionary,
+            previous_cut: base.clone(),
+            base,
+            covered_scope,
+            known,
+            dependencies: request.dependencies.clone(),
+            dictionary: boards.filter(|_| begin.uses_dictionary),
+            decoder: None,
+            delivered: DotSet::new(),
+            entries: Vec::new(),
+        })
+    }
+
+    pub fn decode_frame(&mut self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+        let create_decoder =
+            || EntryDecoder::new(&create_context(&self.base, &self.scope), self.dictionary.take());
+        self.decoder.get_or_insert_with(create_decoder).decode_frame(bytes)
+    }
+
+    pub fn insert_entries(&mut self, entries: Vec<Entry>) {
+        self.entries.extend(entries);
+    }
+
+    /// Hands over the entries so far. Each writer's come in order, so they cover all its earlier dots.
+    pub fn deliver_entries(&mut self, deliveries: &mut Vec<Delivery>) {
+        if self.take_entries(deliveries) {
+            self.deliver_coverage(&self.delivered.clone(), deliveries);
+        }
+    }
+
+    /// Returns the step's cut.
+    pub fn receive_step(
+        &mut self,
+        step: &Step,
+        deliveries: &mut Vec<Delivery>,
+    ) -> Result<DotSet, DecodeError> {
+        self.take_entries(deliveries);
+        let cut = decode_vector(&step.cut, &self.previous_cut.union(&self.delivered))?;
+        let archived = decode_vector(&step.archived, &cut)?;
+        if !self.previous_cut.union(&self.delivered).is_subset(&cut) {
+            return Err(DecodeError("step does not contain its base and its entries"));
+        }
+        if cut == self.previous_cut {
+            return Ok(cut);
+        }
+        let mut summary = None;
+        if let Some((heads, stamp)) = step.last.as_ref().and_then(|last| last.heads.as_ref()) {
+            let dominated = if self.delivered.is_empty() {
+                DotSet::new()
+            } else {
+                self.delivered.union(&self.dependencies)
+            };
+            summary = Some(HeadSummary { dominated, heads: decode_heads(heads, &cut)?, stamp: *stamp });
+        }
+        self.deliver_coverage(&cut, deliveries);
+        deliveries
+            .extend([Delivery::Archived(archived), Delivery::Cut(KnownCut { cut: cut.clone(), summary })]);
+        self.previous_cut = cut.clone();
+        Ok(cut)
+    }
+
+    fn take_entries(&mut self, deliveries: &mut Vec<Delivery>) -> bool {
+        let has_entries = !self.entries.is_empty();
+        if has_entries {
+            self.delivered =
+                self.delivered.union(&DotSet::from_prefixes(self.entries.iter().map(|entry| entry.dot)));
+            deliveries.push(Delivery::NeededEntries(std::mem::take(&mut self.entries)));
+        }
+        has_entries
+    }
+
+    fn deliver_coverage(&mut self, vector: &DotSet, deliveries: &mut Vec<Delivery>) {
+        let dots = vector.difference(&self.base);
+        if !dots.is_subset(&self.known) && self.covered_scope.count_boards() > 0 {
+            deliveries.push(Delivery::Coverage(self.covered_scope.clone(), dots));
+        }
+    }
+}

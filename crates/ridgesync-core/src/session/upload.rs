@@ -1,0 +1,322 @@
+//! Serves the peer's requests.
+
+use std::collections::VecDeque;
+
+use super::chunks::split_response;
+use super::flow::ACK_INTERVAL_BYTES;
+use super::plan::Plan;
+use super::relay::{encode_names, select_entries};
+use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
+use super::snapshots::SnapshotSender;
+use super::steps::{StepSender, encode_entries, is_large};
+use super::wire::{CatchUp, Message, Purpose, Request, Response, Step, check_vector, write_frame};
+use super::{Context, Session, SessionError};
+use crate::codec::encode_bulk;
+use crate::{BoardSet, DecodeError, DotSet, Entry};
+
+/// Data is written in parts of about one TLS record.
+const WRITE_LENGTH: usize = 14 << 10;
+
+/// Relay data on a slow link comes in frames of this length, so that the window controls it finely.
+const RELAY_FRAME_LENGTH: usize = 4 << 10;
+
+/// Steps are encoded this far ahead. A 48-hour catch-up fits, so its session holds no entries or models.
+const ENCODE_AHEAD_LENGTH: usize = 1 << 20;
+
+/// The most bytes of entries that one request makes this device read.
+const MAX_BYTE_LIMIT: u32 = 32 << 20;
+
+/// While other sessions of the link group send urgent data, relay data gets one frame in this time.
+const TRICKLE_INTERVAL_MS: u64 = 5_000;
+
+/// A live session renews its baseline this often.
+const BASELINE_INTERVAL_MS: u64 = 600_000;
+
+#[derive(Default)]
+pub(super) struct Upload {
+    /// Received, and not planned yet.
+    request: Option<Request<DotSet>>,
+    source: Option<Source>,
+    /// Encoded frames of the current response.
+    frames: VecDeque<Vec<u8>>,
+    is_urgent: bool,
+    /// Whether the request or its response is for the peer's active boards.
+    pub is_serving_own: bool,
+    /// The offset of the end of the last urgent data.
+    urgent_end: u64,
+    last_relay_write_ms: u64,
+    /// The last cut of the last response to `CatchUp`.
+    pub last_cut: DotSet,
+    /// The baseline that the peer started this session with.
+    pub peer_baseline: Option<Baseline>,
+    /// The incoming registers as of the last request on the peer's active boards.
+    own_registers: Registers,
+    next_baseline_ms: u64,
+}
+
+/// What remains of the current response once `frames` is empty.
+enum Source {
+    Steps(Box<StepSender>),
+    LastStep(Step, DotSet),
+    Snapshots(Box<SnapshotSender>),
+    Entries { entries: Vec<Entry>, next_index: usize, has_more: bool },
+    End { has_more: bool },
+}
+
+impl Session {
+    pub(super) fn receive_request(&mut self, request: Request<DotSet>) -> Result<(), SessionError> {
+        if self.upload.request.is_some() || self.upload.source.is_some() {
+            return Err(SessionError::Protocol("a request arrived before the previous response ended"));
+        }
+        self.upload.is_serving_own = false;
+        self.upload.is_urgent = match &request {
+            Request::CatchUp(request) => {
+                check_vector(request.from.clone())?;
+                if !check_vector(request.dependencies.clone())?.is_subset(&request.from) {
+                    return Err(DecodeError("dependencies are outside the cut").into());
+                }
+                if request.purpose == Purpose::Own {
+                    (self.upload.is_serving_own, self.upload.own_registers) = (true, self.incoming.clone());
+                    self.learn_peer_scope(BoardSet::from_dots(request.scope.clone())?);
+                }
+                request.purpose <= Purpose::Mates
+            }
+            Request::Snapshots { limit, .. } | Request::Entries { limit, .. } => limit.is_urgent,
+            Request::Names { .. } => false,
+        };
+        self.upload.request = Some(request);
+        Ok(())
+    }
+
+    /// Appends response frames to `output`, as far as priorities and the window allow. Returns whether
+    /// they are relay data.
+    pub(super) fn serve_request(&mut self, context: &Context<'_>) -> Result<bool, SessionError> {
+        self.plan_response(context)?;
+        let now_ms = context.now.monotonic_ms;
+        let start_length = self.output.len();
+        if self.upload.source.is_some() && (self.upload.is_urgent || self.may_send_relay_data(now_ms)) {
+            let write_length = if self.upload.is_urgent { WRITE_LENGTH } else { ACK_INTERVAL_BYTES as usize };
+            while self.output.len() - start_length < write_length && self.upload.source.is_some() {
+                match self.upload.frames.pop_front() {
+                    Some(frame) => self.output.extend(frame),
+                    None => self.encode_frames(context),
+                }
+            }
+            match self.upload.is_urgent {
+                true => self.upload.urgent_end = self.flow.sent_bytes + self.output.len() as u64,
+                false => self.upload.last_relay_write_ms = now_ms,
+            }
+        }
+        let is_sending_urgent = self.is_slow
+            && ((self.upload.is_urgent && (self.upload.request.is_some() || self.upload.source.is_some()))
+                || self.flow.acked_bytes + ACK_INTERVAL_BYTES <= self.upload.urgent_end);
+        self.registration.update_link(|link| link.is_sending_urgent = is_sending_urgent);
+        Ok(self.output.len() > start_length && !self.upload.is_urgent)
+    }
+
+    fn may_send_relay_data(&mut self, now_ms: u64) -> bool {
+        if !self.flow.is_window_open() {
+            return false;
+        }
+        if !self.is_slow || matches!(self.upload.source, Some(Source::End { .. })) {
+            return true;
+        }
+        let trickle_ms = self.upload.last_relay_write_ms + TRICKLE_INTERVAL_MS;
+        let is_waiting = self
+            .download
+            .is_awaiting_urgent()
+            .then_some(trickle_ms)
+            .or_else(|| self.registration.wait_for_group(now_ms));
+        let deadline_ms = is_waiting
+            .map(|deadline_ms| deadline_ms.min(trickle_ms))
+            .filter(|deadline_ms| now_ms < *deadline_ms);
+        self.wait_until(deadline_ms).is_continue()
+    }
+
+    fn plan_response(&mut self, context: &Context<'_>) -> Result<(), SessionError> {
+        let Some(request) = self.upload.request.clone() else { return Ok(()) };
+        let state = &context.view.0;
+        let source = match request {
+            Request::CatchUp(request) => {
+                // The tablet's entries go first: the archive then repairs their conflicts in the same
+                // response, and can use the tablet's boards as a dictionary.
+                if state.is_archive
+                    && !request.from.is_subset(&state.visible)
+                    && self.download.is_awaiting_urgent()
+                {
+                    return Ok(());
+                }
+                let Some(source) = self.plan_steps(&request, context)? else { return Ok(()) };
+                source
+            }
+            Request::Snapshots { boards, active, from, resume_ids, limit } => {
+                let (boards, active) = (BoardSet::from_dots(boards)?, BoardSet::from_dots(active)?);
+                let sender = SnapshotSender::new(state, &boards, &active, from, resume_ids, limit.byte_count);
+                Source::Snapshots(Box::new(sender))
+            }
+            Request::Entries { dots, is_exclusion, limit } => {
+                let dots = if is_exclusion {
+                    state.whole.difference(&dots)
+                } else {
+                    state.whole.intersection(&dots)
+                };
+                let dots = if self.config.is_peer_archive { dots } else { dots.difference(&state.expired) };
+                let (entries, has_more) = select_entries(
+                    state,
+                    context.store,
+                    &dots,
+                    limit.byte_count.clamp(1, MAX_BYTE_LIMIT) as usize,
+                )?;
+                Source::Entries { entries, next_index: 0, has_more }
+            }
+            Request::Names { boards, is_exclusion } => {
+                let boards = BoardSet::from_dots(boards)?;
+                let boards = if is_exclusion {
+                    state.directory.difference(&boards)
+                } else {
+                    state.directory.intersection(&boards)
+                };
+                let (responses, has_more) = encode_names(state, &boards);
+                self.queue_responses(responses);
+                Source::End { has_more }
+            }
+        };
+        (self.upload.request, self.upload.source) = (None, Some(source));
+        Ok(())
+    }
+
+    /// Returns `None` if entries were evicted during the planning. A newer view follows in that case.
+    fn plan_steps(
+        &mut self,
+        request: &CatchUp<DotSet>,
+        context: &Context<'_>,
+    ) -> Result<Option<Source>, SessionError> {
+        let state = &context.view.0;
+        let peer_whole = self
+            .gossip
+            .get_peer_inventory()
+            .map(|inventory| inventory.unarchived.clone())
+            .unwrap_or_default();
+        let plan = Plan::new(
+            state,
+            context.store,
+            request,
+            BoardSet::from_dots(request.scope.clone())?,
+            &peer_whole,
+        )?;
+        if context.store.get_removal_count() != state.volatile.removal_count {
+            return Ok(None);
+        }
+        if request.purpose == Purpose::Own {
+            self.gossip.mark_announced(state);
+        }
+        let (sender, responses) = StepSender::new(plan, request);
+        self.queue_responses(responses);
+        Ok(Some(self.encode_steps(Box::new(sender))))
+    }
+
+    /// Refills `frames`, or ends the response.
+    fn encode_frames(&mut self, context: &Context<'_>) {
+        self.upload.source = match self.upload.source.take().expect("the caller checked the source") {
+            Source::Steps(sender) => Some(self.encode_steps(sender)),
+            Source::LastStep(step, cut) => {
+                self.send_last_step(step, cut, context);
+                Some(Source::End { has_more: false })
+            }
+            Source::Snapshots(mut sender) => Some(match sender.encode_next() {
+                Some(responses) => {
+                    self.queue_responses(responses);
+                    Source::Snapshots(sender)
+                }
+                None => Source::End { has_more: sender.has_more() },
+            }),
+            Source::Entries { entries, next_index, has_more } if next_index < entries.len() => {
+                let next_index = next_index + self.send_whole_entries(&entries[next_index..]);
+                Some(Source::Entries { entries, next_index, has_more })
+            }
+            Source::Entries { has_more, .. } | Source::End { has_more } => {
+                self.upload.is_serving_own = false;
+                self.send(Message::Response(Response::End { has_more }));
+                None
+            }
+        };
+    }
+
+    fn encode_steps(&mut self, mut sender: Box<StepSender>) -> Source {
+        let mut encoded_length = 0;
+        while encoded_length < ENCODE_AHEAD_LENGTH {
+            let Some((responses, entries)) = sender.encode_next() else {
+                let (step, cut) = sender.finish();
+                return Source::LastStep(step, cut);
+            };
+            self.progress.count_sent(entries);
+            encoded_length += self.queue_responses(responses);
+        }
+        Source::Steps(sender)
+    }
+
+    /// The last step changes the registers, so it is written in order with the other messages that do.
+    fn send_last_step(&mut self, mut step: Step, cut: DotSet, context: &Context<'_>) {
+        let now_ms = context.now.monotonic_ms;
+        if let Some(last) = step
+            .last
+            .as_mut()
+            .filter(|_| self.upload.is_serving_own && now_ms >= self.upload.next_baseline_ms)
+        {
+            self.upload.next_baseline_ms = now_ms + BASELINE_INTERVAL_MS;
+            let baseline = self.upload.own_registers.create_baseline(&cut);
+            last.is_baseline = self.upload.peer_baseline.as_ref() != Some(&baseline);
+            if last.is_baseline {
+                // The older baseline stays, in case the link is cut before the peer receives this step.
+                let baselines: Vec<Baseline> =
+                    [baseline].into_iter().chain(self.upload.peer_baseline.clone()).collect();
+                self.deliveries.push(store_baselines(Direction::Incoming, self.config.peer, &baselines));
+            }
+        }
+        self.send(Message::Response(Response::Step(step)));
+        self.outgoing.set(Register::From, &cut);
+        self.upload.last_cut = cut;
+        if self.upload.is_serving_own {
+            self.send_inventory(&context.view.0, false);
+        }
+    }
+
+    /// Sends one frame with a prefix of `entries`, and returns the length of that prefix.
+    fn send_whole_entries(&mut self, entries: &[Entry]) -> usize {
+        let (entry_count, response) =
+            match self.flow.get_bulk_frame_length().filter(|_| !is_large(&entries[0])) {
+                Some(frame_length) => {
+                    let mut length = 0;
+                    let has_room = |entry: &&Entry| {
+                        length += entry.body.len();
+                        length - entry.body.len() < frame_length && !is_large(entry)
+                    };
+                    let entry_count = entries.iter().take_while(has_room).count();
+                    (entry_count, Response::Bulk(encode_bulk(&entries[..entry_count])))
+                }
+                None => encode_entries(self.get_encoder(), entries, RELAY_FRAME_LENGTH),
+            };
+        self.progress.count_sent(&entries[..entry_count]);
+        // Pushes share the encoder, so its frames must not wait in the queue.
+        if is_large(&entries[0]) {
+            self.queue_responses(vec![response]);
+        } else {
+            self.send(Message::Response(response));
+        }
+        entry_count
+    }
+
+    /// Returns the number of bytes queued.
+    fn queue_responses(&mut self, responses: Vec<Response>) -> usize {
+        let mut length = 0;
+        for part in
+            responses.into_iter().flat_map(|response| split_response(response, self.peer_partial_frame))
+        {
+            let mut frame = Vec::new();
+            write_frame(&mut frame, &Message::Response(part));
+            length += frame.len();
+            self.upload.frames.push_back(frame);
+        }
+        length
+    }
+}

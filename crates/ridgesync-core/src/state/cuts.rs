@@ -1,0 +1,115 @@
+//! Cuts learned from peers, and the largest cut for which a device can vouch.
+
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::board_set::BoardFilter;
+use crate::causality::close_cut;
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardSet, DotRange, DotSet, Stamp};
+
+/// Above this count the least useful cut is forgotten, which can delay peers but is safe.
+const MAX_KNOWN_CUT_COUNT: usize = 16;
+
+/// A version vector that a peer found to be closed under dependencies.
+///
+/// Trimmed and omitted entries have no dependencies here, so a cut can pass them only as a whole.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KnownCut {
+    pub(crate) cut: DotSet,
+    /// Set on the last step of a stream that left dependencies out.
+    pub(crate) summary: Option<HeadSummary>,
+}
+
+/// Stands in for the dependencies of trimmed entries: each of `dominated` precedes or is one of `heads`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HeadSummary {
+    pub dominated: DotSet,
+    pub heads: DotSet,
+    /// At least the stamp of each head.
+    pub stamp: Stamp,
+}
+
+impl State {
+    pub(super) fn learn_cut(&mut self, known: KnownCut) {
+        if self.known_cuts.len() == MAX_KNOWN_CUT_COUNT {
+            let older_cuts = &self.known_cuts[..MAX_KNOWN_CUT_COUNT - 4];
+            self.known_cuts.remove(older_cuts.iter().position(|old| old.summary.is_none()).unwrap_or(0));
+        }
+        self.known_cuts.push(known);
+    }
+
+    /// Every cut that this device knows, roughly ascending.
+    pub fn list_cuts(&self) -> impl Iterator<Item = &DotSet> {
+        let milestones = self.milestones.iter().map(|(_, cut)| cut);
+        milestones.chain(self.known_cuts.iter().map(|known| &known.cut)).chain([&self.visible])
+    }
+
+    /// The dots for which the log holds every slice on `boards`.
+    pub fn find_covered(&self, boards: &BoardSet) -> DotSet {
+        if boards.is_empty() {
+            return self.list_cuts().fold(self.whole.clone(), |covered, cut| covered.union(cut));
+        }
+        self.coverage.find_covered(boards, &self.whole)
+    }
+
+    /// Whether the cut `from` can be joined with `cut`: each added dot is `covered`, and, for custody,
+    /// is archived or held whole.
+    pub fn can_join_cut(&self, from: &DotSet, cut: &DotSet, covered: &DotSet) -> bool {
+        let added = cut.difference(from);
+        !added.is_empty()
+            && added.is_subset(covered)
+            && added.difference(&self.archived).is_subset(&self.whole)
+    }
+
+    /// `from` joined with each known cut that it can be joined with.
+    pub fn join_known_cuts(&self, from: &DotSet, covered: &DotSet) -> DotSet {
+        let cuts: Vec<&DotSet> = self.list_cuts().collect();
+        cuts.into_iter().rev().fold(from.clone(), |joined, cut| {
+            if !cut.is_subset(&joined) && self.can_join_cut(&joined, cut, covered) {
+                joined.union(cut)
+            } else {
+                joined
+            }
+        })
+    }
+
+    /// The cut between `from` and `reachable` that has every archived entry, and of the unarchived ones
+    /// only the causal past of `required` and of those that pass `filter`. The rest stays relay data.
+    ///
+    /// The entries of `checked` are known to be in `from` or to fail `filter`.
+    pub fn select_needed_cut(
+        &self,
+        store: &dyn StoreReader,
+        checked: &DotSet,
+        from: &DotSet,
+        reachable: &DotSet,
+        filter: &BoardFilter,
+        required: &DotSet,
+    ) -> Result<DotSet, StoreError> {
+        let base = from.union(&reachable.intersection(&self.archived));
+        let mut seeds: Vec<DotRange> = required.intersection(reachable).ranges().to_vec();
+        store.scan_entries(reachable.difference(checked).difference(&base).ranges(), &mut |entry| {
+            if filter.is_touched_by(entry) {
+                seeds.push(DotRange::up_to(entry.dot));
+            }
+        })?;
+        close_cut(store, &base, &seeds.into_iter().collect())
+    }
+
+    /// Replaces dots of the vector `heads` by fewer dots of `cut` that follow them, where a summary
+    /// allows. Returns the new vector, and a stamp that is at least that of each added dot.
+    pub fn summarize_heads(&self, mut heads: DotSet, cut: &DotSet) -> (DotSet, Stamp) {
+        let mut stamp = Stamp::default();
+        for summary in self.known_cuts.iter().filter_map(|known| known.summary.as_ref()) {
+            if heads.ranges().len() > 1 && summary.heads.is_subset(cut) {
+                let kept = heads.filter_ranges(|head| !summary.dominated.contains(head.last_dot()));
+                let replaced = kept.union(&summary.heads);
+                if replaced.ranges().len() < heads.ranges().len() {
+                    (heads, stamp) = (replaced, stamp.max(summary.stamp));
+                }
+            }
+        }
+        (heads, stamp)
+    }
+}

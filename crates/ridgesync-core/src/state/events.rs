@@ -1,0 +1,218 @@
+//! The transitions of the state. The variant order is part of the disk format.
+
+use serde::{Deserialize, Serialize};
+
+use super::{BoardsByDistance, JoinRequest, KnownCut, Origin, Piece, State};
+use crate::board_set::Scope;
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Notice, SignedNotice};
+
+/// The most peers whose last meeting is remembered.
+const MAX_MEETING_COUNT: usize = 8_192;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Event {
+    /// The log holds these entries whole.
+    Stored(DotSet),
+    Covered(Scope, DotSet),
+    CutLearned(KnownCut),
+    Archived(DotSet),
+    /// This device committed the stored entry.
+    Committed(Dot),
+    /// Another device stores this entry, and the unforwarded ones before it.
+    Forwarded(Dot),
+    /// These dots enter the visible cut, which stays closed.
+    Advanced(DotSet),
+    /// Each board is shown from its retained (`true`) or staged snapshot, and `added` enters the visible cut.
+    Installed {
+        boards: Vec<(BoardId, bool)>,
+        added: DotSet,
+    },
+    BoardsCreated(BoardSet),
+    BoardsNamed(Vec<(BoardId, String)>),
+    ReplicaSetChanged {
+        join: BoardSet,
+        leave: BoardSet,
+    },
+    OriginLearned(Origin),
+    PieceStaged(BoardId, Piece),
+    SnapshotsDropped {
+        staged: BoardSet,
+        retained: BoardSet,
+    },
+    FoundStale(DotSet),
+    /// A deadline of `None` removes the slot.
+    RepairsScheduled(Vec<((BoardId, String), Option<u64>)>),
+    MilestoneSet {
+        wall_s: u64,
+    },
+    NoticeLearned(SignedNotice),
+    NeighborsLearned(BoardsByDistance),
+    JoinRequested {
+        request: JoinRequest,
+        wall_s: u64,
+    },
+    NeighborhoodExpired {
+        wall_s: u64,
+    },
+    Met {
+        peer: DeviceId,
+        is_archive: bool,
+        wall_s: u64,
+    },
+}
+
+impl State {
+    /// Applies `event`, and returns the change that users can see, if any. The change has no cursor yet.
+    pub fn apply_event(
+        &mut self,
+        event: Event,
+        store: &dyn StoreReader,
+    ) -> Result<Option<Change>, StoreError> {
+        use Event::*;
+        if matches!(
+            event,
+            Covered(..) | BoardsNamed(_) | PieceStaged(..) | Installed { .. } | JoinRequested { .. }
+        ) {
+            self.volatile.news_count += 1;
+        }
+        match event {
+            Stored(dots) => self.whole = self.whole.union(&dots),
+            Covered(scope, dots) => self.coverage.insert(scope, dots, &self.whole),
+            CutLearned(known) => self.learn_cut(known),
+            Archived(dots) => self.archived = self.archived.union(&dots),
+            Committed(dot) => return self.apply_commit(dot, store),
+            Forwarded(dot) => self.mark_forwarded(dot),
+            Advanced(added) => return self.apply_entries(&added, store),
+            Installed { boards, added } => return self.install_snapshots(&boards, &added, store).map(Some),
+            BoardsCreated(boards) => {
+                // No visible entry touches a new board, so the omitted ones are covered on it.
+                let omitted = self.visible.difference(&self.whole);
+                if !omitted.is_empty() {
+                    self.coverage.insert(Scope::Only(boards.clone()), omitted, &self.whole);
+                }
+                return Ok(Some(self.activate_boards(&boards)));
+            }
+            BoardsNamed(names) => {
+                self.directory = self.directory.union(&names.iter().map(|(board, _)| *board).collect());
+                self.names.extend(names);
+            }
+            ReplicaSetChanged { join, leave } => return Ok(self.change_replica_set(&join, &leave)),
+            OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
+            PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
+            SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
+            FoundStale(cut) => self.stale_until = cut,
+            RepairsScheduled(deadlines) => {
+                for (slot, deadline) in deadlines {
+                    match deadline {
+                        Some(deadline) => self.repair_deadlines.insert(slot, deadline),
+                        None => self.repair_deadlines.remove(&slot),
+                    };
+                }
+            }
+            MilestoneSet { wall_s } => {
+                self.milestones.push((wall_s, self.visible.intersection(&self.archived)))
+            }
+            NoticeLearned(signed) => self.learn_notice(signed),
+            NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
+            JoinRequested { request, wall_s } => self.neighborhood.insert_request(request, wall_s),
+            NeighborhoodExpired { wall_s } => self.neighborhood.expire(wall_s),
+            Met { peer, is_archive, wall_s } => self.record_meeting(peer, is_archive, wall_s),
+        }
+        Ok(None)
+    }
+
+    /// The last unforwarded entry that, like all before it, is in `stored`.
+    pub fn find_forwarded(&self, stored: &DotSet) -> Option<Dot> {
+        let mut forwarded = None;
+        for range in &self.unforwarded {
+            let Some(overlap) = stored.find_range(Dot::new(range.writer, range.first)) else { break };
+            forwarded = Some(Dot::new(range.writer, overlap.last.min(range.last)));
+            if overlap.last < range.last {
+                break;
+            }
+        }
+        forwarded
+    }
+
+    /// Removes from `unforwarded` the causal past of `dot`, if `dot` is of the same writer as any of it.
+    pub(super) fn mark_forwarded(&mut self, dot: Dot) {
+        let is_reached = |range: &DotRange| range.writer == dot.writer && range.first <= dot.sequence;
+        let Some(index) = self.unforwarded.iter().position(is_reached) else { return };
+        self.unforwarded[index].first = dot.sequence + 1;
+        let is_exhausted = self.unforwarded[index].last <= dot.sequence;
+        self.unforwarded.drain(..index + usize::from(is_exhausted));
+        self.archive_visible_entries();
+    }
+
+    /// An archive's own entry counts as archived only after another device has stored it.
+    pub(super) fn archive_visible_entries(&mut self) {
+        if self.is_archive {
+            self.archived = self.archived.union(&self.visible.difference(&self.collect_unforwarded()));
+        }
+    }
+
+    fn apply_commit(&mut self, dot: Dot, store: &dyn StoreReader) -> Result<Option<Change>, StoreError> {
+        match self.unforwarded.last_mut() {
+            Some(range) if range.writer == dot.writer => range.last = dot.sequence,
+            _ => self.unforwarded.push(dot.into()),
+        }
+        let added: DotSet = [dot].into_iter().collect();
+        self.whole = self.whole.union(&added);
+        self.dependencies = DotSet::from_prefixes([dot]);
+        self.apply_entries(&added, store)
+    }
+
+    pub(super) fn activate_boards(&mut self, boards: &BoardSet) -> Change {
+        for board in boards.iter() {
+            self.boards.entry(board).or_default();
+            self.volatile.unsaved_boards.insert(board);
+        }
+        self.set_active_boards(self.active.union(boards));
+        self.joining = self.joining.difference(boards);
+        Change { replaced_boards: boards.iter().collect(), ..Change::default() }
+    }
+
+    fn change_replica_set(&mut self, join: &BoardSet, leave: &BoardSet) -> Option<Change> {
+        self.joining = self.joining.union(join).difference(leave).difference(&self.active);
+        let removed = self.active.intersection(leave);
+        if removed.is_empty() {
+            return None;
+        }
+        let origin = self.create_origin();
+        let origin_id = origin.compute_id();
+        self.snapshots.origins.insert(origin_id, origin);
+        for board in removed.iter() {
+            self.snapshots.retained.insert(board, self.create_piece(board, origin_id));
+            self.boards.remove(&board);
+            self.board_heads.remove(&board);
+            self.volatile.unsaved_boards.insert(board);
+        }
+        self.set_active_boards(self.active.difference(&removed));
+        Some(Change { removed_boards: removed.iter().collect(), ..Change::default() })
+    }
+
+    pub(super) fn drop_snapshots(&mut self, staged: &BoardSet, retained: &BoardSet) {
+        staged.iter().for_each(|board| drop(self.snapshots.staged.remove(&board)));
+        retained.iter().for_each(|board| drop(self.snapshots.retained.remove(&board)));
+        self.snapshots.drop_unused_origins();
+    }
+
+    fn learn_notice(&mut self, signed: SignedNotice) {
+        if let Notice::WriteOff { range } = signed.notice
+            && !self.is_archive
+        {
+            self.written_off = self.written_off.union(&[range].into_iter().collect());
+            self.drop_snapshots(&self.snapshots.staged.keys().copied().collect(), &BoardSet::default());
+        }
+        self.notices.insert(signed.notice, signed);
+    }
+
+    fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {
+        self.meetings.insert(peer, (wall_s, is_archive));
+        if self.meetings.len() > MAX_MEETING_COUNT {
+            let oldest = self.meetings.iter().min_by_key(|(_, meeting)| **meeting).map(|(device, _)| *device);
+            self.meetings.remove(&oldest.expect("meetings is not empty"));
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! The durable state of one device. It changes only through [`Event`]s, which the journal records, and
+//! it is cheap to clone, so a clone serves as a reader's snapshot and as the roll-back point.
+
+mod apply;
+mod cuts;
+mod events;
+mod neighborhood;
+mod snapshots;
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+pub(crate) use self::cuts::HeadSummary;
+pub use self::cuts::KnownCut;
+pub(crate) use self::events::Event;
+pub use self::neighborhood::JoinRequest;
+pub(crate) use self::neighborhood::{BoardsByDistance, MAX_REQUEST_COUNT, Neighborhood};
+pub use self::snapshots::{Origin, Piece};
+pub(crate) use self::snapshots::{Snapshots, board_bytes};
+use crate::board_set::BoardFilter;
+use crate::clock::Clock;
+use crate::coverage::Coverage;
+use crate::items::BoardMap;
+use crate::{BoardId, BoardSet, Cursor, DeviceId, DotRange, DotSet, EntryRef, Notice, SignedNotice};
+
+/// The bytes that an entry occupies on disk besides its body, as counted against the relay budget.
+const ENTRY_OVERHEAD_BYTES: u64 = 12;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub device: DeviceId,
+    pub is_archive: bool,
+
+    /// Each active board shows exactly the slices of the entries in this cut.
+    pub visible: DotSet,
+    /// The cut that archives are known to store. Only these entries may be omitted, trimmed or evicted.
+    pub archived: DotSet,
+    /// The entries that the log holds whole.
+    pub whole: DotSet,
+    pub coverage: Coverage,
+    pub known_cuts: Vec<KnownCut>,
+    /// A vector whose causal past includes everything that this device has shown or committed.
+    pub dependencies: DotSet,
+    /// The entries committed here that no other device is known to store, in commit order.
+    pub unforwarded: Vec<DotRange>,
+
+    pub active: BoardSet,
+    pub joining: BoardSet,
+    #[serde(skip)]
+    pub boards: BoardMap,
+    /// For each active board, a vector whose causal past includes every entry applied to it.
+    #[serde(skip)]
+    pub board_heads: OrdMap<BoardId, DotSet>,
+    pub snapshots: Snapshots,
+    /// The active boards need snapshots unless the visible cut reaches this cut.
+    pub stale_until: DotSet,
+    /// The active boards need snapshots, from an archive, that include these dots.
+    pub written_off: DotSet,
+    /// The slots that are due, each with the wall time at which this device repairs it.
+    pub repair_deadlines: OrdMap<(BoardId, String), u64>,
+
+    /// The archived part of the visible cut at earlier wall times, oldest first.
+    pub milestones: Vec<(u64, DotSet)>,
+    /// The history that is past retention. Tablets have dropped it, except for their own entries.
+    pub expired: DotSet,
+    /// The relay data that is not fetched again. Includes `expired`.
+    pub relay_floor: DotSet,
+
+    pub names: OrdMap<BoardId, Arc<str>>,
+    /// The keys of `names`.
+    pub directory: BoardSet,
+    pub notices: OrdMap<Notice, SignedNotice>,
+    pub neighborhood: Neighborhood,
+    /// The wall time at which the own boards were last current with each peer, and whether it is an archive.
+    pub meetings: OrdMap<DeviceId, (u64, bool)>,
+    pub counters: Counters,
+
+    #[serde(skip)]
+    pub volatile: Volatile,
+}
+
+/// Values that change with most events. Each journal record holds them whole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Counters {
+    pub clock: Clock,
+    pub cursor: Cursor,
+    /// The stored entries of other devices that touch no active board.
+    pub foreign_bytes: u64,
+    /// The share of `foreign_bytes` that is visible and not archived, and so cannot be evicted.
+    pub custody_bytes: u64,
+    pub repair_count: u64,
+}
+
+/// What is derived from the rest of the state, or lasts for one run.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Volatile {
+    /// `active`, or every board on an archive.
+    pub active_filter: Arc<BoardFilter>,
+    pub relay_budget_bytes: u64,
+    /// The store's removal count when this state was flushed.
+    pub removal_count: u64,
+    /// Counts the changes, other than new whole entries, after which a peer can download more.
+    pub news_count: u64,
+    /// The boards that differ from the last save point.
+    pub unsaved_boards: OrdSet<BoardId>,
+    /// The entries that a restart would replay.
+    pub unsaved_entry_count: u64,
+    pub journal_length: u64,
+    pub journal_bytes: u64,
+}
+
+impl State {
+    pub fn set_active_boards(&mut self, active: BoardSet) {
+        if !self.is_archive || matches!(*self.volatile.active_filter, BoardFilter::Only(_)) {
+            let filter = if self.is_archive { BoardFilter::All } else { BoardFilter::new(&active) };
+            self.volatile.active_filter = Arc::new(filter);
+        }
+        self.active = active;
+    }
+
+    pub fn collect_unforwarded(&self) -> DotSet {
+        self.unforwarded.iter().copied().collect()
+    }
+
+    /// The members of `dots` that any run of this device committed.
+    pub fn select_own_dots(&self, dots: &DotSet) -> DotSet {
+        dots.filter_ranges(|range| range.writer.device() == self.device)
+    }
+
+    /// What `entry` adds to `foreign_bytes`.
+    pub fn count_foreign_bytes(&self, entry: EntryRef<'_>) -> u64 {
+        let is_foreign = !self.is_archive
+            && entry.dot.writer.device() != self.device
+            && !self.volatile.active_filter.is_touched_by(entry);
+        if is_foreign { entry.body.len() as u64 + ENTRY_OVERHEAD_BYTES } else { 0 }
+    }
+
+    /// The foreign bytes that count against the relay budget.
+    pub fn count_relay_bytes(&self) -> u64 {
+        self.counters.foreign_bytes.saturating_sub(self.counters.custody_bytes)
+    }
+
+    /// The unused part of the relay budget.
+    pub fn count_free_relay_bytes(&self) -> u64 {
+        if self.is_archive {
+            u64::MAX
+        } else {
+            self.volatile.relay_budget_bytes.saturating_sub(self.count_relay_bytes())
+        }
+    }
+
+    /// Archived entries outside the neighborhood leave this much of the budget to more urgent relay data.
+    pub fn get_relay_reserve_bytes(&self) -> u64 {
+        self.volatile.relay_budget_bytes / 4
+    }
+
+    /// The part of the relay budget that the least urgent relay data may still take.
+    pub fn count_spare_relay_bytes(&self) -> u64 {
+        self.count_free_relay_bytes().saturating_sub(self.get_relay_reserve_bytes())
+    }
+}
+
+/// A hash of the serialized form of `value`, equal on every device.
+pub(crate) fn compute_hash(value: &impl Serialize) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(&serialize(value))
+}
+
+pub(crate) fn serialize(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("serializing to a vector cannot fail")
+}

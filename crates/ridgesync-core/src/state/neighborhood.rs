@@ -1,0 +1,99 @@
+//! What other tablets need: their boards, and their open join requests. Both only steer relaying.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{BoardSet, DeviceId, Stamp};
+
+/// Boards are remembered for one to two periods.
+const PERIOD_S: u64 = 3 * 86_400;
+
+/// A request is dropped this long after it arrived, unless its device renews it.
+const REQUEST_LIFETIME_S: u64 = 4 * 86_400;
+
+/// The most requests that a device keeps and forwards, the nearest first.
+pub(crate) const MAX_REQUEST_COUNT: usize = 32;
+
+/// The most relays between a joiner and a holder.
+const MAX_HOP_COUNT: u8 = 16;
+
+/// Index `n` has the boards of the tablets that are `n + 1` meetings away.
+pub(crate) type BoardsByDistance = [BoardSet; 3];
+
+/// The boards of which `device` needs snapshots. An empty set closes its earlier request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JoinRequest {
+    pub(crate) device: DeviceId,
+    pub(crate) version: Stamp,
+    pub(crate) boards: BoardSet,
+    pub(crate) hop_count: u8,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Neighborhood {
+    current: BoardsByDistance,
+    previous: BoardsByDistance,
+    period_start_s: u64,
+    /// Each request with the time of its arrival. This device's own has `hop_count` 0.
+    pub requests: OrdMap<DeviceId, (JoinRequest, u64)>,
+}
+
+impl Neighborhood {
+    pub fn get_boards(&self, distance_index: usize) -> BoardSet {
+        self.current[distance_index].union(&self.previous[distance_index])
+    }
+
+    pub fn is_known(&self, boards: &BoardsByDistance) -> bool {
+        boards.iter().zip(&self.current).all(|(new, known)| new.is_subset(known))
+    }
+
+    pub fn insert_boards(&mut self, boards: &BoardsByDistance) {
+        self.current.iter_mut().zip(boards).for_each(|(known, new)| *known = known.union(new));
+    }
+
+    pub fn is_expiry_due(&self, wall_s: u64) -> bool {
+        self.period_start_s.abs_diff(wall_s) >= PERIOD_S
+            || self.requests.values().any(|(_, arrival_s)| arrival_s.abs_diff(wall_s) >= REQUEST_LIFETIME_S)
+    }
+
+    pub fn expire(&mut self, wall_s: u64) {
+        if self.period_start_s.abs_diff(wall_s) >= PERIOD_S {
+            self.previous = std::mem::take(&mut self.current);
+            self.period_start_s = wall_s;
+        }
+        let requests = self.requests.clone().into_iter();
+        self.requests =
+            requests.filter(|(_, (_, arrival_s))| arrival_s.abs_diff(wall_s) < REQUEST_LIFETIME_S).collect();
+    }
+
+    /// Whether `insert_request` would keep `request`.
+    pub fn accepts_request(&self, request: &JoinRequest) -> bool {
+        match self.requests.get(&request.device) {
+            Some((known, _)) => request.version > known.version,
+            None => {
+                let has_room = self.requests.len() < MAX_REQUEST_COUNT
+                    || self.requests.values().any(|(known, _)| rank_request(known) > rank_request(request));
+                !request.boards.is_empty() && request.hop_count <= MAX_HOP_COUNT && has_room
+            }
+        }
+    }
+
+    pub fn insert_request(&mut self, request: JoinRequest, wall_s: u64) {
+        self.requests.insert(request.device, (request, wall_s));
+        if self.requests.len() > MAX_REQUEST_COUNT {
+            let last = self.requests.values().map(|(known, _)| known).max_by_key(|known| rank_request(known));
+            let device = last.expect("requests is not empty").device;
+            self.requests.remove(&device);
+        }
+    }
+
+    /// The boards of which any device is known to need snapshots.
+    pub fn collect_requested_boards(&self) -> BoardSet {
+        self.requests.values().fold(BoardSet::default(), |boards, (request, _)| boards.union(&request.boards))
+    }
+}
+
+/// The lowest rank is kept longest: the nearest, then the newest.
+fn rank_request(request: &JoinRequest) -> impl Ord + use<> {
+    (request.hop_count, std::cmp::Reverse(request.version))
+}

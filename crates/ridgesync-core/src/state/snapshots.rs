@@ -1,0 +1,171 @@
+//! Snapshots of boards that are not shown from them: being joined, left, or carried for others.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::items::BoardState;
+use crate::{BoardId, BoardSet, DotSet, Stamp};
+
+/// The cut at which a holder took one or more snapshots.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    pub(crate) cut: DotSet,
+    /// At least the stamp of each entry in the snapshots.
+    pub(crate) stamp: Stamp,
+}
+
+impl Origin {
+    pub(crate) fn compute_id(&self) -> u64 {
+        super::compute_hash(self)
+    }
+}
+
+/// The slots of a board whose item ids are in `start..end`. Slots are independent, so the pieces of
+/// one snapshot can come from different cuts, and a transfer resumes after its last piece.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Piece {
+    pub(crate) origin_id: u64,
+    /// A vector whose causal past includes every entry of the origin's cut on this board.
+    pub(crate) heads: DotSet,
+    pub(crate) start: String,
+    pub(crate) end: Option<String>,
+    #[serde(with = "board_bytes")]
+    pub(crate) slots: BoardState,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Snapshots {
+    pub origins: OrdMap<u64, Origin>,
+    /// Received from peers: consecutive pieces from the first item id.
+    pub staged: OrdMap<BoardId, Vec<Piece>>,
+    /// The boards that this device left, until an archive covers them.
+    pub retained: OrdMap<BoardId, Piece>,
+}
+
+impl Snapshots {
+    pub fn stage_piece(&mut self, board: BoardId, piece: Piece) {
+        if piece.start.is_empty() {
+            self.staged.insert(board, vec![piece]);
+        } else if let Some(pieces) = self.staged.get_mut(&board)
+            && let Some(last) = pieces.last_mut().filter(|last| last.end.as_ref() == Some(&piece.start))
+        {
+            if last.origin_id == piece.origin_id {
+                last.slots.append(&piece.slots);
+                last.end = piece.end;
+            } else {
+                pieces.push(piece);
+            }
+        }
+    }
+
+    /// The item id at which an incomplete staged snapshot continues.
+    pub fn get_resume_id(&self, board: BoardId) -> Option<&str> {
+        self.staged.get(&board)?.last()?.end.as_deref()
+    }
+
+    /// The staged snapshot, if it is complete.
+    pub fn get_staged(&self, board: BoardId) -> Option<&[Piece]> {
+        self.staged.get(&board).map(Vec::as_slice).filter(|_| self.get_resume_id(board).is_none())
+    }
+
+    /// The complete snapshots of `board`: the staged one, then the retained one.
+    pub fn list_complete(&self, board: BoardId) -> impl Iterator<Item = &[Piece]> {
+        self.get_staged(board).into_iter().chain(self.retained.get(&board).map(std::slice::from_ref))
+    }
+
+    pub fn get_cut(&self, piece: &Piece) -> &DotSet {
+        &self.origins[&piece.origin_id].cut
+    }
+
+    /// The distinct cuts of the complete staged snapshots of `boards`.
+    pub fn list_staged_cuts(&self, boards: &BoardSet) -> impl Iterator<Item = &DotSet> {
+        let pieces = boards.iter().filter_map(|board| self.get_staged(board)).flatten();
+        let ids: std::collections::BTreeSet<u64> = pieces.map(|piece| piece.origin_id).collect();
+        ids.into_iter().map(|id| &self.origins[&id].cut)
+    }
+
+    pub fn drop_unused_origins(&mut self) {
+        let pieces = self.staged.values().flatten().chain(self.retained.values());
+        let used: foldhash::HashSet<u64> = pieces.map(|piece| piece.origin_id).collect();
+        if used.len() < self.origins.len() {
+            self.origins = self.origins.clone().into_iter().filter(|(id, _)| used.contains(id)).collect();
+        }
+    }
+}
+
+impl State {
+    /// The origin of snapshots of the active boards.
+    pub fn create_origin(&self) -> Origin {
+        Origin { cut: self.visible.clone(), stamp: self.counters.clock.latest }
+    }
+
+    /// A snapshot of `board` in one piece. A board that is not active is empty.
+    pub fn create_piece(&self, board: BoardId, origin_id: u64) -> Piece {
+        Piece {
+            origin_id,
+            heads: self.board_heads.get(&board).cloned().unwrap_or_default(),
+            start: String::new(),
+            end: None,
+            slots: self.boards.get(&board).cloned().unwrap_or_default(),
+        }
+    }
+
+    /// Whether the active boards must be replaced by snapshots.
+    pub fn needs_rebase(&self) -> bool {
+        !self.written_off.is_empty() || !self.stale_until.is_subset(&self.visible)
+    }
+
+    /// The boards of which this device needs snapshots for itself.
+    pub fn list_needed_snapshots(&self) -> BoardSet {
+        if self.needs_rebase() { self.joining.union(&self.active) } else { self.joining.clone() }
+    }
+
+    /// The dots that must become visible before the snapshots of joining boards can be activated.
+    pub fn find_required_dots(&self) -> DotSet {
+        let pieces = self.joining.iter().filter_map(|board| self.snapshots.get_staged(board)).flatten();
+        let heads = pieces.flat_map(|piece| piece.heads.last_dots());
+        DotSet::from_prefixes(heads.filter(|dot| !self.visible.contains(*dot)))
+    }
+
+    /// The visible cut joined with the cuts of the staged snapshots of the active boards.
+    pub fn find_rebase_cut(&self) -> DotSet {
+        self.snapshots
+            .list_staged_cuts(&self.active)
+            .fold(self.visible.clone(), |joined, cut| joined.union(cut))
+    }
+
+    /// For each of `boards` that has one, a complete snapshot that the log can bring to `cut`.
+    pub fn find_replayable(&self, boards: &BoardSet, cut: &DotSet) -> Vec<(BoardId, &[Piece])> {
+        let candidates = boards.iter().filter(|&board| self.snapshots.list_complete(board).next().is_some());
+        let mut replayable = Vec::new();
+        for (class, covered) in self.coverage.partition(&candidates.collect(), &self.whole) {
+            let mut results: foldhash::HashMap<u64, bool> = foldhash::HashMap::default();
+            let mut is_replayable = |piece: &Piece| {
+                let is_covered = || cut.difference(self.snapshots.get_cut(piece)).is_subset(&covered);
+                piece.heads.is_subset(cut) && *results.entry(piece.origin_id).or_insert_with(is_covered)
+            };
+            for board in class.iter() {
+                let snapshot =
+                    self.snapshots.list_complete(board).find(|pieces| pieces.iter().all(&mut is_replayable));
+                replayable.extend(snapshot.map(|pieces| (board, pieces)));
+            }
+        }
+        replayable
+    }
+}
+
+/// Serializes a [`BoardState`] in its disk form.
+pub(crate) mod board_bytes {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    use crate::items::BoardState;
+
+    pub fn serialize<S: Serializer>(board: &BoardState, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&board.to_bytes())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BoardState, D::Error> {
+        BoardState::from_bytes(<&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

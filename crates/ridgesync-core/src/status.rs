@@ -1,0 +1,148 @@
+//! The answers to "has my edit left?", "how fresh am I?" and "what is held back, and for what?".
+
+use serde::{Deserialize, Serialize};
+
+use crate::causality::Walker;
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardId, DeviceId, Dot, DotSet, Stamp, View};
+
+/// The most rows in [`ReplicaStatus::blocked`].
+const MAX_BLOCKED_COUNT: usize = 100;
+
+/// The state of one replica, without any item data.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    /// Boards that are shown and writable.
+    pub active_board_count: u64,
+    /// Boards whose data has not arrived.
+    pub joining_board_count: u64,
+    /// Those boards.
+    pub joining_boards: Vec<BoardId>,
+    /// Transactions on active boards that are received and not yet shown.
+    pub held_back_count: u64,
+    /// Transactions on active boards in a step whose download has not finished.
+    pub partial_step_count: u64,
+    /// The oldest held-back transaction of each writer, oldest first.
+    pub blocked: Vec<BlockedTransaction>,
+    /// Whether the active boards wait for snapshots, since peers no longer serve the missing history.
+    pub needs_snapshots: bool,
+    /// Data carried for other devices, inside the relay budget.
+    pub relay_bytes: u64,
+    /// The unarchived causal past of the active boards, outside the relay budget.
+    pub custody_bytes: u64,
+    /// Transactions of this device that no peer is known to store.
+    pub unforwarded_count: u64,
+    /// Transactions of this device that no archive is known to store.
+    pub unarchived_count: u64,
+    /// Slots that this device has repaired.
+    pub repair_count: u64,
+    /// The peers with which the active boards were current, the most recent first.
+    pub peers: Vec<PeerMeeting>,
+}
+
+/// A transaction that cannot be shown yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockedTransaction {
+    /// The held-back transaction.
+    pub waiting: Dot,
+    /// An entry of its causal past that has not arrived.
+    pub missing: Dot,
+    /// The commit time of `waiting`, in Unix seconds.
+    pub since_s: u64,
+}
+
+/// The last meeting with one peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerMeeting {
+    /// The peer.
+    pub device: DeviceId,
+    /// Whether it is an archive.
+    pub is_archive: bool,
+    /// Unix seconds.
+    pub last_met_s: u64,
+}
+
+impl View {
+    /// Computes the status. It reads the log entries that are above the visible cut.
+    pub fn get_status(&self, store: &dyn StoreReader) -> Result<ReplicaStatus, StoreError> {
+        let state = &self.0;
+        let (held_back, partial_step_count) = self.find_held_back(store)?;
+        let meetings = state.meetings.iter();
+        let mut peers: Vec<PeerMeeting> = meetings
+            .map(|(&device, &(last_met_s, is_archive))| PeerMeeting { device, is_archive, last_met_s })
+            .collect();
+        peers.sort_by_key(|peer| std::cmp::Reverse(peer.last_met_s));
+        Ok(ReplicaStatus {
+            active_board_count: state.active.len() as u64,
+            joining_board_count: state.joining.len() as u64,
+            joining_boards: state.joining.iter().collect(),
+            held_back_count: held_back.count,
+            partial_step_count,
+            blocked: self.explain_held_back(store, held_back.oldest_by_writer)?,
+            needs_snapshots: state.needs_rebase(),
+            relay_bytes: state.count_relay_bytes(),
+            custody_bytes: state.counters.custody_bytes,
+            unforwarded_count: state.collect_unforwarded().count_dots(),
+            unarchived_count: state.select_own_dots(&state.visible).difference(&state.archived).count_dots(),
+            repair_count: state.counters.repair_count,
+            peers,
+        })
+    }
+
+    /// [`ReplicaStatus::held_back_count`] alone.
+    pub fn count_held_back(&self, store: &dyn StoreReader) -> Result<u64, StoreError> {
+        Ok(self.find_held_back(store)?.0.count)
+    }
+
+    /// Returns the held-back transactions, and the count of those in unfinished steps.
+    fn find_held_back(&self, store: &dyn StoreReader) -> Result<(HeldBack, u64), StoreError> {
+        let state = &self.0;
+        let stored = state.whole.union(&state.coverage.collect_dots()).difference(&state.visible);
+        let (mut held_back, mut partial_step_count) = (HeldBack::default(), 0);
+        store.scan_entries(stored.ranges(), &mut |entry| {
+            if !state.volatile.active_filter.is_touched_by(entry) {
+                return;
+            }
+            if !entry.is_whole() && !state.list_cuts().any(|cut| cut.contains(entry.dot)) {
+                partial_step_count += 1;
+                return;
+            }
+            held_back.count += 1;
+            if held_back.oldest_by_writer.last().is_none_or(|(_, dot)| dot.writer != entry.dot.writer) {
+                held_back.oldest_by_writer.push((entry.stamp, entry.dot));
+            }
+        })?;
+        Ok((held_back, partial_step_count))
+    }
+
+    /// Follows each of `waiting` through blocked writers to an entry that the log does not hold whole.
+    fn explain_held_back(
+        &self,
+        store: &dyn StoreReader,
+        mut waiting: Vec<(Stamp, Dot)>,
+    ) -> Result<Vec<BlockedTransaction>, StoreError> {
+        waiting.sort_unstable();
+        waiting.truncate(MAX_BLOCKED_COUNT);
+        let mut walker = Walker::default();
+        let cut = if waiting.is_empty() {
+            DotSet::new()
+        } else {
+            walker.walk(store, &self.0.visible, &self.0.whole, u64::MAX)?
+        };
+        let get_next = |dot: Dot| Dot::new(dot.writer, cut.get_prefix_length(dot.writer) + 1);
+        let explain = |(stamp, dot): (Stamp, Dot)| {
+            let chain = std::iter::successors(Some(get_next(dot)), |next| {
+                walker.get_missing_dependency(*next).map(get_next)
+            });
+            let missing = chain.take(self.0.whole.ranges().len() + 1).last().unwrap_or(dot);
+            BlockedTransaction { waiting: dot, missing, since_s: stamp.seconds() }
+        };
+        Ok(waiting.into_iter().filter(|(_, dot)| !cut.contains(*dot)).map(explain).collect())
+    }
+}
+
+#[derive(Default)]
+struct HeldBack {
+    count: u64,
+    oldest_by_writer: Vec<(Stamp, Dot)>,
+}

@@ -1,0 +1,174 @@
+//! Read access to one durable state of a replica.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::items::{BoardMap, BoardState, slice_item_ids};
+use crate::state::{KnownCut, State};
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Notice, ReplicaError, SignedNotice, Stamp};
+
+/// An immutable state that has been synced to disk. Cloning is O(1).
+#[derive(Clone, Debug)]
+pub struct View(pub(crate) Arc<State>);
+
+/// A board's relation to this device's replica set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum BoardStatus {
+    /// Shown and writable.
+    Active,
+    /// In the replica set, but its data has not arrived.
+    Joining,
+    /// Outside the replica set.
+    Absent,
+}
+
+/// A board that this device knows of.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BoardInfo {
+    /// The fleet-unique id.
+    pub id: BoardId,
+    /// `None` until the name has arrived.
+    pub name: Option<String>,
+    /// Whether this device stores it.
+    pub state: BoardStatus,
+}
+
+/// How far a transaction that was written here has spread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TransactionState {
+    /// On this disk only.
+    Saved,
+    /// Also on a peer.
+    Forwarded,
+    /// Also on an archive.
+    Archived,
+}
+
+impl View {
+    /// The active boards.
+    pub fn boards(&self) -> &BoardMap {
+        &self.0.boards
+    }
+
+    /// The items of `board`, or the reason why it cannot be read.
+    pub fn get_board(&self, board: BoardId) -> Result<&BoardState, ReplicaError> {
+        self.0.get_board(board)
+    }
+
+    /// Every board that this device knows of, ascending by id.
+    pub fn list_boards(&self) -> Vec<BoardInfo> {
+        let known = self.0.directory.union(&self.0.active).union(&self.0.joining);
+        known.iter().map(|id| self.get_board_info(id)).collect()
+    }
+
+    /// The name and state of the board `id`.
+    pub fn get_board_info(&self, id: BoardId) -> BoardInfo {
+        let state = match self.get_board(id) {
+            Ok(_) => BoardStatus::Active,
+            Err(ReplicaError::BoardJoining(_)) => BoardStatus::Joining,
+            Err(_) => BoardStatus::Absent,
+        };
+        BoardInfo { id, name: self.0.names.get(&id).map(|name| name.to_string()), state }
+    }
+
+    /// Names this state in the change stream.
+    pub fn cursor(&self) -> Cursor {
+        self.0.counters.cursor
+    }
+
+    /// Each active board shows exactly the slices of the entries in this cut.
+    pub fn visible_cut(&self) -> &DotSet {
+        &self.0.visible
+    }
+
+    /// The entries that archives are known to store.
+    pub fn archived_cut(&self) -> &DotSet {
+        &self.0.archived
+    }
+
+    /// Whether both are the same flushed state.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+
+    /// The state of a transaction of this device, or `None` for any other `dot`.
+    pub fn get_transaction_state(&self, dot: Dot) -> Option<TransactionState> {
+        let state = &self.0;
+        (dot.writer.device() == state.device && state.visible.contains(dot)).then(|| {
+            if state.archived.contains(dot) {
+                TransactionState::Archived
+            } else if state.collect_unforwarded().contains(dot) {
+                TransactionState::Saved
+            } else {
+                TransactionState::Forwarded
+            }
+        })
+    }
+
+    /// The operator's notices that have reached this device.
+    pub fn notices(&self) -> impl Iterator<Item = &SignedNotice> {
+        self.0.notices.values()
+    }
+
+    /// Whether a revocation of `device` has reached this device.
+    pub fn is_revoked(&self, device: DeviceId) -> bool {
+        self.0.notices.contains_key(&Notice::Revocation { device })
+    }
+
+    /// The latest visible transaction in the retained history that changed `item` on `board`.
+    pub fn find_last_change(
+        &self,
+        store: &dyn StoreReader,
+        board: BoardId,
+        item: &str,
+    ) -> Result<Option<(Dot, Stamp)>, StoreError> {
+        let state = &self.0;
+        let mut newer = state.visible.clone();
+        // Most items changed recently, so the history is read backwards, one milestone at a time.
+        for older in state.milestones.iter().rev().map(|(_, cut)| cut).chain([&DotSet::new()]) {
+            let mut latest = None;
+            store.scan_entries(newer.difference(older).ranges(), &mut |entry| {
+                if entry.slices().any(|(id, slice)| id == board && slice_item_ids(slice).any(|id| id == item))
+                {
+                    latest = latest.max(Some((entry.stamp, entry.dot)));
+                }
+            })?;
+            if let Some((stamp, dot)) = latest {
+                return Ok(Some((dot, stamp)));
+            }
+            newer = newer.intersection(older);
+        }
+        Ok(None)
+    }
+
+    /// What an empty replica that has joined `boards` must ingest to show them as this view does,
+    /// sharing their memory. Every visible entry must be archived. For setting up test fleets.
+    pub fn create_bootstrap(&self, boards: &[BoardId]) -> Vec<Delivery> {
+        let state = &self.0;
+        let origin = state.create_origin();
+        let origin_id = origin.compute_id();
+        let names = boards.iter().filter_map(|board| Some((*board, state.names.get(board)?.to_string())));
+        vec![
+            Delivery::Archived(state.archived.clone()),
+            Delivery::Cut(KnownCut { cut: state.visible.clone(), summary: None }),
+            Delivery::Names(names.collect()),
+            Delivery::Snapshots(
+                origin,
+                boards.iter().map(|&board| (board, state.create_piece(board, origin_id))).collect(),
+            ),
+        ]
+    }
+}
+
+impl State {
+    pub fn get_board(&self, board: BoardId) -> Result<&BoardState, ReplicaError> {
+        self.boards.get(&board).ok_or_else(|| match self.joining.contains(board) {
+            true => ReplicaError::BoardJoining(board),
+            false => ReplicaError::BoardNotReplicated(board),
+        })
+    }
+}

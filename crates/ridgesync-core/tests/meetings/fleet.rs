@@ -1,0 +1,115 @@
+//! A few replicas in memory, addressed by index, with boards named by letters.
+
+use std::collections::BTreeMap;
+
+use ridgesync_core::items::Operation;
+use ridgesync_core::local::{apply_deliveries, run_meeting};
+use ridgesync_core::{BoardId, DeviceId, Dot, MemoryStore, Replica, ReplicaConfig, ReplicaStatus, Time};
+use serde_json::json;
+
+pub struct Fleet {
+    pub replicas: Vec<Replica<MemoryStore>>,
+    pub boards: BTreeMap<char, BoardId>,
+    pub now: Time,
+    start_count: u64,
+}
+
+impl Fleet {
+    /// One device for each replica set; `"*"` is an archive. Each board starts with a supply at count 0.
+    pub fn new(replica_sets: &[&str]) -> Self {
+        let now = Time { wall_s: 1_800_000_000, monotonic_ms: 0 };
+        let mut fleet = Self { replicas: Vec::new(), boards: BTreeMap::new(), now, start_count: 0 };
+        for replica_set in replica_sets {
+            fleet.add_device(replica_set);
+        }
+        fleet.meet_all();
+        fleet
+    }
+
+    pub fn add_device(&mut self, replica_set: &str) -> usize {
+        let device = self.replicas.len();
+        let replica = self.open_replica(device, replica_set == "*", MemoryStore::new());
+        self.replicas.push(replica);
+        for name in replica_set.chars().filter(|name| *name != '*') {
+            if self.boards.contains_key(&name) {
+                self.change_replica_set(device, &name.to_string(), "");
+            } else {
+                let board = self.replicas[device].create_board(&name.to_string(), self.now).unwrap();
+                self.boards.insert(name, board);
+                self.commit(
+                    device,
+                    json!([{"op": "create", "board": board, "item": "supply", "counters": {"count": 0}}]),
+                );
+            }
+        }
+        device
+    }
+
+    pub fn open_replica(
+        &mut self,
+        device: usize,
+        is_archive: bool,
+        store: MemoryStore,
+    ) -> Replica<MemoryStore> {
+        self.start_count += 1;
+        Replica::open(ReplicaConfig::new(DeviceId(device as u32), is_archive, self.start_count), store)
+            .unwrap()
+    }
+
+    pub fn restart(&mut self, device: usize) {
+        self.replicas[device] = self.open_replica(device, false, self.replicas[device].store().clone());
+    }
+
+    pub fn change_replica_set(&mut self, device: usize, join: &str, leave: &str) {
+        let [join, leave] =
+            [join, leave].map(|names| names.chars().map(|name| self.boards[&name]).collect::<Vec<_>>());
+        self.replicas[device].change_replica_set(&join, &leave, self.now).unwrap();
+        self.flush(device);
+    }
+
+    pub fn commit(&mut self, device: usize, operations: serde_json::Value) -> Dot {
+        let operations: Vec<Operation> = serde_json::from_value(operations).unwrap();
+        let dot = self.replicas[device].commit(&operations, None, self.now).unwrap();
+        self.flush(device);
+        dot
+    }
+
+    /// Adds 1 to the supply of each of `boards` in one transaction.
+    pub fn add(&mut self, device: usize, boards: &str) -> Dot {
+        let create_add = |name| json!({"op": "add", "board": self.boards[&name], "item": "supply", "counter": "count", "delta": 1});
+        self.commit(device, boards.chars().map(create_add).collect())
+    }
+
+    pub fn compact(&mut self, device: usize) {
+        self.replicas[device].compact(self.now).unwrap();
+        self.flush(device);
+    }
+
+    pub fn flush(&mut self, device: usize) {
+        apply_deliveries(&mut self.replicas[device], Vec::new(), self.now).unwrap();
+    }
+
+    /// Returns the bytes of the meeting.
+    pub fn meet(&mut self, dialer: usize, listener: usize, relay: bool) -> u64 {
+        let [dialer, listener] = self.replicas.get_disjoint_mut([dialer, listener]).unwrap();
+        run_meeting(dialer, listener, relay, self.now).unwrap()
+    }
+
+    pub fn meet_all(&mut self) {
+        for _ in 0..2 {
+            for listener in 0..self.replicas.len() {
+                (0..listener).for_each(|dialer| _ = self.meet(dialer, listener, true));
+            }
+        }
+    }
+
+    /// The supply's count, or `None` if the board is not active.
+    pub fn get_count(&self, device: usize, board: char) -> Option<i64> {
+        let (view, board) = (self.replicas[device].view(), self.boards[&board]);
+        Some(view.get_board(board).ok()?.get_item(board, "supply")?.counters["count"])
+    }
+
+    pub fn get_status(&self, device: usize) -> ReplicaStatus {
+        self.replicas[device].view().get_status(self.replicas[device].store()).unwrap()
+    }
+}

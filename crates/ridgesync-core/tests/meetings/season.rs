@@ -1,0 +1,68 @@
+//! Compaction, devices that are staler than all history, and write-offs.
+
+use ridgesync_core::local::apply_deliveries;
+use ridgesync_core::{Delivery, MemoryStore, Notice, SignedNotice};
+use serde_json::json;
+
+use crate::fleet::Fleet;
+
+#[test]
+fn an_offline_edit_survives_compaction() {
+    for source in [2, 3] {
+        let mut fleet = Fleet::new(&["XY", "XY", "XY", "*"]);
+        fleet.add(1, "XY");
+        (0..500).for_each(|_| _ = fleet.add(0, "X"));
+        for device in [0, 2] {
+            fleet.meet(device, 3, true);
+        }
+        [0, 2, 3].into_iter().for_each(|device| fleet.compact(device));
+        fleet.meet(1, source, false);
+        fleet.restart(1);
+        for device in [1, source] {
+            assert_eq!([fleet.get_count(device, 'X'), fleet.get_count(device, 'Y')], [Some(501), Some(1)]);
+        }
+        assert!(!fleet.get_status(1).needs_snapshots);
+    }
+}
+
+#[test]
+fn a_deleted_item_stays_deleted_after_60_days() {
+    let mut fleet = Fleet::new(&["X", "X", "*"]);
+    let board = fleet.boards[&'X'];
+    fleet.commit(0, json!([{"op": "create", "board": board, "item": "task"}]));
+    fleet.meet_all();
+    fleet.commit(0, json!([{"op": "delete", "board": board, "item": "task"}]));
+    for _ in 0..60 {
+        fleet.meet(0, 2, true);
+        fleet.now.wall_s += 86_400;
+        for device in [0, 2] {
+            fleet.replicas[device].maintain(fleet.now).unwrap();
+        }
+    }
+    fleet.commit(1, json!([{"op": "set", "board": board, "item": "task", "fields": {"status": "done"}}]));
+    fleet.add(1, "X");
+    fleet.meet_all();
+    for device in 0..3 {
+        assert_eq!(fleet.replicas[device].view().get_board(board).unwrap().get_item(board, "task"), None);
+        assert_eq!(fleet.get_count(device, 'X'), Some(1));
+    }
+}
+
+#[test]
+fn a_write_off_unblocks_an_archive_that_lost_its_disk() {
+    let mut fleet = Fleet::new(&["XY", "X", "*"]);
+    let lost = fleet.add(1, "X");
+    fleet.meet(1, 2, false);
+    fleet.meet(0, 2, false);
+    fleet.add(0, "XY");
+    fleet.replicas[2] = fleet.open_replica(2, true, MemoryStore::new());
+    fleet.meet(0, 2, false);
+    assert_eq!(fleet.get_status(2).blocked[0].missing, lost);
+    let notice = SignedNotice { notice: Notice::WriteOff { range: lost.into() }, signature: Vec::new() };
+    apply_deliveries(&mut fleet.replicas[2], vec![Delivery::Notices(vec![notice])], fleet.now).unwrap();
+    fleet.meet(0, 2, false);
+    for device in [0, 2] {
+        assert_eq!([fleet.get_count(device, 'X'), fleet.get_count(device, 'Y')], [Some(1), Some(1)]);
+        assert_eq!(fleet.get_status(device).held_back_count, 0);
+    }
+}
