@@ -3,6 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
+use ridgesync_core::ReplicaError;
 use ridgesync_core::store::StoreError;
 
 /// The result of this crate's fallible functions.
@@ -12,6 +13,9 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
+    /// A read or write does not fit the replica: see [`Error::code`].
+    #[error(transparent)]
+    Replica(ReplicaError),
     /// The disk is full, failed, or holds damaged data.
     #[error(transparent)]
     Store(#[from] StoreError),
@@ -66,12 +70,25 @@ pub enum Error {
     /// The node has been shut down.
     #[error("the node is shut down")]
     ShutDown,
+    /// A thread of the node panicked. The data on disk is intact.
+    #[error("a thread of the node panicked; see its log")]
+    Panicked,
+}
+
+impl From<ReplicaError> for Error {
+    fn from(error: ReplicaError) -> Self {
+        match error {
+            ReplicaError::Store(error) => Self::Store(error),
+            error => Self::Replica(error),
+        }
+    }
 }
 
 impl Error {
     /// The error code of the HTTP API.
     pub fn code(&self) -> &'static str {
         match self {
+            Self::Replica(error) => error.code(),
             Self::Store(StoreError::Full) => "storage_full",
             Self::Store(_) => "storage_failed",
             Self::InvalidArgument(_) => "invalid_request",
@@ -79,6 +96,7 @@ impl Error {
             Self::Handshake { .. } => "peer_rejected",
             Self::ShutDown => "shutting_down",
             Self::DirectoryInUse(_)
+            | Self::Panicked
             | Self::UnsupportedFormat { .. }
             | Self::InvalidFile { .. }
             | Self::Io { .. } => "internal",

@@ -1,18 +1,34 @@
 //! The embeddable ridgesync node: storage, TLS sessions, discovery and the HTTP API.
+//!
+//! An operator creates a fleet with [`init_fleet`] and each device with [`enroll_device`]. An application
+//! then runs the device with [`Node::start`]. `examples/embedding.rs` is a complete program.
 
 #![forbid(unsafe_code)]
-#![allow(dead_code, unused_imports)]
 
+mod changes;
+mod clock;
+mod config;
 mod error;
 mod files;
 mod identity;
+mod net;
+mod node;
+mod recovery;
+mod session;
+mod status;
 mod store;
+mod writer;
 
+pub use changes::{CursorExpired, Subscription};
+pub use config::{DEFAULT_PORT, NodeConfig, PeerConfig, SyncOptions, build_runtime};
 pub use error::{Error, Result};
 pub use identity::{
     DeviceInfo, DeviceRecord, Enrollment, MAX_DEVICE_NAME_LENGTH, enroll_device, enroll_devices,
     enroll_devices_with_ids, init_fleet, init_fleet_with_seed, list_devices, read_api_token,
-    read_device_info,
+    read_device_info, sign_notice,
 };
+pub use node::Node;
+pub use recovery::{open_replica, open_replica_with};
 pub use ridgesync_core as core;
+pub use status::{DiskUsage, NodeStatus, SessionKind, SessionStatus, SyncReport, Totals};
 pub use store::{DiskReader, DiskStore, STORE_FORMAT_VERSION};

@@ -6,8 +6,8 @@ use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
-use rcgen::{CertifiedIssuer, KeyPair};
-use ridgesync_core::DeviceId;
+use rcgen::{CertifiedIssuer, KeyPair, SigningKey};
+use ridgesync_core::{DeviceId, Notice, SignedNotice};
 use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
 
@@ -79,6 +79,31 @@ pub fn enroll_devices(fleet_directory: &Path, enrollments: &[Enrollment]) -> Res
 /// The caller must not give one index to two devices.
 pub fn enroll_devices_with_ids(fleet_directory: &Path, enrollments: &[(DeviceId, Enrollment)]) -> Result<()> {
     issue_identities(&load_authority(fleet_directory)?, Register::open(fleet_directory)?, enrollments)
+}
+
+/// Signs a revocation or a write-off, for any node's [`submit_notice`](crate::Node::submit_notice).
+/// A revocation is also recorded in the register.
+pub fn sign_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedNotice> {
+    let authority = load_authority(fleet_directory)?;
+    match notice {
+        Notice::Revocation { device } => {
+            let mut register = Register::open(fleet_directory)?;
+            let record = register.records.iter_mut().find(|record| record.device == device);
+            let not_enrolled =
+                || Error::InvalidArgument(format!("device {} is not in the register", device.0));
+            record.ok_or_else(not_enrolled)?.is_revoked = true;
+            register.save()?;
+        }
+        Notice::WriteOff { range } if !notice.is_valid() => {
+            let (first, last, limit) = (range.first, range.last, Notice::MAX_WRITE_OFF_COUNT);
+            return Err(Error::InvalidArgument(format!(
+                "write-off range {first} to {last} must have 1 to {limit} entries"
+            )));
+        }
+        Notice::WriteOff { .. } => {}
+    }
+    let signature = authority.key().sign(&notice.to_bytes()).expect("Ed25519 signing cannot fail");
+    Ok(SignedNotice { notice, signature })
 }
 
 type Authority = CertifiedIssuer<'static, KeyPair>;

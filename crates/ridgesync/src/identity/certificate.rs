@@ -6,8 +6,9 @@
 use std::time::Duration;
 
 use rcgen::{BasicConstraints, CertificateParams, DistinguishedName, DnType, IsCa, date_time_ymd};
-use ridgesync_core::DeviceId;
+use ridgesync_core::{DeviceId, SignedNotice};
 use ring::digest::{SHA256, digest};
+use ring::signature::{ED25519, ED25519_PUBLIC_KEY_LEN, UnparsedPublicKey};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
 use webpki::{EndEntityCert, KeyUsage};
 
@@ -54,6 +55,16 @@ impl FleetTrust {
             None,
         )?;
         self.parse_device(certificate)
+    }
+
+    /// Whether the authority signed `notice`.
+    pub(crate) fn is_authentic(&self, notice: &SignedNotice) -> bool {
+        let key_info = &self.anchor.subject_public_key_info;
+        let key = UnparsedPublicKey::new(
+            &ED25519,
+            &key_info[key_info.len().saturating_sub(ED25519_PUBLIC_KEY_LEN)..],
+        );
+        key.verify(&notice.notice.to_bytes(), &notice.signature).is_ok()
     }
 
     /// Returns the device that a verified `certificate` names.

@@ -7,7 +7,10 @@ mod register;
 
 pub use authority::{
     Enrollment, enroll_device, enroll_devices, enroll_devices_with_ids, init_fleet, init_fleet_with_seed,
+    sign_notice,
 };
+pub(crate) use certificate::FleetTrust;
 pub use certificate::MAX_DEVICE_NAME_LENGTH;
+pub(crate) use device::Identity;
 pub use device::{DeviceInfo, read_api_token, read_device_info};
 pub use register::{DeviceRecord, list_devices};

@@ -24,6 +24,8 @@ const RECORD_MARKER: [u8; 4] = *b"\xffRM1";
 pub(crate) enum MirrorRecord<'a> {
     /// A whole entry that this device wrote.
     Entry { dot: Dot, stamp: Stamp, body: &'a [u8] },
+    /// A row of the table of request ids.
+    Request { key: &'a [u8], value: &'a [u8] },
     /// A board entered the replica set. `name` is given if this device created it.
     Joined { board: BoardId, name: Option<&'a str> },
     /// A board left the replica set.

@@ -15,7 +15,7 @@ mod salvage;
 #[cfg(test)]
 mod tests;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::path::Path;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
@@ -40,7 +40,7 @@ pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
 const DATABASE_FILE_NAME: &str = "store.db";
 
 /// The key prefix of the names of the peers met, after those of [`Table`].
-pub(crate) const PEER_NAME_TABLE: u8 = 128;
+const PEER_NAME_TABLE: u8 = 128;
 
 /// The writers that one call of [`DiskStore::merge_recent_entries`] moves, in about 2 ms.
 const MERGE_WRITER_COUNT: usize = 32;
@@ -52,6 +52,7 @@ pub struct DiskStore {
     reader: DiskReader,
     device: DeviceId,
     lost_commit_count: u64,
+    has_removed_own_entries: Cell<bool>,
     lock: DirectoryLock,
 }
 
@@ -86,6 +87,10 @@ impl DiskStore {
     /// Damage is an error here. [`open_replica`](crate::open_replica) recovers from it.
     pub fn open(data_directory: &Path, device: DeviceId) -> Result<Self> {
         Self::open_locked(DirectoryLock::acquire(data_directory)?, device)
+    }
+
+    pub(crate) fn exists(data_directory: &Path) -> bool {
+        data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME).exists()
     }
 
     pub(crate) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {
@@ -137,7 +142,14 @@ impl DiskStore {
             is_full: false,
         };
         writer.grow_reserve();
-        Ok(Self { writer: RefCell::new(writer), reader, device, lost_commit_count, lock })
+        Ok(Self {
+            writer: RefCell::new(writer),
+            reader,
+            device,
+            lost_commit_count,
+            has_removed_own_entries: Cell::new(false),
+            lock,
+        })
     }
 
     /// A handle that reads the committed state from other threads.
@@ -175,9 +187,18 @@ impl DiskStore {
         self.writer.borrow().committed.recent.get_replay_length()
     }
 
+    pub(crate) fn get_commit_count(&self) -> u64 {
+        self.writer.borrow().committed.recent.get_commit_count()
+    }
+
     /// How many acknowledged commits the database had lost when it was opened.
     pub(crate) fn lost_commit_count(&self) -> u64 {
         self.lost_commit_count
+    }
+
+    /// Whether entries of this device were removed since the last call. Only damage causes that.
+    pub(crate) fn take_own_removal(&self) -> bool {
+        self.has_removed_own_entries.take()
     }
 
     pub(crate) fn directory_lock(&self) -> &DirectoryLock {
@@ -291,11 +312,17 @@ impl Store for DiskStore {
 
     fn remove_entries(&mut self, ranges: &[DotRange]) -> Result<(), StoreError> {
         self.reader.count_removal();
+        *self.has_removed_own_entries.get_mut() |=
+            ranges.iter().any(|range| range.writer.device() == self.device);
         self.writer.get_mut().write(|connection, contents| contents.recent.remove_entries(connection, ranges))
     }
 
     fn put_value(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError> {
-        self.writer.get_mut().write(|connection, contents| {
+        let writer = self.writer.get_mut();
+        if let (Table::Requests, Some(value)) = (table, value) {
+            MirrorRecord::Request { key, value }.encode(&mut writer.staged_mirror_records);
+        }
+        writer.write(|connection, contents| {
             pairs::put_value(connection, &mut contents.pair_digest, table as u8, key, value)
         })
     }

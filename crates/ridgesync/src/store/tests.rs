@@ -213,6 +213,34 @@ fn a_damaged_run_is_reported_until_its_range_is_removed() {
     assert_eq!(scan(&store, &list_all_ranges()).unwrap(), entries[2..]);
 }
 
+/// A power loss during a commit leaves any subset of its sectors in the write-ahead log.
+#[test]
+fn a_torn_commit_is_whole_or_absent() {
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let (mut store, mut model) = (open_store(&directory), Model::default());
+    let read_file = |extension| fs::read(get_database_path(&directory).with_extension(extension)).unwrap();
+    for _ in 0..40 {
+        let (old_model, database, old_log) = (model.clone(), read_file("db"), read_file("db-wal"));
+        (0..3).for_each(|_| model.write_randomly(&mut store, &mut random));
+        store.commit().unwrap();
+        let mut log = read_file("db-wal");
+        let keep_probability = [0.5, 0.99, 1.0][random.random_range(0..3)];
+        for (index, sector) in
+            log.chunks_mut(512).enumerate().filter(|_| !random.random_bool(keep_probability))
+        {
+            (index * 512..)
+                .zip(sector)
+                .for_each(|(offset, byte)| *byte = old_log.get(offset).copied().unwrap_or(0));
+        }
+        let crashed = tempdir().unwrap();
+        fs::create_dir(crashed.path().join(STORE_DIRECTORY_NAME)).unwrap();
+        fs::write(get_database_path(&crashed), database).unwrap();
+        fs::write(get_database_path(&crashed).with_extension("db-wal"), log).unwrap();
+        let recovered = Model::read(&open_store(&crashed)).unwrap();
+        assert!(recovered == model || (recovered == old_model && keep_probability < 1.0));
+    }
+}
+
 #[test]
 fn a_newer_format_is_refused_and_left_unchanged() {
     let directory = tempdir().unwrap();

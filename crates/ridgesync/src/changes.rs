@@ -1,0 +1,172 @@
+//! What the writer thread publishes: the latest durable state, and a bounded history of its changes.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use ridgesync_core::{Change, Cursor, DotRange, DotSet, View};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::DiskReader;
+
+/// The memory for past changes, in bytes: about 15,000 local commits or 250,000 received transactions.
+const MAX_HISTORY_LENGTH: usize = 4 << 20;
+
+/// The changes after a cursor are no longer known. Read again, and subscribe with that view's cursor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the cursor is unknown or too old; read the boards again and continue from that cursor")]
+pub struct CursorExpired;
+
+/// A durable state and the store that holds its entries.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub view: View,
+    pub reader: DiskReader,
+    /// Counts rebuilds of the store. A view can go back in time when this changes.
+    pub generation: u64,
+    pub is_disk_full: bool,
+}
+
+/// Written by the writer thread, and read by everything else without waiting for it.
+pub(crate) struct Publisher {
+    snapshot: watch::Sender<Snapshot>,
+    history: Mutex<ChangeHistory>,
+}
+
+struct ChangeHistory {
+    /// In each, `cut` holds only the dots that the change added. A whole cut can take 64 KB.
+    changes: VecDeque<Arc<Change>>,
+    /// The cursor before the first of `changes`.
+    first_cursor: Cursor,
+    /// The number of changes before the first of `changes`.
+    first_index: u64,
+    latest_cut: DotSet,
+    length: usize,
+}
+
+impl Publisher {
+    pub(crate) fn new(snapshot: Snapshot) -> Self {
+        Self {
+            history: Mutex::new(ChangeHistory::new(&snapshot.view, 0)),
+            snapshot: watch::Sender::new(snapshot),
+        }
+    }
+
+    pub(crate) fn get_snapshot(&self) -> Snapshot {
+        self.snapshot.borrow().clone()
+    }
+
+    pub(crate) fn watch_snapshots(&self) -> watch::Receiver<Snapshot> {
+        self.snapshot.subscribe()
+    }
+
+    /// Publishes `snapshot` and the `changes` that led to it as one step, so that the cursor of any
+    /// published view is in the history.
+    pub(crate) fn publish(&self, snapshot: Snapshot, changes: Vec<Change>) {
+        let mut history = self.history.lock();
+        if snapshot.generation == self.snapshot.borrow().generation {
+            history.append(changes);
+        } else {
+            *history = ChangeHistory::new(&snapshot.view, history.get_end_index() + 1);
+        }
+        let _previous = self.snapshot.send_replace(snapshot);
+        drop(history);
+    }
+
+    pub(crate) fn subscribe(
+        self: &Arc<Self>,
+        after: Option<Cursor>,
+        shutdown: CancellationToken,
+    ) -> Result<Subscription, CursorExpired> {
+        let history = self.history.lock();
+        let offset = match after {
+            None => history.changes.len(),
+            Some(cursor) if cursor == history.first_cursor => 0,
+            Some(cursor) => {
+                history.changes.iter().rposition(|change| change.cursor == cursor).ok_or(CursorExpired)? + 1
+            }
+        };
+        let later_dots =
+            history.changes.range(offset..).flat_map(|change| change.cut.ranges().iter().copied());
+        Ok(Subscription {
+            publisher: self.clone(),
+            snapshots: self.watch_snapshots(),
+            shutdown,
+            next_index: history.first_index + offset as u64,
+            cut: history.latest_cut.difference(&later_dots.collect()),
+        })
+    }
+}
+
+impl ChangeHistory {
+    fn new(view: &View, first_index: u64) -> Self {
+        let (first_cursor, latest_cut) = (view.cursor(), view.visible_cut().clone());
+        Self { changes: VecDeque::new(), first_cursor, first_index, latest_cut, length: 0 }
+    }
+
+    fn get_end_index(&self) -> u64 {
+        self.first_index + self.changes.len() as u64
+    }
+
+    /// Evicts before it appends, so that even the largest batch reaches a subscriber that is waiting.
+    fn append(&mut self, changes: Vec<Change>) {
+        while self.length > MAX_HISTORY_LENGTH && !changes.is_empty() {
+            let oldest = self.changes.pop_front().expect("length is the sum over changes");
+            self.length -= measure_change(&oldest);
+            self.first_cursor = oldest.cursor;
+            self.first_index += 1;
+        }
+        for mut change in changes {
+            let added_dots = change.cut.difference(&self.latest_cut);
+            self.latest_cut = std::mem::replace(&mut change.cut, added_dots);
+            self.length += measure_change(&change);
+            self.changes.push_back(Arc::new(change));
+        }
+    }
+}
+
+fn measure_change(change: &Change) -> usize {
+    size_of::<Change>()
+        + size_of_val(&*change.transactions)
+        + size_of_val(&*change.boards)
+        + size_of_val(&*change.replaced_boards)
+        + size_of_val(&*change.removed_boards)
+        + (change.cut.ranges().len() + 4) * size_of::<DotRange>()
+}
+
+/// A position in the sequence of atomic steps of the visible state. It buffers nothing, so a subscriber
+/// that stops reading costs no memory and delays nobody.
+pub struct Subscription {
+    publisher: Arc<Publisher>,
+    snapshots: watch::Receiver<Snapshot>,
+    shutdown: CancellationToken,
+    next_index: u64,
+    cut: DotSet,
+}
+
+impl Subscription {
+    /// Waits for the next change, which [`Node::view`](crate::Node::view) then includes. Returns `None`
+    /// after shutdown. Cancel-safe.
+    pub async fn next_change(&mut self) -> Result<Option<Arc<Change>>, CursorExpired> {
+        loop {
+            if let Some(change) = self.try_next_change()? {
+                return Ok(Some(change));
+            }
+            if self.shutdown.run_until_cancelled(self.snapshots.changed()).await.is_none() {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Returns the next change, or `None` if there is none yet.
+    pub fn try_next_change(&mut self) -> Result<Option<Arc<Change>>, CursorExpired> {
+        let history = self.publisher.history.lock();
+        let offset = self.next_index.checked_sub(history.first_index).ok_or(CursorExpired)?;
+        let Some(change) = history.changes.get(offset as usize).cloned() else { return Ok(None) };
+        drop(history);
+        self.next_index += 1;
+        self.cut.insert_all(&change.cut);
+        Ok(Some(Arc::new(Change { cut: self.cut.clone(), ..Change::clone(&change) })))
+    }
+}

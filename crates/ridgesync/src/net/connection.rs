@@ -1,0 +1,171 @@
+//! Dialing and accepting: socket options, and the handshake with its limits.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::io::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::timeout;
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use super::metered_stream::{ByteCounts, MeteredStream};
+use super::tls::{self, RevocationCheck};
+use crate::identity::{FleetTrust, Identity};
+use crate::{DeviceInfo, Error, Result};
+
+/// What an unauthenticated peer may send. A handshake takes under 1 KB in each direction.
+const MAX_HANDSHAKE_LENGTH: u64 = 16 << 10;
+
+/// The kernel accepts no more writes while this much is unsent, so that a frame of a higher class never
+/// queues behind seconds of relay data on a satellite link.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+const MAX_UNSENT_LENGTH: u32 = 8 << 10;
+
+/// How long a closed connection waits for the peer to close it too.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Holds the connections of a whole fleet's camps that arrive at once.
+const LISTEN_BACKLOG: u32 = 1024;
+
+pub(crate) type Stream = TlsStream<MeteredStream>;
+
+/// An authenticated connection.
+pub(crate) struct Connection {
+    pub reader: ReadHalf<Stream>,
+    pub writer: WriteHalf<Stream>,
+    pub peer: DeviceInfo,
+    pub address: SocketAddr,
+    pub round_trip: Duration,
+    pub counts: Arc<ByteCounts>,
+}
+
+/// Authenticates connections as one device.
+pub(crate) struct Endpoint {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    trust: FleetTrust,
+    handshake_timeout: Duration,
+}
+
+impl Endpoint {
+    pub(crate) fn new(
+        identity: &Identity,
+        is_revoked: RevocationCheck,
+        handshake_timeout: Duration,
+    ) -> Result<Self, rustls::Error> {
+        let (client, server) = tls::build_configs(identity, is_revoked)?;
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Self { connector, acceptor, trust: identity.trust.clone(), handshake_timeout })
+    }
+
+    /// Dials `address`, which is `HOST:PORT`. `connect_timeout` covers only the TCP handshake.
+    pub(crate) async fn connect(&self, address: &str, connect_timeout: Duration) -> Result<Connection> {
+        validate_address(address)?;
+        let connect_error = |reason| Error::Connect { address: address.to_owned(), reason };
+        let socket = timeout(connect_timeout, TcpStream::connect(address))
+            .await
+            .map_err(|_| connect_error(format!("no answer in {} s", connect_timeout.as_secs())))?
+            .map_err(|cause| connect_error(cause.to_string()))?;
+        self.run_handshake(socket, address, async |stream, address: SocketAddr| {
+            let start = Instant::now();
+            let stream = self.connector.connect(address.ip().into(), stream).await?;
+            Ok((stream.into(), start.elapsed()))
+        })
+        .await
+    }
+
+    /// Authenticates a connection that the listener accepted from `address`.
+    pub(crate) async fn accept(&self, socket: TcpStream, address: SocketAddr) -> Result<Connection> {
+        self.run_handshake(socket, &address.to_string(), async |stream: MeteredStream, _| {
+            // The round trip runs from the client's first flight to its second.
+            stream.wait_until_readable().await?;
+            let start = Instant::now();
+            match self.acceptor.accept(stream).into_fallible().await {
+                Ok(stream) => Ok((stream.into(), start.elapsed())),
+                Err((error, stream)) => {
+                    // Lets the alert that names the reason reach the client.
+                    stream.close_gracefully(LINGER_TIMEOUT).await;
+                    Err(error)
+                }
+            }
+        })
+        .await
+    }
+
+    async fn run_handshake(
+        &self,
+        socket: TcpStream,
+        address_text: &str,
+        handshake: impl AsyncFnOnce(MeteredStream, SocketAddr) -> io::Result<(Stream, Duration)>,
+    ) -> Result<Connection> {
+        let establish = async {
+            let address = configure_socket(&socket)?;
+            let (stream, round_trip) =
+                handshake(MeteredStream::new(socket, MAX_HANDSHAKE_LENGTH), address).await?;
+            Ok::<_, io::Error>((stream, address, round_trip))
+        };
+        let address = address_text.to_owned();
+        let (mut stream, socket_address, round_trip) = match timeout(self.handshake_timeout, establish).await
+        {
+            Ok(Ok(established)) => established,
+            Ok(Err(cause)) if cause.kind() == io::ErrorKind::InvalidData => {
+                return Err(Error::Handshake { address, reason: tls::describe_error(&cause) });
+            }
+            Ok(Err(cause)) => return Err(Error::Connect { address, reason: cause.to_string() }),
+            Err(_) => return Err(Error::Connect { address, reason: "the handshake timed out".into() }),
+        };
+        let (metered_stream, state) = stream.get_mut();
+        if state.alpn_protocol().is_none() {
+            return Err(Error::Handshake { address, reason: tls::describe_version_mismatch() });
+        }
+        let certificate = state.peer_certificates().and_then(<[_]>::first);
+        let peer = certificate.and_then(|certificate| self.trust.parse_device(certificate).ok());
+        let peer = peer.expect("the verifier has parsed the peer's certificate");
+        metered_stream.read_limit = u64::MAX;
+        let counts = metered_stream.counts.clone();
+        let (reader, writer) = tokio::io::split(stream);
+        Ok(Connection { reader, writer, peer, address: socket_address, round_trip, counts })
+    }
+}
+
+/// Ends the TCP stream after what has been flushed. Frames delimit themselves, so the 24 bytes of a
+/// TLS `close_notify` would add nothing.
+pub(crate) async fn close_stream(reader: ReadHalf<Stream>, writer: WriteHalf<Stream>) {
+    let stream = match reader.unsplit(writer) {
+        TlsStream::Client(stream) => stream.into_inner().0,
+        TlsStream::Server(stream) => stream.into_inner().0,
+    };
+    stream.close_gracefully(LINGER_TIMEOUT).await;
+}
+
+/// Listens on `address`, also while connections of an earlier process linger there.
+pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    #[cfg(unix)]
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Checks that `address` has the form `HOST:PORT`.
+pub(crate) fn validate_address(address: &str) -> Result<()> {
+    let is_valid_host = |host: &str| (1..=253).contains(&host.len()) && !host.contains(['/', ' ', '\0']);
+    match address.rsplit_once(':') {
+        Some((host, port)) if is_valid_host(host) && port.parse().is_ok_and(|port: u16| port > 0) => Ok(()),
+        _ => Err(Error::InvalidArgument(format!(
+            "address {address:.300?} is not HOST:PORT with a port from 1 to 65535"
+        ))),
+    }
+}
+
+/// Returns the peer's address.
+fn configure_socket(socket: &TcpStream) -> io::Result<SocketAddr> {
+    socket.set_nodelay(true)?;
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    if let Err(error) = socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH) {
+        tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
+    }
+    socket.peer_addr()
+}

@@ -1,0 +1,91 @@
+//! Outgoing sessions: single meetings, and live peers that are dialed again and again.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio_util::sync::CancellationToken;
+
+use super::Network;
+use crate::{Error, PeerConfig, Result, SessionKind, SessionStatus, SyncOptions, SyncReport};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Shorter than the kernel's, whose retries of a lost SYN grow to a minute apart.
+const PEER_CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The longest pause while a peer cannot be reached. An attempt costs a few packets.
+const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
+/// The longest pause while a peer answers and no meeting completes. An attempt costs kilobytes.
+const MAX_FAILURE_DELAY: Duration = Duration::from_secs(60);
+
+/// Runs one meeting. Dropping the future ends it.
+pub(super) async fn run_meeting(
+    network: &Network,
+    address: &str,
+    options: SyncOptions,
+    mut on_progress: impl FnMut(SessionStatus),
+) -> Result<SyncReport> {
+    let (start, cancellation) = (Instant::now(), network.shutdown.child_token());
+    let connect = network.endpoint.connect(address, network.host.silence_timeout);
+    let connection = cancellation.run_until_cancelled(connect).await.ok_or(Error::ShutDown)??;
+    let guard = cancellation.clone().drop_guard();
+    let session = network.host.spawn_session(connection, SessionKind::Sync, options, start, cancellation);
+    let mut states = session.watch_state();
+    let mut ticks = interval(PROGRESS_INTERVAL);
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut is_current, mut is_finished) = (false, false);
+    while !is_finished {
+        let was_current = is_current;
+        let wait_for_event = states.wait_for(|state| {
+            is_current = state.progress.is_current;
+            is_finished = state.end_reason.is_some() || (options.live && state.has_completed);
+            is_finished || is_current != was_current
+        });
+        tokio::select! {
+            _ = wait_for_event => {}
+            _ = ticks.tick() => {}
+        }
+        on_progress(session.get_status());
+    }
+    guard.disarm();
+    Ok(session.build_report())
+}
+
+/// Keeps a session with `peer`. Dropping the future after cancelling `cancellation` ends it.
+pub(super) async fn keep_peer_connected(
+    network: Arc<Network>,
+    peer: PeerConfig,
+    cancellation: CancellationToken,
+) {
+    let options = SyncOptions { relay: peer.relay, live: true };
+    let mut delay = MIN_RETRY_DELAY;
+    let mut last_error = None;
+    loop {
+        let start = Instant::now();
+        let (error, max_delay) = match network.endpoint.connect(&peer.address, PEER_CONNECT_TIMEOUT).await {
+            Ok(connection) => {
+                let cancellation = cancellation.child_token();
+                let session =
+                    network.host.spawn_session(connection, SessionKind::Peer, options, start, cancellation);
+                session.wait_for_end().await;
+                let report = session.build_report();
+                if report.complete || report.entries_sent + report.entries_received > 0 {
+                    delay = MIN_RETRY_DELAY;
+                }
+                (report.error, MAX_FAILURE_DELAY)
+            }
+            Err(error @ Error::Connect { .. }) => (Some(error.to_string()), MAX_UNREACHABLE_DELAY),
+            Err(error) => (Some(error.to_string()), MAX_FAILURE_DELAY),
+        };
+        if let Some(error) = error.as_ref().filter(|_| error != last_error) {
+            tracing::warn!(address = peer.address, error, "no session with a live peer; retrying");
+        }
+        last_error = error;
+        delay = delay.min(max_delay);
+        // The jitter spreads the tablets that one outage disconnected together.
+        sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;
+        delay *= 2;
+    }
+}

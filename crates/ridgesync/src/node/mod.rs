@@ -1,0 +1,363 @@
+//! The handle of a running device.
+
+mod dialer;
+mod disk_usage;
+mod listener;
+mod neighbors;
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use ridgesync_core::items::Operation;
+use ridgesync_core::store::StoreError;
+use ridgesync_core::{BoardId, Cursor, Delivery, DeviceId, Dot, ReplicaConfig, SignedNotice, Stamp, View};
+use tokio::runtime::Handle;
+use tokio::task::JoinHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::changes::Snapshot;
+use crate::clock::Clock;
+use crate::identity::Identity;
+use crate::net::{Discovery, Endpoint, bind_listener};
+use crate::session::SessionHost;
+use crate::store::{DirectoryLock, MirrorRecord};
+use crate::writer::Writer;
+use crate::{
+    CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, Result, SessionStatus,
+    Subscription, SyncOptions, SyncReport, Totals,
+};
+
+/// A running device. Clones share it, and it stops when the last is dropped.
+///
+/// Reads use [`Node::view`] and never wait. Writes return once they are synced to disk, and never wait for
+/// the network. A write whose future is dropped after its first poll may still take effect.
+#[derive(Clone)]
+pub struct Node(Arc<NodeState>);
+
+struct NodeState {
+    info: DeviceInfo,
+    data_directory: PathBuf,
+    listen_address: SocketAddr,
+    network: Arc<Network>,
+    live_peers: Mutex<BTreeMap<String, (PeerConfig, DropGuard)>>,
+    commit_count: AtomicU64,
+    _shutdown_guard: DropGuard,
+}
+
+/// What the tasks that accept and dial share.
+struct Network {
+    host: Arc<SessionHost>,
+    endpoint: Endpoint,
+    shutdown: CancellationToken,
+    runtime: Handle,
+}
+
+impl Node {
+    /// Locks and opens the data directory, recovers it if it is damaged, and starts listening. The node
+    /// runs its tasks on the current tokio runtime.
+    pub async fn start(config: NodeConfig) -> Result<Self> {
+        config.peers.iter().try_for_each(PeerConfig::validate)?;
+        let identity = Identity::load(&config.data_directory)?;
+        let info = identity.info.clone();
+        let lock = DirectoryLock::acquire(&config.data_directory)?;
+        let listen_error =
+            |cause| Error::Io { action: format!("listen on {}", config.listen_address), cause };
+        let listener = bind_listener(config.listen_address).map_err(listen_error)?;
+        let listen_address = listener.local_addr().map_err(listen_error)?;
+
+        let (clock, shutdown) = (Arc::new(Clock::new(config.clock_offset_s)), CancellationToken::new());
+        let replica_config = ReplicaConfig {
+            relay_budget_bytes: config.relay_budget_bytes,
+            retention_s: config.retention_s,
+            ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
+        };
+        let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
+        let publisher = writer.publisher.clone();
+        let is_revoked = Box::new(move |device| publisher.get_snapshot().view.is_revoked(device));
+        let endpoint = Endpoint::new(&identity, is_revoked, config.silence_timeout)
+            .map_err(|reason| Error::invalid_file(&config.data_directory, reason))?;
+        let host = Arc::new(SessionHost::new(writer, clock, identity.trust, config.silence_timeout));
+        let network =
+            Arc::new(Network { host, endpoint, shutdown: shutdown.clone(), runtime: Handle::current() });
+
+        let accept = listener::accept_connections(network.clone(), listener, config.relay_on_accept);
+        network.spawn_task(shutdown.clone(), accept);
+        match config.is_discovery_enabled.then(|| Discovery::start(&info, listen_address)) {
+            Some(Ok(discovery)) => {
+                let connect = neighbors::connect_neighbors(network.clone(), discovery, info.device);
+                network.spawn_task(shutdown.clone(), connect);
+            }
+            Some(Err(error)) => tracing::warn!(%error, "cannot start discovery; continuing without it"),
+            None => {}
+        }
+        let node = Self(Arc::new(NodeState {
+            info,
+            data_directory: config.data_directory,
+            listen_address,
+            network,
+            live_peers: Mutex::default(),
+            commit_count: AtomicU64::new(0),
+            _shutdown_guard: shutdown.drop_guard(),
+        }));
+        config.peers.into_iter().try_for_each(|peer| node.add_peer(peer))?;
+        Ok(node)
+    }
+
+    /// Ends the sessions and subscriptions, finishes the queued writes and unlocks the data directory.
+    ///
+    /// If the node has stopped by itself, the first call returns why.
+    pub async fn shutdown(&self) -> Result<()> {
+        self.0.network.shutdown.cancel();
+        self.host().tasks.close();
+        self.host().tasks.wait().await;
+        self.writer().stop().await
+    }
+
+    /// Waits until shutdown has begun: by [`Node::shutdown`], or because a damaged store cannot be rebuilt.
+    pub async fn wait_for_shutdown(&self) {
+        self.0.network.shutdown.cancelled().await;
+    }
+
+    /// This device.
+    pub fn info(&self) -> &DeviceInfo {
+        &self.0.info
+    }
+
+    /// Where peers connect, with the actual port.
+    pub fn listen_address(&self) -> SocketAddr {
+        self.0.listen_address
+    }
+
+    /// The directory that the node has locked.
+    pub fn data_directory(&self) -> &Path {
+        &self.0.data_directory
+    }
+
+    /// The latest durable state, with every acknowledged write. It is immutable and cheap to keep.
+    pub fn view(&self) -> View {
+        self.writer().publisher.get_snapshot().view
+    }
+
+    /// Follows the changes after `after`, the cursor of a view or of a change, or from now if it is `None`.
+    pub fn subscribe(&self, after: Option<Cursor>) -> Result<Subscription, CursorExpired> {
+        self.writer().publisher.subscribe(after, self.0.network.shutdown.clone())
+    }
+
+    /// Creates a board, which is active here at once.
+    pub async fn create_board(&self, name: impl Into<String>) -> Result<BoardId> {
+        let name = name.into();
+        let write = self.writer().write(move |context| {
+            let board = context.replica.create_board(&name, context.now)?;
+            MirrorRecord::Joined { board, name: Some(&name) }.encode(context.mirror_records);
+            Ok(board)
+        });
+        write.await
+    }
+
+    /// Joins and leaves boards. A joined board is `joining` until a meeting brings its data.
+    pub async fn change_replica_set(&self, join: Vec<BoardId>, leave: Vec<BoardId>) -> Result<()> {
+        let write = self.writer().write(move |context| {
+            context.replica.change_replica_set(&join, &leave, context.now)?;
+            let joins = join.iter().map(|&board| MirrorRecord::Joined { board, name: None });
+            let leaves = leave.iter().map(|&board| MirrorRecord::Left { board });
+            joins.chain(leaves).for_each(|record| record.encode(context.mirror_records));
+            Ok(())
+        });
+        write.await
+    }
+
+    /// Commits one transaction and returns its id. A repeated `request_id` returns the first id and writes
+    /// nothing. Concurrent calls run in the order of their first poll, and share one disk sync.
+    pub async fn commit(&self, operations: Vec<Operation>, request_id: Option<String>) -> Result<Dot> {
+        let write = self
+            .writer()
+            .write(move |context| context.replica.commit(&operations, request_id.as_deref(), context.now));
+        write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Runs one meeting with the device at `address`, which is `HOST:PORT`. With `relay` off, it downloads
+    /// only what this device's boards need.
+    ///
+    /// It is an error only if no session starts. If the link drops, the report is not `complete`, and every
+    /// whole frame has been stored and applied. Dropping the future ends the meeting.
+    pub async fn sync(&self, address: &str, relay: bool) -> Result<SyncReport> {
+        self.sync_with_progress(address, relay, |_| ()).await
+    }
+
+    /// Like [`Node::sync`]. Calls `on_progress` ten times a second, when the boards become current, and last.
+    pub async fn sync_with_progress(
+        &self,
+        address: &str,
+        relay: bool,
+        on_progress: impl FnMut(SessionStatus) + Send,
+    ) -> Result<SyncReport> {
+        self.sync_with_options(address, SyncOptions { relay, live: false }, on_progress).await
+    }
+
+    /// Like [`Node::sync_with_progress`], and can leave the session open.
+    pub async fn sync_with_options(
+        &self,
+        address: &str,
+        options: SyncOptions,
+        on_progress: impl FnMut(SessionStatus) + Send,
+    ) -> Result<SyncReport> {
+        dialer::run_meeting(&self.0.network, address, options, on_progress).await
+    }
+
+    /// Keeps a live session with `peer` until it is removed or the node stops. Replaces a live peer with the
+    /// same address, and dials at once.
+    pub fn add_peer(&self, peer: PeerConfig) -> Result<()> {
+        peer.validate()?;
+        let network = &self.0.network;
+        let cancellation = network.shutdown.child_token();
+        let keep_connected = dialer::keep_peer_connected(network.clone(), peer.clone(), cancellation.clone());
+        network.spawn_task(cancellation.clone(), keep_connected);
+        self.0.live_peers.lock().insert(peer.address.clone(), (peer, cancellation.drop_guard()));
+        Ok(())
+    }
+
+    /// Ends the live session with `address`, and returns whether it was a live peer.
+    pub fn remove_peer(&self, address: &str) -> bool {
+        self.0.live_peers.lock().remove(address).is_some()
+    }
+
+    /// The live peers, by address.
+    pub fn list_peers(&self) -> Vec<PeerConfig> {
+        self.0.live_peers.lock().values().map(|(peer, _)| peer.clone()).collect()
+    }
+
+    /// The open sessions, oldest first.
+    pub fn list_sessions(&self) -> Vec<SessionStatus> {
+        self.host().registry.list_sessions().iter().map(|session| session.get_status()).collect()
+    }
+
+    /// The name of `device`, if it is this device or one that this device has met.
+    pub fn get_peer_name(&self, device: DeviceId) -> Option<String> {
+        if device == self.0.info.device {
+            Some(self.0.info.name.clone())
+        } else {
+            self.writer().get_peer_name(device)
+        }
+    }
+
+    /// Reports on the boards, the sessions and the disk.
+    pub async fn get_status(&self) -> Result<NodeStatus> {
+        let directory = self.0.data_directory.clone();
+        let read = self.read_store(move |snapshot| {
+            Ok((
+                snapshot.view.get_status(&snapshot.reader)?,
+                disk_usage::measure_disk_usage(&directory, snapshot)?,
+            ))
+        });
+        let (replica, disk) = read.await?;
+        let counts = &self.writer().counts;
+        Ok(NodeStatus {
+            info: self.0.info.clone(),
+            replica,
+            listen_address: self.0.listen_address,
+            uptime_s: self.host().clock.now().monotonic_ms / 1000,
+            clock_offset_s: self.clock_offset_s(),
+            sessions: self.list_sessions(),
+            live_peers: self.list_peers(),
+            device_names: self.writer().list_peer_names(),
+            disk,
+            totals: Totals {
+                commit_count: self.0.commit_count.load(Ordering::Relaxed),
+                flush_count: counts.flush_count.load(Ordering::Relaxed),
+                damage_count: counts.damage_count.load(Ordering::Relaxed),
+                ..self.host().registry.get_totals()
+            },
+        })
+    }
+
+    /// The latest transaction on `item` that the log still holds.
+    pub async fn find_last_change(&self, board: BoardId, item: String) -> Result<Option<(Dot, Stamp)>> {
+        self.read_store(move |snapshot| snapshot.view.find_last_change(&snapshot.reader, board, &item)).await
+    }
+
+    /// Drops all history that an archive has, as if it were past the retention period.
+    pub async fn compact(&self) -> Result<()> {
+        self.writer().maintain(true).await
+    }
+
+    /// Runs now what otherwise runs once a minute: eviction, delayed repairs and save points.
+    pub async fn maintain(&self) -> Result<()> {
+        self.writer().maintain(false).await
+    }
+
+    /// Stores a notice from [`sign_notice`](crate::sign_notice), which meetings then spread.
+    pub async fn submit_notice(&self, notice: SignedNotice) -> Result<()> {
+        if !self.host().trust.is_authentic(&notice) {
+            let fleet = &self.0.info.fleet;
+            return Err(Error::InvalidArgument(format!(
+                "signature is not from the authority of fleet {fleet}"
+            )));
+        }
+        self.writer().ingest(vec![Delivery::Notices(vec![notice])], None).await
+    }
+
+    /// Seconds added to the wall clock.
+    pub fn clock_offset_s(&self) -> i64 {
+        self.host().clock.offset_s()
+    }
+
+    /// Sets the seconds added to the wall clock, and schedules maintenance. Timeouts are not affected.
+    pub fn set_clock_offset(&self, offset_s: i64) {
+        self.host().clock.set_offset(offset_s);
+        self.writer().schedule_maintenance();
+    }
+
+    /// Runs `read` on a blocking thread. If it finds damage, it runs again after the recovery.
+    async fn read_store<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Snapshot) -> Result<T, StoreError> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let mut remaining_attempt_count = 3;
+        loop {
+            if self.0.network.shutdown.is_cancelled() {
+                return Err(Error::ShutDown);
+            }
+            let (snapshot, read) = (self.writer().publisher.get_snapshot(), read.clone());
+            let generation = snapshot.generation;
+            match self
+                .0
+                .network
+                .runtime
+                .spawn_blocking(move || read(&snapshot))
+                .await
+                .map_err(|_| Error::Panicked)?
+            {
+                Err(error) if remaining_attempt_count > 1 => {
+                    self.writer().report_read_error(&error, generation)
+                }
+                result => return Ok(result?),
+            }
+            remaining_attempt_count -= 1;
+            self.writer().ingest(Vec::new(), None).await?;
+        }
+    }
+
+    fn host(&self) -> &SessionHost {
+        &self.0.network.host
+    }
+
+    fn writer(&self) -> &Writer {
+        &self.host().writer
+    }
+}
+
+impl Network {
+    /// Runs `task` until `cancellation` is cancelled. Shutdown waits for it.
+    fn spawn_task(
+        &self,
+        cancellation: CancellationToken,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) -> JoinHandle<()> {
+        let task = async move { _ = cancellation.run_until_cancelled(task).await };
+        self.host.tasks.spawn_on(task, &self.runtime)
+    }
+}

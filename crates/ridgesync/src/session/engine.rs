@@ -1,0 +1,94 @@
+//! The calls into the protocol, which can take 100 ms or more and so run on blocking threads.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use ridgesync_core::{Context, Delivery, Progress, Session, SessionConfig, SessionError};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::transport::Output;
+use super::{SessionHandle, SessionHost};
+use crate::changes::Snapshot;
+
+/// A step that has sent this much gives its thread to another session, and looks at its input.
+const MAX_STEP_OUTPUT_LENGTH: usize = 256 << 10;
+
+/// On a link with a round trip this long, frames are made just in time, so that a more urgent one never
+/// waits behind them. On other links the next frames are made while the last are written.
+const SLOW_ROUND_TRIP_MS: u64 = 100;
+const SLOW_LINK_BACKLOG_LIMIT: usize = 1 << 10;
+const FAST_LINK_BACKLOG_LIMIT: usize = 64 << 10;
+
+/// A protocol session with the queue that it sends to.
+pub(super) struct Engine {
+    host: Arc<SessionHost>,
+    config: SessionConfig,
+    output: Output,
+    /// Created by the first step.
+    session: Option<Session>,
+    pub backlog_limit: usize,
+}
+
+/// What one step did.
+pub(super) struct Step {
+    /// Must be durable before the next step, also if `result` is an error.
+    pub deliveries: Vec<Delivery>,
+    /// Whether the session has nothing more to send.
+    pub result: Result<bool, SessionError>,
+    pub progress: Progress,
+    pub deadline_ms: u64,
+}
+
+impl Engine {
+    pub(super) fn new(host: Arc<SessionHost>, handle: &SessionHandle, output: Output, relay: bool) -> Self {
+        let round_trip_ms = handle.round_trip.as_millis() as u64;
+        let link_group = match handle.address.ip().to_canonical() {
+            IpAddr::V4(ip) => xxh3_64(&ip.octets()),
+            IpAddr::V6(ip) => xxh3_64(&ip.octets()),
+        };
+        let (peer, is_peer_archive) = (handle.peer.device, handle.peer.is_archive);
+        let config = SessionConfig { peer, is_peer_archive, relay, round_trip_ms, link_group };
+        let is_slow = round_trip_ms >= SLOW_ROUND_TRIP_MS;
+        let backlog_limit = if is_slow { SLOW_LINK_BACKLOG_LIMIT } else { FAST_LINK_BACKLOG_LIMIT };
+        Self { host, config, output, session: None, backlog_limit }
+    }
+
+    /// Feeds `input` to the session, then sends frames until there are deliveries or the queue is full.
+    pub(super) fn run_step(&mut self, input: &[u8], snapshot: &Snapshot) -> Step {
+        let context = Context { view: &snapshot.view, store: &snapshot.reader, now: self.host.clock.now() };
+        let session = self.session.get_or_insert_with(|| Session::new(self.config, &self.host.hub, &context));
+        let mut result =
+            if input.is_empty() { Ok(false) } else { session.receive(input, &context).map(|()| false) };
+        let mut deliveries = session.take_deliveries();
+        let mut output_length = 0;
+        while matches!(result, Ok(false))
+            && deliveries.is_empty()
+            && output_length < MAX_STEP_OUTPUT_LENGTH
+            && self.output.get_backlog() < self.backlog_limit
+        {
+            let context = Context { now: self.host.clock.now(), ..context };
+            result = session.poll_transmit(&context).map(|frame| {
+                let Some(frame) = frame else { return true };
+                output_length += frame.len();
+                self.output.send_frame(frame);
+                false
+            });
+            deliveries = session.take_deliveries();
+        }
+        for delivery in &mut deliveries {
+            if let Delivery::Notices(notices) = delivery {
+                notices.retain(|notice| self.host.trust.is_authentic(notice));
+            }
+        }
+        self.host.publish_hub_version();
+        Step { deliveries, result, progress: session.progress(), deadline_ms: session.next_deadline_ms() }
+    }
+}
+
+impl Drop for Engine {
+    /// Other sessions may take over what this one had claimed.
+    fn drop(&mut self) {
+        self.session = None;
+        self.host.publish_hub_version();
+    }
+}

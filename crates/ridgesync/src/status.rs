@@ -1,0 +1,158 @@
+//! What a node reports about itself and its sessions. These types are also the HTTP API's JSON.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use ridgesync_core::{DeviceId, ReplicaStatus};
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceInfo, PeerConfig};
+
+/// The state of a node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    /// The device.
+    #[serde(flatten)]
+    pub info: DeviceInfo,
+    /// Its boards, held-back transactions, relay data and peers.
+    #[serde(flatten)]
+    pub replica: ReplicaStatus,
+    /// Where peers connect.
+    pub listen_address: SocketAddr,
+    /// Seconds since the node started.
+    pub uptime_s: u64,
+    /// Seconds added to the wall clock.
+    pub clock_offset_s: i64,
+    /// The open sessions, oldest first.
+    pub sessions: Vec<SessionStatus>,
+    /// The peers that the node keeps dialing.
+    pub live_peers: Vec<PeerConfig>,
+    /// The names of the devices that this one has met, by index.
+    pub device_names: BTreeMap<DeviceId, String>,
+    /// What uses the disk.
+    pub disk: DiskUsage,
+    /// Counts since the node started.
+    pub totals: Totals,
+}
+
+/// The space that the data directory takes.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct DiskUsage {
+    /// All files. The other sizes add up to it.
+    pub total_bytes: u64,
+    /// Transactions: this device's, its boards' and relay data.
+    pub log_bytes: u64,
+    /// The items of the active boards at the last save point.
+    pub board_bytes: u64,
+    /// Metadata, the write-ahead log, the reserve, the mirror and any quarantined store.
+    pub other_bytes: u64,
+    /// Free pages in the database, which later writes reuse.
+    pub reclaimable_bytes: u64,
+    /// Whether the disk is so full that relay data is refused.
+    pub is_full: bool,
+}
+
+/// Counts since the node started, open sessions included.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    /// Local commits acknowledged.
+    pub commit_count: u64,
+    /// Synced writes of the store. Concurrent commits share one.
+    pub flush_count: u64,
+    /// Sessions that passed the handshake.
+    pub session_count: u64,
+    /// Incoming connections that failed the handshake or exceeded a limit.
+    pub rejected_connection_count: u64,
+    /// TCP payload bytes of sessions, TLS included.
+    pub bytes_sent: u64,
+    /// TCP payload bytes of sessions, TLS included.
+    pub bytes_received: u64,
+    /// Transactions sent to peers.
+    pub entries_sent: u64,
+    /// Transactions received from peers.
+    pub entries_received: u64,
+    /// The part of `bytes_sent` that encodes operations.
+    pub operation_bytes_sent: u64,
+    /// Times that damaged data was found on the disk.
+    pub damage_count: u64,
+}
+
+/// Why a session exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SessionKind {
+    /// The application asked for a meeting.
+    Sync,
+    /// The peer is one of the live peers.
+    Peer,
+    /// The peer was found on the local network.
+    Discovered,
+    /// The peer dialed.
+    Accepted,
+}
+
+/// One open session.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SessionStatus {
+    /// The other device.
+    pub peer: DeviceId,
+    /// The name in its certificate.
+    pub peer_name: String,
+    /// Whether it stores every board.
+    pub is_peer_archive: bool,
+    /// The other end of the TCP connection.
+    pub address: SocketAddr,
+    /// Why the session exists.
+    pub kind: SessionKind,
+    /// Whether this device downloads relay data.
+    pub relay: bool,
+    /// Milliseconds since dialing or accepting.
+    pub duration_ms: u64,
+    /// As measured in the handshake.
+    pub round_trip_ms: u64,
+    /// TCP payload bytes, TLS included.
+    pub bytes_sent: u64,
+    /// TCP payload bytes, TLS included.
+    pub bytes_received: u64,
+    /// Whether this device's boards have caught up with the peer.
+    pub is_current: bool,
+    /// Whether both sides have what they want of what the other had at the start.
+    pub is_complete: bool,
+    /// Transactions sent.
+    pub entries_sent: u64,
+    /// Transactions received.
+    pub entries_received: u64,
+    /// Transactions that the peer has announced so far.
+    pub expected_entries: u64,
+    /// The part of `bytes_sent` that encodes operations.
+    pub operation_bytes_sent: u64,
+}
+
+/// The outcome of a meeting. What it received is durable, also if it is not complete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SyncReport {
+    /// Whether both sides have what they want of what the other had at the start.
+    pub complete: bool,
+    /// TCP payload bytes, TLS included.
+    pub bytes_sent: u64,
+    /// TCP payload bytes, TLS included.
+    pub bytes_received: u64,
+    /// The other device.
+    pub peer: DeviceId,
+    /// The name in its certificate.
+    pub peer_name: String,
+    /// Transactions sent.
+    pub entries_sent: u64,
+    /// Transactions received.
+    pub entries_received: u64,
+    /// The part of `bytes_sent` that encodes operations.
+    pub operation_bytes_sent: u64,
+    /// Milliseconds since dialing.
+    pub duration_ms: u64,
+    /// Milliseconds from dialing until this device's boards had caught up, if they did.
+    pub current_after_ms: Option<u64>,
+    /// The bytes in both directions at that moment.
+    pub current_after_bytes: Option<u64>,
+    /// Why the meeting is not complete.
+    pub error: Option<String>,
+}

@@ -1,0 +1,363 @@
+//! The writer thread's schedule, and its response to a full disk and to damage.
+//!
+//! It alternates between all waiting local writes, which share one flush, and one short unit of
+//! background work. So a commit waits for at most one unit, and commits cannot starve a catch-up.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
+use std::time::{Duration, Instant};
+
+use ridgesync_core::store::StoreError;
+use ridgesync_core::{Change, Delivery, DeviceId, Replica, ReplicaConfig};
+
+use super::WriterCounts;
+use super::request::{IngestJob, LocalWrite, Reply, Request, WriteContext};
+use crate::changes::{Publisher, Snapshot};
+use crate::clock::Clock;
+use crate::recovery::{encode_replica_set, open_or_recover, rebuild_replica, restore_own_entries};
+use crate::store::DirectoryLock;
+use crate::{DiskStore, Error, Result};
+
+const FIRST_MAINTENANCE_DELAY: Duration = Duration::from_secs(5);
+const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
+/// How often a full disk is checked for space.
+const FULL_DISK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// The local writes that share one flush.
+const MAX_GROUP_LENGTH: usize = 256;
+/// How often local writes are tried if each failure's cause could be removed.
+const MAX_ATTEMPT_COUNT: usize = 4;
+/// Maintenance moves recent entries to their blocks if the next start would replay more than this.
+const IDLE_REPLAY_LENGTH: u64 = 256 << 10;
+/// Maintenance empties a mirror that has grown by this much, once its entries are archived.
+const MIRROR_TRIM_LENGTH: u64 = 64 << 10;
+
+pub(super) struct EventLoop {
+    /// `None` only while the store is rebuilt, or after that has failed.
+    replica: Option<Replica<DiskStore>>,
+    config: ReplicaConfig,
+    lock: DirectoryLock,
+    clock: Arc<Clock>,
+    publisher: Arc<Publisher>,
+    counts: Arc<WriterCounts>,
+    generation: u64,
+    published_commit_count: u64,
+
+    local_writes: VecDeque<Box<dyn LocalWrite>>,
+    waiting_jobs: VecDeque<IngestJob>,
+    /// The jobs that are being ingested. They share the advance and the flush that follow.
+    current_jobs: VecDeque<IngestJob>,
+    /// Those who wait for the current advance to end and be flushed.
+    staged_replies: Vec<Reply<()>>,
+    maintenance_requests: Vec<(bool, Option<Reply<()>>)>,
+    reported_errors: Vec<StoreError>,
+    unsaved_peer_names: Vec<(DeviceId, String)>,
+    needs_advance: bool,
+    needs_merge: bool,
+    is_stopping: bool,
+    next_maintenance: Instant,
+    trimmed_mirror_length: u64,
+}
+
+impl EventLoop {
+    pub(super) fn open(lock: DirectoryLock, config: ReplicaConfig, clock: Arc<Clock>) -> Result<Self> {
+        let (replica, was_damaged) = open_or_recover(&lock, &config, clock.now())?;
+        if replica.store().get_mirror_length() == 0 {
+            replica.store().append_to_mirror(&encode_replica_set(&replica.view(), config.device));
+        }
+        let counts = WriterCounts { damage_count: u64::from(was_damaged).into(), ..WriterCounts::default() };
+        Ok(Self {
+            publisher: Arc::new(Publisher::new(take_snapshot(&replica, 0))),
+            published_commit_count: replica.store().get_commit_count(),
+            replica: Some(replica),
+            config,
+            lock,
+            clock,
+            counts: Arc::new(counts),
+            generation: 0,
+            local_writes: VecDeque::new(),
+            waiting_jobs: VecDeque::new(),
+            current_jobs: VecDeque::new(),
+            staged_replies: Vec::new(),
+            maintenance_requests: Vec::new(),
+            reported_errors: Vec::new(),
+            unsaved_peer_names: Vec::new(),
+            needs_advance: true,
+            needs_merge: false,
+            is_stopping: false,
+            next_maintenance: Instant::now() + FIRST_MAINTENANCE_DELAY,
+            trimmed_mirror_length: 0,
+        })
+    }
+
+    /// Also returns the stored names of peers. They are only labels, so damaged ones are left out.
+    pub(super) fn get_shared_state(&self) -> (Arc<Publisher>, Arc<WriterCounts>, Vec<(DeviceId, String)>) {
+        (self.publisher.clone(), self.counts.clone(), self.store().load_peer_names().unwrap_or_default())
+    }
+
+    /// Runs until it is told to stop, or a damaged store cannot be rebuilt.
+    pub(super) fn run(mut self, requests: Receiver<Request>) -> Result<()> {
+        while !self.is_stopping || !self.local_writes.is_empty() {
+            if !self.is_stopping {
+                self.receive_requests(&requests);
+            }
+            self.run_local_writes()?;
+            if let Err(error) = self.run_background_unit() {
+                self.handle_failure(&error)?;
+            }
+        }
+        // The save point only shortens the next start, so its failure is not the shutdown's.
+        if let Err(error) =
+            self.replica().save().and_then(|()| self.flush()).and_then(|()| self.save_peer_names())
+        {
+            tracing::warn!(%error, "cannot write a save point");
+        }
+        Ok(())
+    }
+
+    /// Sorts the queued requests by kind. Waits for one only if there is no other work.
+    fn receive_requests(&mut self, requests: &Receiver<Request>) {
+        let is_busy = self.needs_advance
+            || self.needs_merge
+            || !(self.local_writes.is_empty()
+                && self.waiting_jobs.is_empty()
+                && self.reported_errors.is_empty())
+            || !self.maintenance_requests.is_empty();
+        let mut timeout = self.next_maintenance.saturating_duration_since(Instant::now());
+        if is_busy {
+            timeout = Duration::ZERO;
+        } else if self.store().is_full() {
+            timeout = timeout.min(FULL_DISK_INTERVAL);
+        }
+        let first_request = match requests.recv_timeout(timeout) {
+            Ok(request) => Some(request),
+            Err(RecvTimeoutError::Timeout) => None,
+            Err(RecvTimeoutError::Disconnected) => Some(Request::Stop),
+        };
+        for request in first_request.into_iter().chain(requests.try_iter()) {
+            match request {
+                Request::Local(write) => self.local_writes.push_back(write),
+                Request::Ingest(job) => self.waiting_jobs.push_back(job),
+                Request::Maintain { is_compaction, reply } => {
+                    self.maintenance_requests.push((is_compaction, reply))
+                }
+                Request::Recover { error, generation } => {
+                    if generation == self.generation && !self.reported_errors.contains(&error) {
+                        self.reported_errors.push(error);
+                    }
+                }
+                Request::SavePeerName(device, name) => self.unsaved_peer_names.push((device, name)),
+                Request::Stop => self.is_stopping = true,
+            }
+        }
+        if Instant::now() >= self.next_maintenance {
+            self.next_maintenance = Instant::now() + MAINTENANCE_INTERVAL;
+            self.maintenance_requests.push((false, None));
+        }
+    }
+
+    fn run_local_writes(&mut self) -> Result<()> {
+        if self.local_writes.is_empty() {
+            return Ok(());
+        }
+        let mut writes: Vec<_> =
+            self.local_writes.drain(..self.local_writes.len().min(MAX_GROUP_LENGTH)).collect();
+        let mut result = Ok(());
+        let mut has_released_space = false;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            result = self.commit_local_writes(&mut writes);
+            let Err(error) = &result else { break };
+            let is_final = match error {
+                StoreError::Full => std::mem::replace(&mut has_released_space, true),
+                StoreError::Damaged(_) | StoreError::DamagedEntries(_) => false,
+                _ => true,
+            };
+            self.handle_failure(error)?;
+            if is_final {
+                break;
+            }
+        }
+        writes.into_iter().for_each(|write| write.reply(result.clone()));
+        self.needs_advance |= result.is_ok();
+        Ok(())
+    }
+
+    fn commit_local_writes(&mut self, writes: &mut [Box<dyn LocalWrite>]) -> Result<(), StoreError> {
+        let (now, mut mirror_records) = (self.clock.now(), Vec::new());
+        for write in writes {
+            write.stage(WriteContext {
+                replica: self.replica(),
+                now,
+                mirror_records: &mut mirror_records,
+            })?;
+        }
+        self.flush()?;
+        self.store().append_to_mirror(&mirror_records);
+        Ok(())
+    }
+
+    /// Nothing is staged once `needs_advance` is false, which the later branches rely on.
+    fn run_background_unit(&mut self) -> Result<(), StoreError> {
+        let now = self.clock.now();
+        if let Some(error) = self.reported_errors.pop() {
+            // Closes the replica's transaction, as a failure of its own would have.
+            self.flush()?;
+            return Err(error);
+        }
+        if !self.needs_advance && self.maintenance_requests.is_empty() {
+            let generation = self.generation;
+            self.waiting_jobs.retain(|job| job.generation.is_none_or(|expected| expected == generation));
+            self.current_jobs = std::mem::take(&mut self.waiting_jobs);
+        }
+        if let Some(job) = self.current_jobs.front_mut() {
+            self.needs_advance = true;
+            match job.units.pop_front() {
+                Some(delivery) => self.ingest(delivery)?,
+                None => self.staged_replies.extend(self.current_jobs.pop_front().map(|job| job.reply)),
+            }
+        } else if self.needs_advance {
+            if !self.replica().advance(now)? {
+                self.flush()?;
+                self.needs_advance = false;
+                self.staged_replies.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
+            }
+        } else if !self.maintenance_requests.is_empty() {
+            self.run_maintenance()?;
+        } else if self.needs_merge {
+            self.needs_merge = self.store().merge_recent_entries()?;
+        } else if self.store().is_full() {
+            self.store().restore_reserve();
+            self.flush()?;
+        }
+        Ok(())
+    }
+
+    fn run_maintenance(&mut self) -> Result<(), StoreError> {
+        let requests = std::mem::take(&mut self.maintenance_requests);
+        let is_compaction = requests.iter().any(|&(is_compaction, _)| is_compaction);
+        self.staged_replies.extend(requests.into_iter().filter_map(|(_, reply)| reply));
+        self.store().restore_reserve();
+        self.store().reader().release_memory();
+        if !self.store().is_full() {
+            self.save_peer_names()?;
+            self.trim_mirror()?;
+            self.needs_merge = self.store().get_replay_length() > IDLE_REPLAY_LENGTH;
+        }
+        self.needs_advance = true;
+        let now = self.clock.now();
+        if is_compaction { self.replica().compact(now) } else { self.replica().maintain(now) }
+    }
+
+    fn save_peer_names(&mut self) -> Result<(), StoreError> {
+        let names = std::mem::take(&mut self.unsaved_peer_names);
+        if names.is_empty() { Ok(()) } else { self.store().save_peer_names(&names) }
+    }
+
+    fn trim_mirror(&mut self) -> Result<(), StoreError> {
+        let (view, device) = (self.replica().view(), self.config.device);
+        let own_dots = view.visible_cut().filter_ranges(|range| range.writer.device() == device);
+        let has_grown = self.store().get_mirror_length() > self.trimmed_mirror_length + MIRROR_TRIM_LENGTH;
+        if has_grown && own_dots.is_subset(view.archived_cut()) {
+            self.store().replace_mirror(&encode_replica_set(&view, device))?;
+            self.trimmed_mirror_length = self.store().get_mirror_length();
+        }
+        Ok(())
+    }
+
+    fn ingest(&mut self, delivery: Delivery) -> Result<(), StoreError> {
+        if let Delivery::Damaged(range) = delivery {
+            tracing::error!(error = %StoreError::DamagedEntries(range), "dropping them, to fetch them again");
+            self.counts.count_damage();
+        }
+        let now = self.clock.now();
+        self.replica().ingest(delivery, now)
+    }
+
+    /// Publishing wakes every session, so a flush that changed nothing publishes nothing.
+    fn flush(&mut self) -> Result<(), StoreError> {
+        let now = self.clock.now();
+        restore_own_entries(self.replica(), now)?;
+        let changes = self.replica().flush()?;
+        let commit_count = self.store().get_commit_count();
+        let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
+        self.counts.flush_count.fetch_add(has_committed.into(), Ordering::Relaxed);
+        let is_full_changed = self.publisher.get_snapshot().is_disk_full != self.store().is_full();
+        if has_committed || is_full_changed || !self.staged_replies.is_empty() {
+            self.publish(changes);
+        }
+        Ok(())
+    }
+
+    fn publish(&mut self, changes: Vec<Change>) {
+        let generation = self.generation;
+        let snapshot = take_snapshot(self.replica(), generation);
+        self.publisher.publish(snapshot, changes);
+    }
+
+    /// Fails the work that was rolled back, and removes the cause of `error` if it can. Returns an error
+    /// only if the node cannot go on.
+    fn handle_failure(&mut self, error: &StoreError) -> Result<()> {
+        let replies = self.staged_replies.drain(..).chain(self.current_jobs.drain(..).map(|job| job.reply));
+        let replies: Vec<_> = replies.collect();
+        (self.needs_advance, self.needs_merge) = (false, false);
+        let result = match self.remove_cause(error) {
+            Err(StoreError::Damaged(cause)) => self.rebuild(&cause),
+            Err(error) => {
+                tracing::error!(%error, "a write to the store failed");
+                Ok(())
+            }
+            Ok(()) => Ok(()),
+        };
+        if result.is_ok() {
+            self.publish(Vec::new());
+        }
+        replies.into_iter().for_each(|reply| drop(reply.send(Err(Error::Store(error.clone())))));
+        result
+    }
+
+    fn remove_cause(&mut self, error: &StoreError) -> Result<(), StoreError> {
+        match *error {
+            StoreError::Full => {
+                if !self.store().is_full() {
+                    tracing::warn!("the disk is full; dropping relay data");
+                }
+                self.store().release_reserve()?;
+                self.replica().release_space()?;
+                self.flush()?;
+                self.store().release_reserve()
+            }
+            StoreError::DamagedEntries(range) => {
+                self.ingest(Delivery::Damaged(range))?;
+                self.flush()?;
+                self.needs_advance = true;
+                Ok(())
+            }
+            _ => Err(error.clone()),
+        }
+    }
+
+    fn rebuild(&mut self, cause: &str) -> Result<()> {
+        self.counts.count_damage();
+        self.replica = None;
+        self.replica = Some(rebuild_replica(&self.lock, &self.config, cause, self.clock.now())?);
+        self.generation += 1;
+        self.reported_errors.clear();
+        self.needs_advance = true;
+        Ok(())
+    }
+
+    fn replica(&mut self) -> &mut Replica<DiskStore> {
+        self.replica.as_mut().expect("the loop ends when a rebuild fails")
+    }
+
+    fn store(&self) -> &DiskStore {
+        self.replica.as_ref().expect("the loop ends when a rebuild fails").store()
+    }
+}
+
+fn take_snapshot(replica: &Replica<DiskStore>, generation: u64) -> Snapshot {
+    let store = replica.store();
+    Snapshot { view: replica.view(), reader: store.reader(), generation, is_disk_full: store.is_full() }
+}

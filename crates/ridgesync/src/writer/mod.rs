@@ -1,0 +1,138 @@
+//! The one thread that changes the replica, and the handle that queues work for it.
+
+mod event_loop;
+mod request;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, mpsc};
+
+use parking_lot::Mutex;
+use ridgesync_core::store::StoreError;
+use ridgesync_core::{Delivery, DeviceId, ReplicaConfig, ReplicaError};
+use tokio::sync::oneshot;
+use tokio_util::sync::CancellationToken;
+
+use self::event_loop::EventLoop;
+pub(crate) use self::request::WriteContext;
+use self::request::{IngestJob, LocalWriteFn, Reply, Request, split_deliveries};
+use crate::changes::Publisher;
+use crate::clock::Clock;
+use crate::store::DirectoryLock;
+use crate::{Error, Result};
+
+/// Queues work for the writer thread. Dropping it stops the thread.
+pub(crate) struct Writer {
+    requests: mpsc::Sender<Request>,
+    pub publisher: Arc<Publisher>,
+    pub counts: Arc<WriterCounts>,
+    peer_names: Mutex<BTreeMap<DeviceId, String>>,
+    exit: tokio::sync::Mutex<Option<oneshot::Receiver<Result<()>>>>,
+}
+
+/// Counts since the thread started.
+#[derive(Default)]
+pub(crate) struct WriterCounts {
+    pub flush_count: AtomicU64,
+    pub damage_count: AtomicU64,
+}
+
+impl Writer {
+    /// Opens the replica on a new thread, which cancels `shutdown` when it ends for any reason.
+    pub(crate) async fn start(
+        lock: DirectoryLock,
+        config: ReplicaConfig,
+        clock: Arc<Clock>,
+        shutdown: CancellationToken,
+    ) -> Result<Self> {
+        let (requests, request_receiver) = mpsc::channel();
+        let (start_sender, start_receiver) = oneshot::channel();
+        let (exit_sender, exit_receiver) = oneshot::channel();
+        let run_thread = move || {
+            let _shutdown_guard = shutdown.drop_guard();
+            match EventLoop::open(lock, config, clock) {
+                Ok(event_loop) => {
+                    let _ = start_sender.send(Ok(event_loop.get_shared_state()));
+                    let _ = exit_sender.send(event_loop.run(request_receiver));
+                }
+                Err(error) => drop(start_sender.send(Err(error))),
+            }
+        };
+        std::thread::Builder::new()
+            .name("ridgesync-writer".into())
+            .spawn(run_thread)
+            .map_err(|cause| Error::Io { action: "start the writer thread".into(), cause })?;
+        let (publisher, counts, peer_names) = start_receiver.await.map_err(|_| Error::Panicked)??;
+        let peer_names = Mutex::new(peer_names.into_iter().collect());
+        Ok(Self { requests, publisher, counts, peer_names, exit: Some(exit_receiver).into() })
+    }
+
+    /// Runs `write` ahead of all background work, and returns its result once it is durable.
+    pub(crate) async fn write<T: Send + 'static>(
+        &self,
+        write: impl FnMut(WriteContext<'_>) -> Result<T, ReplicaError> + Send + 'static,
+    ) -> Result<T> {
+        self.call(|reply| Request::Local(Box::new(LocalWriteFn { write, result: None, reply }))).await
+    }
+
+    /// Returns once `deliveries` are applied as far as possible, durable and published.
+    pub(crate) async fn ingest(&self, deliveries: Vec<Delivery>, generation: Option<u64>) -> Result<()> {
+        self.call(|reply| {
+            Request::Ingest(IngestJob { units: split_deliveries(deliveries), generation, reply })
+        })
+        .await
+    }
+
+    pub(crate) async fn maintain(&self, is_compaction: bool) -> Result<()> {
+        self.call(|reply| Request::Maintain { is_compaction, reply: Some(reply) }).await
+    }
+
+    pub(crate) fn schedule_maintenance(&self) {
+        let _ = self.requests.send(Request::Maintain { is_compaction: false, reply: None });
+    }
+
+    /// Starts recovery if `error`, from a reader of the store of `generation`, is damage.
+    pub(crate) fn report_read_error(&self, error: &StoreError, generation: u64) {
+        if matches!(error, StoreError::Damaged(_) | StoreError::DamagedEntries(_)) {
+            let _ = self.requests.send(Request::Recover { error: error.clone(), generation });
+        }
+    }
+
+    pub(crate) fn list_peer_names(&self) -> BTreeMap<DeviceId, String> {
+        self.peer_names.lock().clone()
+    }
+
+    pub(crate) fn get_peer_name(&self, device: DeviceId) -> Option<String> {
+        self.peer_names.lock().get(&device).cloned()
+    }
+
+    /// Remembers `name`, and stores it at the next maintenance or at shutdown.
+    pub(crate) fn record_peer_name(&self, device: DeviceId, name: &str) {
+        if self.peer_names.lock().insert(device, name.to_owned()).is_none() {
+            let _ = self.requests.send(Request::SavePeerName(device, name.to_owned()));
+        }
+    }
+
+    /// Finishes the queued local writes, writes a save point and closes the store. The first call returns
+    /// the error that ended the thread, if any.
+    pub(crate) async fn stop(&self) -> Result<()> {
+        let _ = self.requests.send(Request::Stop);
+        let mut exit = self.exit.lock().await;
+        let Some(receiver) = exit.as_mut() else { return Ok(()) };
+        let result = receiver.await.unwrap_or(Err(Error::Panicked));
+        *exit = None;
+        result
+    }
+
+    async fn call<T>(&self, build_request: impl FnOnce(Reply<T>) -> Request) -> Result<T> {
+        let (reply, receiver) = oneshot::channel();
+        self.requests.send(build_request(reply)).map_err(|_| Error::ShutDown)?;
+        receiver.await.map_err(|_| Error::ShutDown)?
+    }
+}
+
+impl WriterCounts {
+    fn count_damage(&self) {
+        self.damage_count.fetch_add(1, Ordering::Relaxed);
+    }
+}

@@ -1,0 +1,140 @@
+//! Flipped bytes and truncated files in a data directory.
+
+use std::fs;
+use std::path::Path;
+
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use ridgesync::Node;
+use ridgesync::core::BoardId;
+
+use crate::support::*;
+
+/// Flips a bit in every copy of `pattern` in the file.
+fn damage_pattern(path: &Path, pattern: &[u8]) {
+    let mut bytes = fs::read(path).unwrap();
+    let indexes: Vec<_> = (0..bytes.len()).filter(|&index| bytes[index..].starts_with(pattern)).collect();
+    assert!(!indexes.is_empty());
+    indexes.into_iter().for_each(|index| bytes[index] ^= 1);
+    fs::write(path, bytes).unwrap();
+}
+
+fn read_note(node: &Node, board: BoardId) -> Vec<u8> {
+    let item = node.view().get_board(board).unwrap().get_item(board, "supply").unwrap();
+    serde_json::to_vec(&item.fields["note"]).unwrap()[1..20].to_vec()
+}
+
+/// Meets until one meeting completes. One that finds damage is cut short.
+async fn sync_until_complete(dialer: &Node, listener: &Node) {
+    let sync = async || dialer.sync(&get_address(listener), true).await.unwrap().complete;
+    wait_until("a meeting completes", sync).await;
+}
+
+async fn count_damage(node: &Node) -> u64 {
+    node.get_status().await.unwrap().totals.damage_count
+}
+
+#[tokio::test]
+async fn damaged_relay_data_is_never_forwarded_and_is_fetched_again() {
+    let fleet = Fleet::new();
+    let (writer, reader, board) = fleet.start_pair("writer", "reader").await;
+    commit_increments(&writer, board, 100, 1000).await;
+    let relay = fleet.start("relay").await;
+    sync_nodes(&relay, &writer).await;
+    relay.shutdown().await.unwrap();
+    damage_pattern(&fleet.get_path("relay/store/store.db"), &read_note(&writer, board));
+
+    let relay = fleet.start("relay").await;
+    sync_until_complete(&relay, &reader).await;
+    assert!(read_count(&reader, board) < Some(100) && count_damage(&relay).await > 0);
+    assert!(!fleet.get_path("relay/quarantine").exists());
+    sync_until_complete(&relay, &writer).await;
+    sync_until_complete(&relay, &reader).await;
+    assert_eq!(
+        (read_count(&reader, board), read_note(&reader, board)),
+        (Some(100), read_note(&writer, board))
+    );
+}
+
+#[tokio::test]
+async fn a_damaged_own_entry_that_no_peer_has_is_restored() {
+    let fleet = Fleet::new();
+    let (writer, reader, board) = fleet.start_pair("writer", "reader").await;
+    commit_increments(&writer, board, 1, 20_000).await;
+    let note = read_note(&writer, board);
+    commit_increments(&writer, board, 1, 20).await;
+    writer.shutdown().await.unwrap();
+    damage_pattern(&fleet.get_path("writer/store/store.db"), &note);
+
+    let writer = fleet.start("writer").await;
+    wait_until("both writes arrive", async || {
+        sync_until_complete(&writer, &reader).await;
+        read_count(&reader, board) == Some(2)
+    })
+    .await;
+    assert!(count_damage(&writer).await > 0);
+}
+
+#[tokio::test]
+async fn a_board_that_no_peer_has_survives_the_loss_of_the_database() {
+    let fleet = Fleet::new();
+    let node = fleet.start("a").await;
+    let board = create_board(&node).await;
+    let first_id = node.commit(build_increment(board, 10), Some("once".into())).await.unwrap();
+    node.shutdown().await.unwrap();
+    fs::remove_dir_all(fleet.get_path("a/store")).unwrap();
+
+    let node = fleet.start("a").await;
+    assert_eq!(node.commit(build_increment(board, 10), Some("once".into())).await.unwrap(), first_id);
+    assert_eq!((read_count(&node, board), count_damage(&node).await), (Some(1), 1));
+    assert_eq!(node.view().get_board_info(board).name.as_deref(), Some("board"));
+}
+
+/// Damages one file of a killed or stopped device. Every acknowledged write must still reach every holder.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_single_damage_loses_an_acknowledged_write() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut detected_count = 0;
+    for victim_name in ["tablet", "archive"] {
+        let fleet = Fleet::new();
+        let (peer, victim, board) = fleet.start_pair("peer", victim_name).await;
+        commit_increments(&peer, board, 100, 300).await;
+        sync_nodes(&victim, &peer).await;
+        for _ in 0..10 {
+            commit_increments(&victim, board, 5, 300).await;
+        }
+        peer.shutdown().await.unwrap();
+        victim.maintain().await.unwrap();
+        copy_directory(victim.data_directory(), &fleet.get_path("killed"));
+        victim.shutdown().await.unwrap();
+
+        for trial in 0..24 {
+            let (source, file_name) =
+                [("killed", "store/store.db-wal"), (victim_name, "store/store.db")][trial % 2];
+            let [victim_copy, peer_copy] = [source, "peer"].map(|name| {
+                let copy = format!("{name}-{trial}");
+                copy_directory(&fleet.get_path(name), &fleet.get_path(&copy));
+                copy
+            });
+            let path = fleet.get_path(&victim_copy).join(file_name);
+            let mut bytes = fs::read(&path).unwrap();
+            let offset = if trial < 4 { 0 } else { random.random_range(0..bytes.len()) };
+            if trial % 4 < 2 {
+                bytes[offset] ^= 0x40
+            } else {
+                bytes.truncate(offset)
+            }
+            fs::write(&path, bytes).unwrap();
+
+            let (victim, peer) = (fleet.start(&victim_copy).await, fleet.start(&peer_copy).await);
+            let description = format!("both show every write: {victim_name}, trial {trial}, offset {offset}");
+            wait_until(&description, async || {
+                sync_until_complete(&victim, &peer).await;
+                (read_count(&victim, board), read_count(&peer, board)) == (Some(150), Some(150))
+            })
+            .await;
+            detected_count += count_damage(&victim).await.min(1);
+        }
+    }
+    assert!(detected_count >= 24, "only {detected_count} trials hit live data");
+}

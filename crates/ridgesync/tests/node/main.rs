@@ -1,0 +1,10 @@
+//! The node on real files and loopback sockets. Discovery runs only in a network namespace of its own.
+
+mod access;
+mod damage;
+mod identity;
+mod lifecycle;
+mod links;
+#[cfg(target_os = "linux")]
+mod resources;
+mod support;
