@@ -12,6 +12,8 @@ pub enum FleetCommand {
     Generate(crate::generate::GenerateArguments),
     /// Merge the histories of a run's shards, and check every promise.
     Check(crate::check::CheckArguments),
+    /// Leave data directories of an archive and of tablets that have been offline.
+    PrepareCatchUp(crate::prepare::PrepareArguments),
     /// Check that a scenario is well formed, and print its size.
     Validate {
         /// The scenario: .jsonl or .jsonl.zst.
@@ -24,6 +26,7 @@ pub fn run_command(command: FleetCommand) -> anyhow::Result<()> {
     match command {
         FleetCommand::Generate(arguments) => crate::generate::write_scenario(&arguments),
         FleetCommand::Check(arguments) => crate::check::check_files(&arguments),
+        FleetCommand::PrepareCatchUp(arguments) => crate::prepare::run_prepare_command(&arguments),
         FleetCommand::Validate { scenario } => Scenario::read(&scenario).map(|valid| println!("{valid}")),
     }
 }

@@ -1,7 +1,11 @@
 //! Builds the state of a fleet without playing its meetings: for measurements, and to start a run.
 
+mod catch_up;
 mod connected;
+mod devices;
 mod initial;
 
+pub use catch_up::{ARCHIVE_NAME, CatchUpPeriod, PrepareArguments, prepare_catch_up, run_prepare_command};
 pub use connected::ConnectedFleet;
+pub use devices::prepare_devices;
 pub use initial::InitialBoards;
