@@ -58,7 +58,7 @@ impl NodeConfig {
 }
 
 /// A peer that the node dials, and dials again whenever the session ends.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PeerConfig {
     /// `HOST:PORT`. The host is resolved at each attempt.

@@ -9,15 +9,17 @@ use serde::{Deserialize, Serialize};
 use crate::{DeviceInfo, PeerConfig};
 
 /// The state of a node.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct NodeStatus {
     /// The device.
     #[serde(flatten)]
     pub info: DeviceInfo,
     /// Its boards, held-back transactions, relay data and peers.
     #[serde(flatten)]
+    #[schema(value_type = crate::http::schemas::ReplicaStatus)]
     pub replica: ReplicaStatus,
     /// Where peers connect.
+    #[schema(value_type = String)]
     pub listen_address: SocketAddr,
     /// Seconds since the node started.
     pub uptime_s: u64,
@@ -28,6 +30,7 @@ pub struct NodeStatus {
     /// The peers that the node keeps dialing.
     pub live_peers: Vec<PeerConfig>,
     /// The names of the devices that this one has met, by index.
+    #[schema(value_type = BTreeMap<String, String>)]
     pub device_names: BTreeMap<DeviceId, String>,
     /// What uses the disk.
     pub disk: DiskUsage,
@@ -36,7 +39,7 @@ pub struct NodeStatus {
 }
 
 /// The space that the data directory takes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct DiskUsage {
     /// All files. The other sizes add up to it.
     pub total_bytes: u64,
@@ -53,7 +56,7 @@ pub struct DiskUsage {
 }
 
 /// Counts since the node started, open sessions included.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Totals {
     /// Local commits acknowledged.
     pub commit_count: u64,
@@ -78,7 +81,7 @@ pub struct Totals {
 }
 
 /// Why a session exists.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SessionKind {
     /// The application asked for a meeting.
@@ -92,15 +95,17 @@ pub enum SessionKind {
 }
 
 /// One open session.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SessionStatus {
     /// The other device.
+    #[schema(value_type = u32)]
     pub peer: DeviceId,
     /// The name in its certificate.
     pub peer_name: String,
     /// Whether it stores every board.
     pub is_peer_archive: bool,
     /// The other end of the TCP connection.
+    #[schema(value_type = String)]
     pub address: SocketAddr,
     /// Why the session exists.
     pub kind: SessionKind,
@@ -129,7 +134,7 @@ pub struct SessionStatus {
 }
 
 /// The outcome of a meeting. What it received is durable, also if it is not complete.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SyncReport {
     /// Whether both sides have what they want of what the other had at the start.
     pub complete: bool,
@@ -138,6 +143,7 @@ pub struct SyncReport {
     /// TCP payload bytes, TLS included.
     pub bytes_received: u64,
     /// The other device.
+    #[schema(value_type = u32)]
     pub peer: DeviceId,
     /// The name in its certificate.
     pub peer_name: String,

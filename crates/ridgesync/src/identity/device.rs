@@ -17,9 +17,10 @@ pub(super) const IDENTITY_FILE_NAME: &str = "identity.pem";
 pub(super) const TOKEN_FILE_NAME: &str = "api-token";
 
 /// What a device's certificate says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct DeviceInfo {
     /// The index in the fleet's register.
+    #[schema(value_type = u32)]
     pub device: DeviceId,
     /// The name given at enrollment.
     pub name: String,

@@ -1,0 +1,76 @@
+// DOM construction. Strings always become text nodes, never markup.
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<NoInfer<HTMLElementTagNameMap[Tag]>>} properties
+ * @param {(Node | string)[]} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function createElement(tag, properties = {}, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/** @param {string} id */
+export function getElement(id) {
+  const element = document.getElementById(id);
+  if (!element) throw new Error(`index.html has no element with id "${id}"`);
+  return element;
+}
+
+/** @param {string} id */
+export function getInput(id) {
+  return /** @type {HTMLInputElement} */ (getElement(id));
+}
+
+/** @param {string} label @param {() => unknown} onclick @param {Partial<HTMLButtonElement>} properties */
+export function createButton(label, onclick, properties = {}) {
+  return createElement("button", { type: "button", onclick, ...properties }, label);
+}
+
+/** @param {string} text @param {string} className */
+export function createParagraph(text, className = "") {
+  return createElement("p", { className }, text);
+}
+
+/** @param {string} title @param {string} detail @param {(Node | string)[]} controls */
+export function createRow(title, detail, ...controls) {
+  const text = createElement("div", {}, createParagraph(title, "title"), createParagraph(detail));
+  return createElement("div", { className: "row" }, text, ...controls);
+}
+
+/**
+ * Replaces the children of `container`, but keeps each one whose `data-key` and content are unchanged, so
+ * that a live update neither cancels a tap nor moves the focus.
+ * @param {HTMLElement} container
+ * @param {HTMLElement[]} children
+ */
+export function updateChildren(container, children) {
+  const previous = new Map([...container.children].map((child) => [child.outerHTML, child]));
+  const merged = children.map((child) => {
+    const unchanged = previous.get(child.outerHTML);
+    previous.delete(child.outerHTML);
+    return unchanged ?? child;
+  });
+  for (const child of [...container.children]) if (!merged.includes(child)) child.remove();
+  merged.forEach((child, index) => {
+    if (container.children[index] !== child) container.insertBefore(child, container.children[index] ?? null);
+  });
+}
+
+/**
+ * Sets the identity that `updateChildren` compares. It must cover the values that event handlers capture.
+ * @param {string} key
+ * @param {HTMLElement} element
+ */
+export function setKey(key, element) {
+  element.dataset.key = key;
+  return element;
+}
+
+/** @param {unknown} error */
+export function formatError(error) {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,90 @@
+// Real ridgesync processes on loopback, for the browser tests.
+
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+
+const BINARY = process.env.RIDGESYNC_BINARY ?? "ridgesync";
+
+export class Device {
+  api = "127.0.0.1:0";
+  listen = "127.0.0.1:0";
+  /** @type {import("node:child_process").ChildProcess | undefined} */
+  #process;
+
+  /** @param {string} dataDirectory */
+  constructor(dataDirectory) {
+    this.dataDirectory = dataDirectory;
+    this.token = readFileSync(join(dataDirectory, "api-token"), "utf8").trim();
+  }
+
+  /** Starts the node, on the same ports as before if it ran earlier. */
+  async start() {
+    const options = ["--data-dir", this.dataDirectory, "--listen", this.listen, "--api", this.api, "--no-discovery"];
+    const child = spawn(BINARY, ["node", ...options], { stdio: ["ignore", "pipe", "ignore"] });
+    this.#process = child;
+    for await (const line of createInterface(child.stdout)) return Object.assign(this, JSON.parse(line));
+    throw new Error(`the node in ${this.dataDirectory} exited before it was ready`);
+  }
+
+  async kill() {
+    if (this.#process?.kill("SIGKILL")) await once(this.#process, "exit");
+  }
+
+  /** @param {string} method @param {string} path @param {object} [body] */
+  async request(method, path, body) {
+    const headers = { Authorization: `Bearer ${this.token}` };
+    const response = await fetch(`http://${this.api}${path}`, { method, headers, body: body && JSON.stringify(body) });
+    const result = await response.json();
+    assert.ok(response.ok, `${method} ${path}: ${JSON.stringify(result)}`);
+    return result;
+  }
+
+  /** @param {string} name @returns {Promise<string>} */
+  async createBoard(name) {
+    return (await this.request("POST", "/v1/boards", { name })).id;
+  }
+
+  /** @param {object[]} ops */
+  commit(...ops) {
+    return this.request("POST", "/v1/transactions", { ops });
+  }
+
+  /** @param {string} board */
+  async readItems(board) {
+    return (await this.request("POST", "/v1/read", { boards: [board] })).boards[board].items;
+  }
+
+  /** @param {Device} peer @param {string[]} join The boards to join first. */
+  async syncWith(peer, join = []) {
+    await this.request("PATCH", "/v1/replica-set", { join });
+    assert.ok((await this.request("POST", "/v1/sync", { address: peer.listen })).complete);
+  }
+}
+
+/**
+ * Starts one device per name in a new fleet, and removes them all after the test.
+ * @param {import("node:test").TestContext} context
+ * @param {string[]} names
+ */
+export async function startDevices(context, ...names) {
+  const directory = mkdtempSync(join(tmpdir(), "ridgesync-console-"));
+  const fleetOption = ["--fleet-dir", join(directory, "fleet")];
+  execFileSync(BINARY, ["init", ...fleetOption], { stdio: "pipe" });
+  const devices = names.map((name) => {
+    execFileSync(BINARY, ["enroll", ...fleetOption, "--data-dir", join(directory, name), "--name", name], {
+      stdio: "pipe",
+    });
+    return new Device(join(directory, name));
+  });
+  context.after(async () => {
+    await Promise.all(devices.map((device) => device.kill()));
+    rmSync(directory, { recursive: true });
+  });
+  await Promise.all(devices.map((device) => device.start()));
+  return devices;
+}

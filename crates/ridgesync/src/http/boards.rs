@@ -1,0 +1,170 @@
+//! The board directory, the replica set, and queries on single boards.
+
+use axum::Json;
+use axum::extract::State;
+use axum::response::{IntoResponse, Response};
+use ridgesync_core::items::{self, BoardState, Slot, ValueRef};
+use ridgesync_core::{BoardId, View};
+
+use super::MAX_PAGE_SIZE;
+use super::error::{ApiError, ApiResult, run_blocking};
+use super::extract::{JsonBody, PathId, QueryString};
+use super::types::{
+    BoardList, BoardStatus, BoardsQuery, Conflict, ConflictKind, ConflictList, ConflictsQuery,
+    CreateBoardRequest, CreateBoardResponse, Empty, IdentifiedItem, ItemDetail, ItemPage, ItemQuery,
+    ItemsQuery, LastChange, ReplicaSetRequest,
+};
+use crate::Node;
+
+const DEFAULT_PAGE_SIZE: usize = 100;
+
+/// Creates a board, which is active on this device at once.
+#[utoipa::path(
+    post, path = "/v1/boards", request_body = CreateBoardRequest,
+    responses((status = OK, body = CreateBoardResponse))
+)]
+pub(super) async fn create_board(
+    State(node): State<Node>,
+    JsonBody(request): JsonBody<CreateBoardRequest>,
+) -> ApiResult<Json<CreateBoardResponse>> {
+    Ok(Json(CreateBoardResponse { id: node.create_board(request.name).await? }))
+}
+
+/// Lists the boards that this device knows of.
+#[utoipa::path(get, path = "/v1/boards", params(BoardsQuery), responses((status = OK, body = BoardList)))]
+pub(super) async fn list_boards(
+    State(node): State<Node>,
+    QueryString(query): QueryString<BoardsQuery>,
+) -> ApiResult<Response> {
+    run_blocking(move || {
+        let mut boards = node.view().list_boards();
+        boards.retain(|board| !query.replicated_only || board.state != BoardStatus::Absent);
+        Ok(Json(BoardList { boards }).into_response())
+    })
+    .await
+}
+
+/// Joins and leaves boards. Works offline, and is durable on return.
+#[utoipa::path(
+    patch, path = "/v1/replica-set", request_body = ReplicaSetRequest, responses((status = OK, body = Empty))
+)]
+pub(super) async fn change_replica_set(
+    State(node): State<Node>,
+    JsonBody(request): JsonBody<ReplicaSetRequest>,
+) -> ApiResult<Json<Empty>> {
+    node.change_replica_set(request.join, request.leave).await?;
+    Ok(Json(Empty {}))
+}
+
+/// Returns one page of a board's items.
+#[utoipa::path(
+    get, path = "/v1/boards/{board}/items", params(("board" = String, Path), ItemsQuery),
+    responses((status = OK, body = ItemPage))
+)]
+pub(super) async fn list_items(
+    State(node): State<Node>,
+    PathId(board): PathId<BoardId>,
+    QueryString(query): QueryString<ItemsQuery>,
+) -> ApiResult<Response> {
+    let limit = query.limit.unwrap_or(DEFAULT_PAGE_SIZE);
+    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
+        return Err(ApiError::invalid_request(format!("limit {limit} is not between 1 and {MAX_PAGE_SIZE}")));
+    }
+    run_blocking(move || {
+        let view = node.view();
+        let state = view.get_board(board)?;
+        let pattern = query.search.unwrap_or_default().to_lowercase();
+        let mut matches = (state.slots_from(query.after.as_deref().unwrap_or_default()))
+            .filter(|slot| slot.shown_kind().is_some_and(|kind| query.kind.is_none_or(|only| only == kind)))
+            .filter(|slot| Some(slot.id()) != query.after.as_deref() && contains_text(slot, &pattern))
+            .filter_map(|slot| {
+                Some(IdentifiedItem { id: slot.id().to_owned(), item: state.get_item(board, slot.id())? })
+            });
+        let items: Vec<_> = matches.by_ref().take(limit).collect();
+        let next = matches.next().and(items.last()).map(|item| item.id.clone());
+        Ok(Json(ItemPage { items, next, cursor: view.cursor().to_string() }).into_response())
+    })
+    .await
+}
+
+/// Returns one item, and who last changed it.
+#[utoipa::path(
+    get, path = "/v1/boards/{board}/item", params(("board" = String, Path), ItemQuery),
+    responses((status = OK, body = ItemDetail))
+)]
+pub(super) async fn get_item(
+    State(node): State<Node>,
+    PathId(board): PathId<BoardId>,
+    QueryString(ItemQuery { id }): QueryString<ItemQuery>,
+) -> ApiResult<Json<ItemDetail>> {
+    let Some(item) = node.view().get_board(board)?.get_item(board, &id) else {
+        return Err(ApiError::new("item_not_found", items::OperationError::ItemNotFound { board, item: id }));
+    };
+    let last_change = node.find_last_change(board, id.clone()).await?.map(|(transaction, stamp)| {
+        let device = transaction.writer.device();
+        LastChange {
+            transaction,
+            device,
+            device_name: node.get_peer_name(device),
+            changed_at_s: stamp.seconds(),
+        }
+    });
+    Ok(Json(ItemDetail { id, item, last_change }))
+}
+
+/// Lists superseded moves and counts below zero.
+#[utoipa::path(get, path = "/v1/conflicts", params(ConflictsQuery), responses((status = OK, body = ConflictList)))]
+pub(super) async fn list_conflicts(
+    State(node): State<Node>,
+    QueryString(query): QueryString<ConflictsQuery>,
+) -> ApiResult<Response> {
+    run_blocking(move || {
+        let mut list = ConflictList { conflicts: Vec::new(), total_count: 0 };
+        for (board, state) in select_boards(&node.view(), query.board.map(|board| vec![board]))? {
+            let conflicts = state.conflicts(board);
+            list.total_count += conflicts.len();
+            let listed = conflicts.into_iter().take(query.limit.unwrap_or(usize::MAX) - list.conflicts.len());
+            list.conflicts.extend(listed.map(|conflict| describe_conflict(board, &state, conflict)));
+        }
+        Ok(Json(list).into_response())
+    })
+    .await
+}
+
+/// Returns the states of `boards`, by default of all active ones, ascending by id and without duplicates.
+pub(super) fn select_boards(
+    view: &View,
+    boards: Option<Vec<BoardId>>,
+) -> ApiResult<Vec<(BoardId, BoardState)>> {
+    let mut boards = boards.unwrap_or_else(|| view.boards().keys().copied().collect());
+    boards.sort_unstable();
+    boards.dedup();
+    boards.into_iter().map(|board| Ok((board, view.get_board(board)?.clone()))).collect()
+}
+
+/// Whether the id or a text field contains `pattern`, which is in lower case.
+fn contains_text(slot: &Slot, pattern: &str) -> bool {
+    let is_match = |text: &[u8]| String::from_utf8_lossy(text).to_lowercase().contains(pattern);
+    is_match(slot.id_bytes())
+        || (slot.parse().content.fields.iter())
+            .any(|field| matches!(field.value, ValueRef::Text(text) if is_match(text)))
+}
+
+fn describe_conflict(board: BoardId, state: &BoardState, conflict: items::Conflict) -> Conflict {
+    let (item, kind) = match conflict {
+        items::Conflict::SupersededMove { item, to, winner, .. } => {
+            (item, ConflictKind::SupersededMove { superseded_to: to, winner })
+        }
+        items::Conflict::NegativeCount { item, counter, value } => {
+            (item, ConflictKind::NegativeCount { counter, value })
+        }
+    };
+    // The slot of a task that has left the board still holds its fields.
+    let title = state.get_slot(item.as_bytes()).and_then(|slot| {
+        slot.parse().content.fields.iter().rev().find_map(|field| match (field.name, field.value) {
+            (b"title" | b"name", ValueRef::Text(text)) => Some(String::from_utf8_lossy(text).into_owned()),
+            _ => None,
+        })
+    });
+    Conflict { board, item, title, kind }
+}

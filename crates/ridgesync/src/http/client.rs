@@ -1,0 +1,337 @@
+//! A typed, blocking client of the API.
+
+use std::io::{self, BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fmt, fs};
+
+use ridgesync_core::{BoardId, Dot, SignedNotice};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use serde_json::json;
+use ureq::http::{Method, Request, header};
+use ureq::{Agent, BodyReader};
+
+use super::ADDRESS_FILE_NAME;
+use super::types::*;
+use crate::{NodeStatus, PeerConfig, SessionStatus, SyncReport, read_api_token};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Small, because a fleet runner keeps thousands of connections.
+const BUFFER_LENGTH: usize = 16 << 10;
+const MAX_IDLE_CONNECTION_COUNT: usize = 32;
+
+/// Why a request failed.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ClientError {
+    /// The node refused the request, and changed nothing.
+    #[error("{message} ({code})")]
+    Api {
+        /// The HTTP status.
+        status: u16,
+        /// A stable identifier, such as `item_not_found`.
+        code: String,
+        /// Names the parameter and its value.
+        message: String,
+    },
+    /// No complete response arrived, so the outcome is unknown.
+    #[error("no response from the node at {address}: {error}")]
+    Transport {
+        /// The API address.
+        address: String,
+        /// The cause.
+        error: io::Error,
+    },
+    /// The response does not have the expected form.
+    #[error("invalid response: {0}")]
+    InvalidResponse(String),
+    /// The address or the token cannot be read from a data directory.
+    #[error("no running node found in data directory {}: {message}", path.display())]
+    DataDirectory {
+        /// The data directory.
+        path: PathBuf,
+        /// The cause.
+        message: String,
+    },
+}
+
+impl ClientError {
+    /// The error code, if the node refused the request.
+    pub fn code(&self) -> Option<&str> {
+        if let Self::Api { code, .. } = self { Some(code) } else { None }
+    }
+}
+
+type Result<T> = std::result::Result<T, ClientError>;
+
+/// A client of one node. Clones share its keep-alive connections. It never uses a proxy or follows a
+/// redirect, so the token goes only to the given address.
+#[derive(Clone)]
+pub struct Client {
+    agent: Agent,
+    address: String,
+    token: String,
+    timeout: Option<Duration>,
+}
+
+impl Client {
+    /// Creates a client of the API at `address` (`HOST:PORT`). It connects on the first request.
+    pub fn new(address: &str, token: &str) -> Self {
+        let config = Agent::config_builder()
+            .proxy(None)
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .timeout_connect(Some(CONNECT_TIMEOUT))
+            .input_buffer_size(BUFFER_LENGTH)
+            .output_buffer_size(BUFFER_LENGTH)
+            .max_idle_connections(MAX_IDLE_CONNECTION_COUNT)
+            .max_idle_connections_per_host(MAX_IDLE_CONNECTION_COUNT);
+        let address = address.trim_start_matches("http://").trim_end_matches('/').to_owned();
+        Self { agent: config.build().into(), address, token: token.to_owned(), timeout: None }
+    }
+
+    /// Creates a client of the node that runs on `data_directory`.
+    pub fn from_data_directory(data_directory: &Path) -> Result<Self> {
+        let build_error = |message| ClientError::DataDirectory { path: data_directory.to_owned(), message };
+        let token = read_api_token(data_directory).map_err(|error| build_error(error.to_string()))?;
+        let address = fs::read_to_string(data_directory.join(ADDRESS_FILE_NAME))
+            .map_err(|error| build_error(format!("{ADDRESS_FILE_NAME}: {error}")))?;
+        Ok(Self::new(address.trim(), &token))
+    }
+
+    /// Limits the duration of each request other than a change stream. By default there is no limit.
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout: Some(timeout), ..self }
+    }
+
+    /// The API's `HOST:PORT`.
+    pub fn address(&self) -> &str {
+        &self.address
+    }
+
+    /// The URL that opens the web console signed in. The token is in the fragment, which browsers do not send.
+    pub fn console_url(&self) -> String {
+        format!("http://{}/#token={}", self.address, self.token)
+    }
+
+    /// `POST /v1/boards`
+    pub fn create_board(&self, name: &str) -> Result<BoardId> {
+        Ok(self.send_json::<CreateBoardResponse>(Method::POST, "/v1/boards", &json!({ "name": name }))?.id)
+    }
+
+    /// `GET /v1/boards`
+    pub fn list_boards(&self) -> Result<Vec<BoardInfo>> {
+        Ok(self.get_json::<BoardList>("/v1/boards")?.boards)
+    }
+
+    /// `PATCH /v1/replica-set`
+    pub fn change_replica_set(&self, join: &[BoardId], leave: &[BoardId]) -> Result<()> {
+        self.send_command(Method::PATCH, "/v1/replica-set", &json!({ "join": join, "leave": leave }))
+    }
+
+    /// `POST /v1/transactions`
+    pub fn commit(&self, ops: &[Operation], request_id: Option<&str>) -> Result<Dot> {
+        #[derive(Serialize)]
+        struct BorrowedRequest<'a> {
+            ops: &'a [Operation],
+            request_id: Option<&'a str>,
+        }
+        let request = BorrowedRequest { ops, request_id };
+        Ok(self.send_json::<TransactionResponse>(Method::POST, "/v1/transactions", &request)?.id)
+    }
+
+    /// `GET /v1/transactions/ID`
+    pub fn get_transaction_state(&self, id: Dot) -> Result<TransactionState> {
+        Ok(self.get_json::<TransactionStateResponse>(&format!("/v1/transactions/{id}"))?.state)
+    }
+
+    /// `POST /v1/read`
+    pub fn read(&self, request: &ReadRequest) -> Result<ReadResponse> {
+        self.send_json(Method::POST, "/v1/read", request)
+    }
+
+    /// `GET /v1/boards/ID/items`
+    pub fn list_items(&self, board: BoardId, query: &ItemsQuery) -> Result<ItemPage> {
+        self.get_json(&format!("/v1/boards/{board}/items?{}", encode_query(query)))
+    }
+
+    /// `GET /v1/boards/ID/item`
+    pub fn get_item(&self, board: BoardId, item: &str) -> Result<ItemDetail> {
+        self.get_json(&format!("/v1/boards/{board}/item?{}", encode_query(&[("id", item)])))
+    }
+
+    /// `GET /v1/conflicts`
+    pub fn list_conflicts(&self, board: Option<BoardId>) -> Result<Vec<Conflict>> {
+        let query = encode_query(&ConflictsQuery { board, limit: None });
+        Ok(self.get_json::<ConflictList>(&format!("/v1/conflicts?{query}"))?.conflicts)
+    }
+
+    /// `GET /v1/changes`
+    pub fn open_changes(&self, query: &ChangesQuery) -> Result<ChangeStream> {
+        let reader =
+            self.send_request(Method::GET, &format!("/v1/changes?{}", encode_query(query)), &[], None)?;
+        Ok(ChangeStream { lines: Some(BufReader::new(reader).lines()), address: self.address.clone() })
+    }
+
+    /// `POST /v1/sync`
+    pub fn sync(&self, address: &str, relay: bool) -> Result<SyncReport> {
+        self.sync_with_options(&SyncRequest { address: address.to_owned(), relay: Some(relay), live: false })
+    }
+
+    /// `POST /v1/sync`, with every option.
+    pub fn sync_with_options(&self, request: &SyncRequest) -> Result<SyncReport> {
+        self.send_json(Method::POST, "/v1/sync", request)
+    }
+
+    /// `GET /v1/status`
+    pub fn get_status(&self) -> Result<NodeStatus> {
+        self.get_json("/v1/status")
+    }
+
+    /// `GET /v1/sessions`
+    pub fn list_sessions(&self) -> Result<Vec<SessionStatus>> {
+        Ok(self.get_json::<SessionList>("/v1/sessions")?.sessions)
+    }
+
+    /// `GET /metrics`
+    pub fn get_metrics(&self) -> Result<String> {
+        Ok(String::from_utf8_lossy(&self.fetch_body(Method::GET, "/metrics", &[])?).into_owned())
+    }
+
+    /// `GET /v1/peers`
+    pub fn list_peers(&self) -> Result<Vec<PeerConfig>> {
+        Ok(self.get_json::<PeerList>("/v1/peers")?.peers)
+    }
+
+    /// `PATCH /v1/peers`
+    pub fn change_peers(&self, add: &[PeerConfig], remove: &[String]) -> Result<()> {
+        self.send_command(Method::PATCH, "/v1/peers", &json!({ "add": add, "remove": remove }))
+    }
+
+    /// `POST /v1/notices`
+    pub fn submit_notice(&self, notice: &SignedNotice) -> Result<()> {
+        self.send_command(Method::POST, "/v1/notices", &NoticeRequest::from(notice))
+    }
+
+    /// `POST /v1/compact`
+    pub fn compact(&self) -> Result<()> {
+        self.send_command(Method::POST, "/v1/compact", &Empty {})
+    }
+
+    /// `PUT /v1/clock`
+    pub fn set_clock_offset(&self, offset_s: i64) -> Result<()> {
+        self.send_command(Method::PUT, "/v1/clock", &ClockRequest { offset_s })
+    }
+
+    fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+        parse_response(&self.fetch_body(Method::GET, path, &[])?)
+    }
+
+    fn send_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
+        let body = serde_json::to_vec(body).expect("request types have only string keys");
+        parse_response(&self.fetch_body(method, path, &body)?)
+    }
+
+    fn send_command(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
+        self.send_json::<serde::de::IgnoredAny>(method, path, body).map(drop)
+    }
+
+    fn fetch_body(&self, method: Method, path: &str, body: &[u8]) -> Result<Vec<u8>> {
+        self.read_body(self.send_request(method, path, body, self.timeout)?)
+    }
+
+    fn read_body(&self, mut reader: BodyReader<'_>) -> Result<Vec<u8>> {
+        let mut body = Vec::new();
+        io::Read::read_to_end(&mut reader, &mut body).map_err(|error| self.build_transport_error(error))?;
+        Ok(body)
+    }
+
+    /// Returns the unread body of a successful response.
+    fn send_request(
+        &self,
+        method: Method,
+        path: &str,
+        body: &[u8],
+        timeout: Option<Duration>,
+    ) -> Result<BodyReader<'static>> {
+        let request = (Request::builder().method(method).uri(format!("http://{}{path}", self.address)))
+            .header(header::AUTHORIZATION, format!("Bearer {}", self.token))
+            .header(header::CONTENT_TYPE, "application/json")
+            .body(body)
+            .map_err(|error| {
+                self.build_transport_error(io::Error::new(io::ErrorKind::InvalidInput, error))
+            })?;
+        let request = self.agent.configure_request(request).timeout_global(timeout).build();
+        let response =
+            self.agent.run(request).map_err(|error| self.build_transport_error(error.into_io()))?;
+        let (status, reader) = (response.status(), response.into_body().into_reader());
+        if status.is_success() {
+            Ok(reader)
+        } else {
+            Err(parse_failure(status.as_u16(), &self.read_body(reader)?))
+        }
+    }
+
+    fn build_transport_error(&self, error: io::Error) -> ClientError {
+        ClientError::Transport { address: self.address.clone(), error }
+    }
+}
+
+/// Omits the token.
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Client").field("address", &self.address).finish_non_exhaustive()
+    }
+}
+
+/// The events of `GET /v1/changes`. Blocks until the next one. Ends when the node stops, or after an error.
+pub struct ChangeStream {
+    lines: Option<io::Lines<BufReader<BodyReader<'static>>>>,
+    address: String,
+}
+
+impl Iterator for ChangeStream {
+    type Item = Result<ChangeEvent>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut lines = self.lines.take()?;
+        let mut is_error_event = false;
+        loop {
+            let line = match lines.next()? {
+                Ok(line) => line,
+                Err(error) => {
+                    return Some(Err(ClientError::Transport { address: self.address.clone(), error }));
+                }
+            };
+            match line.split_once(": ") {
+                Some(("event", "error")) => is_error_event = true,
+                Some(("data", data)) if is_error_event => {
+                    return Some(Err(parse_failure(410, data.as_bytes())));
+                }
+                Some(("data", data)) => {
+                    self.lines = Some(lines);
+                    return Some(parse_response(data.as_bytes()));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn encode_query(query: &impl Serialize) -> String {
+    serde_urlencoded::to_string(query).expect("query types have only scalar fields")
+}
+
+fn parse_response<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).map_err(|error| ClientError::InvalidResponse(error.to_string()))
+}
+
+fn parse_failure(status: u16, body: &[u8]) -> ClientError {
+    match serde_json::from_slice(body) {
+        Ok(ErrorResponse { error: ErrorDetail { code, message } }) => {
+            ClientError::Api { status, code, message }
+        }
+        Err(_) => ClientError::InvalidResponse(format!("status {status} without a ridgesync error body")),
+    }
+}

@@ -1,0 +1,35 @@
+//! The web console's files, compiled into the binary. They hold no data, so they need no token.
+
+use axum::Router;
+use axum::http::header;
+use axum::routing::get;
+
+macro_rules! embed_assets {
+    ($($name:literal),* $(,)?) => {
+        [$((concat!("/console/", $name), include_str!(concat!("../../console/assets/", $name)))),*]
+    };
+}
+
+pub(super) fn build_router() -> Router {
+    let page = ("/", include_str!("../../console/assets/index.html"));
+    let assets = embed_assets![
+        "api.js",
+        "board-view.js",
+        "conflict-view.js",
+        "dom.js",
+        "format.js",
+        "forms.js",
+        "item-forms.js",
+        "main.js",
+        "status-view.js",
+        "style.css",
+    ];
+    assets.into_iter().chain([page]).fold(Router::new(), |router, (path, content)| {
+        let content_type = match path.rsplit_once('.') {
+            Some((_, "js")) => "text/javascript; charset=utf-8",
+            Some((_, "css")) => "text/css; charset=utf-8",
+            _ => "text/html; charset=utf-8",
+        };
+        router.route(path, get(async move || ([(header::CONTENT_TYPE, content_type)], content)))
+    })
+}

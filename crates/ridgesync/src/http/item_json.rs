@@ -1,0 +1,40 @@
+//! Writes an item's JSON straight from its stored form, without the allocations of an `Item`.
+
+use ridgesync_core::items::{SlotData, ValueRef};
+use serde::Serialize;
+
+/// Appends `"ID":{"fields":{..},"counters":{..}}`.
+pub(super) fn write_item(output: &mut Vec<u8>, slot: &SlotData<'_>) {
+    write_key(output, slot.id);
+    output.extend_from_slice(br#"{"fields":{"#);
+    for field in slot.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
+        write_key(output, field.name);
+        match field.value {
+            ValueRef::Text(text) => write_text(output, text),
+            other => write_json(output, &other.to_value()),
+        }
+    }
+    output.extend_from_slice(br#"},"counters":{"#);
+    for counter in &slot.counters {
+        write_key(output, counter.name);
+        write_json(output, &counter.value());
+    }
+    output.extend_from_slice(b"}}");
+}
+
+/// Appends `"key":` to an open object, after a comma unless it is the first key.
+pub(super) fn write_key(output: &mut Vec<u8>, key: &[u8]) {
+    if output.last() != Some(&b'{') {
+        output.push(b',');
+    }
+    write_text(output, key);
+    output.push(b':');
+}
+
+pub(super) fn write_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
+    serde_json::to_writer(output, value).expect("scalars and lists of ids always serialize to memory");
+}
+
+fn write_text(output: &mut Vec<u8>, text: &[u8]) {
+    write_json(output, &*String::from_utf8_lossy(text));
+}

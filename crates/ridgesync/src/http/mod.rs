@@ -1,0 +1,33 @@
+//! The local HTTP API and the web console: a thin layer over [`Node`](crate::Node). See `docs/api.md`.
+//!
+//! [`ApiServer`] serves them, [`client::Client`] calls the API, and [`types`] holds the JSON bodies.
+
+mod access;
+mod boards;
+mod changes;
+pub mod client;
+mod console;
+mod error;
+mod extract;
+mod item_json;
+mod maintenance;
+mod monitoring;
+mod peers;
+mod read;
+mod router;
+pub(crate) mod schemas;
+mod server;
+mod transactions;
+pub mod types;
+
+pub use router::build_openapi;
+pub use server::ApiServer;
+
+/// The file in the data directory that holds the API's `HOST:PORT` while an [`ApiServer`] runs.
+pub const ADDRESS_FILE_NAME: &str = "api-address";
+
+/// The longest request body, in bytes.
+pub const MAX_REQUEST_LENGTH: usize = 16 << 20;
+
+/// The most items in one page of `GET /v1/boards/{board}/items`.
+pub const MAX_PAGE_SIZE: usize = 10_000;

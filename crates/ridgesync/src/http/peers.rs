@@ -1,0 +1,49 @@
+//! Meetings, sessions and live peers.
+
+use axum::Json;
+use axum::extract::State;
+
+use super::error::{ApiError, ApiResult};
+use super::extract::JsonBody;
+use super::router::ApiState;
+use super::types::{PeerList, PeersRequest, SessionList, SyncRequest};
+use crate::{Error, Node, SyncOptions, SyncReport};
+
+/// Runs one meeting in both directions. Closing the connection ends the meeting.
+#[utoipa::path(post, path = "/v1/sync", request_body = SyncRequest, responses((status = OK, body = SyncReport)))]
+pub(super) async fn sync_with_peer(
+    State(state): State<ApiState>,
+    JsonBody(request): JsonBody<SyncRequest>,
+) -> ApiResult<Json<SyncReport>> {
+    let options = SyncOptions { relay: request.relay.unwrap_or(true), live: request.live };
+    let meeting = state.node.sync_with_options(&request.address, options, |_| {});
+    Ok(Json(state.stop.run_until_cancelled(meeting).await.ok_or(Error::ShutDown)??))
+}
+
+/// Lists the open sessions with their progress.
+#[utoipa::path(get, path = "/v1/sessions", responses((status = OK, body = SessionList)))]
+pub(super) async fn list_sessions(State(node): State<Node>) -> Json<SessionList> {
+    Json(SessionList { sessions: node.list_sessions() })
+}
+
+/// Lists the live peers.
+#[utoipa::path(get, path = "/v1/peers", responses((status = OK, body = PeerList)))]
+pub(super) async fn list_peers(State(node): State<Node>) -> Json<PeerList> {
+    Json(PeerList { peers: node.list_peers() })
+}
+
+/// Removes live peers, then adds others.
+#[utoipa::path(patch, path = "/v1/peers", request_body = PeersRequest, responses((status = OK, body = PeerList)))]
+pub(super) async fn change_peers(
+    State(node): State<Node>,
+    JsonBody(request): JsonBody<PeersRequest>,
+) -> ApiResult<Json<PeerList>> {
+    for (index, peer) in request.add.iter().enumerate() {
+        peer.validate().map_err(|error| ApiError::invalid_request(format!("add[{index}]: {error}")))?;
+    }
+    for address in &request.remove {
+        node.remove_peer(address);
+    }
+    request.add.into_iter().try_for_each(|peer| node.add_peer(peer))?;
+    Ok(list_peers(State(node)).await)
+}

@@ -1,0 +1,113 @@
+//! Atomic snapshots, streamed in chunks.
+//!
+//! The snapshot is an immutable view, so a slow client blocks nobody. Each chunk is serialized on a blocking
+//! thread when the socket can take it, so a stalled client holds one chunk and no thread.
+
+use std::collections::VecDeque;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header;
+use axum::response::{IntoResponse, Response};
+use futures_util::{StreamExt, stream};
+use ridgesync_core::items::BoardState;
+use ridgesync_core::{BoardId, View};
+
+use super::boards::select_boards;
+use super::error::{ApiResult, run_blocking};
+use super::extract::JsonBody;
+use super::item_json::{write_item, write_json, write_key};
+use super::types::{ReadRequest, ReadResponse};
+use crate::Node;
+
+/// A chunk ends after the first item that takes it beyond this length.
+const CHUNK_LENGTH: usize = 256 << 10;
+
+/// Reads one atomic snapshot of active boards.
+#[utoipa::path(post, path = "/v1/read", request_body = ReadRequest, responses((status = OK, body = ReadResponse)))]
+pub(super) async fn read_snapshot(
+    State(node): State<Node>,
+    JsonBody(request): JsonBody<ReadRequest>,
+) -> ApiResult<Response> {
+    let view = node.view();
+    let (first_chunk, writer) =
+        run_blocking(move || Ok(SnapshotWriter::new(view, request)?.write_chunk())).await?;
+    let body = if writer.is_none() {
+        Body::from(first_chunk)
+    } else {
+        let other_chunks = stream::try_unfold(writer, async |writer| match writer {
+            Some(writer) => tokio::task::spawn_blocking(|| writer.write_chunk()).await.map(Some),
+            None => Ok(None),
+        });
+        Body::from_stream(stream::iter([Ok(first_chunk)]).chain(other_chunks))
+    };
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+/// Serializes a [`ReadResponse`].
+struct SnapshotWriter {
+    view: View,
+    request: ReadRequest,
+    /// The boards that are not completely written.
+    boards: VecDeque<(BoardId, BoardState)>,
+    /// The next item of the first board, if the previous chunk ended inside it.
+    resume_id: Option<String>,
+    is_started: bool,
+}
+
+impl SnapshotWriter {
+    fn new(view: View, mut request: ReadRequest) -> ApiResult<Self> {
+        let boards = select_boards(&view, request.boards.take())?.into();
+        Ok(Self { view, request, boards, resume_id: None, is_started: false })
+    }
+
+    /// Returns the next chunk, and the writer unless that chunk is the last.
+    fn write_chunk(mut self) -> (Vec<u8>, Option<Self>) {
+        let mut output = Vec::with_capacity(if self.is_started { CHUNK_LENGTH + 4096 } else { 4096 });
+        if !std::mem::replace(&mut self.is_started, true) {
+            output.extend_from_slice(br#"{"boards":{"#);
+        }
+        while let Some((board, state)) = self.boards.front() {
+            if self.resume_id.is_none() {
+                write_key(&mut output, board.to_string().as_bytes());
+                output.extend_from_slice(if self.request.hashes_only {
+                    br#"{"hash":"#
+                } else {
+                    br#"{"items":{"#
+                });
+            }
+            if self.request.hashes_only {
+                write_json(&mut output, &format!("{:016x}", state.content_hash()));
+            } else {
+                self.resume_id =
+                    write_items(&mut output, state, self.resume_id.as_deref().unwrap_or_default());
+                if self.resume_id.is_some() {
+                    return (output, Some(self));
+                }
+                output.push(b'}');
+            }
+            output.push(b'}');
+            self.boards.pop_front();
+        }
+        output.extend_from_slice(br#"},"cursor":"#);
+        write_json(&mut output, &self.view.cursor().to_string());
+        if self.request.include_cut {
+            write_key(&mut output, b"cut");
+            write_json(&mut output, &self.view.visible_cut().last_dots().collect::<Vec<_>>());
+        }
+        output.push(b'}');
+        (output, None)
+    }
+}
+
+/// Appends the items from `start` on, and returns the id of the first one that does not fit in the chunk.
+fn write_items(output: &mut Vec<u8>, state: &BoardState, start: &str) -> Option<String> {
+    for slot in state.slots_from(start).filter(|slot| slot.shown_kind().is_some()) {
+        // A chunk never ends on an opening brace, because the next chunk starts with a comma.
+        if output.len() >= CHUNK_LENGTH && output.last() != Some(&b'{') {
+            return Some(slot.id().to_owned());
+        }
+        write_item(output, &slot.parse());
+    }
+    None
+}

@@ -1,0 +1,104 @@
+//! The table of endpoints, from which both the router and the OpenAPI description are built.
+
+use std::sync::Arc;
+
+use axum::extract::FromRef;
+use axum::http::{Method, Uri};
+use axum::{Json, Router, middleware};
+use tokio_util::sync::CancellationToken;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::error::ApiError;
+use super::types::ErrorResponse;
+use super::{access, boards, changes, console, maintenance, monitoring, peers, read, transactions};
+use crate::Node;
+
+#[derive(Clone)]
+pub(super) struct ApiState {
+    pub node: Node,
+    /// Cancelled when the server stops. It ends the requests that have no time limit.
+    pub stop: CancellationToken,
+}
+
+impl FromRef<ApiState> for Node {
+    fn from_ref(state: &ApiState) -> Self {
+        state.node.clone()
+    }
+}
+
+#[derive(utoipa::OpenApi)]
+#[openapi(
+    info(title = "ridgesync", description = "The local API of one ridgesync node."),
+    components(schemas(ErrorResponse)),
+    security(("token" = []))
+)]
+struct Description;
+
+/// Generates the OpenAPI description that `GET /openapi.json` serves.
+pub fn build_openapi() -> OpenApi {
+    let mut openapi =
+        <Description as utoipa::OpenApi>::openapi().merge_from(build_endpoints().into_openapi());
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    openapi.components.get_or_insert_default().add_security_scheme("token", scheme);
+    let failure = ResponseBuilder::new()
+        .description("The request failed and changed nothing.")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorResponse"))))
+        .build();
+    for item in openapi.paths.paths.values_mut() {
+        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.patch].into_iter().flatten()
+        {
+            operation.responses.responses.insert("default".to_owned(), failure.clone().into());
+        }
+    }
+    openapi
+}
+
+pub(super) fn build_router(state: ApiState, token: &str) -> Router {
+    let reject_path = async |uri: Uri| {
+        ApiError::new(
+            "not_found",
+            format!("path {:?} is not an endpoint: /openapi.json lists them", uri.path()),
+        )
+    };
+    let reject_method = async |method: Method, uri: Uri| {
+        ApiError::new("method_not_allowed", format!("path {:?} does not accept method {method}", uri.path()))
+    };
+    Router::from(build_endpoints())
+        .fallback(reject_path)
+        .method_not_allowed_fallback(reject_method)
+        .layer(middleware::from_fn_with_state(Arc::from(token), access::check_access))
+        .with_state(state)
+        .merge(console::build_router().method_not_allowed_fallback(reject_method))
+        .layer(middleware::map_response(access::add_security_headers))
+}
+
+fn build_endpoints() -> OpenApiRouter<ApiState> {
+    OpenApiRouter::default()
+        .routes(routes!(boards::create_board, boards::list_boards))
+        .routes(routes!(boards::change_replica_set))
+        .routes(routes!(boards::list_items))
+        .routes(routes!(boards::get_item))
+        .routes(routes!(boards::list_conflicts))
+        .routes(routes!(transactions::commit_transaction))
+        .routes(routes!(transactions::get_transaction_state))
+        .routes(routes!(read::read_snapshot))
+        .routes(routes!(changes::stream_changes))
+        .routes(routes!(peers::sync_with_peer))
+        .routes(routes!(peers::list_sessions))
+        .routes(routes!(peers::list_peers, peers::change_peers))
+        .routes(routes!(monitoring::get_status))
+        .routes(routes!(monitoring::get_metrics))
+        .routes(routes!(maintenance::submit_notice))
+        .routes(routes!(maintenance::compact_history))
+        .routes(routes!(maintenance::set_clock_offset))
+        .routes(routes!(get_openapi))
+}
+
+/// Returns this description.
+#[utoipa::path(get, path = "/openapi.json", tag = "monitoring", responses((status = OK, body = Object)))]
+async fn get_openapi() -> Json<OpenApi> {
+    Json(build_openapi())
+}

@@ -1,0 +1,122 @@
+//! OpenAPI schemas of the `ridgesync-core` types that appear in the API, so that the core needs no OpenAPI
+//! library. `tests/http/openapi.rs` compares them with real requests and responses.
+
+#![expect(dead_code, reason = "only the derived schemas are used")]
+
+use std::collections::BTreeMap;
+
+use utoipa::ToSchema;
+
+/// The value of a field.
+#[derive(ToSchema)]
+#[serde(untagged)]
+pub enum Value {
+    Bool(bool),
+    Number(f64),
+    Text(String),
+}
+
+/// One step of a transaction.
+#[derive(ToSchema)]
+#[serde(tag = "op", rename_all = "lowercase")]
+pub enum Operation {
+    /// Creates a task, or a supply if `counters` is not empty.
+    Create {
+        board: String,
+        item: String,
+        #[serde(default)]
+        fields: BTreeMap<String, Value>,
+        #[serde(default)]
+        counters: BTreeMap<String, i64>,
+    },
+    /// Writes fields. The last writer wins per field, and `null` removes one.
+    Set { board: String, item: String, fields: BTreeMap<String, Option<Value>> },
+    /// Adds to a counter of a supply. Concurrent additions all count.
+    Add { board: String, item: String, counter: String, delta: i64 },
+    /// Moves a task with its fields.
+    Move { board: String, item: String, to: String },
+    /// Removes an item.
+    Delete { board: String, item: String },
+}
+
+/// A task, or a supply if it has counters.
+#[derive(ToSchema)]
+pub struct Item {
+    fields: BTreeMap<String, Value>,
+    counters: BTreeMap<String, i64>,
+}
+
+#[derive(ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum ItemKind {
+    Task,
+    Supply,
+}
+
+#[derive(ToSchema)]
+pub struct BoardInfo {
+    id: String,
+    /// `null` until the name has arrived.
+    name: Option<String>,
+    state: BoardStatus,
+}
+
+#[derive(ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum BoardStatus {
+    Active,
+    Joining,
+    Absent,
+}
+
+#[derive(ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum TransactionState {
+    Saved,
+    Forwarded,
+    Archived,
+}
+
+#[derive(ToSchema)]
+pub struct ReplicaStatus {
+    active_board_count: u64,
+    joining_board_count: u64,
+    /// Boards whose data has not arrived.
+    joining_boards: Vec<String>,
+    /// Transactions on active boards that are received and not yet shown.
+    held_back_count: u64,
+    /// Transactions on active boards in a step whose download has not finished.
+    partial_step_count: u64,
+    /// The oldest held-back transaction of each writer, oldest first.
+    blocked: Vec<BlockedTransaction>,
+    /// Whether the active boards wait for snapshots, since peers no longer serve the missing history.
+    needs_snapshots: bool,
+    /// Data carried for other devices, inside the relay budget.
+    relay_bytes: u64,
+    /// The unarchived causal past of the active boards, outside the relay budget.
+    custody_bytes: u64,
+    /// Transactions of this device that no peer is known to store.
+    unforwarded_count: u64,
+    /// Transactions of this device that no archive is known to store.
+    unarchived_count: u64,
+    /// Items that this device has repaired after concurrent moves.
+    repair_count: u64,
+    /// The peers with which the active boards were current, the most recent first.
+    peers: Vec<PeerMeeting>,
+}
+
+/// The transaction `waiting`, committed at Unix time `since_s`, cannot be shown until `missing` arrives.
+#[derive(ToSchema)]
+pub struct BlockedTransaction {
+    waiting: String,
+    missing: String,
+    since_s: u64,
+}
+
+#[derive(ToSchema)]
+pub struct PeerMeeting {
+    device: u32,
+    is_archive: bool,
+    /// Unix seconds.
+    last_met_s: u64,
+}

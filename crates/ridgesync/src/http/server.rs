@@ -1,0 +1,79 @@
+//! The listening socket and its lifetime.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fs, io};
+
+use axum::serve::ListenerExt;
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::ADDRESS_FILE_NAME;
+use super::router::{ApiState, build_router};
+use crate::{Node, read_api_token};
+
+/// How long [`ApiServer::stop`] waits for responses in progress.
+const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Serves the HTTP API and the web console of one node, until it is stopped or dropped.
+pub struct ApiServer {
+    address: SocketAddr,
+    address_path: PathBuf,
+    stop_guard: DropGuard,
+    task: JoinHandle<io::Result<()>>,
+}
+
+impl ApiServer {
+    /// Binds `address`, where port 0 picks a free port, and writes the result to [`ADDRESS_FILE_NAME`] in
+    /// the node's data directory.
+    pub async fn start(node: Node, address: SocketAddr) -> io::Result<Self> {
+        let token = read_api_token(node.data_directory()).map_err(io::Error::other)?;
+        let listener = TcpListener::bind(address).await.map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot listen on API address {address}: {error}"))
+        })?;
+        let address = listener.local_addr()?;
+        if !address.ip().is_loopback() {
+            tracing::warn!("API address {address} is not a loopback address, and the API is not encrypted");
+        }
+        let address_path = node.data_directory().join(ADDRESS_FILE_NAME);
+        // A node with a full disk must still serve reads.
+        if let Err(error) = fs::write(&address_path, format!("{}\n", replace_wildcard(address))) {
+            tracing::warn!("cannot write {}: {error}", address_path.display());
+        }
+
+        let stop = CancellationToken::new();
+        let router = build_router(ApiState { node, stop: stop.clone() }, &token);
+        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
+        let server = axum::serve(listener, router).with_graceful_shutdown(stop.clone().cancelled_owned());
+        Ok(Self {
+            address,
+            address_path,
+            stop_guard: stop.drop_guard(),
+            task: tokio::spawn(server.into_future()),
+        })
+    }
+
+    /// The bound address.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Removes the address file, ends change streams and meetings that the API started, and waits briefly
+    /// for other responses. Call it before [`Node::shutdown`].
+    pub async fn stop(self) {
+        fs::remove_file(&self.address_path).ok();
+        drop(self.stop_guard);
+        tokio::time::timeout(STOP_TIMEOUT, self.task).await.ok();
+    }
+}
+
+/// Returns an address at which a local client reaches a socket that is bound to `address`.
+fn replace_wildcard(address: SocketAddr) -> SocketAddr {
+    match address {
+        _ if !address.ip().is_unspecified() => address,
+        SocketAddr::V4(_) => (Ipv4Addr::LOCALHOST, address.port()).into(),
+        SocketAddr::V6(_) => (Ipv6Addr::LOCALHOST, address.port()).into(),
+    }
+}

@@ -1,0 +1,386 @@
+//! The JSON bodies and query strings of the API. Their comments are also the OpenAPI descriptions.
+//!
+//! Status, sessions, peers and sync results use the node's own types, such as [`NodeStatus`](crate::NodeStatus).
+
+use std::collections::BTreeMap;
+
+pub use ridgesync_core::items::{Item, ItemKind, Operation, Value};
+use ridgesync_core::{BoardId, DeviceId, Dot};
+pub use ridgesync_core::{BoardInfo, BoardStatus, TransactionState};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::schemas;
+use crate::{PeerConfig, SessionStatus};
+
+/// The body of every failure. A failed request changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorResponse {
+    /// What went wrong.
+    pub error: ErrorDetail,
+}
+
+/// A failure.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ErrorDetail {
+    /// A stable identifier, such as `item_not_found`.
+    pub code: String,
+    /// Names the parameter and its value.
+    pub message: String,
+}
+
+/// An object without keys.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Empty {}
+
+/// A new board.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateBoardRequest {
+    /// Need not be unique.
+    pub name: String,
+}
+
+/// The board is active on this device.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CreateBoardResponse {
+    /// Unique in the fleet.
+    #[schema(value_type = String)]
+    pub id: BoardId,
+}
+
+/// Selects boards to list.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct BoardsQuery {
+    /// Omits `absent` boards.
+    pub replicated_only: bool,
+}
+
+/// The boards that this device knows of.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BoardList {
+    /// Ascending by id.
+    #[schema(value_type = Vec<schemas::BoardInfo>)]
+    pub boards: Vec<BoardInfo>,
+}
+
+/// A change of the boards that this device stores.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReplicaSetRequest {
+    /// Boards to store. Each is `joining` until its data arrives.
+    #[schema(value_type = Vec<String>)]
+    pub join: Vec<BoardId>,
+    /// Boards to stop storing.
+    #[schema(value_type = Vec<String>)]
+    pub leave: Vec<BoardId>,
+}
+
+/// One atomic transaction.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TransactionRequest {
+    /// Later operations see the effects of earlier ones.
+    #[schema(value_type = Vec<schemas::Operation>)]
+    pub ops: Vec<Operation>,
+    /// A repeated id returns the first result and writes nothing.
+    pub request_id: Option<String>,
+}
+
+/// The transaction is synced to this device's disk.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TransactionResponse {
+    /// Unique in the fleet.
+    #[schema(value_type = String)]
+    pub id: Dot,
+}
+
+/// How far a transaction has spread.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct TransactionStateResponse {
+    /// On this disk only, also on a peer, or also on an archive.
+    #[schema(value_type = schemas::TransactionState)]
+    pub state: TransactionState,
+}
+
+/// Selects what one atomic snapshot returns.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ReadRequest {
+    /// Defaults to all active boards.
+    #[schema(value_type = Option<Vec<String>>)]
+    pub boards: Option<Vec<BoardId>>,
+    /// Adds `cut` to the response.
+    pub include_cut: bool,
+    /// Returns each board's `hash` instead of its `items`.
+    pub hashes_only: bool,
+}
+
+/// One atomic snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ReadResponse {
+    /// By board id.
+    #[schema(value_type = BTreeMap<String, BoardContent>)]
+    pub boards: BTreeMap<BoardId, BoardContent>,
+    /// The position of this snapshot in the change stream.
+    pub cursor: String,
+    /// With `include_cut`: the highest visible transaction of each writer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub cut: Option<Vec<Dot>>,
+}
+
+/// One board of a snapshot.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct BoardContent {
+    /// By item id. Absent with `hashes_only`.
+    #[serde(default)]
+    #[schema(value_type = BTreeMap<String, schemas::Item>)]
+    pub items: BTreeMap<String, Item>,
+    /// With `hashes_only`: 16 hexadecimal digits that depend only on the items.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hash: Option<String>,
+}
+
+/// Selects one page of a board's items.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct ItemsQuery {
+    /// The `next` of the previous page.
+    pub after: Option<String>,
+    /// The page size, from 1 to 10,000. Defaults to 100.
+    pub limit: Option<usize>,
+    /// Selects items whose id or any text field contains this, ignoring case.
+    pub search: Option<String>,
+    /// Selects tasks or supplies.
+    #[param(inline, value_type = Option<schemas::ItemKind>)]
+    pub kind: Option<ItemKind>,
+}
+
+/// One page of a board's items. Each page is a snapshot of its own.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ItemPage {
+    /// Ascending by id.
+    pub items: Vec<IdentifiedItem>,
+    /// The `after` of the next page, or `null` on the last page.
+    pub next: Option<String>,
+    /// The position of this page in the change stream.
+    pub cursor: String,
+}
+
+/// An item with its id.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct IdentifiedItem {
+    /// The id that the creator chose.
+    pub id: String,
+    /// The fields and counters.
+    #[serde(flatten)]
+    #[schema(value_type = schemas::Item)]
+    pub item: Item,
+}
+
+/// Selects an item. Item ids are arbitrary text, so they are not part of the path.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ItemQuery {
+    /// The item id.
+    pub id: String,
+}
+
+/// An item and its last change.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ItemDetail {
+    /// The id that the creator chose.
+    pub id: String,
+    /// The fields and counters.
+    #[serde(flatten)]
+    #[schema(value_type = schemas::Item)]
+    pub item: Item,
+    /// `null` if this device's history does not contain the change.
+    pub last_change: Option<LastChange>,
+}
+
+/// The latest transaction that changed an item.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LastChange {
+    /// The transaction id.
+    #[schema(value_type = String)]
+    pub transaction: Dot,
+    /// The author.
+    #[schema(value_type = u32)]
+    pub device: DeviceId,
+    /// Known if the author is this device or one that it has met.
+    pub device_name: Option<String>,
+    /// Unix seconds on the author's clock.
+    pub changed_at_s: u64,
+}
+
+/// Selects conflicts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConflictsQuery {
+    /// Defaults to all active boards.
+    #[param(value_type = Option<String>)]
+    pub board: Option<BoardId>,
+    /// The most conflicts to return. Defaults to all.
+    pub limit: Option<usize>,
+}
+
+/// The open conflicts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ConflictList {
+    /// Ascending by board id, then by item id.
+    pub conflicts: Vec<Conflict>,
+    /// Includes the conflicts that `limit` omitted.
+    pub total_count: usize,
+}
+
+/// An outcome of concurrent operations that a user should review.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Conflict {
+    /// The board that reports it.
+    #[schema(value_type = String)]
+    pub board: BoardId,
+    /// The item id.
+    pub item: String,
+    /// The item's `title` or `name` field, if it is text.
+    pub title: Option<String>,
+    /// What happened.
+    #[serde(flatten)]
+    pub kind: ConflictKind,
+}
+
+/// The kinds of conflict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum ConflictKind {
+    /// A move lost to a concurrent move or delete. The other operations of its transaction still count.
+    SupersededMove {
+        /// The destination of the move that lost.
+        #[schema(value_type = String)]
+        superseded_to: BoardId,
+        /// The board that shows the task, or `null` if it is deleted.
+        #[schema(value_type = Option<String>)]
+        winner: Option<BoardId>,
+    },
+    /// A count is below zero.
+    NegativeCount {
+        /// The counter's name.
+        counter: String,
+        /// The count.
+        value: i64,
+    },
+}
+
+/// Selects change events.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct ChangesQuery {
+    /// The cursor of a read or an event. Defaults to now. The header `Last-Event-ID` overrides it.
+    pub after: Option<String>,
+    /// Adds `cut` to each event.
+    pub include_cut: bool,
+    /// With `false`, the stream ends after the changes so far. Defaults to `true`.
+    pub follow: Option<bool>,
+}
+
+/// One atomic step of the visible state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ChangeEvent {
+    /// The position after this step.
+    pub cursor: String,
+    /// The transactions that became visible on active boards.
+    #[schema(value_type = Vec<String>)]
+    pub transactions: Vec<Dot>,
+    /// The boards that changed.
+    #[schema(value_type = Vec<String>)]
+    pub boards: Vec<BoardId>,
+    /// The boards that became active or were replaced by a snapshot.
+    #[schema(value_type = Vec<String>)]
+    pub replaced_boards: Vec<BoardId>,
+    /// The boards that this device left.
+    #[schema(value_type = Vec<String>)]
+    pub removed_boards: Vec<BoardId>,
+    /// With `include_cut`: the highest visible transaction of each writer that advanced since the previous
+    /// event of this response. The first event lists every writer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<Vec<String>>)]
+    pub cut: Option<Vec<Dot>>,
+}
+
+/// One meeting with a peer.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SyncRequest {
+    /// The peer's `HOST:PORT`.
+    pub address: String,
+    /// With `false`, downloads only what this device's own boards need. Defaults to `true`.
+    pub relay: Option<bool>,
+    /// Keeps the session after the response, until the link drops.
+    #[serde(default)]
+    pub live: bool,
+}
+
+/// The open sessions.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SessionList {
+    /// Each with its progress.
+    pub sessions: Vec<SessionStatus>,
+}
+
+/// The addresses to which this device keeps a session, with reconnects.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PeerList {
+    /// Not stored across restarts.
+    pub peers: Vec<PeerConfig>,
+}
+
+/// A change of the live peers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PeersRequest {
+    /// Each replaces the peer with the same address.
+    pub add: Vec<PeerConfig>,
+    /// Addresses. One that is not a live peer is ignored.
+    pub remove: Vec<String>,
+}
+
+/// A notice that the fleet authority has signed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum NoticeRequest {
+    /// Excludes a device from the fleet.
+    Revocation {
+        /// The device.
+        #[schema(value_type = u32)]
+        device: DeviceId,
+        /// Hexadecimal.
+        signature: String,
+    },
+    /// Declares a range of one writer's transactions lost.
+    WriteOff {
+        /// The first transaction of the range.
+        #[schema(value_type = String)]
+        first: Dot,
+        /// The last transaction of the range.
+        #[schema(value_type = String)]
+        last: Dot,
+        /// Hexadecimal.
+        signature: String,
+    },
+}
+
+/// A correction of the wall clock.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ClockRequest {
+    /// Seconds added to the system clock until the node stops.
+    pub offset_s: i64,
+}

@@ -1,0 +1,81 @@
+//! The token, other origins and the address file.
+
+use ridgesync::http::client::{Client, ClientError};
+
+use crate::openapi::list_operations;
+use crate::support::Fleet;
+
+#[test]
+fn every_endpoint_requires_the_token() {
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let token = &device.token;
+    let values = [
+        format!("Bearer {token}0"),
+        format!("Bearer {}", &token[1..]),
+        format!("Basic {token}"),
+        "Bearer ".into(),
+    ];
+    for request_line in
+        list_operations().into_iter().chain(["GET /unknown".into(), "DELETE /v1/boards".into()])
+    {
+        let request_line = request_line.replace(['{', '}'], "");
+        device.send_with_headers(&request_line, &[], "").assert_error(401, "unauthorized", "Authorization");
+        for value in &values {
+            let response = device.send_with_headers(&request_line, &[("Authorization", value)], "");
+            response.assert_error(401, "unauthorized", "Authorization");
+            assert!(!response.text.contains(&token[1..]));
+        }
+    }
+    assert!(!format!("{:?}", device.client).contains(token));
+}
+
+#[test]
+fn only_the_own_origin_is_accepted() {
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let authorization = format!("bearer {}", device.token);
+    let send_from = |request_line, origin: &str| {
+        device.send_with_headers(
+            request_line,
+            &[("Authorization", &authorization), ("Origin", origin)],
+            r#"{"name":"A"}"#,
+        )
+    };
+    let own_origin = format!("http://{}", device.client.address());
+    for origin in ["null", "http://example.org", "http://127.0.0.1", &format!("{own_origin}0")] {
+        for request_line in ["POST /v1/boards", "OPTIONS /v1/boards"] {
+            let response = send_from(request_line, origin);
+            response.assert_error(403, "forbidden_origin", origin);
+            assert!(!response.headers.contains_key("access-control-allow-origin"));
+        }
+    }
+    assert_eq!(device.client.list_boards().unwrap(), []);
+    assert_eq!(send_from("POST /v1/boards", &own_origin).status, 200);
+}
+
+#[test]
+fn every_console_file_is_served_without_the_token() {
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/console/assets")).unwrap().flatten() {
+        let path = format!("/console/{}", file.file_name().display()).replace("/console/index.html", "/");
+        let response = device.send_with_headers(&format!("GET {path}"), &[], "");
+        assert_eq!(response.text, std::fs::read_to_string(file.path()).unwrap(), "{path}");
+    }
+    let page = device.send_with_headers("GET /", &[], "");
+    assert!(page.headers["content-security-policy"].to_str().unwrap().starts_with("default-src 'none'"));
+}
+
+#[test]
+fn stopping_ends_change_streams_and_removes_the_address_file() {
+    let fleet = Fleet::new();
+    let mut device = fleet.start_device("tablet");
+    let mut changes = device.client.open_changes(&Default::default()).unwrap();
+    device.stop_server();
+    assert!(changes.next().is_none());
+    assert!(matches!(
+        Client::from_data_directory(device.node.data_directory()),
+        Err(ClientError::DataDirectory { .. })
+    ));
+}

@@ -1,0 +1,9 @@
+//! Tests of the HTTP API against real nodes on loopback.
+
+mod access;
+mod changes;
+mod invalid_input;
+mod openapi;
+mod peers;
+mod reading;
+mod support;
