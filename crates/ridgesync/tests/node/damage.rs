@@ -10,10 +10,11 @@ use ridgesync::core::BoardId;
 
 use crate::support::*;
 
-/// Flips a bit in every copy of `pattern` in the file.
-fn damage_pattern(path: &Path, pattern: &[u8]) {
+/// Flips a bit in every copy of the start of `text` in the file. A page boundary can split one part of it.
+fn damage_text(path: &Path, text: &[u8]) {
     let mut bytes = fs::read(path).unwrap();
-    let indexes: Vec<_> = (0..bytes.len()).filter(|&index| bytes[index..].starts_with(pattern)).collect();
+    let is_match = |&index: &usize| text.chunks(20).take(2).any(|part| bytes[index..].starts_with(part));
+    let indexes: Vec<_> = (0..bytes.len()).filter(is_match).collect();
     assert!(!indexes.is_empty());
     indexes.into_iter().for_each(|index| bytes[index] ^= 1);
     fs::write(path, bytes).unwrap();
@@ -21,7 +22,7 @@ fn damage_pattern(path: &Path, pattern: &[u8]) {
 
 fn read_note(node: &Node, board: BoardId) -> Vec<u8> {
     let item = node.view().get_board(board).unwrap().get_item(board, "supply").unwrap();
-    serde_json::to_vec(&item.fields["note"]).unwrap()[1..20].to_vec()
+    serde_json::to_vec(&item.fields["note"]).unwrap()[1..].to_vec()
 }
 
 /// Meets until one meeting completes. One that finds damage is cut short.
@@ -38,11 +39,12 @@ async fn count_damage(node: &Node) -> u64 {
 async fn damaged_relay_data_is_never_forwarded_and_is_fetched_again() {
     let fleet = Fleet::new();
     let (writer, reader, board) = fleet.start_pair("writer", "reader").await;
-    commit_increments(&writer, board, 100, 1000).await;
+    // Entries of this size go straight to blocks, however the frames are batched.
+    commit_increments(&writer, board, 100, 9000).await;
     let relay = fleet.start("relay").await;
     sync_nodes(&relay, &writer).await;
     relay.shutdown().await.unwrap();
-    damage_pattern(&fleet.get_path("relay/store/store.db"), &read_note(&writer, board));
+    damage_text(&fleet.get_path("relay/store/store.db"), &read_note(&writer, board));
 
     let relay = fleet.start("relay").await;
     sync_until_complete(&relay, &reader).await;
@@ -64,7 +66,7 @@ async fn a_damaged_own_entry_that_no_peer_has_is_restored() {
     let note = read_note(&writer, board);
     commit_increments(&writer, board, 1, 20).await;
     writer.shutdown().await.unwrap();
-    damage_pattern(&fleet.get_path("writer/store/store.db"), &note);
+    damage_text(&fleet.get_path("writer/store/store.db"), &note);
 
     let writer = fleet.start("writer").await;
     wait_until("both writes arrive", async || {
