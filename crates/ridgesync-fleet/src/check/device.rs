@@ -60,6 +60,8 @@ pub(super) struct DeviceResult {
     /// The last time that its visible state changed, by another device's repair too.
     pub last_change_at: f64,
     pub final_state: Option<FinalState>,
+    /// Whether the recorder stopped observing, so that the end of the history is unchecked.
+    pub is_sampled_out: bool,
 }
 
 pub(super) fn check_device(
@@ -82,16 +84,22 @@ pub(super) fn check_device(
         observed: HashSet::default(),
         result: DeviceResult { delivered: run.entries.create_empty_set(), ..DeviceResult::default() },
     };
-    let mut held_back = Vec::new();
+    let (mut held_back, mut observed_findings) = (Vec::new(), None);
     for (position, record) in timeline.records().enumerate() {
         match &record.kind {
             RecordKind::HeldBack { count } => held_back.push((record.at, *count)),
             RecordKind::Traffic(traffic) => checker.measurements.add_traffic(traffic),
             RecordKind::CatchUp(catch_up) => checker.measurements.add_catch_up(run.scenario, catch_up),
+            RecordKind::StopObserving => {
+                observed_findings.get_or_insert(std::mem::take(&mut checker.result.findings));
+            }
             _ => checker.check_record(position, &record),
         }
     }
     checker.measurements.add_held_back(run.scenario, &held_back);
+    if let Some(findings) = observed_findings {
+        checker.result = DeviceResult { findings, is_sampled_out: true, ..checker.result };
+    }
     checker.result
 }
 

@@ -28,12 +28,11 @@ pub(super) fn check_ending(
     knowledge: &[Knowledge],
 ) -> (Ending, Findings) {
     let run = values.run;
-    let to_survivor = |(device, (result, knowledge))| {
-        let result: &DeviceResult = result;
-        Some(Survivor { device, result, state: result.final_state.as_ref()?, knowledge })
+    let to_survivor = |device: usize| {
+        let result = &devices[device];
+        Some(Survivor { device, result, state: result.final_state.as_ref()?, knowledge: &knowledge[device] })
     };
-    let survivors: Vec<Survivor> =
-        devices.iter().zip(knowledge).enumerate().filter_map(to_survivor).collect();
+    let survivors: Vec<Survivor> = (0..devices.len()).filter_map(to_survivor).collect();
     let mut surviving = run.entries.create_empty_set();
     survivors.iter().for_each(|survivor| surviving.union_with(&survivor.state.shown));
     let is_transaction = |entry: &usize| !run.entries.get(*entry as u32).is_repair();
@@ -42,6 +41,7 @@ pub(super) fn check_ending(
 
     let mut ending = Ending {
         live_device_count: survivors.len(),
+        unobserved_device_count: devices.iter().filter(|device| device.is_sampled_out).count(),
         lost_transaction_count: transactions.difference_count(&surviving),
         open_join_count: survivors.iter().map(|survivor| survivor.state.open_joins.len()).sum(),
         ..Ending::default()
@@ -74,7 +74,7 @@ pub(super) fn check_ending(
         std::iter::once(*archive)
             .chain(survivors.iter().filter(|survivor| survivor.device != archive.device).filter(is_settled))
             .collect()
-    } else if is_quiescent(&survivors) {
+    } else if ending.unobserved_device_count == 0 && is_quiescent(&survivors) {
         let all: Vec<&Survivor> = survivors.iter().collect();
         let held_boards: FixedBitSet = survivors
             .iter()
@@ -104,10 +104,11 @@ pub(super) fn check_ending(
 /// Whether all devices have exchanged all that they have, and none wrote a repair for the longest delay.
 fn is_quiescent(survivors: &[Survivor]) -> bool {
     let last_change_at = survivors.iter().map(|survivor| survivor.result.last_change_at).fold(0.0, f64::max);
-    survivors.iter().all(|survivor| {
-        survivor.knowledge.last_exchange_at > last_change_at + MAX_REPAIR_DELAY_S
-            && survivor.knowledge.entries == survivors[0].knowledge.entries
-    })
+    !survivors.is_empty()
+        && survivors.iter().all(|survivor| {
+            survivor.knowledge.last_exchange_at > last_change_at + MAX_REPAIR_DELAY_S
+                && survivor.knowledge.entries == survivors[0].knowledge.entries
+        })
 }
 
 /// Checks the first detailed read of each board among `survivors`.

@@ -71,6 +71,7 @@ impl<'a> Timeline<'a> {
             RecordKind::Traffic(traffic) => check_index("link", traffic.link, scenario.links.len()),
             RecordKind::CatchUp(catch_up) => check_index("link", catch_up.link, scenario.links.len()),
             RecordKind::Backup
+            | RecordKind::StopObserving
             | RecordKind::Identity(_)
             | RecordKind::Downtime { .. }
             | RecordKind::HeldBack { .. } => Ok(()),

@@ -38,10 +38,10 @@ impl ValueChecker<'_> {
         };
         let findings = detailed.par_iter().map(check_detailed).reduce(Findings::default, Findings::merge);
 
-        let is_comparable = |board: usize| {
-            !self.logs.uncertain_boards.contains(board)
-                && !self.logs.items_by_board[board].iter().any(|&item| self.build_model(item).needs_repair())
+        let is_stable = |&item: &u32| {
+            !self.logs.uncertain_items.contains(item as usize) && !self.build_model(item).needs_repair()
         };
+        let is_comparable = |board: usize| self.logs.items_by_board[board].iter().all(is_stable);
         let comparable_boards: Vec<bool> =
             (0..self.run.scenario.boards.len()).into_par_iter().map(is_comparable).collect();
         let observations = devices.iter().flat_map(|device| &device.observations);

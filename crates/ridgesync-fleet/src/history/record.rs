@@ -21,18 +21,37 @@ pub(crate) struct Record {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum RecordKind {
-    Change { replaced_boards: Vec<usize>, removed_boards: Vec<usize> },
+    Change {
+        replaced_boards: Vec<usize>,
+        removed_boards: Vec<usize>,
+    },
     Commit(Commit),
-    Join { board: usize },
-    Leave { board: usize },
+    Join {
+        board: usize,
+    },
+    Leave {
+        board: usize,
+    },
     Backup,
     Identity(DeviceId),
-    Restart { disk: Disk, active_boards: Vec<usize> },
-    Downtime { duration_s: f64 },
-    Read { boards: Vec<BoardRead>, is_final: bool },
-    HeldBack { count: u64 },
+    Restart {
+        disk: Disk,
+        active_boards: Vec<usize>,
+    },
+    Downtime {
+        duration_s: f64,
+    },
+    Read {
+        boards: Vec<BoardRead>,
+        is_final: bool,
+    },
+    HeldBack {
+        count: u64,
+    },
     Traffic(Traffic),
     CatchUp(CatchUp),
+    /// From here on, the history has no changes, cuts or reads.
+    StopObserving,
 }
 
 /// A scripted transaction as it was sent, and the answer.

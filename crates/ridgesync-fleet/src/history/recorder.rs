@@ -42,12 +42,13 @@ pub struct Recorder {
     device: usize,
     encoder: SegmentEncoder,
     held_back_count: u64,
+    is_observing: bool,
 }
 
 impl Recorder {
     /// An empty history for the device with index `device`.
     pub fn new(catalog: Arc<Catalog>, device: usize) -> Self {
-        Self { catalog, device, encoder: SegmentEncoder::default(), held_back_count: 0 }
+        Self { catalog, device, encoder: SegmentEncoder::default(), held_back_count: 0, is_observing: true }
     }
 
     /// One event of the change stream. `cut`, the whole visible cut, matters only with `replaced_boards`.
@@ -59,7 +60,8 @@ impl Recorder {
         removed_boards: &[usize],
         cut: &DotSet,
     ) {
-        if !(transactions.is_empty() && replaced_boards.is_empty() && removed_boards.is_empty()) {
+        let is_empty = transactions.is_empty() && replaced_boards.is_empty() && removed_boards.is_empty();
+        if self.is_observing && !is_empty {
             let kind = RecordKind::Change {
                 replaced_boards: replaced_boards.into(),
                 removed_boards: removed_boards.into(),
@@ -158,17 +160,28 @@ impl Recorder {
         self.push_kind(at, RecordKind::CatchUp(catch_up));
     }
 
+    /// Bounds the history by sampling: from now on only commits, faults and measurements are recorded.
+    ///
+    /// The device is no longer checked, and its later transactions seem to follow fewer than they do. That
+    /// can hide a violation, but not cause one. Keep observing archives.
+    pub fn stop_observing(&mut self, at: f64) {
+        self.push_kind(at, RecordKind::StopObserving);
+        self.is_observing = false;
+    }
+
     /// The records since the last call.
     pub fn take_segment(&mut self) -> Segment {
         std::mem::take(&mut self.encoder).finish(self.device)
     }
 
     fn push_kind(&mut self, at: f64, kind: RecordKind) {
-        self.encoder.push_record(at, &kind, &[], &[]);
+        if self.is_observing || !matches!(kind, RecordKind::Read { .. }) {
+            self.encoder.push_record(at, &kind, &[], &[]);
+        }
     }
 
     fn restrict_cut(&self, cut: &DotSet, boards: &[usize]) -> Vec<Dot> {
-        if boards.is_empty() {
+        if boards.is_empty() || !self.is_observing {
             return Vec::new();
         }
         cut.last_dots().filter(|dot| self.catalog.might_write(dot.writer, boards)).collect()

@@ -94,7 +94,9 @@ pub struct Ending {
     pub open_join_count: usize,
     /// Devices with a final read.
     pub live_device_count: usize,
-    /// Those that all repairs had time to reach, so that their boards must be equal.
+    /// Devices whose history was cut short by sampling. They do not count as live.
+    pub unobserved_device_count: usize,
+    /// Live devices that all repairs had time to reach, so that their boards must be equal.
     pub settled_device_count: usize,
     /// Final boards that differ from another device's with the same transactions, settled or not.
     pub differing_board_count: u64,
@@ -211,7 +213,10 @@ impl Report {
         vec![
             (
                 "Violations",
-                format!("{} ({} board reads verified)", self.violation_count, self.board_read_count),
+                format!(
+                    "{} ({} board reads verified, {} devices unobserved)",
+                    self.violation_count, self.board_read_count, ending.unobserved_device_count
+                ),
             ),
             (
                 "Undelivered",

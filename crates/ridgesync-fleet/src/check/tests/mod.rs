@@ -34,6 +34,13 @@ fn a_correct_engine_passes() {
 }
 
 #[test]
+fn sampling_causes_no_violation_and_is_reported() {
+    let reports = check_seeds(Defect::SamplesHistory, 100);
+    assert!(reports.iter().any(|report| report.ending.unobserved_device_count > 0));
+    reports.iter().for_each(|report| assert!(report.ensure_success().is_ok(), "{report}"));
+}
+
+#[test]
 fn each_defect_violates_its_promise() {
     let cases = [
         (Defect::DropsLastOperation, Promise::Atomic, "disagree about"),

@@ -41,6 +41,8 @@ pub enum Defect {
     NeverActivates,
     /// Only archives receive.
     NeverDownloads,
+    /// No defect of the engine: the recorders of odd tablets stop observing at their first join.
+    SamplesHistory,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -238,6 +240,9 @@ impl<'a> ModelFleet<'a> {
         let ModelDevice { disk, recorder, .. } = &mut self.devices[device];
         disk.joining_boards.extend((!disk.active_boards.contains(&board)).then_some(board));
         recorder.record_join(self.now, board);
+        if self.defect == Defect::SamplesHistory && device % 2 == 1 {
+            recorder.stop_observing(self.now);
+        }
     }
 
     fn leave(&mut self, device: usize, board: usize) {
