@@ -1,3 +1,112 @@
-//! The `ridgesync` command.
+//! The `ridgesync` command: runs a device, and works with a running one through its local API.
 
-fn main() {}
+mod client;
+mod commands;
+mod directory;
+mod input;
+mod interchange;
+mod output;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+use ridgesync_fleet::command::FleetCommand;
+use serde_json::json;
+
+use crate::client::WithClient;
+use crate::commands::{board, enrollment, item, node, notice, status, sync, transaction, watch};
+use crate::interchange::{export, import};
+
+/// Peer-to-peer sync of task and supply boards, with atomic, causally ordered transactions
+#[derive(Parser)]
+#[command(name = "ridgesync", version, max_term_width = 110)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Create a fleet: its certificate authority and device register
+    Init(enrollment::FleetArguments),
+    /// Create a device's identity in an empty data directory
+    Enroll(enrollment::EnrollArguments),
+    /// Run a device until SIGTERM or Ctrl-C
+    Node(node::NodeArguments),
+    /// List, create, show, join and leave boards
+    Board(WithClient<board::BoardArguments>),
+    /// Show, create, edit and delete tasks and supplies
+    Item(WithClient<item::ItemArguments>),
+    /// Move a task to another board and draw supplies, in one transaction
+    Move(WithClient<transaction::MoveArguments>),
+    /// Commit a transaction that is written as JSON
+    Commit(WithClient<transaction::CommitArguments>),
+    /// Print each change to this device's boards as it happens
+    Watch(WithClient<watch::WatchArguments>),
+    /// Exchange changes with another device once
+    Sync(WithClient<sync::SyncArguments>),
+    /// Show where this device's edits are, whom it has met, what it waits for and what uses its disk
+    Status(WithClient<status::StatusArguments>),
+    /// List superseded moves and counts below zero
+    Conflicts(WithClient<board::ConflictsArguments>),
+    /// Load boards from a CSV or JSON Lines file
+    Import(WithClient<import::ImportArguments>),
+    /// Write boards as CSV or JSON Lines
+    Export(WithClient<export::ExportArguments>),
+    /// Print the address of the web console, with the API token in it
+    Console(client::ClientOptions),
+    /// Drop the history that an archive stores, to free disk space
+    Compact(client::ClientOptions),
+    /// List the devices of a fleet
+    Devices(enrollment::FleetArguments),
+    /// Exclude a lost device from the fleet, permanently
+    Revoke(WithClient<notice::RevokeArguments>),
+    /// Declare transactions lost, so that those waiting for them can be shown
+    WriteOff(WithClient<notice::WriteOffArguments>),
+    /// Generate, run, simulate and check scenarios of a whole fleet
+    #[command(subcommand)]
+    Fleet(FleetCommand),
+}
+
+fn main() -> ExitCode {
+    match run_command(Arguments::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<output::ClosedPipe>() => ExitCode::SUCCESS,
+        Err(error) => {
+            let advice = client::get_advice(&error).map(|advice| format!("\n{advice}")).unwrap_or_default();
+            let _ =
+                writeln!(io::stderr(), "error: {}{advice}", output::escape_controls(&format!("{error:#}")));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Init(arguments) => enrollment::init_fleet(arguments),
+        Command::Enroll(arguments) => enrollment::enroll_device(arguments),
+        Command::Node(arguments) => node::run_node(arguments),
+        Command::Board(arguments) => arguments.run(board::run_board_command),
+        Command::Item(arguments) => arguments.run(item::run_item_command),
+        Command::Move(arguments) => arguments.run(transaction::move_task),
+        Command::Commit(arguments) => arguments.run(transaction::commit_file),
+        Command::Watch(arguments) => arguments.run(watch::watch_changes),
+        Command::Sync(arguments) => arguments.run(sync::sync_with_peer),
+        Command::Status(arguments) => arguments.run(status::print_status),
+        Command::Conflicts(arguments) => arguments.run(board::list_conflicts),
+        Command::Import(arguments) => arguments.run(import::import_file),
+        Command::Export(arguments) => arguments.run(export::export_boards),
+        Command::Console(options) => options.run(|client, output| {
+            // A stopped node or a wrong token is easier to explain here than in the browser.
+            client.list_sessions()?;
+            output.print(&json!({ "url": client.console_url() }), || client.console_url())
+        }),
+        Command::Compact(options) => options.run(status::compact_history),
+        Command::Devices(arguments) => enrollment::list_devices(arguments),
+        Command::Revoke(arguments) => arguments.run(notice::revoke_device),
+        Command::WriteOff(arguments) => arguments.run(notice::write_off_transactions),
+        Command::Fleet(command) => ridgesync_fleet::command::run_command(command),
+    }
+}

@@ -1,0 +1,84 @@
+//! The connection to a running node, and advice for its errors.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use ridgesync::http::client::{Client, ClientError};
+
+use crate::output::Output;
+
+/// A command's own arguments, and the options of every command that uses the local API.
+#[derive(clap::Args)]
+pub struct WithClient<A: clap::Args> {
+    #[command(flatten)]
+    arguments: A,
+    #[command(flatten)]
+    options: ClientOptions,
+}
+
+/// How to reach the node, and how to print its answers.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Common options")]
+pub struct ClientOptions {
+    /// The data directory of a running node, which holds its API address and token
+    #[arg(long = "data-dir", value_name = "DIR", global = true, env = "RIDGESYNC_DATA_DIR")]
+    data_directory: Option<PathBuf>,
+    /// The node's API address, instead of the one in the data directory
+    #[arg(long = "api", value_name = "HOST:PORT", global = true, env = "RIDGESYNC_API")]
+    api_address: Option<String>,
+    /// The API token, instead of the one in the data directory; needs --api
+    #[arg(long, global = true, env = "RIDGESYNC_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    #[command(flatten)]
+    output: Output,
+}
+
+impl<A: clap::Args> WithClient<A> {
+    /// Runs `command` with its arguments and a client.
+    pub fn run(self, command: impl FnOnce(A, &Client, Output) -> Result<()>) -> Result<()> {
+        self.options.run(|client, output| command(self.arguments, client, output))
+    }
+}
+
+impl ClientOptions {
+    /// Runs `command` with a client.
+    pub fn run(self, command: impl FnOnce(&Client, Output) -> Result<()>) -> Result<()> {
+        let client = match (&self.api_address, &self.token, &self.data_directory) {
+            (Some(address), Some(token), _) => Client::new(address, token.trim()),
+            (Some(address), None, Some(directory)) => {
+                Client::new(address, &ridgesync::read_api_token(directory)?)
+            }
+            (None, _, Some(directory)) => Client::from_data_directory(directory)?,
+            (_, _, None) => bail!(
+                "no device is selected. Pass --data-dir DIR or set RIDGESYNC_DATA_DIR, or pass both --api and --token"
+            ),
+        };
+        command(&client, self.output)
+    }
+}
+
+/// Says what to do next about an error of the local API.
+pub fn get_advice(error: &anyhow::Error) -> Option<&'static str> {
+    let error = error.downcast_ref::<ClientError>()?;
+    if matches!(error, ClientError::Transport { .. } | ClientError::DataDirectory { .. }) {
+        return Some("Check that the node is running. `ridgesync node --data-dir DIR` starts it.");
+    }
+    Some(match error.code()? {
+        "board_not_replicated" => "Join the board with `ridgesync board join BOARD`, then sync.",
+        "board_joining" => "Sync with a device that stores the board: `ridgesync sync HOST:PORT`.",
+        "item_not_found" => "`ridgesync board show BOARD` lists the items of a board.",
+        "item_exists" => "Choose another id, or edit the item with `ridgesync item set`.",
+        "wrong_item_kind" => "Only tasks move, and only supplies have counters.",
+        "unauthorized" => {
+            "Check that --api and the token belong to the same device, and that its node is running."
+        }
+        "storage_full" => "Free disk space, or run `ridgesync compact`. Then repeat the command.",
+        "peer_unreachable" => "Check the link, and that the address is the peer's --listen address.",
+        "peer_rejected" => {
+            "Check that the address is the peer's --listen address, and that both devices are in \
+                            `ridgesync devices` and not revoked."
+        }
+        "cursor_expired" => "Read the boards again, and watch without --after.",
+        _ => return None,
+    })
+}

@@ -1,0 +1,175 @@
+//! `ridgesync board` and `ridgesync conflicts`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use ridgesync::core::items::Value;
+use ridgesync::core::{BoardId, BoardStatus};
+use ridgesync::http::client::Client;
+use ridgesync::http::types::{BoardContent, ConflictKind, Item, ReadRequest};
+use serde_json::json;
+
+use crate::directory::{Directory, format_state};
+use crate::output::{Output, escape_controls, format_list, format_table};
+
+#[derive(clap::Args)]
+pub struct BoardArguments {
+    #[command(subcommand)]
+    command: BoardCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum BoardCommand {
+    /// List the boards that this device knows of
+    List {
+        /// Only the boards whose name contains this text, in any letter case
+        search: Option<String>,
+        /// Only the boards that this device stores or is joining
+        #[arg(long)]
+        joined: bool,
+    },
+    /// Create a board, which this device stores at once
+    Create {
+        /// The board's name
+        name: String,
+        /// Create the board even if another has this name
+        #[arg(long)]
+        allow_duplicate: bool,
+    },
+    /// Show the tasks and supplies of boards, from one atomic snapshot
+    Show(BoardReferences),
+    /// Start storing boards. Their data arrives with the next sync
+    Join(BoardReferences),
+    /// Stop storing boards. Edits made here still reach the other devices
+    Leave(BoardReferences),
+}
+
+#[derive(clap::Args)]
+struct BoardReferences {
+    /// Board names or ids
+    #[arg(value_name = "BOARD", required = true)]
+    references: Vec<String>,
+}
+
+#[derive(clap::Args)]
+pub struct ConflictsArguments {
+    /// A board name or id [default: all active boards]
+    board: Option<String>,
+}
+
+pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Output) -> Result<()> {
+    let directory = Directory::load(client)?;
+    let resolve_boards = |boards: BoardReferences, resolve: fn(&Directory, &str) -> Result<BoardId>| {
+        boards.references.iter().map(|reference| resolve(&directory, reference)).collect::<Result<Vec<_>>>()
+    };
+    match arguments.command {
+        BoardCommand::List { search, joined } => {
+            let ids = directory.search_boards(&search.unwrap_or_default());
+            let is_listed = |id: &BoardId| !joined || directory.get_state(*id) != BoardStatus::Absent;
+            print_boards(&directory, ids.into_iter().filter(is_listed).collect(), output)
+        }
+        BoardCommand::Create { name, allow_duplicate } => {
+            ensure!(
+                allow_duplicate || directory.get_ids_by_name(&name).is_empty(),
+                "a board named {name:?} exists. Join it with `ridgesync board join`, choose another name, or pass \
+                 --allow-duplicate"
+            );
+            let id = client.create_board(&name)?.to_string();
+            output.print(&json!({ "id": id }), || format!("Created board {name:?} with id {id}."))
+        }
+        BoardCommand::Show(boards) => {
+            let ids = resolve_boards(boards, Directory::resolve_active_board)?;
+            let snapshot =
+                client.read(&ReadRequest { boards: Some(ids.clone()), ..ReadRequest::default() })?;
+            output.print(&snapshot, || {
+                let format = |id: &BoardId| format_board(&directory.get_name(*id), *id, &snapshot.boards[id]);
+                ids.iter().map(format).collect::<Vec<_>>().join("\n\n")
+            })
+        }
+        BoardCommand::Join(boards) => {
+            let ids = resolve_boards(boards, Directory::resolve_board)?;
+            client.change_replica_set(&ids, &[])?;
+            print_boards(&Directory::load(client)?, ids, output)
+        }
+        BoardCommand::Leave(boards) => {
+            let ids = resolve_boards(boards, Directory::resolve_board)?;
+            client.change_replica_set(&[], &ids)?;
+            print_boards(&Directory::load(client)?, ids, output)
+        }
+    }
+}
+
+pub fn list_conflicts(arguments: ConflictsArguments, client: &Client, output: Output) -> Result<()> {
+    let directory = Directory::load(client)?;
+    let board = arguments.board.map(|board| directory.resolve_active_board(&board)).transpose()?;
+    let conflicts = client.list_conflicts(board)?;
+    let describe_location = |board: Option<BoardId>| match board {
+        Some(id) => format!("the move to {:?}", directory.get_name(id)),
+        None => "the delete".to_owned(),
+    };
+    output.print(&json!({ "conflicts": conflicts }), || {
+        let rows = conflicts.iter().map(|conflict| {
+            let description = match &conflict.kind {
+                ConflictKind::NegativeCount { counter, value } => {
+                    format!("{counter} is {value}, which is below zero")
+                }
+                ConflictKind::SupersededMove { superseded_to, winner } => {
+                    format!(
+                        "{} was superseded by {}",
+                        describe_location(Some(*superseded_to)),
+                        describe_location(*winner)
+                    )
+                }
+            };
+            [directory.get_name(conflict.board), conflict.item.clone(), description]
+        });
+        format_list(["BOARD", "ITEM", "CONFLICT"], rows, "No conflicts.")
+    })
+}
+
+/// Formats text without quotes, and other values as JSON.
+pub fn format_value(value: &Value) -> String {
+    match value {
+        Value::Text(text) => text.clone(),
+        other => json!(other).to_string(),
+    }
+}
+
+fn print_boards(directory: &Directory, mut ids: Vec<BoardId>, output: Output) -> Result<()> {
+    ids.sort_by_cached_key(|&id| (directory.get_name(id), id));
+    ids.dedup();
+    let boards: Vec<_> = ids.into_iter().map(|id| directory.get_summary(id)).collect();
+    output.print(&BTreeMap::from([("boards", &boards)]), || {
+        let rows = boards.iter().map(|board| {
+            let name = board.name.clone().unwrap_or_else(|| "(name not received yet)".to_owned());
+            [board.id.to_string(), format_state(board.state).to_owned(), name]
+        });
+        let empty_text = "No boards. `ridgesync sync` brings other devices' boards, and `ridgesync board create` makes one.";
+        format_list(["ID", "STATE", "NAME"], rows, empty_text)
+    })
+}
+
+fn format_board(name: &str, id: BoardId, content: &BoardContent) -> String {
+    let (tasks, supplies): (Vec<_>, Vec<_>) =
+        content.items.iter().partition(|(_, item)| item.counters.is_empty());
+    let tables = [("TASK", tasks), ("SUPPLY", supplies)].into_iter().filter(|(_, items)| !items.is_empty());
+    let tables: Vec<_> = tables.map(|(kind, items)| format_items(kind, &items)).collect();
+    let body = if tables.is_empty() { "No items.".to_owned() } else { tables.join("\n\n") };
+    format!("{} ({id})\n{body}", escape_controls(name))
+}
+
+/// One column per counter and field that any of `items` has, with `title` and `name` first among the fields.
+fn format_items(kind: &str, items: &[(&String, &Item)]) -> String {
+    let counters: BTreeSet<_> = items.iter().flat_map(|(_, item)| item.counters.keys()).collect();
+    let fields: BTreeSet<_> = items.iter().flat_map(|(_, item)| item.fields.keys()).collect();
+    let mut fields = Vec::from_iter(fields);
+    fields.sort_by_key(|name| !matches!(name.as_str(), "title" | "name"));
+    let header =
+        [kind.to_owned()].into_iter().chain(counters.iter().chain(&fields).map(|&name| name.clone()));
+    let rows = items.iter().map(|(id, item)| {
+        let counts = counters.iter().map(|&name| item.counters.get(name).map(i64::to_string));
+        let values = fields.iter().map(|&name| item.fields.get(name).map(format_value));
+        [(*id).clone()].into_iter().chain(counts.chain(values).map(Option::unwrap_or_default)).collect()
+    });
+    format_table([header.collect::<Vec<_>>()].into_iter().chain(rows))
+}

@@ -1,0 +1,145 @@
+//! `ridgesync item`: one item at a time.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result};
+use ridgesync::core::items::{Operation, Value};
+use ridgesync::http::client::Client;
+use ridgesync::http::types::ItemDetail;
+
+use super::board::format_value;
+use super::transaction::{CommitOptions, DEFAULT_COUNTER};
+use crate::directory::Directory;
+use crate::output::{Output, format_table, format_time};
+
+#[derive(clap::Args)]
+pub struct ItemArguments {
+    #[command(subcommand)]
+    command: ItemCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum ItemCommand {
+    /// Show an item, and who changed it last
+    Show(ItemReference),
+    /// Create a task or, with --count, a supply
+    Create {
+        /// The new item's id
+        item: String,
+        /// Fields. A JSON number, boolean or quoted string has that type; anything else is text
+        #[arg(value_name = "NAME=VALUE", value_parser = parse_field)]
+        fields: Vec<(String, Value)>,
+        /// The board's name or id
+        #[arg(long)]
+        board: String,
+        /// The supply's initial count
+        #[arg(long, allow_negative_numbers = true)]
+        count: Option<i64>,
+        #[command(flatten)]
+        options: CommitOptions,
+    },
+    /// Set or remove fields of an item
+    Set {
+        #[command(flatten)]
+        reference: ItemReference,
+        /// Fields. A JSON number, boolean or quoted string has that type; anything else is text
+        #[arg(value_name = "NAME=VALUE", value_parser = parse_field, required_unless_present = "unset")]
+        fields: Vec<(String, Value)>,
+        /// Remove this field; may be repeated
+        #[arg(long, value_name = "NAME")]
+        unset: Vec<String>,
+        #[command(flatten)]
+        options: CommitOptions,
+    },
+    /// Add to a supply's count
+    Add {
+        #[command(flatten)]
+        reference: ItemReference,
+        /// The amount; a negative one draws
+        #[arg(allow_negative_numbers = true)]
+        delta: i64,
+        /// The counter's name
+        #[arg(long, value_name = "NAME", default_value = DEFAULT_COUNTER)]
+        counter: String,
+        #[command(flatten)]
+        options: CommitOptions,
+    },
+    /// Delete an item
+    Delete {
+        #[command(flatten)]
+        reference: ItemReference,
+        #[command(flatten)]
+        options: CommitOptions,
+    },
+}
+
+#[derive(clap::Args)]
+struct ItemReference {
+    /// The item's id
+    item: String,
+    /// The board's name or id [default: the only board that shows the item]
+    #[arg(long)]
+    board: Option<String>,
+}
+
+pub fn run_item_command(arguments: ItemArguments, client: &Client, output: Output) -> Result<()> {
+    let directory = Directory::load(client)?;
+    let locate_item = |ItemReference { item, board }| {
+        directory.locate_item(client, &item, board.as_deref(), "--board").map(|board| (board, item))
+    };
+    let (operation, options) = match arguments.command {
+        ItemCommand::Show(reference) => {
+            let (board, item) = locate_item(reference)?;
+            let detail = client.get_item(board, &item)?;
+            let mut json = serde_json::to_value(&detail)?;
+            json["board"] = board.to_string().into();
+            return output.print(&json, || format_item(&detail, directory.get_name(board)));
+        }
+        ItemCommand::Create { item, fields, board, count, options } => {
+            let board = directory.resolve_active_board(&board)?;
+            let counters = count.map(|count| (DEFAULT_COUNTER.to_owned(), count)).into_iter().collect();
+            (Operation::Create { board, item, fields: BTreeMap::from_iter(fields), counters }, options)
+        }
+        ItemCommand::Set { reference, fields, unset, options } => {
+            let (board, item) = locate_item(reference)?;
+            let removals = unset.into_iter().map(|name| (name, None));
+            let fields =
+                removals.chain(fields.into_iter().map(|(name, value)| (name, Some(value)))).collect();
+            (Operation::Set { board, item, fields }, options)
+        }
+        ItemCommand::Add { reference, delta, counter, options } => {
+            let (board, item) = locate_item(reference)?;
+            (Operation::Add { board, item, counter, delta }, options)
+        }
+        ItemCommand::Delete { reference, options } => {
+            let (board, item) = locate_item(reference)?;
+            (Operation::Delete { board, item }, options)
+        }
+    };
+    options.commit(&[operation], &directory, client, output)
+}
+
+/// A value gets a type other than text only if its JSON form is what was typed, so `007` and `1.10` stay text.
+pub fn parse_field(text: &str) -> Result<(String, Value)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE, such as status=done")?;
+    let is_exact = |typed: &Value| matches!(typed, Value::Text(_)) || format_value(typed) == value;
+    Ok((name.to_owned(), serde_json::from_str(value).ok().filter(is_exact).unwrap_or_else(|| value.into())))
+}
+
+fn format_item(detail: &ItemDetail, board_name: String) -> String {
+    let kind = if detail.item.counters.is_empty() { "Task" } else { "Supply" };
+    let last_change =
+        detail.last_change.as_ref().map_or("no longer in this device's history".to_owned(), |change| {
+            let device = change.device_name.clone().unwrap_or_else(|| format!("device {}", change.device.0));
+            format!(
+                "by {device} at {}, in transaction {}",
+                format_time(change.changed_at_s),
+                change.transaction
+            )
+        });
+    let rows = [(kind, detail.id.clone()), ("Board", board_name), ("Last change", last_change)];
+    let rows = rows.into_iter().map(|(label, text)| [label.to_owned(), text]);
+    let counters = detail.item.counters.iter().map(|(name, count)| [format!("  {name}"), count.to_string()]);
+    let fields = detail.item.fields.iter().map(|(name, value)| [format!("  {name}"), format_value(value)]);
+    format_table(rows.chain(counters).chain(fields))
+}

@@ -1,0 +1,11 @@
+//! One module per command or group of commands.
+
+pub mod board;
+pub mod enrollment;
+pub mod item;
+pub mod node;
+pub mod notice;
+pub mod status;
+pub mod sync;
+pub mod transaction;
+pub mod watch;

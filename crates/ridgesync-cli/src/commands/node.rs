@@ -1,0 +1,131 @@
+//! `ridgesync node`: runs a device and its local API.
+
+use std::io::{self, IsTerminal};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use clap::builder::FalseyValueParser;
+use ridgesync::http::ApiServer;
+use ridgesync::{Node, NodeConfig, PeerConfig};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::output::print_line;
+
+#[derive(clap::Args)]
+pub struct NodeArguments {
+    /// The data directory that `enroll` created
+    #[arg(long = "data-dir", value_name = "DIR", env = "RIDGESYNC_DATA_DIR")]
+    data_directory: PathBuf,
+    /// The address that peers connect to; port 0 picks a free port
+    #[arg(long, value_name = "HOST:PORT", env = "RIDGESYNC_LISTEN", default_value = "0.0.0.0:7420", value_parser = resolve_address)]
+    listen: SocketAddr,
+    /// The address of the local HTTP API and the console; port 0 picks a free port
+    #[arg(long, value_name = "HOST:PORT", env = "RIDGESYNC_API", default_value = "127.0.0.1:7421", value_parser = resolve_address)]
+    api: SocketAddr,
+    /// Keep a live session with this peer, with reconnects; may be repeated
+    #[arg(long = "peer", value_name = "HOST:PORT", env = "RIDGESYNC_PEER", value_delimiter = ',')]
+    peers: Vec<String>,
+    /// As --peer, but download only what this device's own boards need
+    #[arg(
+        long = "metered-peer",
+        value_name = "HOST:PORT",
+        env = "RIDGESYNC_METERED_PEER",
+        value_delimiter = ','
+    )]
+    metered_peers: Vec<String>,
+    /// Do not look for peers on the local network, and do not announce this device
+    #[arg(long, env = "RIDGESYNC_NO_DISCOVERY", value_parser = FalseyValueParser::new())]
+    no_discovery: bool,
+    /// On sessions that a peer opens, download only what this device's own boards need
+    #[arg(long, env = "RIDGESYNC_NO_RELAY_ON_ACCEPT", value_parser = FalseyValueParser::new())]
+    no_relay_on_accept: bool,
+    /// The most that this device stores for other devices' boards, in bytes or as in 64MiB [default: 256MiB]
+    #[arg(long, value_name = "BYTES", env = "RIDGESYNC_RELAY_BUDGET")]
+    relay_budget: Option<bytesize::ByteSize>,
+    /// How long archived history is kept for peers [default: 604800, which is 7 days]
+    #[arg(long, value_name = "SECONDS", env = "RIDGESYNC_RETENTION_S")]
+    retention_s: Option<u64>,
+    /// Added to the system clock, to correct it or to test a wrong one
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        env = "RIDGESYNC_CLOCK_OFFSET_S",
+        default_value_t = 0,
+        allow_negative_numbers = true
+    )]
+    clock_offset_s: i64,
+    /// What to log to standard error: error, warn, info, debug or trace, or TARGET=LEVEL pairs
+    #[arg(long, value_name = "FILTER", env = "RIDGESYNC_LOG", default_value = "warn,ridgesync=info")]
+    log: Targets,
+}
+
+pub fn run_node(arguments: NodeArguments) -> Result<()> {
+    let format =
+        tracing_subscriber::fmt::layer().with_writer(io::stderr).with_ansi(io::stderr().is_terminal());
+    // Reporting a failed write to standard error would panic when its reader has gone.
+    tracing_subscriber::registry().with(format.log_internal_errors(false)).with(arguments.log).init();
+
+    let mut config = NodeConfig::new(arguments.data_directory);
+    config.listen_address = arguments.listen;
+    config.peers.extend(arguments.peers.into_iter().map(PeerConfig::new));
+    config
+        .peers
+        .extend(arguments.metered_peers.into_iter().map(|address| PeerConfig { address, relay: false }));
+    config.is_discovery_enabled = !arguments.no_discovery;
+    config.relay_on_accept = !arguments.no_relay_on_accept;
+    config.relay_budget_bytes =
+        arguments.relay_budget.map_or(config.relay_budget_bytes, |size| size.as_u64());
+    config.retention_s = arguments.retention_s.unwrap_or(config.retention_s);
+    config.clock_offset_s = arguments.clock_offset_s;
+
+    ridgesync::build_runtime()?.block_on(async {
+        let stop_signal = listen_for_stop_signal()?;
+        let node = Node::start(config).await?;
+        let served = serve_api(&node, arguments.api, stop_signal).await;
+        node.shutdown().await?;
+        served
+    })
+}
+
+/// Prints the ready line, and serves until `stop_signal` or a fatal failure of the node.
+async fn serve_api(node: &Node, address: SocketAddr, stop_signal: impl Future<Output = ()>) -> Result<()> {
+    let server = ApiServer::start(node.clone(), address)
+        .await
+        .with_context(|| format!("cannot serve the API on --api {address} (port 0 picks a free port)"))?;
+    let ready_line = format!(r#"{{"listen":"{}","api":"{}"}}"#, node.listen_address(), server.address());
+    if let Err(error) = print_line(&ready_line) {
+        tracing::warn!("the ready line {ready_line} was not printed: {error:#}");
+    }
+    tokio::select! {
+        () = stop_signal => tracing::info!("stopping on a signal"),
+        () = node.wait_for_shutdown() => {}
+    }
+    server.stop().await;
+    Ok(())
+}
+
+/// Installs the handlers at once, so that a signal during start-up also gives a clean stop.
+#[cfg(unix)]
+fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
+    use tokio::signal::unix::{SignalKind, signal};
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+#[cfg(not(unix))]
+fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
+    let mut interrupt = tokio::signal::windows::ctrl_c()?;
+    Ok(async move { drop(interrupt.recv().await) })
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    let address = text.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    address.context("expected HOST:PORT with a host of this machine, such as 127.0.0.1:0")
+}

@@ -1,0 +1,74 @@
+//! `ridgesync sync`: one meeting, with a progress bar.
+
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use indicatif::{DecimalBytes, ProgressBar};
+use ridgesync::SessionKind;
+use ridgesync::http::client::Client;
+
+use crate::output::{Output, create_progress_bar, escape_controls, format_count};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct SyncArguments {
+    /// The peer's --listen address
+    #[arg(value_name = "HOST:PORT")]
+    address: String,
+    /// Download only what this device's own boards need, as on a metered link
+    #[arg(long, env = "RIDGESYNC_NO_RELAY", value_parser = clap::builder::FalseyValueParser::new())]
+    no_relay: bool,
+}
+
+pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output) -> Result<()> {
+    let report = thread::scope(|scope| {
+        let (done_sender, done_receiver) = mpsc::channel::<()>();
+        scope.spawn(move || {
+            let progress = create_progress_bar("connecting", 1);
+            while !progress.is_hidden()
+                && done_receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout)
+            {
+                update_progress(&progress, client);
+            }
+        });
+        let report = client.sync(&arguments.address, !arguments.no_relay);
+        drop(done_sender);
+        report
+    })?;
+    output.print(&report, || {
+        format!(
+            "{} with {} in {:.1} s: sent {} ({}), received {} ({}).",
+            if report.complete { "Synced" } else { "Partly synced" },
+            escape_controls(&report.peer_name),
+            report.duration_ms as f64 / 1000.0,
+            format_count(report.entries_sent, "transaction"),
+            DecimalBytes(report.bytes_sent),
+            format_count(report.entries_received, "transaction"),
+            DecimalBytes(report.bytes_received),
+        )
+    })?;
+    ensure!(
+        report.complete,
+        "the sync ended early: {}. What has arrived is saved, and the next sync continues from there",
+        report.error.as_deref().unwrap_or("the link was cut")
+    );
+    Ok(())
+}
+
+/// Shows the newest meeting. A failed poll is skipped, because the sync request reports the node's errors.
+fn update_progress(progress: &ProgressBar, client: &Client) {
+    let meetings =
+        client.list_sessions().into_iter().flatten().filter(|session| session.kind == SessionKind::Sync);
+    let Some(session) = meetings.min_by_key(|session| session.duration_ms) else { return };
+    progress.set_length(session.expected_entries.max(session.entries_received).max(1));
+    progress.set_position(session.entries_received);
+    progress.set_message(format!(
+        "{} in, {} out{}",
+        DecimalBytes(session.bytes_received),
+        DecimalBytes(session.bytes_sent),
+        if session.is_current { ", own boards are current" } else { "" },
+    ));
+}

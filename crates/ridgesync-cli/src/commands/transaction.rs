@@ -1,0 +1,166 @@
+//! `ridgesync move` and `ridgesync commit`: transactions of several operations.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, bail, ensure};
+use ridgesync::core::items::{Operation, Value};
+use ridgesync::http::client::{Client, ClientError};
+use serde_json::json;
+
+use super::item::parse_field;
+use crate::directory::Directory;
+use crate::input::read_input;
+use crate::output::{Output, escape_controls};
+
+/// The counter that commands use unless told otherwise.
+pub const DEFAULT_COUNTER: &str = "count";
+
+/// The options of every command that commits.
+#[derive(clap::Args)]
+pub struct CommitOptions {
+    /// Makes a retry safe: a second commit with this id writes nothing
+    #[arg(long, value_name = "ID")]
+    request_id: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  ridgesync move t-101 --to \"Division B tasks\" --draw hose=2")]
+pub struct MoveArguments {
+    /// The task's id
+    task: String,
+    /// The board that the task moves to
+    #[arg(long, value_name = "BOARD")]
+    to: String,
+    /// The board that the task is on [default: the only board that shows it]
+    #[arg(long, value_name = "BOARD")]
+    from: Option<String>,
+    /// Take this amount from a supply's count; may be repeated
+    #[arg(long = "draw", value_name = "SUPPLY=AMOUNT", value_parser = parse_draw)]
+    draws: Vec<(String, i64)>,
+    /// The board of the supplies [default: the only board that shows each]
+    #[arg(long, value_name = "BOARD", requires = "draws")]
+    supply_board: Option<String>,
+    /// The counter to draw from
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_COUNTER)]
+    counter: String,
+    /// Also set this field of the task; may be repeated
+    #[arg(long = "set", value_name = "NAME=VALUE", value_parser = parse_field)]
+    fields: Vec<(String, Value)>,
+    #[command(flatten)]
+    options: CommitOptions,
+}
+
+#[derive(clap::Args)]
+pub struct CommitArguments {
+    /// A file, or - for standard input, with an array of operations or the API's {"ops":[...]}. Boards may be named
+    file: PathBuf,
+    #[command(flatten)]
+    options: CommitOptions,
+}
+
+impl CommitOptions {
+    /// Commits `operations` as one transaction, and prints them with its id.
+    pub fn commit(
+        self,
+        operations: &[Operation],
+        directory: &Directory,
+        client: &Client,
+        output: Output,
+    ) -> Result<()> {
+        let id = match client.commit(operations, self.request_id.as_deref()) {
+            Err(error @ ClientError::Transport { .. }) => {
+                return Err(error)
+                    .context("the transaction may or may not be saved, so check before repeating it");
+            }
+            result => result?.to_string(),
+        };
+        output.print(&json!({ "id": id }), || {
+            let lines =
+                operations.iter().map(|operation| escape_controls(&describe_operation(operation, directory)));
+            lines.fold(format!("Saved transaction {id}:"), |text, line| text + "\n  " + &line)
+        })
+    }
+}
+
+pub fn move_task(arguments: MoveArguments, client: &Client, output: Output) -> Result<()> {
+    let MoveArguments { task, to, from, draws, supply_board, counter, fields, options } = arguments;
+    let directory = Directory::load(client)?;
+    let to = directory.resolve_active_board(&to)?;
+    let board = directory.locate_item(client, &task, from.as_deref(), "--from")?;
+    // Repeating the command would otherwise draw the supplies twice.
+    ensure!(
+        board != to || options.request_id.is_some(),
+        "task {task:?} is already on {:?}. To draw a supply without a move, use `ridgesync item add`",
+        directory.get_name(to)
+    );
+    let mut operations = vec![Operation::Move { board, item: task.clone(), to }];
+    if !fields.is_empty() {
+        let fields = fields.into_iter().map(|(name, value)| (name, Some(value))).collect();
+        operations.push(Operation::Set { board: to, item: task, fields });
+    }
+    for (item, amount) in draws {
+        let board = directory.locate_item(client, &item, supply_board.as_deref(), "--supply-board")?;
+        let counters = client.get_item(board, &item)?.item.counters;
+        ensure!(
+            counters.is_empty() || counters.contains_key(&counter),
+            "supply {item:?} has no counter {counter:?}. Choose one of {:?} with --counter",
+            counters.keys()
+        );
+        operations.push(Operation::Add { board, item, counter: counter.clone(), delta: -amount });
+    }
+    options.commit(&operations, &directory, client, output)
+}
+
+pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Output) -> Result<()> {
+    #[derive(serde::Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct Request {
+        ops: Vec<serde_json::Map<String, serde_json::Value>>,
+        request_id: Option<String>,
+    }
+    let bytes = read_input(&arguments.file)?;
+    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
+    if has_errors {
+        bail!("{} is not {} text. Save it as UTF-8", arguments.file.display(), encoding.name());
+    }
+    let request = if text.trim_start().starts_with('[') {
+        serde_json::from_str(&text).map(|ops| Request { ops, request_id: None })
+    } else {
+        serde_json::from_str(&text)
+    };
+    let request =
+        request.with_context(|| format!("{} is not a JSON transaction", arguments.file.display()))?;
+
+    let directory = Directory::load(client)?;
+    let parse_operation = |mut operation: serde_json::Map<_, _>| -> Result<Operation> {
+        for key in ["board", "to"] {
+            if let Some(serde_json::Value::String(reference)) = operation.get_mut(key) {
+                *reference = directory.resolve_board(reference)?.to_string();
+            }
+        }
+        Ok(serde_json::from_value(operation.into())?)
+    };
+    let operations = (request.ops.into_iter().enumerate())
+        .map(|(index, operation)| parse_operation(operation).with_context(|| format!("ops[{index}]")))
+        .collect::<Result<Vec<_>>>()?;
+    arguments.options.request_id = arguments.options.request_id.or(request.request_id);
+    arguments.options.commit(&operations, &directory, client, output)
+}
+
+fn parse_draw(text: &str) -> Result<(String, i64)> {
+    let draw = text.rsplit_once('=').and_then(|(item, amount)| Some((item.to_owned(), amount.parse().ok()?)));
+    draw.filter(|(_, amount)| *amount > 0)
+        .context("expected SUPPLY=AMOUNT with a positive whole amount, such as hose=2")
+}
+
+fn describe_operation(operation: &Operation, directory: &Directory) -> String {
+    let (board, item) = operation.target();
+    let board = directory.get_name(board);
+    match operation {
+        Operation::Create { .. } => format!("create {item} on {board:?}"),
+        Operation::Set { fields, .. } => format!("set {} of {item} on {board:?}", json!(fields)),
+        Operation::Add { counter, delta, .. } => format!("add {delta} to {counter} of {item} on {board:?}"),
+        Operation::Move { to, .. } => format!("move {item} from {board:?} to {:?}", directory.get_name(*to)),
+        Operation::Delete { .. } => format!("delete {item} from {board:?}"),
+    }
+}

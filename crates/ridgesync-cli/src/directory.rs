@@ -1,0 +1,170 @@
+//! Finds boards by name or id, and items by id.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Result, bail};
+use rayon::prelude::*;
+use ridgesync::core::{BoardId, BoardStatus};
+use ridgesync::http::client::Client;
+use ridgesync::http::types::BoardInfo;
+
+/// The most candidates that an error message lists.
+const MAX_LISTED_COUNT: usize = 10;
+
+/// The boards that a device knows of.
+pub struct Directory {
+    boards: BTreeMap<BoardId, BoardInfo>,
+    ids_by_name: HashMap<String, Vec<BoardId>>,
+}
+
+impl Directory {
+    /// Asks the node for its boards.
+    pub fn load(client: &Client) -> Result<Self> {
+        let boards: BTreeMap<_, _> =
+            client.list_boards()?.into_iter().map(|board| (board.id, board)).collect();
+        let mut ids_by_name: HashMap<_, Vec<_>> = HashMap::new();
+        for board in boards.values() {
+            if let Some(name) = &board.name {
+                ids_by_name.entry(name.clone()).or_default().push(board.id);
+            }
+        }
+        Ok(Self { boards, ids_by_name })
+    }
+
+    pub fn get_board(&self, id: BoardId) -> Option<&BoardInfo> {
+        self.boards.get(&id)
+    }
+
+    /// A board that the device does not know of is absent.
+    pub fn get_state(&self, id: BoardId) -> BoardStatus {
+        self.get_board(id).map_or(BoardStatus::Absent, |board| board.state)
+    }
+
+    pub fn get_summary(&self, id: BoardId) -> BoardInfo {
+        self.get_board(id).cloned().unwrap_or(BoardInfo { id, name: None, state: BoardStatus::Absent })
+    }
+
+    /// The boards whose name contains `text`, in any letter case.
+    pub fn search_boards(&self, text: &str) -> Vec<BoardId> {
+        let text = text.trim().to_lowercase();
+        self.boards.keys().copied().filter(|&id| self.get_name(id).to_lowercase().contains(&text)).collect()
+    }
+
+    /// The board's name, or its id if the name has not arrived.
+    pub fn get_name(&self, id: BoardId) -> String {
+        self.get_board(id).and_then(|board| board.name.clone()).unwrap_or_else(|| id.to_string())
+    }
+
+    /// The boards named exactly `name`, by ascending id.
+    pub fn get_ids_by_name(&self, name: &str) -> &[BoardId] {
+        self.ids_by_name.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn list_active_ids(&self) -> Vec<BoardId> {
+        self.boards
+            .values()
+            .filter(|board| board.state == BoardStatus::Active)
+            .map(|board| board.id)
+            .collect()
+    }
+
+    /// Resolves `reference` as a known id, a name, a name in another letter case, or an unknown id, in that order.
+    pub fn resolve_board(&self, reference: &str) -> Result<BoardId> {
+        let id = reference.parse().ok();
+        if let Some(id) = id.filter(|id| self.boards.contains_key(id)) {
+            return Ok(id);
+        }
+        let mut matches = self.get_ids_by_name(reference).to_vec();
+        if matches.is_empty() {
+            matches = self.search_boards(reference);
+            matches.retain(|&id| self.get_name(id).to_lowercase() == reference.trim().to_lowercase());
+        }
+        match (matches.as_slice(), id) {
+            (&[id], _) | (&[], Some(id)) => Ok(id),
+            ([], None) => match self.search_boards(reference).as_slice() {
+                [] => bail!(
+                    "no board is named {reference:?}. `ridgesync board list` shows the boards that this device \
+                     knows of, and a sync brings the names of the others"
+                ),
+                similar => {
+                    bail!("no board is named {reference:?}. Similar names: {}", self.describe_boards(similar))
+                }
+            },
+            _ => bail!(
+                "{} boards are named {reference:?}. Give the id of one instead: {}",
+                matches.len(),
+                self.describe_boards(&matches)
+            ),
+        }
+    }
+
+    /// Resolves `reference` to a board that this device can read and write.
+    pub fn resolve_active_board(&self, reference: &str) -> Result<BoardId> {
+        let id = self.resolve_board(reference)?;
+        self.check_active(id)?;
+        Ok(id)
+    }
+
+    /// Fails, and says what to do, unless the board is active.
+    pub fn check_active(&self, id: BoardId) -> Result<()> {
+        match self.get_state(id) {
+            BoardStatus::Active => Ok(()),
+            BoardStatus::Joining => bail!(
+                "the data of board {:?} has not arrived yet. Sync with a device that stores it: `ridgesync sync HOST:PORT`",
+                self.get_name(id)
+            ),
+            BoardStatus::Absent => bail!(
+                "this device does not store board {:?}. Run `ridgesync board join {id}`, then sync",
+                self.get_name(id)
+            ),
+        }
+    }
+
+    /// Returns the board that `reference` names, or else the only active board that shows `item`.
+    ///
+    /// `option` is the command-line option that `reference` comes from.
+    pub fn locate_item(
+        &self,
+        client: &Client,
+        item: &str,
+        reference: Option<&str>,
+        option: &str,
+    ) -> Result<BoardId> {
+        if let Some(reference) = reference {
+            return self.resolve_active_board(reference);
+        }
+        let find_item = |board| match client.get_item(board, item) {
+            Ok(_) => Some(Ok(board)),
+            Err(error) if error.code() == Some("item_not_found") => None,
+            Err(error) => Some(Err(error)),
+        };
+        let boards: Vec<_> =
+            self.list_active_ids().into_par_iter().filter_map(find_item).collect::<Result<_, _>>()?;
+        match boards.as_slice() {
+            &[board] => Ok(board),
+            [] => bail!(
+                "item {item:?} is on none of this device's boards. `ridgesync board show BOARD` lists the items"
+            ),
+            _ => bail!(
+                "item {item:?} is on several boards. Choose one with {option}: {}",
+                self.describe_boards(&boards)
+            ),
+        }
+    }
+
+    fn describe_boards(&self, ids: &[BoardId]) -> String {
+        let describe_board =
+            |&id| format!("{id} ({:?}, {})", self.get_name(id), format_state(self.get_state(id)));
+        let descriptions: Vec<_> = ids.iter().take(MAX_LISTED_COUNT).map(describe_board).collect();
+        descriptions.join(", ") + if ids.len() > MAX_LISTED_COUNT { ", ..." } else { "" }
+    }
+}
+
+/// The state's name in the API.
+pub fn format_state(state: BoardStatus) -> &'static str {
+    match state {
+        BoardStatus::Active => "active",
+        BoardStatus::Joining => "joining",
+        BoardStatus::Absent => "absent",
+    }
+}

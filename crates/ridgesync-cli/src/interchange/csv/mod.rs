@@ -1,0 +1,14 @@
+//! Boards as CSV: one row per item, one column per field or counter.
+
+mod cell;
+mod column;
+mod header;
+mod number;
+mod read;
+mod records;
+mod write;
+
+pub use number::convert_whole_float;
+pub use read::{CsvOptions, read_csv};
+pub use records::split_line;
+pub use write::write_csv;

@@ -1,0 +1,124 @@
+//! Numbers as people and spreadsheets write them.
+
+use std::borrow::Cow;
+
+use ridgesync::core::items::Value;
+use unicode_normalization::UnicodeNormalization;
+
+/// Spreadsheets and JavaScript keep this many digits, so a longer integer is taken as an identifier.
+pub const MAX_EXACT_DIGITS: usize = 15;
+/// With a plus sign, this many digits are a telephone number.
+const MIN_TELEPHONE_DIGITS: usize = 7;
+
+/// The character between a number's integer part and its fraction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum DecimalMark {
+    /// 1,234.5
+    Point,
+    /// 1.234,5
+    Comma,
+}
+
+/// Rewrites `text` in Rust's number syntax, or returns `None` if it is not a number with this decimal mark.
+///
+/// Accepts thousands separators and an exponent with a sign. `4E12` has no sign, and is taken as a code.
+pub fn normalize_number(text: &str, mark: DecimalMark) -> Option<String> {
+    let (decimal_mark, group_mark) = match mark {
+        DecimalMark::Point => ('.', ','),
+        DecimalMark::Comma => (',', '.'),
+    };
+    let text = &*fold_width(text);
+    let sign = if text.starts_with(['-', '−']) { "-" } else { "" };
+    let unsigned = text.strip_prefix(['-', '−', '+']).unwrap_or(text);
+    if !unsigned.starts_with(|character: char| character.is_ascii_digit() || character == decimal_mark) {
+        return None;
+    }
+    let (mantissa, exponent) = unsigned.split_at(unsigned.find(['e', 'E']).unwrap_or(unsigned.len()));
+    if !exponent.is_empty() && !exponent[1..].strip_prefix(['+', '-']).is_some_and(is_digits) {
+        return None;
+    }
+    let (integer, fraction) =
+        mantissa.split_once(decimal_mark).map_or((mantissa, None), |(a, b)| (a, Some(b)));
+    let mut groups = integer.split([group_mark, ' ', '\'', '’']);
+    let first_group = groups.next()?;
+    if !(is_digits(first_group) || integer.is_empty()) || fraction.is_some_and(|digits| !is_digits(digits)) {
+        return None;
+    }
+    let mut number = [sign, first_group].concat();
+    for group in groups {
+        if first_group.len() > 3 || first_group.starts_with('0') || group.len() != 3 || !is_digits(group) {
+            return None;
+        }
+        number.push_str(group);
+    }
+    if let Some(fraction) = fraction {
+        number.extend([".", fraction]);
+    }
+    Some(number + exponent)
+}
+
+/// Converts the result of [`normalize_number`]: a fraction or an exponent gives a float.
+///
+/// Returns `None` if the number is out of range.
+pub fn parse_number(number: &str) -> Option<Value> {
+    if number.contains(['.', 'e', 'E']) {
+        number.parse().ok().filter(|float: &f64| float.is_finite()).map(Value::Float)
+    } else {
+        number.parse().map(Value::Int).or_else(|_| number.parse().map(Value::UInt)).ok()
+    }
+}
+
+/// Turns a whole float into an integer, since spreadsheets write 40 as `40.00` or `4.0E+01`.
+pub fn convert_whole_float(value: Value) -> Value {
+    match value {
+        Value::Float(float) if float.fract() == 0.0 && float.abs() < 10f64.powi(MAX_EXACT_DIGITS as i32) => {
+            Value::Int(float as i64)
+        }
+        other => other,
+    }
+}
+
+/// Whether `text` is digits that a number would not preserve: a leading zero, a long id, a telephone number
+/// (`+15551234567`, `555 123 456`) or an IP address.
+pub fn is_identifier(text: &str) -> bool {
+    let text = fold_width(text);
+    let digits = text.strip_prefix('+').unwrap_or(&text);
+    if !digits.split([' ', '.']).all(is_digits) {
+        return false;
+    }
+    let groups: Vec<_> = digits.split([' ', '.']).collect();
+    let has_one_separator_kind = !(digits.contains(' ') && digits.contains('.'));
+    match groups.as_slice() {
+        [first, ..] if first.len() > 1 && first.starts_with('0') => true,
+        [only] => {
+            only.len() > MAX_EXACT_DIGITS || text.starts_with('+') && only.len() >= MIN_TELEPHONE_DIGITS
+        }
+        [first, _, _] => has_one_separator_kind && first.len() == 3,
+        [_, _, _, _] => has_one_separator_kind,
+        _ => false,
+    }
+}
+
+/// Whether `text` looks like a long id that a spreadsheet has rounded, such as `1.23457E+17`.
+pub fn is_rounded_identifier(text: &str) -> bool {
+    // Spreadsheets switch to this notation at 12 digits.
+    text.split_once("E+").is_some_and(|(mantissa, exponent)| {
+        mantissa
+            .split_once(['.', ','])
+            .is_some_and(|(integer, fraction)| is_digits(integer) && is_digits(fraction))
+            && exponent.parse().is_ok_and(|exponent: u32| exponent >= 11)
+    })
+}
+
+/// Replaces full-width digits and signs with their ASCII forms.
+fn fold_width(text: &str) -> Cow<'_, str> {
+    if !text.is_ascii() && text.contains(|character| ('０'..='９').contains(&character)) {
+        text.nfkc().collect()
+    } else {
+        text.into()
+    }
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}

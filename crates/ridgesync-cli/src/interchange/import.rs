@@ -1,0 +1,272 @@
+//! `ridgesync import`: creates the boards and items of a file that the device does not have.
+//!
+//! The import compares the file with the device's boards and keeps no state of its own, so running it again
+//! after an interruption adds exactly what is missing.
+
+use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use anyhow::{Context, Result, bail, ensure};
+use encoding_rs::Encoding;
+use rayon::prelude::*;
+use ridgesync::core::items::{Operation, limits};
+use ridgesync::core::{BoardId, MAX_BOARD_NAME_LENGTH};
+use ridgesync::http::client::Client;
+use ridgesync::http::types::ReadRequest;
+use serde::Serialize;
+
+use super::Format;
+use super::csv::CsvOptions;
+use super::import_file::{FileBoard, FileItem, ImportFile, Warnings};
+use crate::directory::Directory;
+use crate::input::read_input;
+use crate::output::{Output, create_progress_bar, escape_controls, format_count, print_warning};
+
+/// Requests in flight. Concurrent commits share one disk sync.
+const REQUEST_CONCURRENCY: usize = 16;
+/// Boards per request when looking for items that already exist.
+const READ_BOARD_COUNT: usize = 64;
+/// The encoded length up to which items share a transaction.
+const TRANSACTION_LENGTH: usize = 64 << 10;
+
+#[derive(clap::Args)]
+pub struct ImportArguments {
+    /// The file, or - for standard input
+    file: PathBuf,
+    /// The file's format [default: jsonl for .jsonl, .ndjson and .json files, otherwise csv]
+    #[arg(long)]
+    format: Option<Format>,
+    /// The file's text encoding, such as windows-1252. A byte order mark takes precedence
+    #[arg(long, default_value = "utf-8", value_parser = parse_encoding)]
+    encoding: &'static Encoding,
+    /// The board of the rows that name none
+    #[arg(long, value_name = "NAME")]
+    board: Option<String>,
+    /// Create a task even if another board has a task with its id
+    #[arg(long)]
+    allow_repeated_ids: bool,
+    /// Check the file and print the summary, but write nothing
+    #[arg(long)]
+    dry_run: bool,
+    #[command(flatten)]
+    csv: CsvOptions,
+}
+
+#[derive(Serialize)]
+struct Summary {
+    is_dry_run: bool,
+    board_count: usize,
+    created_board_count: usize,
+    created_item_count: usize,
+    existing_item_count: usize,
+    columns: Vec<(String, &'static str)>,
+    warnings: Vec<String>,
+}
+
+pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) -> Result<()> {
+    let directory = Directory::load(client)?;
+    let describe_failure = || format!("nothing was imported from {}", arguments.file.display());
+    let mut file = read_file(&arguments).with_context(describe_failure)?;
+    let targets = match_boards(&file.boards, &directory).with_context(describe_failure)?;
+
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
+    let existing_lines = pool.install(|| {
+        find_existing_items(&mut file, &targets, &directory, arguments.allow_repeated_ids, client)
+    })?;
+    for board in &mut file.boards {
+        board.items.retain(|item| !existing_lines.contains(&item.line));
+    }
+    let summary = Summary {
+        is_dry_run: arguments.dry_run,
+        board_count: targets.len(),
+        created_board_count: targets.iter().filter(|target| target.is_none()).count(),
+        created_item_count: file.boards.iter().map(|board| board.items.len()).sum(),
+        existing_item_count: existing_lines.len(),
+        columns: file.columns,
+        warnings: file.warnings.format_messages(),
+    };
+    summary.warnings.iter().for_each(|warning| print_warning(warning));
+    if !arguments.dry_run {
+        pool.install(|| write_boards(&file.boards, &targets, summary.created_item_count, client))
+            .context("the import stopped before its end. Run it again to add the rest")?;
+    }
+    output.print(&summary, || format_summary(&summary))
+}
+
+fn parse_encoding(label: &str) -> Result<&'static Encoding> {
+    Encoding::for_label(label.as_bytes()).context("expected a label such as utf-8, utf-16le or windows-1252")
+}
+
+fn read_file(arguments: &ImportArguments) -> Result<ImportFile> {
+    let bytes = read_input(&arguments.file)?;
+    let (text, encoding, has_errors) = arguments.encoding.decode(&bytes);
+    if has_errors {
+        let (index, line) =
+            text.lines().enumerate().find(|(_, line)| line.contains('\u{fffd}')).unwrap_or_default();
+        bail!(
+            "line {}: {:?} is not {} text. Save the file as \"CSV UTF-8\", or name its encoding, as in --encoding \
+             windows-1252",
+            index + 1,
+            line.chars().take(100).collect::<String>(),
+            encoding.name(),
+        );
+    }
+    let format = arguments.format.unwrap_or_else(|| Format::from_path(&arguments.file));
+    let progress = create_progress_bar("checking the file", text.len() as u64);
+    let file = ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)?;
+    file.check_item_ids(arguments.allow_repeated_ids)?;
+    Ok(file)
+}
+
+/// Returns the existing board for each board of the file, or `None` where one must be created.
+fn match_boards(boards: &[FileBoard], directory: &Directory) -> Result<Vec<Option<BoardId>>> {
+    let get_known_id = |board: &FileBoard| board.id.filter(|&id| directory.get_board(id).is_some());
+    let known_ids: HashSet<_> = boards.iter().filter_map(get_known_id).collect();
+    let mut lines = HashMap::new();
+    let mut match_board = |board: &FileBoard| -> Result<Option<BoardId>> {
+        let name = board.get_name();
+        let same_name_ids = directory.get_ids_by_name(&name);
+        let target = match board.id {
+            Some(id) if known_ids.contains(&id) => Some(id),
+            // Boards of one name from another fleet were created in file order, and so have ascending ids.
+            Some(_) => {
+                same_name_ids.iter().copied().find(|id| !known_ids.contains(id) && !lines.contains_key(id))
+            }
+            None if same_name_ids.is_empty() => {
+                name.parse().ok().filter(|&id| directory.get_board(id).is_some())
+            }
+            None => Some(directory.resolve_board(&name)?),
+        };
+        match target {
+            None => ensure!(
+                name.len() <= MAX_BOARD_NAME_LENGTH,
+                "board name length {} exceeds the limit {MAX_BOARD_NAME_LENGTH}",
+                name.len()
+            ),
+            Some(id) => {
+                directory.check_active(id)?;
+                if let Some(line) = lines.insert(id, board.line) {
+                    bail!(
+                        "board {name:?} is written differently on line {line}. Use the same board and board_id"
+                    );
+                }
+            }
+        }
+        Ok(target)
+    };
+    boards.iter().map(|board| match_board(board).with_context(|| format!("line {}", board.line))).collect()
+}
+
+/// Returns the lines of the items that their board already shows, and of the tasks that another board shows.
+fn find_existing_items(
+    file: &mut ImportFile,
+    targets: &[Option<BoardId>],
+    directory: &Directory,
+    allow_repeated_ids: bool,
+    client: &Client,
+) -> Result<HashSet<usize>> {
+    let active_ids = directory.list_active_ids();
+    if active_ids.is_empty() {
+        return Ok(HashSet::new());
+    }
+    // A task is indexed without a board, because it may have moved to any.
+    let mut file_items: HashMap<(Option<BoardId>, &str), _> = HashMap::new();
+    for (board, &target) in file.boards.iter().zip(targets) {
+        for item in &board.items {
+            if item.is_task && !allow_repeated_ids {
+                file_items.insert((None, &item.id), (target, item));
+            } else if target.is_some() {
+                file_items.insert((target, &item.id), (target, item));
+            }
+        }
+    }
+    let progress = create_progress_bar("looking for existing items", active_ids.len() as u64);
+    let results: Mutex<(HashSet<usize>, &mut Warnings)> = Mutex::new((HashSet::new(), &mut file.warnings));
+    active_ids.par_chunks(READ_BOARD_COUNT).try_for_each(|ids| -> Result<()> {
+        let request = ReadRequest { boards: Some(ids.to_vec()), ..ReadRequest::default() };
+        for (board, content) in client.read(&request)?.boards {
+            for (id, shown) in content.items {
+                let find_item = |key| file_items.get(&(key, id.as_str())).copied();
+                let task =
+                    find_item(None).filter(|&(target, _)| target == Some(board) || shown.counters.is_empty());
+                let Some((target, item)) = find_item(Some(board)).or(task) else { continue };
+                let shown =
+                    Operation::Create { board, item: id, fields: shown.fields, counters: shown.counters };
+                let is_equal = shown == item.to_operation(board);
+                let (lines, warnings) = &mut *results.lock().expect("no holder of the lock panics");
+                lines.insert(item.line);
+                if target != Some(board) {
+                    let message = "not imported, because another board has a task with this id. If it is a \
+                                   different task, change the id or pass --allow-repeated-ids";
+                    warnings.add(message, item.line, &item.id);
+                } else if !is_equal {
+                    warnings.add("the item exists with other values, which are kept", item.line, &item.id);
+                }
+            }
+        }
+        progress.inc(ids.len() as u64);
+        Ok(())
+    })?;
+    Ok(results.into_inner().expect("no holder of the lock panics").0)
+}
+
+fn write_boards(
+    boards: &[FileBoard],
+    targets: &[Option<BoardId>],
+    item_count: usize,
+    client: &Client,
+) -> Result<()> {
+    let progress = create_progress_bar("writing", item_count as u64);
+    let mut boards_by_name: HashMap<String, Vec<_>> = HashMap::new();
+    for (board, &target) in boards.iter().zip(targets) {
+        boards_by_name.entry(board.get_name()).or_default().push((board, target));
+    }
+    // Boards of one name are created in file order, which `match_boards` relies on.
+    boards_by_name.into_par_iter().try_for_each(|(name, boards)| {
+        for (board, target) in boards {
+            let id = target.map_or_else(|| client.create_board(&name), Ok)?;
+            split_transactions(&board.items).into_par_iter().try_for_each(|items| -> Result<()> {
+                client.commit(&items.iter().map(|item| item.to_operation(id)).collect::<Vec<_>>(), None)?;
+                progress.inc(items.len() as u64);
+                Ok(())
+            })?;
+        }
+        Ok(())
+    })
+}
+
+fn split_transactions(mut items: &[FileItem]) -> Vec<&[FileItem]> {
+    let mut transactions = Vec::new();
+    while !items.is_empty() {
+        let mut length = 0;
+        let fits = |item: &&FileItem| {
+            length += item.slice_length;
+            length <= TRANSACTION_LENGTH
+        };
+        let (transaction, rest) =
+            items.split_at(items.iter().take(limits::MAX_OPERATION_COUNT).take_while(fits).count().max(1));
+        transactions.push(transaction);
+        items = rest;
+    }
+    transactions
+}
+
+fn format_summary(summary: &Summary) -> String {
+    let mut text = format!(
+        "{} {} on {} ({} new).",
+        if summary.is_dry_run { "Would import" } else { "Imported" },
+        format_count(summary.created_item_count, "item"),
+        format_count(summary.board_count, "board"),
+        summary.created_board_count,
+    );
+    if summary.existing_item_count > 0 {
+        text += &format!(" Skipped {}.", format_count(summary.existing_item_count, "existing item"));
+    }
+    if !summary.columns.is_empty() {
+        let columns: Vec<_> =
+            summary.columns.iter().map(|(name, type_name)| format!("{name} ({type_name})")).collect();
+        text += &format!("\nColumns: {}", escape_controls(&columns.join(", ")));
+    }
+    text
+}

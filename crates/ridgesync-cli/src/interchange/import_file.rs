@@ -1,0 +1,169 @@
+//! Reads and validates a whole file before an import writes anything.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use indicatif::ProgressBar;
+use ridgesync::core::items::{BoardMap, BoardState, Operation, build_slices};
+use ridgesync::core::{BoardId, Stamp};
+
+use super::csv::{CsvOptions, read_csv};
+use super::jsonl::read_jsonl;
+use super::{Format, Row, RowSink};
+
+/// The valid contents of a file, grouped by board.
+#[derive(Default)]
+pub struct ImportFile {
+    pub boards: Vec<FileBoard>,
+    /// The name and type of each field and counter column of a CSV file.
+    pub columns: Vec<(String, &'static str)>,
+    pub warnings: Warnings,
+    board_indexes: HashMap<(Option<String>, Option<BoardId>), usize>,
+    default_board: Option<String>,
+    /// One empty board, on which each row is tried.
+    validation_boards: BoardMap,
+}
+
+/// A board as the file names it. At least one of `name` and `id` is present.
+pub struct FileBoard {
+    pub name: Option<String>,
+    pub id: Option<BoardId>,
+    /// The first line that names the board.
+    pub line: usize,
+    pub items: Vec<FileItem>,
+}
+
+/// One item of the file.
+pub struct FileItem {
+    pub line: usize,
+    pub id: Box<str>,
+    pub is_task: bool,
+    /// What the item adds to the encoded length of a transaction.
+    pub slice_length: usize,
+    /// The fields and counters. JSON takes a fifth of the memory of two maps.
+    json: Box<[u8]>,
+}
+
+/// For each kind of warning, its first line and text, and the number of lines that it applies to.
+#[derive(Default)]
+pub struct Warnings(BTreeMap<String, (usize, String, usize)>);
+
+impl ImportFile {
+    /// Parses `text`. Rows that name no board go to `default_board`.
+    pub(super) fn parse(
+        text: &str,
+        format: Format,
+        options: &CsvOptions,
+        default_board: Option<String>,
+        progress: &ProgressBar,
+    ) -> Result<Self> {
+        let validation_boards = BoardMap::unit(BoardId::default(), BoardState::default());
+        let mut file = Self { default_board, validation_boards, ..Self::default() };
+        ensure!(!text.trim().is_empty(), "the file is empty");
+        match format {
+            Format::Csv => file.columns = read_csv(text, options, &mut file, progress)?,
+            Format::Jsonl => read_jsonl(text, &mut file, progress)?,
+        }
+        Ok(file)
+    }
+
+    /// Fails if an id is twice on one board or, unless `allow_repeated_ids`, is a task on two boards.
+    pub fn check_item_ids(&self, allow_repeated_ids: bool) -> Result<()> {
+        let mut task_lines = HashMap::new();
+        for board in &self.boards {
+            let mut item_lines = HashMap::with_capacity(board.items.len());
+            for FileItem { line, id, is_task, .. } in &board.items {
+                if let Some(other_line) = item_lines.insert(id, line) {
+                    bail!("line {line}: item {id:?} is also on line {other_line}. Give each item its own id");
+                }
+                if *is_task
+                    && !allow_repeated_ids
+                    && let Some(other_line) = task_lines.insert(id, line)
+                {
+                    bail!(
+                        "line {line}: task {id:?} is on another board on line {other_line}, and a move would merge \
+                         the two. Give each task its own id, or pass --allow-repeated-ids"
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl RowSink for ImportFile {
+    fn add_row(&mut self, line: usize, row: Row) -> Result<()> {
+        let Row { board, board_id, item, fields, counters } = row;
+        let id = board_id.as_deref().map(str::parse).transpose().context("board_id")?;
+        let name = board.or_else(|| self.default_board.clone().filter(|_| id.is_none()));
+        let file_item = match item {
+            Some(item) => {
+                ensure!(
+                    name.is_some() || id.is_some(),
+                    "item {item:?} has no board. Name its board in a column `board`, or pass --board NAME"
+                );
+                let json = serde_json::to_vec(&(&fields, &counters))?.as_slice().into();
+                let (id, is_task) = (Box::<str>::from(item.as_str()), counters.is_empty());
+                let create = Operation::Create { board: BoardId::default(), item, fields, counters };
+                let slices = build_slices(&self.validation_boards, &[create], Stamp(1))
+                    .map_err(|error| anyhow!(error.to_string().replace("ops[0].", "")))?;
+                let slice_length = slices.iter().map(|(_, slice)| slice.len()).sum();
+                Some(FileItem { line, id, is_task, slice_length, json })
+            }
+            None if id.is_some() && fields.is_empty() && counters.is_empty() => None,
+            None => {
+                let row = serde_json::to_string(&Row { board: name, board_id, item, fields, counters })?;
+                bail!(
+                    "the row {row} has no item id. Give it one, or delete the row if it is a total or a note"
+                );
+            }
+        };
+        let index = *self.board_indexes.entry((name, id)).or_insert_with_key(|(name, _)| {
+            self.boards.push(FileBoard { name: name.clone(), id, line, items: Vec::new() });
+            self.boards.len() - 1
+        });
+        self.boards[index].items.extend(file_item);
+        Ok(())
+    }
+
+    fn warn(&mut self, message: &str, line: usize, text: &str) {
+        self.warnings.add(message, line, text);
+    }
+}
+
+impl FileBoard {
+    /// The name under which the board is looked up or created.
+    pub fn get_name(&self) -> String {
+        self.name.clone().unwrap_or_else(|| self.id.unwrap_or_default().to_string())
+    }
+}
+
+impl FileItem {
+    /// The operation that creates this item on `board`.
+    pub fn to_operation(&self, board: BoardId) -> Operation {
+        let (fields, counters) = serde_json::from_slice(&self.json).expect("add_row wrote this JSON");
+        Operation::Create { board, item: self.id.to_string(), fields, counters }
+    }
+}
+
+impl Warnings {
+    /// Records that `message` applies to `text` on `line`.
+    pub fn add(&mut self, message: &str, line: usize, text: &str) {
+        let shorten_text = || text.chars().take(100).collect();
+        let (first_line, first_text, count) =
+            self.0.entry(message.to_owned()).or_insert((usize::MAX, String::new(), 0));
+        if line < *first_line {
+            (*first_line, *first_text) = (line, shorten_text());
+        }
+        *count += 1;
+    }
+
+    /// One message per kind.
+    pub fn format_messages(&self) -> Vec<String> {
+        let format_message = |(message, (line, text, count)): (_, &(usize, String, usize))| match count {
+            1 => format!("line {line}, {text:?}: {message}"),
+            _ => format!("line {line}, {text:?}, and {} more: {message}", count - 1),
+        };
+        self.0.iter().map(format_message).collect()
+    }
+}

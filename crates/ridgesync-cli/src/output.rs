@@ -1,0 +1,107 @@
+//! Tables, JSON and progress bars.
+
+use std::io::{self, BufWriter, Write};
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+use tabwriter::TabWriter;
+
+/// The reader of standard output has gone, which ends the command without an error.
+#[derive(Debug, thiserror::Error)]
+#[error("standard output is closed")]
+pub struct ClosedPipe;
+
+/// The output format of a command.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Print JSON instead of text
+    #[arg(long = "json", global = true, env = "RIDGESYNC_JSON", value_parser = clap::builder::FalseyValueParser::new())]
+    pub is_json: bool,
+}
+
+impl Output {
+    /// Prints `value` as one line of JSON, or else the result of `format_text`.
+    pub fn print(self, value: &impl Serialize, format_text: impl FnOnce() -> String) -> Result<()> {
+        print_line(&if self.is_json { serde_json::to_string(value)? } else { format_text() })
+    }
+}
+
+/// Prints `text` and a line end. The caller has escaped any text from users.
+pub fn print_line(text: &str) -> Result<()> {
+    write_stdout(|output| writeln!(output, "{text}"))
+}
+
+/// Runs `write` on buffered standard output, and flushes it.
+pub fn write_stdout(write: impl FnOnce(&mut BufWriter<io::StdoutLock>) -> io::Result<()>) -> Result<()> {
+    let mut output = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    write(&mut output).and_then(|()| output.flush()).map_err(|error| match error.kind() {
+        io::ErrorKind::BrokenPipe => ClosedPipe.into(),
+        _ => anyhow::Error::new(error).context("cannot write to standard output"),
+    })
+}
+
+/// Prints a warning to standard error.
+pub fn print_warning(message: &str) {
+    let _ = writeln!(io::stderr(), "warning: {}", escape_controls(message));
+}
+
+/// Replaces the characters that could move a terminal's cursor or reorder its text with escape sequences.
+pub fn escape_controls(text: &str) -> String {
+    let mut escaped = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() || matches!(character, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}') {
+            escaped.extend(character.escape_default());
+        } else {
+            escaped.push(character);
+        }
+    }
+    escaped
+}
+
+/// Aligns `rows` in columns, with their control characters escaped. There is no final line end.
+pub fn format_table<R>(rows: impl IntoIterator<Item = R>) -> String
+where
+    R: IntoIterator<Item: AsRef<str>>,
+{
+    let mut writer = TabWriter::new(Vec::new());
+    for row in rows {
+        let cells: Vec<_> = row.into_iter().map(|cell| escape_controls(cell.as_ref())).collect();
+        writeln!(writer, "{}", cells.join("\t")).expect("writing to a Vec succeeds");
+    }
+    let table = writer.into_inner().expect("writing to a Vec succeeds");
+    String::from_utf8_lossy(&table).lines().map(str::trim_end).collect::<Vec<_>>().join("\n")
+}
+
+/// Formats `rows` below `header`, or returns `empty_text` if there are none.
+pub fn format_list<const N: usize>(
+    header: [&str; N],
+    rows: impl IntoIterator<Item = [String; N]>,
+    empty_text: &str,
+) -> String {
+    let rows: Vec<_> = [header.map(str::to_owned)].into_iter().chain(rows).collect();
+    if rows.len() == 1 { empty_text.to_owned() } else { format_table(rows) }
+}
+
+/// Formats `count` and `noun`, in the plural unless `count` is 1.
+pub fn format_count(count: impl ToString, noun: &str) -> String {
+    let count = count.to_string();
+    format!("{count} {noun}{}", if count == "1" { "" } else { "s" })
+}
+
+/// Formats Unix seconds in UTC.
+pub fn format_time(time_s: u64) -> String {
+    match i64::try_from(time_s).ok().and_then(|time_s| jiff::Timestamp::from_second(time_s).ok()) {
+        Some(time) => time.strftime("%F %T UTC").to_string(),
+        None => format!("Unix time {time_s}"),
+    }
+}
+
+/// Creates a bar on standard error, which is drawn only on a terminal and erased when dropped.
+pub fn create_progress_bar(message: &'static str, length: u64) -> ProgressBar {
+    let style = ProgressStyle::with_template("{wide_bar} {percent:>3}% {elapsed:>3} {msg}")
+        .expect("the template is valid");
+    let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
+    bar.set_message(message);
+    bar
+}

@@ -1,0 +1,154 @@
+//! The commands of a dispatcher and a radio operator.
+
+use serde_json::json;
+
+use crate::support::{Fleet, assert_contains};
+
+#[test]
+fn move_reaches_the_crew_through_a_courier_that_stores_no_board() {
+    let fleet = Fleet::new();
+    let [dispatcher, courier, crew] = ["dispatcher", "courier", "crew"].map(|name| fleet.start_tablet(name));
+    dispatcher.import_sample();
+    crew.join_boards(&dispatcher, &["Division B tasks", "camp supplies"]);
+    let cursor = crew.run_json(&["board", "show", "Camp supplies"])["cursor"].as_str().unwrap().to_owned();
+
+    let id =
+        dispatcher.run_json(&["move", "t-101", "--to", "Division B tasks", "--draw", "hose=2"])["id"].clone();
+    courier.sync_with(&dispatcher);
+    courier.sync_with(&crew);
+
+    assert_eq!(courier.run_json(&["board", "list", "--joined"])["boards"], json!([]));
+    assert_eq!(crew.run_json(&["item", "show", "hose"])["counters"]["count"], 38);
+    assert_contains(
+        &crew.run(&["item", "show", "t-101"]),
+        &["Division B tasks", "Clear road 4N12", id.as_str().unwrap()],
+    );
+    assert_eq!(crew.run_json(&["watch", "--after", &cursor, "--count", "1"])["transactions"], json!([id]));
+    assert_contains(
+        &crew.run(&["watch", "Camp supplies", "--after", &cursor, "--count", "1"]),
+        &["\"Camp supplies\""],
+    );
+}
+
+#[test]
+fn failed_or_repeated_move_draws_nothing() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("dispatcher");
+    device.import_sample();
+    let arguments = ["move", "t-101", "--to", "Division B tasks", "--draw", "hose=2"];
+    assert_contains(&device.run_failing(&[&arguments[..], &["--draw", "rope=1"]].concat()), &["\"rope\""]);
+    assert_contains(
+        &device.run_failing(&[&arguments[..], &["--counter", "cuont"]].concat()),
+        &["[\"count\"]"],
+    );
+    let with_request_id = [&arguments[..], &["--request-id", "first"]].concat();
+    assert_eq!(device.run_json(&with_request_id), device.run_json(&with_request_id));
+    assert_contains(&device.run_failing(&arguments), &["already on"]);
+    assert_eq!(device.run_json(&["item", "show", "hose"])["counters"]["count"], 38);
+}
+
+#[test]
+fn status_follows_an_edit_to_the_archive() {
+    let fleet = Fleet::new();
+    let (tablet, peer) = (fleet.start_tablet("tablet"), fleet.start_tablet("peer"));
+    let archive = fleet.start_device("hq", &["--archive"]);
+    tablet.run(&["board", "create", "Tasks"]);
+    let id =
+        tablet.run_json(&["item", "create", "t1", "--board", "Tasks"])["id"].as_str().unwrap().to_owned();
+    assert_contains(&tablet.run(&["status"]), &["1 is only on this device"]);
+    assert_eq!(tablet.run_json(&["status", &id])["state"], "saved");
+    tablet.sync_with(&peer);
+    assert_eq!(tablet.run_json(&["status", &id])["state"], "forwarded");
+    tablet.sync_with(&archive);
+    assert_eq!(tablet.run_json(&["status", &id])["state"], "archived");
+    assert_contains(&tablet.run(&["status"]), &["All have reached an archive", "hq", "peer"]);
+
+    let rows = tablet.export_rows();
+    tablet.run(&["compact"]);
+    assert_eq!(tablet.export_rows(), rows);
+}
+
+#[test]
+fn board_errors_name_the_candidates_and_the_next_command() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let first = device.run_json(&["board", "create", "Tasks"])["id"].as_str().unwrap().to_owned();
+    assert_contains(&device.run_failing(&["board", "create", "Tasks"]), &["--allow-duplicate"]);
+    let second = device.run_json(&["board", "create", "Tasks", "--allow-duplicate"])["id"]
+        .as_str()
+        .unwrap()
+        .to_owned();
+    assert_contains(
+        &device.run_failing(&["board", "show", "Tasks"]),
+        &["2 boards are named", &first, &second],
+    );
+    assert_contains(&device.run_failing(&["board", "show", "task"]), &["Similar names", &first]);
+
+    assert_contains(&device.run(&["board", "leave", &first]), &["absent"]);
+    assert_contains(&device.run_failing(&["board", "show", &first]), &["ridgesync board join"]);
+    assert_contains(&device.run(&["board", "join", "00000900000000aa"]), &["joining"]);
+    assert_contains(&device.run_failing(&["board", "show", "00000900000000aa"]), &["ridgesync sync"]);
+    assert_contains(&device.run(&["status"]), &["00000900000000aa"]);
+}
+
+#[test]
+fn item_commands_keep_values_as_typed() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.run(&["board", "create", "Tasks"]);
+    device.run(&[
+        "item", "create", "t1", "--board", "Tasks", "a=007", "b=1.10", "c=2", "d=true", "e=\"12\"", "f=x=y",
+    ]);
+    device.run(&["item", "set", "t1", "g=1.5", "--unset", "d"]);
+    let expected = json!({ "a": "007", "b": "1.10", "c": 2, "e": "12", "f": "x=y", "g": 1.5 });
+    assert_eq!(device.run_json(&["item", "show", "t1"])["fields"], expected);
+
+    let operations = json!([{ "op": "create", "board": "Tasks", "item": "s1", "counters": { "count": 1 } }]);
+    device.run(&["commit", device.write_file("ops.json", operations.to_string())]);
+    device.run(&["item", "delete", "t1"]);
+    assert_eq!(device.export_rows(), [json!({ "board": "Tasks", "item": "s1", "counters": { "count": 1 } })]);
+}
+
+#[test]
+fn conflicts_lists_overdrawn_supplies_and_superseded_moves() {
+    let fleet = Fleet::new();
+    let [first, second] = ["first", "second"].map(|name| fleet.start_tablet(name));
+    first.import_sample();
+    second.join_boards(&first, &["Division A tasks", "Division B tasks", "Camp supplies"]);
+    assert_contains(&first.run(&["conflicts"]), &["No conflicts"]);
+    first.run(&["move", "t-101", "--to", "Division B tasks", "--draw", "pump=4"]);
+    second.run(&["move", "t-101", "--to", "Camp supplies", "--draw", "pump=5"]);
+    first.sync_with(&second);
+    assert_contains(&first.run(&["conflicts"]), &["count is -3", "t-101", "was superseded by the move to"]);
+}
+
+#[test]
+fn text_output_has_no_control_characters() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let text = "a\u{1b}[2J\u{202e}\u{9b}\r\tb";
+    device.run(&["board", "create", "Tasks"]);
+    let outputs = [
+        device.run(&["item", "create", text, "--board", "Tasks", &format!("{text}={text}")]),
+        device.run(&["board", "show", "Tasks"]),
+        device.run(&["item", "show", text]),
+        device.run_failing(&["item", "add", text, "1"]),
+    ];
+    for output in outputs {
+        assert_contains(&output, &["a\\u{1b}[2J"]);
+        assert!(output.is_ascii() && !output.contains(['\u{1b}', '\r', '\t']), "{output:?}");
+    }
+}
+
+#[test]
+fn closed_pipe_is_not_an_error() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.import_sample();
+    for arguments in [&["board", "list"][..], &["export"], &["status", "--json"], &["console"]] {
+        let (reader, writer) = std::io::pipe().unwrap();
+        drop(reader);
+        let output = device.create_command(arguments).stdout(writer).output().unwrap();
+        assert!(output.status.success() && output.stderr.is_empty(), "{arguments:?}: {output:?}");
+    }
+}
