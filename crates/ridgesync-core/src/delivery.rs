@@ -13,11 +13,20 @@ pub enum Delivery {
     /// Whole or trimmed entries that a cut needs, whatever the budget.
     NeededEntries(Vec<Entry>),
     /// For these dots, every slice on the scope has been delivered.
-    Coverage(Scope, DotSet),
+    Coverage {
+        /// The boards.
+        scope: Scope,
+        /// The entries.
+        dots: DotSet,
+        /// The store's removal count at the time of the request, which told the peer what to skip.
+        removal_count: u64,
+    },
     /// A version vector that is closed under dependencies.
     Cut(KnownCut),
     /// A cut that archives store.
     Archived(DotSet),
+    /// Entries that the peer, an archive, wrote itself. This device keeps the unarchived ones for good.
+    Adopted(DotSet),
     /// Entries that the peer stores.
     PeerStores(DotSet),
     /// Pieces of snapshots that were taken at one cut.

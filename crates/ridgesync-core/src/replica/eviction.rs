@@ -127,7 +127,7 @@ impl<S: Store> Replica<S> {
         if state.is_archive {
             return self.write_save_point();
         }
-        let removed = state.expired.difference(&state.select_own_dots(&state.expired));
+        let removed = state.select_foreign_dots(&state.expired);
         self.remove_entries(&removed)?;
         self.finish_removal()
     }
@@ -135,7 +135,7 @@ impl<S: Store> Replica<S> {
     /// Keeps of the other devices' entries in `cut` only the slices on the active boards.
     fn trim_to_active_boards(&mut self, cut: &DotSet) -> Result<(), StoreError> {
         let state = &self.state;
-        let removed = cut.difference(&state.select_own_dots(cut));
+        let removed = state.select_foreign_dots(cut);
         let covered = removed.intersection(&state.find_covered(&state.active));
         let (filter, mut kept) = (&state.volatile.active_filter, Vec::new());
         self.store.scan_entries(covered.ranges(), &mut |entry| {
@@ -153,6 +153,7 @@ impl<S: Store> Replica<S> {
         self.store.remove_entries(dots.ranges())?;
         self.state.whole = self.state.whole.difference(dots);
         self.state.coverage.remove_dots(dots);
+        self.state.volatile.removed = self.state.volatile.removed.union(dots);
         self.frontier = Frontier::default();
         Ok(())
     }

@@ -21,10 +21,23 @@ impl<S: Store> Replica<S> {
                 self.store_entries(admitted)
             }
             Delivery::NeededEntries(entries) => self.store_entries(entries),
-            Delivery::Coverage(_, dots) if dots.is_subset(&state.whole) => Ok(()),
-            Delivery::Coverage(scope, dots) => self.record(Event::Covered(scope, dots)),
-            Delivery::Cut(known) => self.record(Event::CutLearned(known)),
+            Delivery::Coverage { scope, mut dots, removal_count } => {
+                if removal_count != self.store.get_removal_count() {
+                    dots = dots.difference(&state.volatile.removed);
+                }
+                if dots.is_subset(&state.whole) { Ok(()) } else { self.record(Event::Covered(scope, dots)) }
+            }
+            Delivery::Cut(mut known) => {
+                // The heads can include this device's own dependencies, whose stamps the peer did not read.
+                known
+                    .summary
+                    .iter_mut()
+                    .for_each(|summary| summary.stamp = summary.stamp.max(state.counters.clock.latest));
+                self.record(Event::CutLearned(known))
+            }
             Delivery::Archived(cut) => self.learn_archived(&cut),
+            Delivery::Adopted(dots) if dots.is_subset(&state.archived) => Ok(()),
+            Delivery::Adopted(dots) => self.record(Event::Adopted(dots.difference(&state.archived))),
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::Snapshots(origin, pieces) => self.stage_snapshots(origin, pieces),
             Delivery::Stale(_) if !state.stale_until.is_subset(&state.visible) => Ok(()),

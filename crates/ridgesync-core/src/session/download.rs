@@ -14,10 +14,9 @@ use super::steps::StepReceiver;
 use super::wire::{Message, Purpose, Request, Response, decode_vector};
 use super::{Context, Session, SessionError};
 use crate::codec::decode_bulk;
-use crate::items::BoardMap;
 use crate::state::State;
 use crate::store::StoreError;
-use crate::{BoardSet, Delivery, DotSet};
+use crate::{BoardSet, Delivery, DotSet, View};
 
 /// After claiming a slow link, a device waits this long for the claims of its neighbors.
 const CLAIM_DELAY_MS: u64 = 100;
@@ -50,9 +49,7 @@ struct Outstanding {
     stage: Stage,
     request: Request<DotSet>,
     /// The state when the request was made.
-    whole: DotSet,
-    news_count: u64,
-    boards: Option<BoardMap>,
+    view: View,
     receiver: Receiver,
 }
 
@@ -190,12 +187,10 @@ impl Session {
         context: &Context<'_>,
     ) -> Result<(), StoreError> {
         let state = &*context.view.0;
-        let mut boards = None;
         let receiver = match &request {
             Request::CatchUp(request) if request.purpose == Purpose::Own => {
                 self.start_own_request(context)?;
-                (self.download.round.required, boards) =
-                    (request.required.clone(), Some(state.boards.clone()));
+                self.download.round.required = request.required.clone();
                 Receiver::None
             }
             Request::Snapshots { boards, from, .. } => {
@@ -210,11 +205,12 @@ impl Session {
             request.map_sets(|register, set| Ok::<_, Infallible>(self.outgoing.encode(register, set)));
         self.send(Message::Request(coded));
         self.download.round.request_count += 1;
-        if boards.is_some() {
+        if matches!(stage, Stage::Own | Stage::Required) {
             self.own_registers = self.outgoing.clone();
         }
-        let (whole, news_count) = (state.whole.clone(), state.volatile.news_count);
-        self.download.outstanding = Some(Outstanding { stage, request, whole, news_count, boards, receiver });
+
+        self.download.outstanding =
+            Some(Outstanding { stage, request, view: context.view.clone(), receiver });
         Ok(())
     }
 
@@ -222,11 +218,15 @@ impl Session {
     fn conclude_request(&mut self, ended: Outstanding, has_more: bool, context: &Context<'_>) {
         let (state, now_ms) = (&*context.view.0, context.now.monotonic_ms);
         self.registration.end_turn(now_ms);
-        let mut is_repeated =
-            has_more && (state.whole != ended.whole || state.volatile.news_count != ended.news_count);
+        let before = &ended.view.0;
+        let mut is_repeated = has_more
+            && (state.whole != before.whole || state.volatile.news_count != before.volatile.news_count);
         if let (Request::CatchUp(request), Receiver::Steps(receiver)) = (&ended.request, &ended.receiver) {
             if request.purpose >= Purpose::Mates {
                 self.download.round.served_boards = self.download.round.served_boards.union(&receiver.scope);
+                is_repeated = true;
+            } else if state.volatile.removal_count != before.volatile.removal_count {
+                // The response may have skipped entries that have been evicted since.
                 is_repeated = true;
             } else if request.purpose == Purpose::Own {
                 self.finish_own_request();
@@ -267,7 +267,7 @@ impl Session {
             }
             (Response::Begin(begin), Request::CatchUp(request), receiver @ Receiver::None) => {
                 *receiver =
-                    Receiver::Steps(Box::new(StepReceiver::new(&begin, request, outstanding.boards.take())?));
+                    Receiver::Steps(Box::new(StepReceiver::new(&begin, request, &outstanding.view.0)?));
                 if request.purpose == Purpose::Own {
                     self.progress.expected_entries =
                         self.progress.entries_received.saturating_add(begin.entry_count);

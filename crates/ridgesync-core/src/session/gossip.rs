@@ -343,6 +343,18 @@ impl Session {
         Ok(())
     }
 
+    /// Precedes the deliveries, so that the entries are never stored without being adopted.
+    pub(super) fn adopt_archive_entries(&mut self) {
+        if self.config.is_peer_archive && !self.is_archive {
+            let dots = self.select_peer_dots(&self.gossip.received);
+            self.deliveries.splice(..0, (!dots.is_empty()).then_some(Delivery::Adopted(dots)));
+        }
+    }
+
+    fn select_peer_dots(&self, dots: &DotSet) -> DotSet {
+        dots.filter_ranges(|range| range.writer.device() == self.config.peer)
+    }
+
     /// Reports which of the peer's own entries are now stored, and asks for what pushed entries wait for.
     fn acknowledge_entries(&mut self, context: &Context<'_>) -> Result<(), StoreError> {
         let state = &*context.view.0;
@@ -354,9 +366,7 @@ impl Session {
         if let Some((whole, ..)) = &mut self.gossip.announced {
             *whole = whole.union(&received);
         }
-        let mut stored = received
-            .filter_ranges(|range| range.writer.device() == self.config.peer)
-            .intersection(&state.whole);
+        let mut stored = self.select_peer_dots(&received).intersection(&state.whole);
         if state.is_archive && self.gossip.sent_inventory.is_some() && !self.upload.is_serving_own {
             self.send_inventory(state, false);
             stored = stored.difference(&state.archived);

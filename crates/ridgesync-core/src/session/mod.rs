@@ -25,11 +25,11 @@ use self::flow::Flow;
 use self::gossip::{Gossip, compute_notice_digest};
 pub use self::hub::Hub;
 use self::hub::{Link, Registration};
-use self::sets::{Direction, Register, Registers, load_baselines};
+use self::sets::{Baseline, Direction, Register, Registers, load_baselines};
 use self::upload::Upload;
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Hello, Message, read_frame, write_frame};
-use crate::codec::{EntryDecoder, EntryEncoder, StreamContext, decode_dot_set};
+use crate::codec::{EntryDecoder, EntryEncoder, decode_dot_set};
 use crate::store::{StoreError, StoreReader};
 use crate::{DecodeError, Delivery, DeviceId, DotSet, Entry, Time, View};
 
@@ -133,6 +133,9 @@ pub struct Session {
     incoming: Registers,
     /// `outgoing` as of the last request on the active boards.
     own_registers: Registers,
+    /// What each direction started with.
+    baseline: Baseline,
+    peer_baseline: Option<Baseline>,
     has_hello: bool,
     /// Set from `UnknownBaseline` to `Restart`.
     is_ignoring_sets: bool,
@@ -180,6 +183,8 @@ impl Session {
             outgoing: baseline.as_ref().map(Registers::from_baseline).unwrap_or_default(),
             incoming: Registers::default(),
             own_registers: Registers::default(),
+            baseline: baseline.clone().unwrap_or_default(),
+            peer_baseline: None,
             has_hello: false,
             is_ignoring_sets: false,
             peer_partial_frame: None,
@@ -225,6 +230,7 @@ impl Session {
         let result = receive_frames();
         self.input = if remaining.len() == input.len() { input } else { remaining.to_vec() };
         self.deliver_buffered();
+        self.adopt_archive_entries();
         result
     }
 
@@ -289,13 +295,13 @@ impl Session {
         match message {
             Message::Hello(hello) => self.receive_hello(&hello, context),
             Message::UnknownBaseline => {
-                self.outgoing = Registers::default();
+                (self.outgoing, self.baseline, self.encoder) = Default::default();
                 self.send(Message::Restart);
                 self.gossip.forget_sent_inventory();
                 self.download.cancel_request();
             }
             Message::Restart => self.is_ignoring_sets = false,
-            Message::Inventory(_) | Message::Request(_) if self.is_ignoring_sets => {}
+            Message::Inventory(_) | Message::Request(_) | Message::Push(_) if self.is_ignoring_sets => {}
             Message::CutAdopted => self.incoming.set(Register::From, &self.upload.last_cut),
             Message::Notices(notices) => self.deliveries.push(Delivery::Notices(notices)),
             Message::Inventory(coded) => self.receive_inventory(&coded, &context.view.0)?,
@@ -327,8 +333,8 @@ impl Session {
         if let Some(id) = hello.baseline_id {
             let mut baselines =
                 load_baselines(context.store, Direction::Incoming, self.config.peer).into_iter();
-            self.upload.peer_baseline = baselines.find(|baseline| baseline.compute_id() == id);
-            match &self.upload.peer_baseline {
+            self.peer_baseline = baselines.find(|baseline| baseline.compute_id() == id);
+            match &self.peer_baseline {
                 Some(baseline) => self.incoming = Registers::from_baseline(baseline),
                 None => {
                     self.is_ignoring_sets = true;
@@ -360,10 +366,12 @@ impl Session {
     }
 
     fn get_encoder(&mut self) -> &mut EntryEncoder {
-        self.encoder.get_or_insert_with(|| EntryEncoder::new(&StreamContext::default(), None))
+        self.encoder.get_or_insert_with(|| EntryEncoder::new(&self.baseline.create_context(), None))
     }
 
     fn get_decoder(&mut self) -> &mut EntryDecoder {
-        self.decoder.get_or_insert_with(|| EntryDecoder::new(&StreamContext::default(), None))
+        self.decoder.get_or_insert_with(|| {
+            EntryDecoder::new(&self.peer_baseline.clone().unwrap_or_default().create_context(), None)
+        })
     }
 }

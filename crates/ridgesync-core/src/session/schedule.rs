@@ -35,7 +35,7 @@ pub(super) enum Stage {
     Required,
     /// The slices that those snapshots lack of the visible cut.
     Gaps,
-    /// Newer snapshots, where the gaps remain.
+    /// Other snapshots, where those are still blocked: their holder may have been lost with its entries.
     Refresh,
     /// The unarchived entries of the snapshots that replace the active boards.
     Custody,
@@ -102,7 +102,7 @@ impl Session {
                 )
             }
             Gaps => {
-                let boards = find_boards_with_gaps(state);
+                let boards = find_blocked_boards(state);
                 let from = state
                     .snapshots
                     .list_staged_cuts(&boards)
@@ -111,7 +111,7 @@ impl Session {
                 Some(request_steps(Purpose::Joining, &boards, from, &state.find_covered(&boards)))
             }
             Refresh => {
-                let boards = find_boards_with_gaps(state).difference(&self.download.refreshed_boards);
+                let boards = find_blocked_boards(state).difference(&self.download.refreshed_boards);
                 self.request_snapshots(state, boards.intersection(&self.list_snapshots_to_ask(state)), None)
             }
             Custody if state.needs_rebase() => {
@@ -306,27 +306,15 @@ fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &Do
 }
 
 /// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.
-fn find_boards_with_gaps(state: &State) -> BoardSet {
-    let staged: BoardSet = state
-        .list_needed_snapshots()
-        .iter()
-        .filter(|board| state.snapshots.get_staged(*board).is_some())
-        .collect();
+fn find_blocked_boards(state: &State) -> BoardSet {
+    let is_staged = |board: &_| state.snapshots.get_staged(*board).is_some();
+    let staged: BoardSet = state.list_needed_snapshots().iter().filter(is_staged).collect();
     let find_blocked = |boards: BoardSet, cut: DotSet| {
         boards.difference(&state.find_replayable(&boards, &cut).into_iter().map(|(board, _)| board).collect())
     };
     if staged.is_empty() {
         return staged;
     }
-    // The required dots are the job of `Stage::Required`, so only coverage decides here.
-    let joining = staged
-        .intersection(&state.joining)
-        .iter()
-        .filter(|board| {
-            let pieces = state.snapshots.get_staged(*board).unwrap_or_default();
-            pieces.iter().all(|piece| piece.heads.is_subset(&state.visible))
-        })
-        .collect();
-    find_blocked(joining, state.visible.clone())
+    find_blocked(staged.intersection(&state.joining), state.visible.clone())
         .union(&find_blocked(staged.intersection(&state.active), state.find_rebase_cut()))
 }

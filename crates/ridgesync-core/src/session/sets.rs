@@ -6,10 +6,10 @@
 use serde::{Deserialize, Serialize};
 
 use super::wire::{CatchUp, Request, deserialize};
-use crate::codec::{decode_dot_set, encode_dot_set};
+use crate::codec::{StreamContext, decode_dot_set, encode_dot_set};
 use crate::state::{compute_hash, serialize};
 use crate::store::{StoreReader, Table};
-use crate::{DecodeError, Delivery, DeviceId, DotSet};
+use crate::{BoardSet, DecodeError, Delivery, DeviceId, DotSet};
 
 /// Sets with at most this many ranges are coded without a search for the nearest register.
 const SMALL_RANGE_COUNT: usize = 1;
@@ -153,6 +153,12 @@ impl<Set> Request<Set> {
 pub(super) struct Baseline([DotSet; BASELINE_REGISTER_COUNT]);
 
 impl Baseline {
+    /// The writers and boards that the sender's whole entries are likely to name.
+    pub fn create_context(&self) -> StreamContext {
+        let scope = BoardSet::from_dots(self.0[Register::OwnScope as usize].clone()).unwrap_or_default();
+        StreamContext { from: self.0[Register::Cut as usize].clone(), boards: scope.iter().collect() }
+    }
+
     pub fn compute_id(&self) -> u32 {
         compute_hash(self) as u32
     }

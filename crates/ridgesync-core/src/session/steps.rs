@@ -5,13 +5,15 @@
 
 use super::chunks::LARGE_ENTRY_LENGTH;
 use super::plan::Plan;
-use super::wire::{Begin, CatchUp, LastStep, Response, Step, decode_heads, decode_vector, encode_heads};
+use super::wire::{
+    Begin, CatchUp, LastStep, Purpose, Response, Step, decode_heads, decode_vector, encode_heads,
+};
 use crate::board_set::Scope;
 use crate::codec::{
     EntryDecoder, EntryEncoder, SenderDictionary, StreamContext, decode_dot_set, encode_bulk, encode_dot_set,
 };
 use crate::items::BoardMap;
-use crate::state::{HeadSummary, KnownCut};
+use crate::state::{HeadSummary, KnownCut, State};
 use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
 
 const FIRST_FRAME_LENGTH: usize = 2 << 10;
@@ -19,8 +21,10 @@ const MAX_FRAME_LENGTH: usize = 8 << 10;
 
 /// A step has at least this many bytes...
 const MIN_STEP_LENGTH: usize = 8 << 10;
-/// ...and this many for each writer in the response, which keeps the cuts near 4% of the bytes.
-const STEP_LENGTH_PER_WRITER: usize = 14;
+/// ...and this many for each writer in the response, which keeps the cuts near 3% of the bytes.
+const STEP_LENGTH_PER_WRITER: usize = 32;
+/// After an interrupted step, steps are at most this long, so that short windows make visible progress.
+const MAX_RESUMED_STEP_LENGTH: usize = 48 << 10;
 
 pub(super) struct StepSender {
     plan: Plan,
@@ -56,13 +60,15 @@ impl StepSender {
         });
         let stale = plan.stale_until.as_ref().map(|cut| Response::Stale(encode_dot_set(cut, &request.from)));
         let writer_count = plan.get_target().difference(&plan.base).ranges().len();
+        let is_resumed = request.purpose == Purpose::Own && request.have != request.from;
+        let max_step_length = if is_resumed { MAX_RESUMED_STEP_LENGTH } else { usize::MAX };
         let sender = Self {
             previous: (plan.base.clone(), 0),
             plan,
             encoder,
             next_index: 0,
             step_length: 0,
-            min_step_length: MIN_STEP_LENGTH.max(writer_count * STEP_LENGTH_PER_WRITER),
+            min_step_length: (writer_count * STEP_LENGTH_PER_WRITER).clamp(MIN_STEP_LENGTH, max_step_length),
             frame_length: FIRST_FRAME_LENGTH,
         };
         (sender, [Response::Begin(begin)].into_iter().chain(stale).collect())
@@ -144,6 +150,7 @@ pub(super) struct StepReceiver {
     covered_scope: Scope,
     /// The dots that need no coverage record.
     known: DotSet,
+    removal_count: u64,
     dependencies: DotSet,
     dictionary: Option<BoardMap>,
     decoder: Option<EntryDecoder>,
@@ -155,12 +162,8 @@ pub(super) struct StepReceiver {
 }
 
 impl StepReceiver {
-    /// `boards` is the state at the request's `from`, if the request allowed a dictionary.
-    pub fn new(
-        begin: &Begin,
-        request: &CatchUp<DotSet>,
-        boards: Option<BoardMap>,
-    ) -> Result<Self, DecodeError> {
+    /// `state` is the one from which the request was made.
+    pub fn new(begin: &Begin, request: &CatchUp<DotSet>, state: &State) -> Result<Self, DecodeError> {
         let base = decode_vector(&begin.base, &request.from)?;
         let scope = BoardSet::from_dots(decode_dot_set(&begin.scope, &request.scope)?)?;
         let (covered_scope, known) = match &begin.omitted {
@@ -176,8 +179,9 @@ impl StepReceiver {
             base,
             covered_scope,
             known,
+            removal_count: state.volatile.removal_count,
             dependencies: request.dependencies.clone(),
-            dictionary: boards.filter(|_| begin.uses_dictionary),
+            dictionary: begin.uses_dictionary.then(|| state.boards.clone()),
             decoder: None,
             delivered: DotSet::new(),
             entries: Vec::new(),
@@ -245,7 +249,11 @@ impl StepReceiver {
     fn deliver_coverage(&mut self, vector: &DotSet, deliveries: &mut Vec<Delivery>) {
         let dots = vector.difference(&self.base);
         if !dots.is_subset(&self.known) && self.covered_scope.count_boards() > 0 {
-            deliveries.push(Delivery::Coverage(self.covered_scope.clone(), dots));
+            deliveries.push(Delivery::Coverage {
+                scope: self.covered_scope.clone(),
+                dots,
+                removal_count: self.removal_count,
+            });
         }
     }
 }

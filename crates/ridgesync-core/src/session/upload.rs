@@ -47,8 +47,6 @@ pub(super) struct Upload {
     last_relay_write_ms: u64,
     /// The last cut of the last response to `CatchUp`.
     pub last_cut: DotSet,
-    /// The baseline that the peer started this session with.
-    pub peer_baseline: Option<Baseline>,
     /// The incoming registers as of the last request on the peer's active boards.
     own_registers: Registers,
     next_baseline_ms: u64,
@@ -192,11 +190,9 @@ impl Session {
         context: &Context<'_>,
     ) -> Result<Option<Source>, SessionError> {
         let state = &context.view.0;
-        let peer_whole = self
-            .gossip
-            .get_peer_inventory()
-            .map(|inventory| inventory.unarchived.clone())
-            .unwrap_or_default();
+        // Only a request on the active boards comes with a fresh inventory.
+        let inventory = self.gossip.get_peer_inventory().filter(|_| request.purpose == Purpose::Own);
+        let peer_whole = inventory.map(|inventory| inventory.unarchived.clone()).unwrap_or_default();
         let plan = Plan::new(
             state,
             context.store,
@@ -265,11 +261,11 @@ impl Session {
         {
             self.upload.next_baseline_ms = now_ms + BASELINE_INTERVAL_MS;
             let baseline = self.upload.own_registers.create_baseline(&cut);
-            last.is_baseline = self.upload.peer_baseline.as_ref() != Some(&baseline);
+            last.is_baseline = self.peer_baseline.as_ref() != Some(&baseline);
             if last.is_baseline {
                 // The older baseline stays, in case the link is cut before the peer receives this step.
                 let baselines: Vec<Baseline> =
-                    [baseline].into_iter().chain(self.upload.peer_baseline.clone()).collect();
+                    [baseline].into_iter().chain(self.peer_baseline.clone()).collect();
                 self.deliveries.push(store_baselines(Direction::Incoming, self.config.peer, &baselines));
             }
         }

@@ -19,7 +19,7 @@ pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 <
 pub(super) enum Message {
     /// The first message of each side.
     Hello(Hello),
-    /// The peer's baseline is not stored here. Its coded sets are ignored until it sends `Restart`.
+    /// The peer's baseline is not stored here. Its coded sets and pushes are ignored until it sends `Restart`.
     UnknownBaseline,
     /// The sender's sets now start from empty registers, and its request is void.
     Restart,

@@ -55,6 +55,7 @@ pub(crate) enum Event {
     NeighborhoodExpired {
         wall_s: u64,
     },
+    Adopted(DotSet),
     Met {
         peer: DeviceId,
         is_archive: bool,
@@ -81,6 +82,7 @@ impl State {
             Covered(scope, dots) => self.coverage.insert(scope, dots, &self.whole),
             CutLearned(known) => self.learn_cut(known),
             Archived(dots) => self.archived = self.archived.union(&dots),
+            Adopted(dots) => self.adopted = self.adopted.union(&dots),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
             Advanced(added) => return self.apply_entries(&added, store),

@@ -45,6 +45,9 @@ pub(crate) struct State {
     pub dependencies: DotSet,
     /// The entries committed here that no other device is known to store, in commit order.
     pub unforwarded: Vec<DotRange>,
+    /// An archive's own entries of which this device took the first copy. Like its own, it never evicts
+    /// them, so every entry outlives the loss of an archive's disk.
+    pub adopted: DotSet,
 
     pub active: BoardSet,
     pub joining: BoardSet,
@@ -101,6 +104,8 @@ pub(crate) struct Volatile {
     pub relay_budget_bytes: u64,
     /// The store's removal count when this state was flushed.
     pub removal_count: u64,
+    /// Every dot that this run has removed from the log.
+    pub removed: DotSet,
     /// Counts the changes, other than new whole entries, after which a peer can download more.
     pub news_count: u64,
     /// The boards that differ from the last save point.
@@ -129,10 +134,16 @@ impl State {
         dots.filter_ranges(|range| range.writer.device() == self.device)
     }
 
+    /// The members of `dots` that this device neither committed nor adopted.
+    pub fn select_foreign_dots(&self, dots: &DotSet) -> DotSet {
+        dots.filter_ranges(|range| range.writer.device() != self.device).difference(&self.adopted)
+    }
+
     /// What `entry` adds to `foreign_bytes`.
     pub fn count_foreign_bytes(&self, entry: EntryRef<'_>) -> u64 {
         let is_foreign = !self.is_archive
             && entry.dot.writer.device() != self.device
+            && !self.adopted.contains(entry.dot)
             && !self.volatile.active_filter.is_touched_by(entry);
         if is_foreign { entry.body.len() as u64 + ENTRY_OVERHEAD_BYTES } else { 0 }
     }

@@ -1,0 +1,168 @@
+//! Devices and their interleaved connections. Every flushed state goes to the oracle.
+
+use ridgesync_core::{
+    Context, Delivery, DeviceId, Hub, MemoryStore, Replica, ReplicaConfig, Session, SessionConfig,
+    SessionError, Time,
+};
+
+use crate::oracle::{Oracle, Transactions};
+
+pub struct Device {
+    pub config: ReplicaConfig,
+    pub replica: Replica<MemoryStore>,
+    pub hub: Hub,
+    pub observed: Transactions,
+    pub clock_offset_s: i64,
+}
+
+pub struct Connection {
+    pub devices: [usize; 2],
+    sessions: [Session; 2],
+    /// The bytes on their way to each side.
+    in_flight: [Vec<u8>; 2],
+}
+
+pub struct Network {
+    pub label: String,
+    pub devices: Vec<Device>,
+    pub connections: Vec<Connection>,
+    pub oracle: Oracle,
+    pub elapsed_ms: u64,
+}
+
+impl Network {
+    pub fn get_time(&self, device: usize) -> Time {
+        let wall_s = (1_800_000_000 + self.elapsed_ms / 1000)
+            .saturating_add_signed(self.devices[device].clock_offset_s);
+        Time { wall_s, monotonic_ms: self.elapsed_ms }
+    }
+
+    /// Ingests and advances like a node, flushing and checking after each unit of work.
+    pub fn settle(&mut self, index: usize, deliveries: Vec<Delivery>) {
+        let now = self.get_time(index);
+        let device = &mut self.devices[index];
+        deliveries.into_iter().for_each(|delivery| device.replica.ingest(delivery, now).unwrap());
+        loop {
+            let has_more = device.replica.advance(now).unwrap();
+            if !device.replica.flush().unwrap().is_empty() {
+                self.oracle.check_view(
+                    &device.replica.view(),
+                    &mut device.observed,
+                    &format!("{}, device {index}", self.label),
+                );
+            }
+            if !has_more {
+                return;
+            }
+        }
+    }
+
+    pub fn restart(&mut self, index: usize, store: MemoryStore) {
+        self.disconnect(index);
+        let device = &mut self.devices[index];
+        device.config.seed = device.config.seed.wrapping_add(1 << 20);
+        (device.replica, device.hub) = (Replica::open(device.config, store).unwrap(), Hub::default());
+        self.oracle.check_view(
+            &device.replica.view(),
+            &mut device.observed,
+            &format!("{}, restart of {index}", self.label),
+        );
+        self.settle(index, Vec::new());
+    }
+
+    pub fn disconnect(&mut self, device: usize) {
+        self.connections.retain(|connection| !connection.devices.contains(&device));
+    }
+
+    pub fn connect(&mut self, devices: [usize; 2], relay: [bool; 2], round_trip_ms: u64) {
+        let sessions = [0, 1].map(|side| {
+            let (device, peer) = (&self.devices[devices[side]], devices[1 - side]);
+            let is_peer_archive = self.devices[peer].config.is_archive;
+            let config = SessionConfig {
+                peer: DeviceId(peer as u32),
+                is_peer_archive,
+                relay: relay[side],
+                round_trip_ms,
+                link_group: 0,
+            };
+            let (view, now) = (device.replica.view(), self.get_time(devices[side]));
+            Session::new(config, &device.hub, &Context { view: &view, store: device.replica.store(), now })
+        });
+        self.connections.push(Connection { devices, sessions, in_flight: Default::default() });
+    }
+
+    /// Delivers up to `byte_limit` bytes to one side, and polls it. Returns whether any bytes moved.
+    pub fn step_connection(
+        &mut self,
+        index: usize,
+        side: usize,
+        byte_limit: usize,
+    ) -> Result<bool, SessionError> {
+        let in_flight = &mut self.connections[index].in_flight[side];
+        let bytes: Vec<u8> = in_flight.drain(..byte_limit.min(in_flight.len())).collect();
+        let mut has_moved = !bytes.is_empty();
+        if has_moved {
+            self.call_session(index, side, |session, context| session.receive(&bytes, context))?;
+        }
+        while let Some(bytes) = self.call_session(index, side, Session::poll_transmit)? {
+            self.connections[index].in_flight[1 - side].extend(bytes);
+            has_moved = true;
+        }
+        Ok(has_moved)
+    }
+
+    /// Runs all connections until the last one is complete, which must happen.
+    pub fn complete_last_connection(&mut self) {
+        for _ in 0..2_000 {
+            let (mut has_moved, mut index) = (false, 0);
+            while index < self.connections.len() {
+                has_moved |= self.step_or_time_out(index, 0, usize::MAX) == Some(true);
+                has_moved |= index < self.connections.len()
+                    && self.step_or_time_out(index, 1, usize::MAX) == Some(true);
+                index += 1;
+            }
+            if self.connections.last().is_some_and(|last| last.sessions[0].progress().is_complete) {
+                return;
+            }
+            self.elapsed_ms += if has_moved { 1 } else { 500 };
+        }
+        panic!(
+            "{}: the meeting of {:?} does not complete",
+            self.label,
+            self.connections.last().map(|last| last.devices)
+        );
+    }
+
+    /// A timeout removes the connection. No other error may occur.
+    pub fn step_or_time_out(&mut self, index: usize, side: usize, byte_limit: usize) -> Option<bool> {
+        let result = self.step_connection(index, side, byte_limit);
+        if let Err(error) = &result {
+            assert_eq!(
+                *error,
+                SessionError::Timeout,
+                "{}: session of {:?}",
+                self.label,
+                self.connections[index].devices
+            );
+            self.connections.remove(index);
+        }
+        result.ok()
+    }
+
+    fn call_session<T>(
+        &mut self,
+        index: usize,
+        side: usize,
+        call: impl FnOnce(&mut Session, &Context<'_>) -> T,
+    ) -> T {
+        let device = self.connections[index].devices[side];
+        let (replica, now) = (&self.devices[device].replica, self.get_time(device));
+        let session = &mut self.connections[index].sessions[side];
+        let result = call(session, &Context { view: &replica.view(), store: replica.store(), now });
+        let deliveries = session.take_deliveries();
+        if !deliveries.is_empty() {
+            self.settle(device, deliveries);
+        }
+        result
+    }
+}

@@ -1,0 +1,80 @@
+//! True happens-before, computed only from what clients wrote and saw.
+//!
+//! Each transaction creates a witness item on every board that it touches, adds 1 to that board's
+//! supply, and sets a field of the supply to its own index.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ridgesync_core::items::{Operation, Value};
+use ridgesync_core::{BoardId, View};
+use serde_json::json;
+
+pub type Transactions = BTreeSet<usize>;
+
+#[derive(Default)]
+pub struct Oracle {
+    /// The boards and the causal past of each transaction.
+    transactions: Vec<(Vec<BoardId>, Transactions)>,
+}
+
+impl Oracle {
+    pub fn create_operations(&self, boards: &[BoardId], payload: &str) -> Vec<Operation> {
+        let index = self.transactions.len();
+        let operations = boards.iter().flat_map(|board| {
+            [
+                json!({"op": "create", "board": board, "item": index.to_string(), "fields": {"payload": payload}}),
+                json!({"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 1}),
+                json!({"op": "set", "board": board, "item": "supply", "fields": {"last": index}}),
+            ]
+        });
+        serde_json::from_value(operations.collect()).unwrap()
+    }
+
+    /// Records the transaction of the last `create_operations`, whose author had observed `past`.
+    pub fn record_commit(&mut self, boards: &[BoardId], past: &Transactions) -> usize {
+        self.transactions.push((boards.to_vec(), past.clone()));
+        self.transactions.len() - 1
+    }
+
+    /// Checks `view`, and adds what it shows, with the causal past, to `observed`.
+    pub fn check_view(&self, view: &View, observed: &mut Transactions, label: &str) {
+        let shown = read_witnesses(view);
+        for &index in shown.values().flatten() {
+            if observed.insert(index) {
+                observed.extend(&self.transactions[index].1);
+            }
+        }
+        for (board, witnesses) in &shown {
+            // One equality states atomicity, causal order, monotonic reads and the join guarantee.
+            assert_eq!(
+                *witnesses,
+                self.select_on_board(observed, *board),
+                "{label}: transactions on {board}"
+            );
+            let Some(supply) = view.boards()[board].get_item(*board, "supply") else {
+                assert!(witnesses.is_empty(), "{label}: {board} has no supply");
+                continue;
+            };
+            assert_eq!(supply.counters["count"], witnesses.len() as i64, "{label}: count on {board}");
+            if let Some(Value::Int(last)) = supply.fields.get("last") {
+                let successor =
+                    witnesses.iter().find(|index| self.transactions[**index].1.contains(&(*last as usize)));
+                assert_eq!(
+                    successor, None,
+                    "{label}: transaction {last} wins against a successor on {board}"
+                );
+            }
+        }
+    }
+
+    pub fn select_on_board(&self, transactions: &Transactions, board: BoardId) -> Transactions {
+        transactions.iter().copied().filter(|index| self.transactions[*index].0.contains(&board)).collect()
+    }
+}
+
+pub fn read_witnesses(view: &View) -> BTreeMap<BoardId, Transactions> {
+    let boards = view.boards().iter();
+    boards
+        .map(|(board, slots)| (*board, slots.task_ids().filter_map(|id| id.parse().ok()).collect()))
+        .collect()
+}
