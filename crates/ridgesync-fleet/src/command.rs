@@ -10,6 +10,8 @@ use crate::scenario::Scenario;
 pub enum FleetCommand {
     /// Write a seeded scenario. The defaults are the mission's figures.
     Generate(crate::generate::GenerateArguments),
+    /// Play a scenario on real processes, and check every promise.
+    Run(crate::run::RunArguments),
     /// Merge the histories of a run's shards, and check every promise.
     Check(crate::check::CheckArguments),
     /// Leave data directories of an archive and of tablets that have been offline.
@@ -25,6 +27,7 @@ pub enum FleetCommand {
 pub fn run_command(command: FleetCommand) -> anyhow::Result<()> {
     match command {
         FleetCommand::Generate(arguments) => crate::generate::write_scenario(&arguments),
+        FleetCommand::Run(arguments) => crate::run::run_scenario(arguments),
         FleetCommand::Check(arguments) => crate::check::check_files(&arguments),
         FleetCommand::PrepareCatchUp(arguments) => crate::prepare::run_prepare_command(&arguments),
         FleetCommand::Validate { scenario } => Scenario::read(&scenario).map(|valid| println!("{valid}")),

@@ -2,6 +2,7 @@
 
 pub mod check;
 pub mod command;
+pub mod demo;
 pub mod generate;
 pub mod history;
 pub mod prepare;

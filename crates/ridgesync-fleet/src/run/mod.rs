@@ -1,7 +1,106 @@
-//! Plays scenarios on real processes.
+//! Plays scenarios on real processes, on one machine or as one shard of many (docs/fleet-run.md).
+//!
+//! A thread per device drives its node through the HTTP API, and every session goes through a [`Proxy`].
 
+mod arguments;
+mod compressed_time;
+mod contacts;
+mod device;
+mod fleet;
+mod observer;
+mod plan;
 mod process;
+mod progress;
 mod proxy;
+mod real_time;
+mod set_up;
+mod shards;
+mod signals;
+mod usage;
+mod work_directory;
 
+use std::sync::{Barrier, Mutex, PoisonError};
+use std::thread;
+
+use anyhow::{Context, Result};
+
+pub use arguments::{RunArguments, ShardArguments};
 pub use process::{NodeCommand, NodeProcess, ResourceUsage};
 pub use proxy::{LinkConditions, Proxy, Rate};
+pub(crate) use work_directory::create_temporary_directory;
+
+use crate::check::check_history;
+use crate::history::{Segment, read_history};
+use crate::scenario::Scenario;
+use device::{Device, lock_device};
+use fleet::Fleet;
+use usage::{DeviceUsage, publish_usage};
+
+/// Plays a scenario and, unless this is one shard of several, checks its history and publishes the report.
+///
+/// The nodes are child processes of the current executable, which must be `ridgesync`.
+pub fn run_scenario(arguments: RunArguments) -> Result<()> {
+    let temporary_directory = create_temporary_directory()?;
+    let scenario = Scenario::read(&arguments.scenario)?;
+    eprintln!("{scenario}");
+    let (fleet, history_path) = set_up::create_fleet(arguments, scenario, temporary_directory.path())?;
+    let outcome = play_devices(&fleet);
+    fleet.progress.finish();
+    publish_usage(&outcome?, fleet.arguments.usage.as_deref())?;
+    if fleet.arguments.shard.hosts.is_some() {
+        eprintln!("Wrote {}; merge all shards' files with `ridgesync fleet check`", history_path.display());
+        return Ok(());
+    }
+    let segments = read_history(&history_path, &fleet.catalog)?;
+    fleet.arguments.report.publish(&check_history(&fleet.scenario, &fleet.catalog, &segments)?)
+}
+
+/// Plays this shard's devices, and writes their history even if the run fails.
+fn play_devices(fleet: &Fleet) -> Result<Vec<DeviceUsage>> {
+    let (indexes, initial_boards) = (fleet.shards.list_own_devices(), fleet.scenario.list_initial_boards());
+    let devices: Vec<_> =
+        indexes.iter().map(|&index| Mutex::new(Device::new(fleet, index, &initial_boards[index]))).collect();
+    let (rates, barrier) = (real_time::Rates::default(), Barrier::new(devices.len()));
+    thread::scope(|scope| {
+        for (&index, device) in indexes.iter().zip(&devices) {
+            let (rates, barrier) = (&rates, &barrier);
+            scope.spawn(move || {
+                let result = play_device(fleet, rates, barrier, index, device);
+                fleet
+                    .signals
+                    .abort_on_error(result.map_err(|error| lock_device(device).describe_error(error)));
+            });
+        }
+    });
+    let devices =
+        devices.into_iter().map(|device| device.into_inner().unwrap_or_else(PoisonError::into_inner));
+    let (segments, usages): (Vec<Segment>, _) =
+        devices.map(|mut device| (device.recorder.take_segment(), device.usage)).unzip();
+    let mut history = fleet.history.lock().unwrap_or_else(PoisonError::into_inner);
+    history.append(&segments).context("cannot write the history")?;
+    fleet.signals.check_failure()?;
+    Ok(usages)
+}
+
+fn play_device(
+    fleet: &Fleet,
+    rates: &real_time::Rates,
+    barrier: &Barrier,
+    index: usize,
+    device: &Mutex<Device>,
+) -> Result<()> {
+    if fleet.arguments.shard.resume {
+        let past_count = real_time::resume_device(fleet, index, &mut lock_device(device))?;
+        real_time::play_steps(fleet, rates, index, device, past_count)?;
+    } else {
+        let started = lock_device(device).recover();
+        barrier.wait();
+        started?;
+        fleet.signals.sleep_until(fleet.get_clock().get_instant(0.0))?;
+        match fleet.arguments.real_time {
+            true => real_time::play_steps(fleet, rates, index, device, 0)?,
+            false => compressed_time::play_steps(fleet, index, device)?,
+        }
+    }
+    lock_device(device).finish()
+}

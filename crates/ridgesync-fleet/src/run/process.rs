@@ -54,6 +54,12 @@ impl NodeCommand {
         command.args(["node", "--no-discovery", "--api", "127.0.0.1:0", "--listen"]);
         command.arg(self.listen_address.to_string()).arg("--data-dir").arg(&self.data_directory);
         command.args(&self.arguments).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(log);
+        // The user's own settings, such as peers to dial, must not reach a node of a test fleet.
+        for (name, _) in std::env::vars_os() {
+            if name.to_string_lossy().starts_with("RIDGESYNC_") && name != "RIDGESYNC_LOG" {
+                command.env_remove(name);
+            }
+        }
         let child = spawn_dependent_child(command)
             .with_context(|| format!("cannot start executable {}", self.executable.display()))?;
         let mut child = ChildGuard(child);

@@ -26,7 +26,7 @@ const TIMER_TOLERANCE: Duration = Duration::from_millis(5);
 /// How long a peer may take to close its socket after a cut.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+pub(super) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let worker_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
     tokio::runtime::Builder::new_multi_thread()
         .worker_threads(worker_count)
@@ -74,6 +74,8 @@ pub struct LinkConditions {
     pub handshake_delay: Duration,
     /// The link is cut once it has delivered exactly this many bytes, over all connections.
     pub byte_limit: Option<u64>,
+    /// The link is cut at this time.
+    pub cut_at: Option<std::time::Instant>,
     /// Selects the loopback address that both peers see. A node assumes that sessions from one IP address
     /// share a link, so each link needs its own index. 0 is 127.0.0.1; others need Linux.
     pub address_index: u32,
@@ -92,7 +94,8 @@ impl LinkConditions {
 
     fn create_socket(&self, ip: IpAddr) -> io::Result<TcpSocket> {
         let socket = if ip.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        if self.rate.as_ref().is_some_and(|rate| rate.bytes_per_s <= SLOW_LINK_BYTES_PER_S) {
+        let has_slow_rate = self.rate.as_ref().is_some_and(|rate| rate.bytes_per_s <= SLOW_LINK_BYTES_PER_S);
+        if has_slow_rate || !self.handshake_delay.is_zero() {
             socket.set_recv_buffer_size(SLOW_LINK_RECEIVE_BUFFER_BYTES)?;
         }
         Ok(socket)
@@ -117,14 +120,16 @@ impl Proxy {
         socket.bind(bind_address)?;
         let listener = socket.listen(1_024)?;
         let address = listener.local_addr()?;
+        let is_cut = conditions.byte_limit == Some(0);
         let link = Arc::new(Link {
             target,
             conditions,
             admitted_bytes: AtomicU64::new(0),
             delivered_bytes: AtomicU64::new(0),
-            is_cut: watch::Sender::new(false),
+            is_cut: watch::Sender::new(is_cut),
         });
         RUNTIME.spawn(accept_connections(listener, link.clone()));
+        RUNTIME.spawn(cut_on_time(link.clone()));
         Ok(Self { address, link })
     }
 
@@ -138,7 +143,7 @@ impl Proxy {
         self.link.delivered_bytes.load(Ordering::SeqCst)
     }
 
-    /// Whether the link has been cut, by [`Proxy::cut`] or by the byte limit.
+    /// Whether the link has been cut, by [`Proxy::cut`] by the byte limit or by the time.
     pub fn is_cut(&self) -> bool {
         *self.link.is_cut.borrow()
     }
@@ -255,6 +260,13 @@ impl Link {
 async fn sleep_if_before(deadline: Instant) {
     if Instant::now() < deadline {
         sleep_until(deadline).await;
+    }
+}
+
+async fn cut_on_time(link: Arc<Link>) {
+    if let Some(cut_at) = link.conditions.cut_at {
+        link.run_until_cut(sleep_until(cut_at.into())).await;
+        link.is_cut.send_replace(true);
     }
 }
 

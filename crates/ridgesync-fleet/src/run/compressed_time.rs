@@ -1,0 +1,190 @@
+//! Plays one device's steps as fast as its peers allow.
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::{Mutex, PoisonError};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use ridgesync::http::client::Client;
+
+use super::LinkConditions;
+use super::device::{Device, lock_device};
+use super::fleet::{Fleet, find_current_point};
+use super::plan::Step;
+use super::signals::Stage;
+use crate::history::CatchUp;
+
+/// A node treats a link as slow if its TLS handshake takes at least this long.
+const SLOW_ROUND_TRIP: Duration = Duration::from_millis(100);
+const HANDSHAKE_DELAY_MARGIN: Duration = Duration::from_millis(10);
+/// The TCP and TLS handshakes, and the first request.
+const ROUND_TRIPS_BEFORE_DATA: f64 = 3.0;
+/// The part of a contact's bytes that its first session leaves for later ones, as a live session would
+/// put new writes before relay data.
+const RESERVED_SHARE: f64 = 0.1;
+const SESSION_END_POLL_INTERVAL: Duration = Duration::from_millis(5);
+
+/// Plays all steps of the running `device`, whose index is `index`.
+pub(super) fn play_steps(fleet: &Fleet, index: usize, device: &Mutex<Device>) -> Result<()> {
+    let player = Player { fleet, index, device, spent_bytes: Mutex::default() };
+    thread::scope(|scope| {
+        let mut unfinished = VecDeque::new();
+        for &(at, step) in &fleet.plan.steps[index] {
+            fleet.signals.check_failure()?;
+            let is_concurrent = matches!(step, Step::Session(_)) && fleet.scenario.devices[index].archive;
+            let kept_count =
+                if is_concurrent { usize::from(fleet.arguments.archive_sessions) - 1 } else { 0 };
+            player.wait_for_sessions(unfinished.drain(..unfinished.len().saturating_sub(kept_count)))?;
+            match step {
+                Step::Session(session) if is_concurrent => {
+                    let earlier_sessions = unfinished.iter().copied();
+                    let required: Vec<_> =
+                        earlier_sessions.filter(|&earlier| !player.can_overlap(earlier, session)).collect();
+                    let player = &player;
+                    scope.spawn(move || {
+                        let result =
+                            player.wait_for_sessions(required).and_then(|()| player.play_step(at, step));
+                        fleet.signals.abort_on_error(
+                            result.map_err(|error| lock_device(device).describe_error(error)),
+                        );
+                    });
+                    unfinished.push_back(session);
+                }
+                _ => player.play_step(at, step)?,
+            }
+        }
+        player.wait_for_sessions(unfinished)
+    })?;
+    lock_device(device).advance_time(fleet.scenario.duration_s)
+}
+
+struct Player<'a, 'b> {
+    fleet: &'a Fleet,
+    index: usize,
+    device: &'a Mutex<Device<'b>>,
+    /// By contact that this device dials.
+    spent_bytes: Mutex<HashMap<usize, u64>>,
+}
+
+impl Player<'_, '_> {
+    fn play_step(&self, at: f64, step: Step) -> Result<()> {
+        lock_device(self.device).advance_time(at)?;
+        match step {
+            Step::Event(event_index) => lock_device(self.device).play_event(event_index)?,
+            Step::Recover => lock_device(self.device).recover()?,
+            Step::Session(session) => {
+                let client =
+                    lock_device(self.device).find_client().context("the node is down in a contact")?;
+                let stage = self.get_finished_stage(session);
+                match stage {
+                    Stage::DialerFinished => self.dial_session(session, &client)?,
+                    _ => self.accept_session(session, &client)?,
+                }
+                lock_device(self.device).record_session_effects(self.fleet.plan.get_contact(session).link)?;
+                self.fleet.signals.raise((session, stage), None)?;
+            }
+        }
+        self.fleet.progress.count_step(at);
+        Ok(())
+    }
+
+    fn get_finished_stage(&self, session: usize) -> Stage {
+        let is_dialer = self.fleet.plan.get_contact(session).devices[0] == self.index;
+        if is_dialer { Stage::DialerFinished } else { Stage::AcceptorFinished }
+    }
+
+    fn wait_for_sessions(&self, sessions: impl IntoIterator<Item = usize>) -> Result<()> {
+        sessions
+            .into_iter()
+            .try_for_each(|session| self.fleet.signals.wait_for((session, self.get_finished_stage(session))))
+    }
+
+    /// Whether this archive may run `later` before `earlier` has finished.
+    fn can_overlap(&self, earlier: usize, later: usize) -> bool {
+        let plan = &self.fleet.plan;
+        let (earlier_session, later_session) = (&plan.sessions[earlier], &plan.sessions[later]);
+        let is_within_window =
+            later_session.at - earlier_session.at < self.fleet.arguments.reorder_window_s.into();
+        let is_slow = |session| self.get_round_trip(session) >= SLOW_ROUND_TRIP;
+        // The plan gives a contact that opens beside another one a second session for what the first missed.
+        let opens_beside =
+            later_session.is_first && plan.get_contact(earlier).interval.end > later_session.at;
+        let has_same_peer = plan.get_contact(earlier).devices == plan.get_contact(later).devices;
+        let is_independent = opens_beside || !plan.is_receiver(earlier, self.index);
+        !has_same_peer && (is_independent || (is_within_window && is_slow(earlier) && is_slow(later)))
+    }
+
+    fn get_round_trip(&self, session: usize) -> Duration {
+        let rtt_ms = self.fleet.scenario.links[self.fleet.plan.get_contact(session).link].rtt_ms;
+        Duration::from_millis(rtt_ms as u64)
+    }
+
+    fn dial_session(&self, session: usize, client: &Client) -> Result<()> {
+        let Fleet { plan, signals, shards, .. } = self.fleet;
+        let (planned, contact) = (&plan.sessions[session], plan.get_contact(session));
+        let (capacity, round_trip) = (plan.capacities[planned.contact], self.get_round_trip(session));
+        let duration_s = contact.interval.end - contact.interval.start;
+        let (bytes_per_s, setup_s) =
+            (capacity.byte_count / duration_s, ROUND_TRIPS_BEFORE_DATA * round_trip.as_secs_f64());
+        let share = if planned.is_first && capacity.session_count > 1 { 1.0 - RESERVED_SHARE } else { 1.0 };
+        let allowed_bytes = ((duration_s - setup_s) * bytes_per_s * share) as u64;
+        let byte_limit = allowed_bytes.saturating_sub(self.add_spent_bytes(planned.contact, 0));
+        let is_slow = round_trip >= SLOW_ROUND_TRIP;
+        let handshake_delay = if is_slow { SLOW_ROUND_TRIP + HANDSHAKE_DELAY_MARGIN } else { Duration::ZERO };
+
+        signals.wait_for((session, Stage::AcceptorReady))?;
+        let conditions =
+            LinkConditions { byte_limit: Some(byte_limit), handshake_delay, ..LinkConditions::default() };
+        let proxy = self.fleet.start_proxy(contact, conditions)?;
+        let result = client.sync(&proxy.address().to_string(), true);
+        let (byte_count, is_limit_reached) = (proxy.byte_count(), proxy.is_cut());
+        drop(proxy);
+        let peer_name = &self.fleet.scenario.devices[contact.devices[1]].name;
+        let current_point = match result {
+            Ok(report) if report.complete || is_limit_reached => find_current_point(&report),
+            Ok(report) => {
+                bail!("the session with {peer_name:?} failed on a working link: {:?}", report.error)
+            }
+            Err(error) if is_limit_reached && error.code().is_some() => None,
+            Err(error) => return Err(error).context(format!("cannot sync with {peer_name:?}")),
+        };
+        signals.raise((session, Stage::LinkCut), shards.find_remote_shard(contact.devices[1]))?;
+
+        self.add_spent_bytes(planned.contact, byte_count);
+        let mut device = lock_device(self.device);
+        device.record_link_bytes(contact.link, byte_count);
+        if planned.is_first {
+            let bytes = current_point.map_or(byte_count, |(_, bytes)| bytes);
+            let duration_s = (setup_s + bytes as f64 / bytes_per_s).min(duration_s);
+            device.record_catch_up(CatchUp {
+                link: contact.link,
+                duration_s,
+                bytes,
+                is_complete: current_point.is_some(),
+            });
+        }
+        Ok(())
+    }
+
+    fn accept_session(&self, session: usize, client: &Client) -> Result<()> {
+        let Fleet { signals, shards, .. } = self.fleet;
+        let dialer = self.fleet.plan.get_contact(session).devices[0];
+        signals.raise((session, Stage::AcceptorReady), shards.find_remote_shard(dialer))?;
+        signals.wait_for((session, Stage::LinkCut))?;
+        // The node may still be applying the last frames.
+        let (dialer_name, deadline) =
+            (&self.fleet.scenario.devices[dialer].name, Instant::now() + self.fleet.get_timeout());
+        while client.list_sessions()?.iter().any(|status| status.peer_name == *dialer_name) {
+            ensure!(Instant::now() < deadline, "the session with {dialer_name:?} outlasts its link");
+            signals.sleep_until(Instant::now() + SESSION_END_POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the new sum.
+    fn add_spent_bytes(&self, contact: usize, byte_count: u64) -> u64 {
+        let mut spent_bytes = self.spent_bytes.lock().unwrap_or_else(PoisonError::into_inner);
+        *spent_bytes.entry(contact).and_modify(|sum| *sum += byte_count).or_insert(byte_count)
+    }
+}

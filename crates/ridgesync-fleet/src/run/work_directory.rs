@@ -1,0 +1,52 @@
+//! Directories for the data of child nodes.
+
+use std::fs;
+use std::io;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use tempfile::TempDir;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// A node that is still running can create a file while its directory is being removed.
+const REMOVAL_ATTEMPT_COUNT: usize = 10;
+const INTERRUPTED_EXIT_CODE: i32 = 130;
+
+/// Creates a directory that is removed on drop. From now on SIGINT and SIGTERM remove it and end the process.
+pub(crate) fn create_temporary_directory() -> Result<TempDir> {
+    let directory = TempDir::with_prefix("ridgesync-").context("cannot create a temporary directory")?;
+    let path = directory.path().to_owned();
+    let _context = super::proxy::RUNTIME.enter();
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::spawn(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+        let _ = (0..REMOVAL_ATTEMPT_COUNT).find(|_| fs::remove_dir_all(&path).is_ok());
+        std::process::exit(INTERRUPTED_EXIT_CODE);
+    });
+    Ok(directory)
+}
+
+/// Removes `directory` with its contents, if it exists.
+pub(super) fn remove_directory(directory: &Path) -> io::Result<()> {
+    if directory.exists() { fs::remove_dir_all(directory) } else { Ok(()) }
+}
+
+/// Replaces `destination` by a copy of `source`, with its permissions.
+pub(super) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+    remove_directory(destination)?;
+    fs::create_dir_all(destination)?;
+    fs::set_permissions(destination, fs::metadata(source)?.permissions())?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let target = destination.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &target)?;
+        } else {
+            fs::copy(entry.path(), target)?;
+        }
+    }
+    Ok(())
+}
