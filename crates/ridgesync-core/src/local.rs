@@ -35,18 +35,32 @@ pub fn run_meeting<A: Store, B: Store>(
     relay: bool,
     now: Time,
 ) -> Result<u64, SessionError> {
+    let mut byte_count = 0;
+    match run_meeting_over(dialer, listener, relay, now, |bytes| byte_count += bytes.len() as u64)? {
+        true => Ok(byte_count),
+        false => Err(SessionError::Protocol("both sides wait although the meeting is not complete")),
+    }
+}
+
+/// Like [`run_meeting`], but `link` sees each transmission and may shorten or change it. Ends when the
+/// meeting is complete or no bytes move, and returns whether it is complete.
+pub fn run_meeting_over<A: Store, B: Store>(
+    dialer: &mut Replica<A>,
+    listener: &mut Replica<B>,
+    relay: bool,
+    now: Time,
+    mut link: impl FnMut(&mut Vec<u8>),
+) -> Result<bool, SessionError> {
     let (mut dialing, mut listening) =
         (open_session(dialer, listener, relay, now)?, open_session(listener, dialer, true, now)?);
-    let (mut to_dialer, mut byte_count) = (Vec::new(), 0);
+    let mut to_dialer = Vec::new();
     loop {
-        let to_listener = exchange_bytes(dialer, &mut dialing, &to_dialer, now)?;
+        let mut to_listener = exchange_bytes(dialer, &mut dialing, &to_dialer, now)?;
+        link(&mut to_listener);
         to_dialer = exchange_bytes(listener, &mut listening, &to_listener, now)?;
-        byte_count += (to_listener.len() + to_dialer.len()) as u64;
-        if dialing.progress().is_complete {
-            return Ok(byte_count);
-        }
-        if to_listener.is_empty() && to_dialer.is_empty() {
-            return Err(SessionError::Protocol("both sides wait although the meeting is not complete"));
+        link(&mut to_dialer);
+        if dialing.progress().is_complete || (to_listener.is_empty() && to_dialer.is_empty()) {
+            return Ok(dialing.progress().is_complete);
         }
     }
 }

@@ -19,12 +19,13 @@ use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
 const FIRST_FRAME_LENGTH: usize = 2 << 10;
 const MAX_FRAME_LENGTH: usize = 8 << 10;
 
-/// A step has at least this many bytes...
-const MIN_STEP_LENGTH: usize = 8 << 10;
-/// ...and this many for each writer in the response, which keeps the cuts near 3% of the bytes.
+/// Steps double in length from the first of these to the second, so that short windows show progress.
+const FIRST_STEP_LENGTH: usize = 8 << 10;
+const STEP_LENGTH: usize = 48 << 10;
+
+/// Unless the previous response was interrupted, a step also has this many bytes for each writer in the
+/// response, which keeps the cuts near 3% of the bytes.
 const STEP_LENGTH_PER_WRITER: usize = 32;
-/// After an interrupted step, steps are at most this long, so that short windows make visible progress.
-const MAX_RESUMED_STEP_LENGTH: usize = 48 << 10;
 
 pub(super) struct StepSender {
     plan: Plan,
@@ -61,14 +62,15 @@ impl StepSender {
         let stale = plan.stale_until.as_ref().map(|cut| Response::Stale(encode_dot_set(cut, &request.from)));
         let writer_count = plan.get_target().difference(&plan.base).ranges().len();
         let is_resumed = request.purpose == Purpose::Own && request.have != request.from;
-        let max_step_length = if is_resumed { MAX_RESUMED_STEP_LENGTH } else { usize::MAX };
+        let max_step_length = if is_resumed { STEP_LENGTH } else { usize::MAX };
         let sender = Self {
             previous: (plan.base.clone(), 0),
             plan,
             encoder,
             next_index: 0,
             step_length: 0,
-            min_step_length: (writer_count * STEP_LENGTH_PER_WRITER).clamp(MIN_STEP_LENGTH, max_step_length),
+            min_step_length: (writer_count * STEP_LENGTH_PER_WRITER)
+                .clamp(FIRST_STEP_LENGTH, max_step_length),
             frame_length: FIRST_FRAME_LENGTH,
         };
         (sender, [Response::Begin(begin)].into_iter().chain(stale).collect())
@@ -109,6 +111,7 @@ impl StepSender {
         let delivered =
             DotSet::from_prefixes(self.plan.entries[start..self.next_index].iter().map(|entry| entry.dot));
         self.step_length = 0;
+        self.min_step_length = self.min_step_length.max(STEP_LENGTH.min(self.min_step_length * 2));
         // With no new dot, the archived part would only repeat the inventory.
         let archived = if cut == previous_cut { cut.clone() } else { cut.intersection(&self.plan.archived) };
         Step {

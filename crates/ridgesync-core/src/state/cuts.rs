@@ -8,8 +8,13 @@ use crate::causality::close_cut;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, DotRange, DotSet, Stamp};
 
-/// Above this count the least useful cut is forgotten, which can delay peers but is safe.
-const MAX_KNOWN_CUT_COUNT: usize = 16;
+/// Above these counts the least useful cut is forgotten, which can delay peers but is safe. The limit
+/// is the upper count for a small fleet, and the lower one from 4,000 writers on.
+const KNOWN_CUT_COUNTS: (usize, usize) = (16, 128);
+const KNOWN_RANGE_COUNT: usize = 64_000;
+
+/// The latest cuts are never forgotten, since they may not be visible yet.
+const RECENT_CUT_COUNT: usize = 4;
 
 /// A version vector that a peer found to be closed under dependencies.
 ///
@@ -32,9 +37,16 @@ pub(crate) struct HeadSummary {
 
 impl State {
     pub(super) fn learn_cut(&mut self, known: KnownCut) {
-        if self.known_cuts.len() == MAX_KNOWN_CUT_COUNT {
-            let older_cuts = &self.known_cuts[..MAX_KNOWN_CUT_COUNT - 4];
-            self.known_cuts.remove(older_cuts.iter().position(|old| old.summary.is_none()).unwrap_or(0));
+        let limit = (KNOWN_RANGE_COUNT / (known.cut.ranges().len() + 1))
+            .clamp(KNOWN_CUT_COUNTS.0, KNOWN_CUT_COUNTS.1);
+        while self.known_cuts.len() >= limit {
+            // Intermediate steps go first, and of those the one whose neighbors are closest.
+            let older_cuts = &self.known_cuts[..self.known_cuts.len() - RECENT_CUT_COUNT];
+            let sizes: Vec<u64> = self.known_cuts.iter().map(|old| old.cut.count_dots()).collect();
+            let intermediate = (0..older_cuts.len()).filter(|&index| older_cuts[index].summary.is_none());
+            let index =
+                intermediate.min_by_key(|&index| sizes[index + 1].abs_diff(sizes[index.saturating_sub(1)]));
+            self.known_cuts.remove(index.unwrap_or(0));
         }
         self.known_cuts.push(known);
     }

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::Operation;
-use ridgesync_core::local::{apply_deliveries, run_meeting};
+use ridgesync_core::local::{apply_deliveries, run_meeting, run_meeting_over};
 use ridgesync_core::{BoardId, DeviceId, Dot, MemoryStore, Replica, ReplicaConfig, ReplicaStatus, Time};
 use serde_json::json;
 
@@ -11,6 +13,7 @@ pub struct Fleet {
     pub replicas: Vec<Replica<MemoryStore>>,
     pub boards: BTreeMap<char, BoardId>,
     pub now: Time,
+    pub random: ChaCha8Rng,
     start_count: u64,
 }
 
@@ -18,7 +21,13 @@ impl Fleet {
     /// One device for each replica set; `"*"` is an archive. Each board starts with a supply at count 0.
     pub fn new(replica_sets: &[&str]) -> Self {
         let now = Time { wall_s: 1_800_000_000, monotonic_ms: 0 };
-        let mut fleet = Self { replicas: Vec::new(), boards: BTreeMap::new(), now, start_count: 0 };
+        let mut fleet = Self {
+            replicas: Vec::new(),
+            boards: BTreeMap::new(),
+            now,
+            random: ChaCha8Rng::seed_from_u64(1),
+            start_count: 0,
+        };
         for replica_set in replica_sets {
             fleet.add_device(replica_set);
         }
@@ -93,6 +102,46 @@ impl Fleet {
     pub fn meet(&mut self, dialer: usize, listener: usize, relay: bool) -> u64 {
         let [dialer, listener] = self.replicas.get_disjoint_mut([dialer, listener]).unwrap();
         run_meeting(dialer, listener, relay, self.now).unwrap()
+    }
+
+    /// A meeting whose link is cut after `byte_limit` bytes. Returns whether it completed.
+    pub fn meet_briefly(&mut self, dialer: usize, listener: usize, mut byte_limit: usize) -> bool {
+        let [dialer, listener] = self.replicas.get_disjoint_mut([dialer, listener]).unwrap();
+        let cut_link = |bytes: &mut Vec<u8>| {
+            bytes.truncate(byte_limit);
+            byte_limit -= bytes.len();
+        };
+        run_meeting_over(dialer, listener, false, self.now, cut_link).unwrap()
+    }
+
+    /// The operation that creates `item` with `length` random letters in each of `field_count` fields.
+    pub fn describe_large_item(
+        &mut self,
+        board: char,
+        item: &str,
+        field_count: usize,
+        length: usize,
+    ) -> serde_json::Value {
+        let mut create_text = || (0..length).map(|_| self.random.random_range('a'..='z')).collect::<String>();
+        let fields: BTreeMap<String, String> =
+            (0..field_count).map(|index| (index.to_string(), create_text())).collect();
+        json!({"op": "create", "board": self.boards[&board], "item": item, "fields": fields})
+    }
+
+    pub fn create_large_item(
+        &mut self,
+        device: usize,
+        board: char,
+        item: &str,
+        field_count: usize,
+        length: usize,
+    ) {
+        let operation = self.describe_large_item(board, item, field_count, length);
+        self.commit(device, json!([operation]));
+    }
+
+    pub fn hash_board(&self, device: usize, board: char) -> Option<impl Eq + std::fmt::Debug + use<>> {
+        Some(self.replicas[device].view().get_board(self.boards[&board]).ok()?.content_hash())
     }
 
     pub fn meet_all(&mut self) {

@@ -1,5 +1,7 @@
 //! Directed cases of the protocol, played as complete meetings in memory.
 
+mod field_cases;
 mod fleet;
+mod malformed;
 mod scoped;
 mod season;
