@@ -29,6 +29,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Start a small fleet of real processes, play a day's work on it, and check the promises
+    Demo,
     /// Create a fleet: its certificate authority and device register
     Init(enrollment::FleetArguments),
     /// Create a device's identity in an empty data directory
@@ -85,6 +87,7 @@ fn main() -> ExitCode {
 
 fn run_command(command: Command) -> Result<()> {
     match command {
+        Command::Demo => ridgesync_fleet::demo::run_demo(),
         Command::Init(arguments) => enrollment::init_fleet(arguments),
         Command::Enroll(arguments) => enrollment::enroll_device(arguments),
         Command::Node(arguments) => node::run_node(arguments),
