@@ -165,9 +165,6 @@ impl Planner<'_> {
     }
 
     fn close_contact(&mut self, contact: usize) {
-        for device in self.plan.contacts[contact].devices {
-            self.open_contacts[device].retain(|&other| other != contact);
-        }
         for (path_contact, far_end) in self.list_paths_towards(contact).into_iter().rev() {
             if self.has_data[path_contact][far_end] {
                 self.add_session(path_contact);
@@ -175,6 +172,9 @@ impl Planner<'_> {
         }
         if self.has_data[contact] != [false; 2] {
             self.add_session(contact);
+        }
+        for device in self.plan.contacts[contact].devices {
+            self.open_contacts[device].retain(|&other| other != contact);
         }
         self.plan.capacities[contact].byte_count += self.update_medium(contact, -1);
     }

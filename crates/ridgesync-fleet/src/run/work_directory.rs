@@ -35,7 +35,7 @@ pub(super) fn remove_directory(directory: &Path) -> io::Result<()> {
 }
 
 /// Replaces `destination` by a copy of `source`, with its permissions.
-pub(super) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
+pub(crate) fn copy_directory(source: &Path, destination: &Path) -> io::Result<()> {
     remove_directory(destination)?;
     fs::create_dir_all(destination)?;
     fs::set_permissions(destination, fs::metadata(source)?.permissions())?;
