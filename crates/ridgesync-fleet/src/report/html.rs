@@ -9,10 +9,15 @@ impl Report {
         let name = escape_text(&self.scenario);
         let verdict = match self.ensure_success() {
             Ok(()) => r#"<p class="passed">Every promise was kept.</p>"#,
-            Err(_) => r#"<p class="failed">A promise was violated.</p>"#,
+            Err(_) => r##"<p class="failed">A promise was violated: <a href="#failures">details</a>.</p>"##,
         };
         let failures: String =
             self.list_failures().map(|failure| format!("<li>{}</li>", escape_text(&failure))).collect();
+        let failures = if failures.is_empty() {
+            failures
+        } else {
+            format!(r#"<h2 id="failures">Failures</h2><ol>{failures}</ol>"#)
+        };
         let format_figure =
             |(label, value): (&str, String)| format!("<tr><th>{label}</th><td>{value}</td></tr>");
         let figures: String = self.list_figures().into_iter().map(format_figure).collect();
@@ -29,13 +34,13 @@ impl Report {
 <h1>Fleet report: {name}</h1>
 {verdict}
 <table>{figures}</table>
-<ol>{failures}</ol>
 <h2>Delay from commit to visible</h2>
 {delay}
 <h2>Transactions held back</h2>
 {held_back}
 <h2>Bytes by link</h2>
 <table>{links}</table>
+{failures}
 </html>
 "#
         )
