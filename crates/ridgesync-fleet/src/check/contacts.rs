@@ -13,7 +13,8 @@ pub(super) struct Contact {
     pub link: usize,
     /// At least two.
     pub devices: Vec<usize>,
-    /// Whether it starts with its meeting and has the device that dials. Others depend on reconnects.
+    /// Whether it starts with its meeting, has the device that dials, and meets no unscripted downtime. Others
+    /// depend on reconnects or on a failing disk, so they count only for the lower bound.
     pub is_assured: bool,
 }
 
@@ -67,8 +68,7 @@ impl Schedule {
 
 fn list_contacts(scenario: &Scenario, authorships: &[Authorship]) -> Vec<Contact> {
     let mut outages: Vec<Intervals> = vec![Vec::new(); scenario.links.len()];
-    let mut downtimes: Vec<Intervals> =
-        authorships.iter().map(|authorship| authorship.downtimes.clone()).collect();
+    let mut downtimes: Vec<Intervals> = vec![Vec::new(); authorships.len()];
     for (intervals, authorship) in downtimes.iter_mut().zip(authorships) {
         let losses = authorship.disk_events.iter().filter(|(_, event)| *event != DiskEvent::Backup);
         intervals.extend(losses.map(|&(at, _)| (at, at + MIN_DOWNTIME_S)));
@@ -102,11 +102,13 @@ fn list_contacts(scenario: &Scenario, authorships: &[Authorship]) -> Vec<Contact
             let present: Vec<usize> =
                 devices.iter().copied().filter(|&device| !is_interrupted(&downtimes[device])).collect();
             if present.len() >= 2 && !is_interrupted(&outages[link]) {
+                let mut failures = present.iter().flat_map(|&device| &authorships[device].downtimes);
+                let has_failure = failures.any(|&(from, to)| from < part[1] && part[0] <= to);
                 contacts.push(Contact {
                     start: part[0],
                     end: part[1],
                     link,
-                    is_assured: part[0] == start && present[0] == devices[0],
+                    is_assured: part[0] == start && present[0] == devices[0] && !has_failure,
                     devices: present,
                 });
             }

@@ -19,27 +19,21 @@ use crate::report::Measurements;
 use crate::scenario::{Action, ItemSelector};
 
 /// One board in one read.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Observation {
     pub board: u32,
     pub set_hash: u64,
     pub content_hash: u32,
     pub device: usize,
     pub at: f64,
-}
-
-/// An observation with its items.
-pub(super) struct DetailedObservation {
-    pub observation: Observation,
-    /// The transactions that the board showed, ascending.
-    pub shown: Vec<u32>,
-    pub changes: Arc<ItemChanges>,
+    /// The items, if the read was recorded with them.
+    pub changes: Option<Arc<ItemChanges>>,
 }
 
 /// A device that was alive at the end.
 pub(super) struct FinalState {
     pub at: f64,
-    pub boards: Vec<(Observation, Option<Arc<ItemChanges>>)>,
+    pub boards: Vec<Observation>,
     pub shown: FixedBitSet,
     /// The transactions on active boards that are not shown.
     pub absent: Vec<u32>,
@@ -52,7 +46,8 @@ pub(super) struct DeviceResult {
     pub findings: Findings,
     pub pasts: Vec<OperationPast>,
     pub observations: Vec<Observation>,
-    pub detailed_observations: Vec<DetailedObservation>,
+    /// The observations that have items, each with the transactions that its board showed, ascending.
+    pub detailed_observations: Vec<(Observation, Vec<u32>)>,
     /// The other devices' transactions that reached a board while it was active here. Delay is over these.
     pub delivered: FixedBitSet,
     /// The last time that the device restarted, wrote, or showed a new transaction or board.
@@ -273,12 +268,7 @@ impl DeviceChecker<'_> {
                 format!("a read lacks the acknowledged {}", run.describe(entry))
             });
         }
-        let mut boards = Vec::new();
-        for read in reads {
-            if let Some(observation) = self.check_board_read(at, read).filter(|_| is_final) {
-                boards.push((observation, read.changes.clone()));
-            }
-        }
+        let boards = reads.iter().filter_map(|read| self.check_board_read(at, read)).collect();
         if !is_final {
             return;
         }
@@ -327,15 +317,16 @@ impl DeviceChecker<'_> {
             content_hash: read.content_hash,
             device: self.device,
             at,
+            changes: read.changes.clone(),
         };
         self.measurements.board_read_count += 1;
         if self.observed.insert((observation.board, sums.set_hash, read.content_hash, read.changes.is_some()))
         {
-            self.result.observations.push(observation);
-            if let Some(changes) = read.changes.clone() {
+            self.result.observations.push(observation.clone());
+            if read.changes.is_some() {
                 let transactions = run.entries.by_board[board].iter().copied();
                 let shown = transactions.filter(|&entry| self.state.shown[entry as usize]).collect();
-                self.result.detailed_observations.push(DetailedObservation { observation, shown, changes });
+                self.result.detailed_observations.push((observation.clone(), shown));
             }
         }
         Some(observation)

@@ -79,7 +79,7 @@ pub(super) fn check_ending(
         let held_boards: FixedBitSet = survivors
             .iter()
             .flat_map(|survivor| &survivor.state.boards)
-            .map(|(read, _)| read.board as usize)
+            .map(|read| read.board as usize)
             .collect();
         report_open_joins(run, &survivors, &mut findings, |survivor, board, since| {
             held_boards.contains(board) && survivor.knowledge.last_exchange_at > since + MAX_REPAIR_DELAY_S
@@ -91,13 +91,10 @@ pub(super) fn check_ending(
         Vec::new()
     };
     ending.settled_device_count = settled.len();
-    let compare_boards = |survivors: &mut dyn Iterator<Item = &Survivor>| {
-        let observations: Vec<_> =
-            survivors.flat_map(|survivor| survivor.state.boards.iter().map(|(read, _)| *read)).collect();
-        values.compare_observations(observations.iter())
-    };
-    findings = findings.merge(compare_boards(&mut settled.iter().copied()));
-    ending.differing_board_count = compare_boards(&mut survivors.iter()).count;
+    findings = findings
+        .merge(values.compare_observations(settled.iter().flat_map(|survivor| &survivor.state.boards)));
+    ending.differing_board_count =
+        values.compare_observations(survivors.iter().flat_map(|survivor| &survivor.state.boards)).count;
     (ending, findings)
 }
 
@@ -121,14 +118,12 @@ fn check_final_items(values: &ValueChecker, survivors: &[&Survivor], surviving: 
     };
     let mut reads = Vec::new();
     for survivor in survivors {
-        for (observation, changes) in &survivor.state.boards {
-            let changes = changes.as_deref().filter(|_| is_complete(observation.board, survivor));
-            reads.extend(
-                changes
-                    .filter(|_| !read_boards.put(observation.board as usize))
-                    .map(|changes| (observation, changes)),
-            );
-        }
+        let detailed = survivor
+            .state
+            .boards
+            .iter()
+            .filter(|read| read.changes.is_some() && is_complete(read.board, survivor));
+        reads.extend(detailed.filter(|read| !read_boards.put(read.board as usize)));
     }
     values.check_final_state(&reads, surviving)
 }

@@ -1,17 +1,17 @@
 //! Checks the items that reads showed against the item rules, and against other devices' reads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
 use super::Run;
-use super::device::{DetailedObservation, DeviceResult, Observation};
+use super::device::{DeviceResult, Observation};
 use super::findings::{Findings, Promise};
 use super::item_logs::{ItemLogs, LoggedOperation};
 use super::item_rules::{ItemModel, Reach};
-use crate::history::{ItemChanges, ValueHash, list_initial_hashes};
+use crate::history::{ValueHash, list_initial_hashes};
 
 pub(super) struct ValueChecker<'a> {
     pub run: &'a Run<'a>,
@@ -25,16 +25,13 @@ impl ValueChecker<'_> {
     /// Checks every read by itself, and that reads with the same transactions agree where no repair matters.
     pub fn check_reads(&self, devices: &[DeviceResult]) -> Findings {
         let mut seen = HashSet::default();
-        let mut detailed: Vec<&DetailedObservation> =
-            devices.iter().flat_map(|device| &device.detailed_observations).collect();
-        detailed.retain(|read| {
-            seen.insert((read.observation.board, read.observation.set_hash, read.observation.content_hash))
-        });
-        let check_detailed = |read: &&DetailedObservation| {
-            let is_shown = |entry| read.shown.binary_search(&entry).is_ok();
-            let board = read.observation.board as usize;
-            let items = self.list_items(board, &read.changes);
-            self.check_board(&read.observation, &items, |model| Some(model.compute_reach(board, is_shown)))
+        let mut detailed: Vec<_> = devices.iter().flat_map(|device| &device.detailed_observations).collect();
+        detailed.retain(|(read, _)| seen.insert((read.board, read.set_hash, read.content_hash)));
+        let check_detailed = |(read, shown): &&(Observation, Vec<u32>)| {
+            let is_shown = |entry| shown.binary_search(&entry).is_ok();
+            self.check_board(read, &self.list_items(read), |model| {
+                Some(model.compute_reach(read.board as usize, is_shown))
+            })
         };
         let findings = detailed.par_iter().map(check_detailed).reduce(Findings::default, Findings::merge);
 
@@ -65,8 +62,9 @@ impl ValueChecker<'_> {
                         &self.run.scenario.devices[first.device].name,
                     );
                     format!(
-                        "{board} differs from what {other} showed at {} s with the same transactions",
-                        first.at
+                        "{board} differs from what {other} showed at {} s with the same transactions{}",
+                        first.at,
+                        self.describe_difference(first, observation).unwrap_or_default()
                     )
                 });
             }
@@ -76,13 +74,9 @@ impl ValueChecker<'_> {
 
     /// Checks one read of each board, taken after the `surviving` transactions and their repairs have spread.
     /// An item that was ever on a board without a read is exempt, since that board has nobody to repair it.
-    pub fn check_final_state(
-        &self,
-        reads: &[(&Observation, &ItemChanges)],
-        surviving: &FixedBitSet,
-    ) -> Findings {
+    pub fn check_final_state(&self, reads: &[&Observation], surviving: &FixedBitSet) -> Findings {
         let mut by_board = vec![None; self.run.scenario.boards.len()];
-        reads.iter().for_each(|(observation, _)| by_board[observation.board as usize] = Some(*observation));
+        reads.iter().for_each(|observation| by_board[observation.board as usize] = Some(*observation));
         let compute_reach = |model: &ItemModel| {
             let is_held = model
                 .log
@@ -91,8 +85,8 @@ impl ValueChecker<'_> {
                 .all(|board| by_board[board].is_some());
             (is_held && !model.has_separate_origins()).then(|| model.compute_final_reach(surviving))
         };
-        let check_read = |(observation, changes): &(&Observation, &ItemChanges)| {
-            let items = self.list_items(observation.board as usize, changes);
+        let check_read = |observation: &&Observation| {
+            let items = self.list_items(observation);
             let shown = items
                 .iter()
                 .filter(|(_, hashes)| hashes.is_some())
@@ -169,8 +163,9 @@ impl ValueChecker<'_> {
     }
 
     /// The items that differ from time 0 or that an operation names. The others are right as they are.
-    fn list_items(&self, board: usize, changes: &ItemChanges) -> BoardItems {
-        let (catalog, mut items): (_, BoardItems) = (self.run.catalog, changes.iter().collect());
+    fn list_items(&self, read: &Observation) -> BoardItems {
+        let (catalog, board) = (self.run.catalog, read.board as usize);
+        let mut items: BoardItems = read.changes.iter().flat_map(|changes| changes.iter()).collect();
         for &item in &self.logs.items_by_board[board] {
             items.entry(item).or_insert_with(|| {
                 let (_, index) = catalog
@@ -190,6 +185,19 @@ impl ValueChecker<'_> {
         let position = self.run.catalog.find_initial_position(item);
         let initial = position.map(|(board, index)| (board, &self.run.scenario.boards[board].items[index]));
         ItemModel::new(initial, self.logs.get_log(item), self.run.catalog.is_permanent_supply(item))
+    }
+
+    /// Names an item in which two reads of a board differ, if both have their items.
+    fn describe_difference(&self, first: &Observation, second: &Observation) -> Option<String> {
+        first.changes.as_ref().and(second.changes.as_ref())?;
+        let (first_items, second_items) = (self.list_items(first), self.list_items(second));
+        let sort_hashes = |items: &BoardItems, item: &u32| items.get(item)?.clone().map(BTreeSet::from_iter);
+        let item = first_items
+            .keys()
+            .chain(second_items.keys())
+            .find(|item| sort_hashes(&first_items, item) != sort_hashes(&second_items, item))?;
+        let log = self.describe_log(&self.build_model(*item));
+        Some(format!(", in item {:?}; its operations: {log}", self.run.catalog.get_item_id(*item)))
     }
 
     fn describe_log(&self, model: &ItemModel) -> String {
