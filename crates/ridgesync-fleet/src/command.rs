@@ -16,6 +16,8 @@ pub enum FleetCommand {
     Check(crate::check::CheckArguments),
     /// Leave data directories of an archive and of tablets that have been offline.
     PrepareCatchUp(crate::prepare::PrepareArguments),
+    /// Measure the satellite catch-up and other transfers on real processes.
+    Benchmark(crate::benchmark::BenchmarkArguments),
     /// Check that a scenario is well formed, and print its size.
     Validate {
         /// The scenario: .jsonl or .jsonl.zst.
@@ -30,6 +32,7 @@ pub fn run_command(command: FleetCommand) -> anyhow::Result<()> {
         FleetCommand::Run(arguments) => crate::run::run_scenario(arguments),
         FleetCommand::Check(arguments) => crate::check::check_files(&arguments),
         FleetCommand::PrepareCatchUp(arguments) => crate::prepare::run_prepare_command(&arguments),
+        FleetCommand::Benchmark(arguments) => crate::benchmark::run_benchmark_command(&arguments),
         FleetCommand::Validate { scenario } => Scenario::read(&scenario).map(|valid| println!("{valid}")),
     }
 }

@@ -1,5 +1,6 @@
 //! Scenarios, the process runner, the simulator, the history checker and reports.
 
+pub mod benchmark;
 pub mod check;
 pub mod command;
 pub mod demo;

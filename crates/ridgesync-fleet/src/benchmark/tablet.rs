@@ -1,0 +1,67 @@
+//! What a tablet's user feels: start time, memory and commit latency.
+
+use std::fs::File;
+use std::io::Write;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+
+use super::Table;
+use super::table::compute_quantile;
+use super::testbed::{MEGABYTE, Testbed, join_thread, to_milliseconds};
+
+const SAMPLE_COUNT: usize = 1000;
+/// About the length of a small entry.
+const APPEND_LENGTH: usize = 200;
+/// The pause between commits during a catch-up, which keeps their upload a small part of the link's rate.
+const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
+
+/// Commits go through the HTTP API, so their latency includes a request on loopback.
+pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
+    let mut table =
+        Table::new(format!("Tablets; the catch-up is over {}", testbed.describe_satellite_link()));
+    let archive = testbed.start_archive()?;
+    for (index, name) in tablet_names.iter().enumerate() {
+        let tablet = testbed.start_device(name)?;
+        let memory_bytes = tablet.process.read_usage().memory_bytes;
+        let tasks = tablet.list_tasks(usize::MAX)?;
+        let mut tasks = tasks.iter().cycle();
+        let mut time_commit =
+            || measure_latency(|| tasks.next().map_or(Ok(()), |task| tablet.commit_edit(task)));
+        let busy_ms = thread::scope(|scope| {
+            let meeting = scope.spawn(|| tablet.meet(&archive, testbed.create_satellite_link(index), false));
+            let mut latencies_ms = Vec::new();
+            while !meeting.is_finished() {
+                latencies_ms.push(time_commit()?);
+                thread::sleep(COMMIT_INTERVAL);
+            }
+            join_thread(meeting).map(|_| latencies_ms)
+        })?;
+        let mut file = File::create(testbed.work_directory().join("fsync"))?;
+        let (mut idle_ms, mut fsync_ms) = (Vec::new(), Vec::new());
+        for _ in 0..SAMPLE_COUNT {
+            idle_ms.push(time_commit()?);
+            fsync_ms.push(measure_latency(|| {
+                Ok(file.write_all(&[1; APPEND_LENGTH]).and_then(|()| file.sync_data())?)
+            })?);
+        }
+        let cells = [
+            ("ready ms", to_milliseconds(tablet.start_duration)),
+            ("resident MB at start", memory_bytes as f64 / MEGABYTE),
+            ("fsync p99 ms", compute_quantile(fsync_ms, 0.99)),
+            ("commit p50 ms", compute_quantile(idle_ms.clone(), 0.5)),
+            ("commit p99 ms", compute_quantile(idle_ms, 0.99)),
+            ("in catch-up p99 ms", compute_quantile(busy_ms.clone(), 0.99)),
+            ("in catch-up maximum ms", compute_quantile(busy_ms, 1.0)),
+        ];
+        table.add_row(name, &cells);
+    }
+    Ok(table.with_summary())
+}
+
+fn measure_latency(action: impl FnOnce() -> Result<()>) -> Result<f64> {
+    let start = Instant::now();
+    action()?;
+    Ok(to_milliseconds(start.elapsed()))
+}

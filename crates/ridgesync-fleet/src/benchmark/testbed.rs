@@ -1,0 +1,209 @@
+//! Starts nodes on copies of the prepared data directories, and holds meetings between them.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use ridgesync::SyncReport;
+use ridgesync::http::client::Client;
+use ridgesync::http::types::ReadRequest;
+use ridgesync_core::BoardId;
+use ridgesync_core::items::Operation;
+use tempfile::TempDir;
+
+use crate::prepare::ARCHIVE_NAME;
+use crate::run::{LinkConditions, NodeCommand, NodeProcess, Proxy};
+
+pub(super) const SATELLITE_BYTES_PER_S: u64 = 20_000;
+pub(super) const SATELLITE_ROUND_TRIP: Duration = Duration::from_millis(700);
+pub(super) const MEGABYTE: f64 = 1e6;
+/// The longest that one request, or one wait for a condition, may take.
+const TIMEOUT: Duration = Duration::from_secs(1800);
+/// Each meeting can leave repairs that the next must carry.
+const MAX_REPAIR_MEETING_COUNT: usize = 5;
+
+pub(super) struct Testbed {
+    executable: PathBuf,
+    prepared_directory: PathBuf,
+    work_directory: TempDir,
+    is_unshaped: bool,
+}
+
+/// A running node.
+pub(super) struct Device {
+    pub process: NodeProcess,
+    pub client: Client,
+    /// From the process's start to its ready line.
+    pub start_duration: Duration,
+}
+
+/// A meeting that has ended.
+pub(super) struct Meeting {
+    pub report: SyncReport,
+    /// The TCP stream in both directions, as the proxy counted it.
+    pub bytes: f64,
+    pub duration_s: f64,
+}
+
+impl Testbed {
+    pub fn new(executable: &Path, prepared_directory: &Path, is_unshaped: bool) -> Result<Self> {
+        let work_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+        let (executable, prepared_directory) = (executable.into(), prepared_directory.into());
+        Ok(Self { executable, prepared_directory, work_directory, is_unshaped })
+    }
+
+    /// A directory for scratch files, on the disk of the data directories.
+    pub fn work_directory(&self) -> &Path {
+        self.work_directory.path()
+    }
+
+    pub fn start_archive(&self) -> Result<Device> {
+        self.start_device(ARCHIVE_NAME)
+    }
+
+    /// Starts the device `name` as it was prepared. An earlier process of it must have ended.
+    pub fn start_device(&self, name: &str) -> Result<Device> {
+        let directory = self.work_directory().join(name);
+        if directory.exists() {
+            fs::remove_dir_all(&directory)?;
+        }
+        copy_directory(&self.prepared_directory.join(name), &directory)
+            .with_context(|| format!("cannot copy data directory {name:?}"))?;
+        Device::start(&NodeCommand::new(&self.executable, directory))
+    }
+
+    /// A satellite link with a rate of its own. Nodes take links with the same `index` for one link.
+    pub fn create_satellite_link(&self, index: usize) -> LinkConditions {
+        let conditions = match self.is_unshaped {
+            true => LinkConditions { handshake_delay: SATELLITE_ROUND_TRIP, ..LinkConditions::default() },
+            false => LinkConditions::shaped(SATELLITE_BYTES_PER_S, SATELLITE_ROUND_TRIP),
+        };
+        LinkConditions { address_index: index as u32 + 1, ..conditions }
+    }
+
+    pub fn describe_satellite_link(&self) -> String {
+        match self.is_unshaped {
+            true => "an unshaped link".into(),
+            false => format!("{SATELLITE_BYTES_PER_S} B/s with a round trip of {SATELLITE_ROUND_TRIP:?}"),
+        }
+    }
+}
+
+impl Device {
+    pub fn start(command: &NodeCommand) -> Result<Self> {
+        let start = Instant::now();
+        let process = command.start()?;
+        let start_duration = start.elapsed();
+        let client = Client::from_data_directory(&command.data_directory)?.with_timeout(TIMEOUT);
+        Ok(Self { process, client, start_duration })
+    }
+
+    /// A link that leads to this device.
+    pub fn open_link(&self, conditions: LinkConditions) -> Result<Proxy> {
+        Ok(Proxy::start(self.process.listen_address(), conditions)?)
+    }
+
+    /// Holds a meeting over `link`, which may end incomplete.
+    pub fn try_meet(&self, link: &Proxy, relay: bool) -> Result<Meeting> {
+        let (start, initial_bytes) = (Instant::now(), link.byte_count());
+        let report = self.client.sync(&link.address().to_string(), relay)?;
+        let duration_s = start.elapsed().as_secs_f64();
+        // The counters at the two ends differ by the bytes that were in flight when the meeting ended.
+        let bytes = (link.byte_count() - initial_bytes).max(report.bytes_sent + report.bytes_received);
+        Ok(Meeting { report, bytes: bytes as f64, duration_s })
+    }
+
+    /// Holds a complete meeting with `peer`.
+    pub fn meet(&self, peer: &Self, conditions: LinkConditions, relay: bool) -> Result<Meeting> {
+        let meeting = self.try_meet(&peer.open_link(conditions)?, relay)?;
+        ensure!(meeting.report.complete, "the meeting ended incomplete: {:?}", meeting.report.error);
+        Ok(meeting)
+    }
+
+    /// Holds a meeting with relay data, and measures it up to the moment at which the own boards are current.
+    pub fn meet_until_current(&self, peer: &Self, conditions: LinkConditions) -> Result<Meeting> {
+        let link = peer.open_link(conditions)?;
+        let report = thread::scope(|scope| {
+            let meeting = scope.spawn(|| self.try_meet(&link, true));
+            let is_current =
+                || anyhow::Ok(self.client.list_sessions()?.iter().any(|session| session.is_current));
+            let result =
+                wait_until(Duration::from_millis(200), || Ok(meeting.is_finished() || is_current()?));
+            link.cut();
+            result.and(join_thread(meeting))
+        })?
+        .report;
+        let (Some(bytes), Some(duration_ms)) = (report.current_after_bytes, report.current_after_ms) else {
+            bail!("the meeting ended before the tablet was current: {:?}", report.error);
+        };
+        Ok(Meeting { report, bytes: bytes as f64, duration_s: duration_ms as f64 / 1e3 })
+    }
+
+    /// Fails unless every board shows the values of `archive` once repairs have crossed. Returns the number of
+    /// further meetings that this took.
+    pub fn check_boards(&self, archive: &Self) -> Result<usize> {
+        for meeting_count in 0..=MAX_REPAIR_MEETING_COUNT {
+            let actual = self.client.read(&ReadRequest::default())?.boards;
+            let request =
+                ReadRequest { boards: Some(actual.keys().copied().collect()), ..Default::default() };
+            if archive.client.read(&request)?.boards == actual {
+                return Ok(meeting_count);
+            }
+            self.meet(archive, LinkConditions::default(), false)?;
+        }
+        bail!("{} does not show the archive's values", self.process.command().data_directory.display())
+    }
+
+    /// The board and the id of up to `count` tasks, each on another board.
+    pub fn list_tasks(&self, count: usize) -> Result<Vec<(BoardId, String)>> {
+        let boards = self.client.read(&ReadRequest::default())?.boards.into_iter();
+        let tasks = boards.filter_map(|(board, content)| {
+            content.items.into_iter().find(|(_, item)| item.counters.is_empty()).map(|(id, _)| (board, id))
+        });
+        let tasks: Vec<_> = tasks.take(count).collect();
+        ensure!(!tasks.is_empty(), "the tablet shows no task");
+        Ok(tasks)
+    }
+
+    /// Commits a transaction that sets one short field of `task`.
+    pub fn commit_edit(&self, (board, item): &(BoardId, String)) -> Result<()> {
+        let fields = [("status".to_owned(), Some("done".into()))].into();
+        self.client.commit(&[Operation::Set { board: *board, item: item.clone(), fields }], None)?;
+        Ok(())
+    }
+}
+
+pub(super) fn wait_until(interval: Duration, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    let start = Instant::now();
+    while !condition()? {
+        ensure!(start.elapsed() < TIMEOUT, "a condition did not hold within timeout {TIMEOUT:?}");
+        thread::sleep(interval);
+    }
+    Ok(())
+}
+
+pub(super) fn join_thread<T>(handle: thread::ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
+    handle.join().map_err(|_| anyhow!("a benchmark thread panicked"))?
+}
+
+pub(super) fn to_milliseconds(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1e3
+}
+
+fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
+    fs::create_dir(destination)?;
+    fs::set_permissions(destination, fs::metadata(source)?.permissions())?;
+    for entry in fs::read_dir(source)? {
+        let entry = entry?;
+        let target = destination.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &target)?;
+        } else {
+            // Otherwise the node's first sync would pay for writing the copy.
+            fs::copy(entry.path(), &target).and_then(|_| fs::File::open(&target)?.sync_all())?;
+        }
+    }
+    Ok(())
+}

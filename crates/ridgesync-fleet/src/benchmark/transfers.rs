@@ -1,0 +1,66 @@
+//! Bulk transfers to a current tablet: snapshots of boards that it joins, and relay data.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use ridgesync::http::types::ReadRequest;
+use ridgesync_core::BoardStatus;
+
+use super::Table;
+use super::testbed::{MEGABYTE, Testbed};
+use crate::run::LinkConditions;
+
+const JOINED_BOARD_COUNT: usize = 400;
+const ZSTD_LEVEL: i32 = 19;
+const WIFI_BYTES_PER_S: u64 = 2_500_000;
+const WIFI_ROUND_TRIP: Duration = Duration::from_millis(5);
+
+/// The first of `tablet_names` joins the first boards that it does not hold.
+pub(super) fn measure_joins(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
+    let (archive, tablet) = (testbed.start_archive()?, testbed.start_device(&tablet_names[0])?);
+    tablet.meet(&archive, LinkConditions::default(), false)?;
+    tablet.check_boards(&archive)?;
+    let absent_boards =
+        tablet.client.list_boards()?.into_iter().filter(|board| board.state == BoardStatus::Absent);
+    let boards: Vec<_> = absent_boards.map(|board| board.id).take(JOINED_BOARD_COUNT).collect();
+    ensure!(!boards.is_empty(), "tablet {:?} holds every board", tablet_names[0]);
+    tablet.client.change_replica_set(&boards, &[])?;
+    let meeting = tablet.meet(&archive, testbed.create_satellite_link(0), false)?;
+    let joined = tablet.client.read(&ReadRequest { boards: Some(boards), ..Default::default() })?.boards;
+    tablet.check_boards(&archive)?;
+    let items: Vec<_> = joined.values().map(|content| &content.items).collect();
+    let compressed_length = zstd::bulk::compress(&serde_json::to_vec(&items)?, ZSTD_LEVEL)?.len() as f64;
+    let mut table = Table::new(format!("Joining boards over {}", testbed.describe_satellite_link()));
+    let cells = [
+        ("boards", items.len() as f64),
+        ("items", items.iter().map(|items| items.len() as f64).sum()),
+        ("bytes", meeting.bytes),
+        ("s", meeting.duration_s),
+        ("JSON, zstd -19", compressed_length),
+        ("ratio", meeting.bytes / compressed_length),
+    ];
+    table.add_row(&tablet_names[0], &cells);
+    Ok(table)
+}
+
+pub(super) fn measure_relay_downloads(testbed: &Testbed, tablet_name: &str) -> Result<Table> {
+    let mut table = Table::new("A current tablet downloads the fleet's relay data");
+    let wifi = LinkConditions::shaped(WIFI_BYTES_PER_S, WIFI_ROUND_TRIP);
+    for (label, conditions) in [("Wi-Fi, 2.5 MB/s", wifi), ("loopback", LinkConditions::default())] {
+        let (archive, tablet) = (testbed.start_archive()?, testbed.start_device(tablet_name)?);
+        tablet.meet(&archive, LinkConditions::default(), false)?;
+        let meeting = tablet.meet(&archive, conditions, true)?;
+        let (usage, entry_count) = (tablet.process.read_usage(), meeting.report.entries_received as f64);
+        tablet.check_boards(&archive)?;
+        let cells = [
+            ("entries", entry_count),
+            ("MB", meeting.bytes / MEGABYTE),
+            ("s", meeting.duration_s),
+            ("MB/s", meeting.bytes / MEGABYTE / meeting.duration_s),
+            ("entries/s", entry_count / meeting.duration_s),
+            ("tablet peak MB", usage.peak_memory_bytes as f64 / MEGABYTE),
+        ];
+        table.add_row(label, &cells);
+    }
+    Ok(table)
+}
