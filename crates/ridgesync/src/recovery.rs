@@ -9,9 +9,7 @@ use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use ridgesync_core::store::{Store, StoreError, Table};
-use ridgesync_core::{
-    BoardId, BoardStatus, Delivery, DeviceId, Entry, EntryRef, Replica, ReplicaConfig, Time, View,
-};
+use ridgesync_core::{BoardId, BoardStatus, Delivery, Entry, EntryRef, Replica, ReplicaConfig, Time, View};
 
 use crate::clock::Clock;
 use crate::files::{create_private_directory, sync_parent_directory};
@@ -112,11 +110,13 @@ pub(crate) fn restore_own_entries(replica: &mut Replica<DiskStore>, now: Time) -
 }
 
 /// Encodes the replica set of `view` for the mirror.
-pub(crate) fn encode_replica_set(view: &View, device: DeviceId) -> Vec<u8> {
+pub(crate) fn encode_replica_set(view: &View, config: &ReplicaConfig) -> Vec<u8> {
     let mut records = Vec::new();
     for board in view.list_boards().iter().filter(|board| board.state != BoardStatus::Absent) {
-        let name = board.name.as_deref().filter(|_| board.id.0 >> 40 == u64::from(device.0));
-        MirrorRecord::Joined { board: board.id, name }.encode(&mut records);
+        let name = board.name.as_deref().filter(|_| board.id.0 >> 40 == u64::from(config.device.0));
+        if name.is_some() || !config.is_archive {
+            MirrorRecord::Joined { board: board.id, name }.encode(&mut records);
+        }
     }
     records
 }

@@ -1,19 +1,25 @@
 //! The task of one session: decides when to step the protocol, and when the session is over.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use ridgesync_core::SessionError;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::engine::{Engine, Step};
 use super::transport::{Input, Output, build_transport};
 use super::{SessionHandle, SessionHost};
+use crate::SyncOptions;
 use crate::changes::Snapshot;
 use crate::net::{Connection, close_stream};
 
 /// How long a complete meeting may take to write its last frames.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
+const MIN_OVERLAP_LENGTH: usize = 64 << 10;
 
 pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, handle: Arc<SessionHandle>) {
     let Connection { mut reader, mut writer, .. } = connection;
@@ -21,7 +27,7 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     tracing::debug!(peer, %address, kind = ?handle.kind, "session started");
     let (input, output, pump) = build_transport(&mut reader, &mut writer, host.silence_timeout);
     let end_reason = tokio::select! {
-        end_reason = drive_session(&host, &handle, input, output) => end_reason,
+        Err(end_reason) = Driver::new(&host, &handle, input, output).run() => end_reason,
         () = handle.cancellation.cancelled() => "this device ended the session".to_owned(),
         never = pump => match never {},
     };
@@ -31,93 +37,146 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     tokio::spawn(close_stream(reader, writer));
 }
 
-/// Returns why the session ended.
-async fn drive_session(
-    host: &Arc<SessionHost>,
-    handle: &SessionHandle,
-    mut input: Input,
+/// An `Err` holds the reason why the session ends.
+struct Driver<'a> {
+    host: &'a Arc<SessionHost>,
+    handle: &'a SessionHandle,
+    input: Input,
     output: Output,
-) -> String {
-    let mut snapshots = host.writer.publisher.watch_snapshots();
-    let mut hub_versions = host.hub_version.subscribe();
-    let Snapshot { generation, is_disk_full, .. } = *snapshots.borrow();
-    let mut engine = Engine::new(host.clone(), handle, output.clone(), handle.options.relay && !is_disk_full);
-    let mut completion = Completion::Incomplete;
-    let (mut entries_sent, mut is_streaming) = (0, false);
-    let mut byte_count = 0;
-    loop {
-        let planning_permit = match is_streaming {
-            true => None,
-            false => host.planning_permits.clone().acquire_owned().await.ok(),
+    snapshots: watch::Receiver<Snapshot>,
+    hub_versions: watch::Receiver<u64>,
+    /// The store that the session began on.
+    generation: u64,
+    /// Whether the session refuses relay data only because the disk was full when it began.
+    is_relay_suspended: bool,
+    is_streaming: bool,
+    /// The bytes of the stream, in both directions, when input was last taken.
+    byte_count: u64,
+}
+
+impl<'a> Driver<'a> {
+    fn new(host: &'a Arc<SessionHost>, handle: &'a SessionHandle, input: Input, output: Output) -> Self {
+        let snapshots = host.writer.publisher.watch_snapshots();
+        let Snapshot { generation, is_disk_full, .. } = *snapshots.borrow();
+        Self {
+            host,
+            handle,
+            input,
+            output,
+            snapshots,
+            hub_versions: host.hub_version.subscribe(),
+            generation,
+            is_relay_suspended: is_disk_full && handle.options.relay,
+            is_streaming: false,
+            byte_count: 0,
+        }
+    }
+
+    async fn run(mut self) -> Result<Infallible, String> {
+        let SyncOptions { relay, live } = self.handle.options;
+        let mut engine = Engine::new(
+            self.host.clone(),
+            self.handle,
+            self.output.clone(),
+            relay && !self.is_relay_suspended,
+        );
+        let mut completion = Completion::Incomplete;
+        let mut entries_sent = 0;
+        loop {
+            let (step, has_delivered);
+            (engine, step, has_delivered) = self.run_steps(engine).await?;
+            self.handle.set_progress(step.progress, self.byte_count);
+            let is_drained = step.result.map_err(|error| self.report_error(&error))?;
+            let has_sent_entries =
+                std::mem::replace(&mut entries_sent, step.progress.entries_sent) < entries_sent;
+            self.is_streaming = !is_drained && (self.is_streaming || has_sent_entries);
+
+            if completion.update(step.progress.is_complete, is_drained && !has_delivered) {
+                let _ = timeout(COMPLETION_TIMEOUT, self.output.wait_for_backlog_below(1)).await;
+                self.handle.mark_completed();
+                if !live {
+                    return Err("the meeting is complete".into());
+                }
+            }
+            if has_delivered {
+                continue;
+            }
+            if let Some(end_reason) = self.input.end_reason.take() {
+                return Err(end_reason);
+            }
+            if self.is_relay_suspended && live && !self.snapshots.borrow().is_disk_full {
+                return Err("the disk has space again, so a new session can download relay data".into());
+            }
+            tokio::select! {
+                () = self.input.wait_for_bytes() => {}
+                () = self.output.wait_for_backlog_below(engine.backlog_limit), if !is_drained => {}
+                () = sleep(self.host.clock.get_duration_until(step.deadline_ms)), if is_drained => {}
+                () = completion.wait_for_deadline() => {}
+                _ = self.hub_versions.changed(), if is_drained => {}
+                _ = self.snapshots.changed() => {}
+            }
+        }
+    }
+
+    /// Runs a step and makes its deliveries durable. Also returns whether there were any.
+    ///
+    /// While they are written, input that has piled up is already decoded. That equals one `receive` of
+    /// all the bytes, since the session is not polled in between.
+    async fn run_steps(&mut self, engine: Engine) -> Result<(Engine, Step, bool), String> {
+        let (host, generation) = (self.host, self.generation);
+        let ingest = async |step: &mut Step| {
+            let deliveries = std::mem::take(&mut step.deliveries);
+            host.writer.ingest(deliveries, Some(generation)).await.map_err(|error| error.to_string())
         };
-        let permits = (planning_permit, host.compute_permits.clone().acquire_owned().await.ok());
-        hub_versions.mark_unchanged();
-        let snapshot = snapshots.borrow_and_update().clone();
-        if snapshot.view.is_revoked(handle.peer.device) {
-            return "the peer is revoked".into();
+        let (mut engine, mut step) = self.run_step(engine, true).await?;
+        let has_delivered = !step.deliveries.is_empty();
+        while !step.deliveries.is_empty() {
+            if step.result.is_ok() && self.input.count_bytes() >= MIN_OVERLAP_LENGTH {
+                let byte_count = self.byte_count;
+                let (ingested, next) = tokio::join!(ingest(&mut step), self.run_step(engine, false));
+                ingested?;
+                self.handle.set_progress(step.progress, byte_count);
+                (engine, step) = next?;
+            } else {
+                ingest(&mut step).await?;
+            }
         }
-        if snapshot.generation != generation {
-            return "this device's store was damaged and has been rebuilt".into();
+        Ok((engine, step, has_delivered))
+    }
+
+    async fn run_step(&mut self, mut engine: Engine, may_transmit: bool) -> Result<(Engine, Step), String> {
+        let planning_permit = match self.is_streaming {
+            true => None,
+            false => self.host.planning_permits.clone().acquire_owned().await.ok(),
+        };
+        let permits = (planning_permit, self.host.compute_permits.clone().acquire_owned().await.ok());
+        self.hub_versions.mark_unchanged();
+        let snapshot = self.snapshots.borrow_and_update().clone();
+        if snapshot.view.is_revoked(self.handle.peer.device) {
+            return Err("the peer is revoked".into());
         }
-        if is_disk_full && !snapshot.is_disk_full && handle.options.live {
-            return "this device's disk has space again, so the next session can download relay data".into();
+        if snapshot.generation != self.generation {
+            return Err("this device's store was damaged and has been rebuilt".into());
         }
-        let bytes = input.take_bytes();
+        let bytes = self.input.take_bytes();
         if !bytes.is_empty() {
-            byte_count = handle.get_byte_count();
+            self.byte_count = self.handle.get_byte_count();
         }
         let task = tokio::task::spawn_blocking(move || {
             let _permits = permits;
-            (engine.run_step(&bytes, &snapshot), engine)
+            let step = engine.run_step(&bytes, &snapshot, may_transmit);
+            (engine, step)
         });
-        let Ok((Step { deliveries, result, progress, deadline_ms }, returned_engine)) = task.await else {
-            return "the session panicked".into();
-        };
-        engine = returned_engine;
-
-        let has_delivered = !deliveries.is_empty();
-        if has_delivered && let Err(error) = host.writer.ingest(deliveries, Some(generation)).await {
-            return error.to_string();
-        }
-        let has_sent_entries = std::mem::replace(&mut entries_sent, progress.entries_sent) < entries_sent;
-        let is_complete = progress.is_complete;
-        handle.set_progress(progress, byte_count);
-        let is_drained = match result {
-            Ok(is_drained) => is_drained,
-            Err(error) => return report_error(host, handle, &error, generation),
-        };
-        is_streaming = !is_drained && (is_streaming || has_sent_entries);
-
-        if completion.update(is_complete, is_drained && !has_delivered) {
-            let _ = timeout(COMPLETION_TIMEOUT, output.wait_for_backlog_below(1)).await;
-            handle.mark_completed();
-            if !handle.options.live {
-                return "the meeting is complete".into();
-            }
-        }
-        if has_delivered {
-            continue;
-        }
-        if let Some(end_reason) = input.end_reason.take() {
-            return end_reason;
-        }
-        tokio::select! {
-            () = input.wait_for_bytes() => {}
-            () = output.wait_for_backlog_below(engine.backlog_limit), if !is_drained => {}
-            () = sleep(host.clock.get_duration_until(deadline_ms)), if is_drained => {}
-            () = completion.wait_for_deadline() => {}
-            _ = hub_versions.changed(), if is_drained => {}
-            _ = snapshots.changed() => {}
-        }
+        task.await.map_err(|_| "the session panicked".into())
     }
-}
 
-fn report_error(host: &SessionHost, handle: &SessionHandle, error: &SessionError, generation: u64) -> String {
-    if let SessionError::Store(error) = error {
-        host.writer.report_read_error(error, generation);
+    fn report_error(&self, error: &SessionError) -> String {
+        if let SessionError::Store(error) = error {
+            self.host.writer.report_read_error(error, self.generation);
+        }
+        tracing::warn!(peer = self.handle.peer.name, %error, "session failed");
+        error.to_string()
     }
-    tracing::warn!(peer = handle.peer.name, %error, "session failed");
-    error.to_string()
 }
 
 /// A meeting is reported complete once the frames that tell the peer so have been made. Later writes can

@@ -31,7 +31,7 @@ pub(super) struct Engine {
 
 /// What one step did.
 pub(super) struct Step {
-    /// Must be durable before the next step, also if `result` is an error.
+    /// Must be durable before the session is polled again, also if `result` is an error.
     pub deliveries: Vec<Delivery>,
     /// Whether the session has nothing more to send.
     pub result: Result<bool, SessionError>,
@@ -53,15 +53,17 @@ impl Engine {
         Self { host, config, output, session: None, backlog_limit }
     }
 
-    /// Feeds `input` to the session, then sends frames until there are deliveries or the queue is full.
-    pub(super) fn run_step(&mut self, input: &[u8], snapshot: &Snapshot) -> Step {
+    /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
+    /// the queue is full.
+    pub(super) fn run_step(&mut self, input: &[u8], snapshot: &Snapshot, may_transmit: bool) -> Step {
         let context = Context { view: &snapshot.view, store: &snapshot.reader, now: self.host.clock.now() };
         let session = self.session.get_or_insert_with(|| Session::new(self.config, &self.host.hub, &context));
         let mut result =
             if input.is_empty() { Ok(false) } else { session.receive(input, &context).map(|()| false) };
         let mut deliveries = session.take_deliveries();
         let mut output_length = 0;
-        while matches!(result, Ok(false))
+        while may_transmit
+            && matches!(result, Ok(false))
             && deliveries.is_empty()
             && output_length < MAX_STEP_OUTPUT_LENGTH
             && self.output.get_backlog() < self.backlog_limit

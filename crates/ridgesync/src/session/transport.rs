@@ -34,11 +34,19 @@ impl Input {
         self.append(read.expect("the pump runs as long as the session"));
     }
 
-    /// Returns the bytes that have arrived.
-    pub(super) fn take_bytes(&mut self) -> Vec<u8> {
-        while let Ok(read) = self.reads.try_recv() {
+    /// The number of bytes that have arrived.
+    pub(super) fn count_bytes(&mut self) -> usize {
+        while self.bytes.len() < MAX_QUEUED_READ_COUNT * READ_LENGTH
+            && let Ok(read) = self.reads.try_recv()
+        {
             self.append(read);
         }
+        self.bytes.len()
+    }
+
+    /// Returns the bytes that have arrived.
+    pub(super) fn take_bytes(&mut self) -> Vec<u8> {
+        self.count_bytes();
         std::mem::take(&mut self.bytes)
     }
 

@@ -64,9 +64,6 @@ pub(super) struct EventLoop {
 impl EventLoop {
     pub(super) fn open(lock: DirectoryLock, config: ReplicaConfig, clock: Arc<Clock>) -> Result<Self> {
         let (replica, was_damaged) = open_or_recover(&lock, &config, clock.now())?;
-        if replica.store().get_mirror_length() == 0 {
-            replica.store().append_to_mirror(&encode_replica_set(&replica.view(), config.device));
-        }
         let counts = WriterCounts { damage_count: u64::from(was_damaged).into(), ..WriterCounts::default() };
         Ok(Self {
             publisher: Arc::new(Publisher::new(take_snapshot(&replica, 0))),
@@ -99,6 +96,9 @@ impl EventLoop {
 
     /// Runs until it is told to stop, or a damaged store cannot be rebuilt.
     pub(super) fn run(mut self, requests: Receiver<Request>) -> Result<()> {
+        // The mirror lacks changes that were made offline, or just before a power loss.
+        let records = encode_replica_set(&self.replica().view(), &self.config);
+        self.store().append_to_mirror(&records);
         while !self.is_stopping || !self.local_writes.is_empty() {
             if !self.is_stopping {
                 self.receive_requests(&requests);
@@ -180,7 +180,6 @@ impl EventLoop {
             }
         }
         writes.into_iter().for_each(|write| write.reply(result.clone()));
-        self.needs_advance |= result.is_ok();
         Ok(())
     }
 
@@ -194,6 +193,8 @@ impl EventLoop {
             })?;
         }
         self.flush()?;
+        // Only a change of the replica set has mirror records of its own, and can make a snapshot usable.
+        self.needs_advance |= !mirror_records.is_empty();
         self.store().append_to_mirror(&mirror_records);
         Ok(())
     }
@@ -206,7 +207,10 @@ impl EventLoop {
             self.flush()?;
             return Err(error);
         }
-        if !self.needs_advance && self.maintenance_requests.is_empty() {
+        if self.current_jobs.is_empty()
+            && self.staged_replies.is_empty()
+            && self.maintenance_requests.is_empty()
+        {
             let generation = self.generation;
             self.waiting_jobs.retain(|job| job.generation.is_none_or(|expected| expected == generation));
             self.current_jobs = std::mem::take(&mut self.waiting_jobs);
@@ -260,7 +264,7 @@ impl EventLoop {
         let own_dots = view.visible_cut().filter_ranges(|range| range.writer.device() == device);
         let has_grown = self.store().get_mirror_length() > self.trimmed_mirror_length + MIRROR_TRIM_LENGTH;
         if has_grown && own_dots.is_subset(view.archived_cut()) {
-            self.store().replace_mirror(&encode_replica_set(&view, device))?;
+            self.store().replace_mirror(&encode_replica_set(&view, &self.config))?;
             self.trimmed_mirror_length = self.store().get_mirror_length();
         }
         Ok(())

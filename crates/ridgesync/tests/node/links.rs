@@ -16,6 +16,25 @@ async fn both_sides_send_more_than_the_sockets_buffer() {
     assert_eq!((read_count(&a, board), read_count(&b, board)), (Some(300), Some(300)));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_meeting_completes_while_local_writes_never_pause() {
+    let fleet = Fleet::new();
+    let (a, b, board) = fleet.start_pair("a", "b").await;
+    let other_board = create_board(&b).await;
+    commit_increments(&a, board, 1000, 100).await;
+    let write_forever = |_| {
+        let b = b.clone();
+        async move {
+            while b.commit(build_increment(other_board, 0), None).await.is_ok() {
+                let _ = b.change_replica_set(vec![board], vec![]).await;
+            }
+        }
+    };
+    let _writers: JoinSet<_> = (0..16).map(write_forever).collect();
+    sync_nodes(&b, &a).await;
+    assert_eq!(read_count(&b, board), Some(1000));
+}
+
 #[tokio::test]
 async fn a_reconnect_is_small_and_its_report_counts_the_tcp_stream() {
     let fleet = Fleet::new();
