@@ -104,7 +104,10 @@ impl BoardState {
     /// The superseded moves and the counts below zero, ascending by item id.
     pub fn conflicts(&self, board: BoardId) -> Vec<Conflict> {
         let mut conflicts = Vec::new();
-        self.slots.iter().for_each(|slot| slot.parse().collect_conflicts(board, &mut conflicts));
+        self.slots
+            .iter()
+            .filter(|slot| slot.may_have_conflict())
+            .for_each(|slot| slot.parse().collect_conflicts(board, &mut conflicts));
         conflicts
     }
 

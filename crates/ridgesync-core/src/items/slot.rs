@@ -17,6 +17,7 @@ use crate::{BoardId, DecodeError, Stamp};
 const IS_SHOWN: u8 = 1;
 const IS_SUPPLY: u8 = 2;
 const IS_DUE: u8 = 4;
+const MAY_HAVE_CONFLICT: u8 = 8;
 
 /// An encoded slot in one shared allocation. It always parses.
 #[derive(Clone, PartialEq, Eq)]
@@ -148,6 +149,11 @@ impl Slot {
         self.0[0] & IS_DUE != 0
     }
 
+    /// Whether a location is superseded or a count is below zero, without parsing the slot.
+    pub(super) fn may_have_conflict(&self) -> bool {
+        self.0[0] & MAY_HAVE_CONFLICT != 0
+    }
+
     /// The tallies, without parsing the rest.
     #[inline]
     pub fn tallies(&self) -> Tallies {
@@ -186,11 +192,14 @@ impl<'a> SlotData<'a> {
     /// Encodes the slot for `board`. `buffer` is scratch space.
     pub fn to_slot(&self, board: BoardId, buffer: &mut Vec<u8>) -> Slot {
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
+        let may_have_conflict = self.locations.iter().any(|location| location.is_superseded)
+            || self.counters.iter().any(|counter| counter.exact_value() < 0);
         buffer.clear();
         buffer.push(
             get_flag(self.is_shown(board), IS_SHOWN)
                 | get_flag(!self.counters.is_empty(), IS_SUPPLY)
-                | get_flag(self.is_due, IS_DUE),
+                | get_flag(self.is_due, IS_DUE)
+                | get_flag(may_have_conflict, MAY_HAVE_CONFLICT),
         );
         write_prefixed(buffer, self.id);
         write_varint(buffer, self.tallies.slice_count);
