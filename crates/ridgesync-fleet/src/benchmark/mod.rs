@@ -19,6 +19,7 @@ pub use workload::select_tablets;
 
 use crate::generate::{GenerateOptions, generate_scenario};
 use crate::prepare::CatchUpPeriod;
+use crate::run::{create_temporary_directory, raise_open_file_limit};
 use crate::scenario::Scenario;
 use testbed::Testbed;
 use workload::Workload;
@@ -95,7 +96,8 @@ pub fn run_benchmark(
     executable: &Path,
     mut on_result: impl FnMut(Measurement, Table),
 ) -> Result<()> {
-    let temporary_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+    let temporary_directory = create_temporary_directory()?;
+    raise_open_file_limit();
     let directory = arguments.prepared_directory.as_deref().unwrap_or(temporary_directory.path());
     let workload = Workload::prepare(arguments, directory)?;
     for &measurement in &arguments.measurements {

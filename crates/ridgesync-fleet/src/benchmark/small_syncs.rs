@@ -32,12 +32,12 @@ pub(super) fn measure_small_syncs(testbed: &Testbed, tablet_names: &[String]) ->
         table.add_row(label, &[("bytes", meeting.bytes), ("ms", meeting.duration_s * 1e3)]);
     }
 
+    let tasks = tablet.create_tasks(EDIT_COUNT)?;
     let link = archive.open_link(testbed.create_satellite_link(0))?;
     tablet.client.change_peers(&[PeerConfig { address: link.address().to_string(), relay: false }], &[])?;
     wait_until(POLL_INTERVAL, || {
         Ok(tablet.client.list_sessions()?.iter().any(|session| session.is_complete))
     })?;
-    let tasks = tablet.list_tasks(EDIT_COUNT)?;
     for (direction, author, reader) in
         [("tablet to archive", &tablet, &archive), ("archive to tablet", &archive, &tablet)]
     {

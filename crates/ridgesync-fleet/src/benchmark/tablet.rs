@@ -12,6 +12,7 @@ use super::table::compute_quantile;
 use super::testbed::{MEGABYTE, Testbed, join_thread, to_milliseconds};
 
 const SAMPLE_COUNT: usize = 1000;
+const TASK_COUNT: usize = 100;
 /// About the length of a small entry.
 const APPEND_LENGTH: usize = 200;
 /// The pause between commits during a catch-up, which keeps their upload a small part of the link's rate.
@@ -25,7 +26,7 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
     for (index, name) in tablet_names.iter().enumerate() {
         let tablet = testbed.start_device(name)?;
         let memory_bytes = tablet.process.read_usage().memory_bytes;
-        let tasks = tablet.list_tasks(usize::MAX)?;
+        let tasks = tablet.create_tasks(TASK_COUNT)?;
         let mut tasks = tasks.iter().cycle();
         let mut time_commit =
             || measure_latency(|| tasks.next().map_or(Ok(()), |task| tablet.commit_edit(task)));

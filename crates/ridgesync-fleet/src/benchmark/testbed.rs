@@ -9,12 +9,14 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use ridgesync::SyncReport;
 use ridgesync::http::client::Client;
 use ridgesync::http::types::ReadRequest;
-use ridgesync_core::BoardId;
 use ridgesync_core::items::Operation;
+use ridgesync_core::{BoardId, BoardStatus};
 use tempfile::TempDir;
 
 use crate::prepare::ARCHIVE_NAME;
-use crate::run::{LinkConditions, NodeCommand, NodeProcess, Proxy};
+use crate::run::{
+    LinkConditions, NodeCommand, NodeProcess, Proxy, copy_directory, create_temporary_directory,
+};
 
 pub(super) const SATELLITE_BYTES_PER_S: u64 = 20_000;
 pub(super) const SATELLITE_ROUND_TRIP: Duration = Duration::from_millis(700);
@@ -49,7 +51,7 @@ pub(super) struct Meeting {
 
 impl Testbed {
     pub fn new(executable: &Path, prepared_directory: &Path, is_unshaped: bool) -> Result<Self> {
-        let work_directory = tempfile::tempdir().context("cannot create a temporary directory")?;
+        let work_directory = create_temporary_directory()?;
         let (executable, prepared_directory) = (executable.into(), prepared_directory.into());
         Ok(Self { executable, prepared_directory, work_directory, is_unshaped })
     }
@@ -66,11 +68,12 @@ impl Testbed {
     /// Starts the device `name` as it was prepared. An earlier process of it must have ended.
     pub fn start_device(&self, name: &str) -> Result<Device> {
         let directory = self.work_directory().join(name);
-        if directory.exists() {
-            fs::remove_dir_all(&directory)?;
-        }
         copy_directory(&self.prepared_directory.join(name), &directory)
             .with_context(|| format!("cannot copy data directory {name:?}"))?;
+        // Otherwise the node's first sync would pay for writing the copy.
+        for entry in fs::read_dir(&directory)? {
+            fs::File::open(entry?.path())?.sync_all()?;
+        }
         Device::start(&NodeCommand::new(&self.executable, directory))
     }
 
@@ -156,14 +159,21 @@ impl Device {
         bail!("{} does not show the archive's values", self.process.command().data_directory.display())
     }
 
-    /// The board and the id of up to `count` tasks, each on another board.
-    pub fn list_tasks(&self, count: usize) -> Result<Vec<(BoardId, String)>> {
-        let boards = self.client.read(&ReadRequest::default())?.boards.into_iter();
-        let tasks = boards.filter_map(|(board, content)| {
-            content.items.into_iter().find(|(_, item)| item.counters.is_empty()).map(|(id, _)| (board, id))
-        });
-        let tasks: Vec<_> = tasks.take(count).collect();
-        ensure!(!tasks.is_empty(), "the tablet shows no task");
+    /// Creates a task on each of up to `count` boards, and returns their boards and ids. No other device moves them.
+    pub fn create_tasks(&self, count: usize) -> Result<Vec<(BoardId, String)>> {
+        let device = self.client.get_status()?.info.device;
+        let boards =
+            self.client.list_boards()?.into_iter().filter(|board| board.state == BoardStatus::Active);
+        let tasks: Vec<_> = (boards.zip(0..count))
+            .map(|(board, index)| (board.id, format!("task-{}-{index}", device.0)))
+            .collect();
+        let create_task = |(board, item): (BoardId, String)| Operation::Create {
+            board,
+            item,
+            fields: [].into(),
+            counters: [].into(),
+        };
+        self.client.commit(&tasks.iter().cloned().map(create_task).collect::<Vec<_>>(), None)?;
         Ok(tasks)
     }
 
@@ -190,20 +200,4 @@ pub(super) fn join_thread<T>(handle: thread::ScopedJoinHandle<'_, Result<T>>) ->
 
 pub(super) fn to_milliseconds(duration: Duration) -> f64 {
     duration.as_secs_f64() * 1e3
-}
-
-fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
-    fs::create_dir(destination)?;
-    fs::set_permissions(destination, fs::metadata(source)?.permissions())?;
-    for entry in fs::read_dir(source)? {
-        let entry = entry?;
-        let target = destination.join(entry.file_name());
-        if entry.file_type()?.is_dir() {
-            copy_directory(&entry.path(), &target)?;
-        } else {
-            // Otherwise the node's first sync would pay for writing the copy.
-            fs::copy(entry.path(), &target).and_then(|_| fs::File::open(&target)?.sync_all())?;
-        }
-    }
-    Ok(())
 }

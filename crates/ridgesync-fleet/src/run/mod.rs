@@ -27,7 +27,8 @@ use anyhow::{Context, Result};
 pub use arguments::{RunArguments, ShardArguments};
 pub use process::{NodeCommand, NodeProcess, ResourceUsage};
 pub use proxy::{LinkConditions, Proxy, Rate};
-pub(crate) use work_directory::create_temporary_directory;
+pub(crate) use set_up::raise_open_file_limit;
+pub(crate) use work_directory::{copy_directory, create_temporary_directory};
 
 use crate::check::check_history;
 use crate::history::{Segment, read_history};

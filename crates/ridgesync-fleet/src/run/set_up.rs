@@ -83,7 +83,7 @@ pub(super) fn create_fleet(
 }
 
 /// Each device needs several sockets, and a usual soft limit is 1,024. A failure shows later, if it matters.
-fn raise_open_file_limit() {
+pub(crate) fn raise_open_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
