@@ -98,10 +98,11 @@ pub fn run_benchmark(
 ) -> Result<()> {
     let temporary_directory = create_temporary_directory()?;
     raise_open_file_limit();
-    let directory = arguments.prepared_directory.as_deref().unwrap_or(temporary_directory.path());
+    let directory =
+        &arguments.prepared_directory.clone().unwrap_or(temporary_directory.path().join("prepared"));
     let workload = Workload::prepare(arguments, directory)?;
     for &measurement in &arguments.measurements {
-        let testbed = &Testbed::new(executable, directory, arguments.unshaped)?;
+        let testbed = &Testbed::new(executable, directory, temporary_directory.path(), arguments.unshaped)?;
         let table = match measurement {
             Measurement::CatchUp => catch_up::measure_catch_ups(testbed, &workload.tablets, arguments.relay),
             Measurement::SmallSyncs => small_syncs::measure_small_syncs(testbed, &workload.tablets),

@@ -14,9 +14,7 @@ use ridgesync_core::{BoardId, BoardStatus};
 use tempfile::TempDir;
 
 use crate::prepare::ARCHIVE_NAME;
-use crate::run::{
-    LinkConditions, NodeCommand, NodeProcess, Proxy, copy_directory, create_temporary_directory,
-};
+use crate::run::{LinkConditions, NodeCommand, NodeProcess, Proxy, copy_directory};
 
 pub(super) const SATELLITE_BYTES_PER_S: u64 = 20_000;
 pub(super) const SATELLITE_ROUND_TRIP: Duration = Duration::from_millis(700);
@@ -50,8 +48,14 @@ pub(super) struct Meeting {
 }
 
 impl Testbed {
-    pub fn new(executable: &Path, prepared_directory: &Path, is_unshaped: bool) -> Result<Self> {
-        let work_directory = create_temporary_directory()?;
+    pub fn new(
+        executable: &Path,
+        prepared_directory: &Path,
+        temporary_directory: &Path,
+        is_unshaped: bool,
+    ) -> Result<Self> {
+        let work_directory =
+            TempDir::new_in(temporary_directory).context("cannot create a work directory")?;
         let (executable, prepared_directory) = (executable.into(), prepared_directory.into());
         Ok(Self { executable, prepared_directory, work_directory, is_unshaped })
     }
