@@ -10,6 +10,9 @@ use crate::items::BoardState;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Dot, DotSet, EntryRef, Stamp};
 
+/// Up to this count a board's heads are exact, so a joiner waits for no entry on other boards.
+const MAX_BOARD_HEAD_COUNT: usize = 128;
+
 impl State {
     /// Adds `added` to the visible cut, and applies its slices on the active boards.
     pub(super) fn apply_entries(
@@ -51,6 +54,7 @@ impl State {
             self.volatile.unsaved_boards.insert(board);
         }
         self.add_dependencies(&batch, &DotSet::new(), graph);
+        self.shorten_board_heads(&boards);
         batch.entries.sort_unstable();
         let transactions = batch.entries.iter().map(|(_, dot)| *dot).collect();
         Ok(Some(Change { transactions, boards, ..Change::default() }))
@@ -107,6 +111,16 @@ impl State {
         }
         self.drop_snapshots(&installed, &installed);
         Ok(self.activate_boards(&installed))
+    }
+
+    /// A board gains a head with each writer. The pending dependencies follow them all, so they can stand in.
+    fn shorten_board_heads(&mut self, boards: &[BoardId]) {
+        let limit = MAX_BOARD_HEAD_COUNT.max(4 * self.dependencies.ranges().len());
+        for board in boards {
+            if self.board_heads[board].ranges().len() > limit {
+                self.board_heads.insert(*board, self.dependencies.clone());
+            }
+        }
     }
 
     /// Makes the next commit follow the entries of `batch`, and `heads`.

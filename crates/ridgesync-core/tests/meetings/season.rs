@@ -1,6 +1,7 @@
 //! Compaction, devices that are staler than all history, and write-offs.
 
 use ridgesync_core::local::apply_deliveries;
+use ridgesync_core::store::StoreReader;
 use ridgesync_core::{Delivery, MemoryStore, Notice, SignedNotice};
 use serde_json::json;
 
@@ -65,4 +66,24 @@ fn a_write_off_unblocks_an_archive_that_lost_its_disk() {
         assert_eq!([fleet.get_count(device, 'X'), fleet.get_count(device, 'Y')], [Some(1), Some(1)]);
         assert_eq!(fleet.get_status(device).held_back_count, 0);
     }
+}
+
+#[test]
+fn a_join_does_not_grow_with_the_restarts_of_the_holders() {
+    let mut fleet = Fleet::new(&["XY", "*"]);
+    for _ in 0..200 {
+        fleet.restart(0);
+        fleet.add(0, "Y");
+        fleet.restart(0);
+        fleet.add(0, "X");
+    }
+    fleet.meet(0, 1, false);
+    let joiner = fleet.add_device("X");
+    fleet.meet(joiner, 0, false);
+    let dot = fleet.add(joiner, "X");
+    let mut dependency_count = 0;
+    let store = fleet.replicas[joiner].store();
+    store.scan_entries(&[dot.into()], &mut |entry| dependency_count = entry.dependencies().count()).unwrap();
+    assert_eq!(fleet.get_count(joiner, 'X'), Some(201));
+    assert!((1..=129).contains(&dependency_count), "{dependency_count}");
 }
