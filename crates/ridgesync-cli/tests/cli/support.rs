@@ -125,7 +125,7 @@ pub fn assert_contains(text: &str, expected_parts: &[&str]) {
     }
 }
 
-fn create_command(root: &Path, arguments: &[&str]) -> Command {
+pub fn create_command(root: &Path, arguments: &[&str]) -> Command {
     let mut command = Command::new(EXECUTABLE);
     for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("RIDGESYNC_")) {
         command.env_remove(name);

@@ -85,7 +85,7 @@ impl Player<'_, '_> {
                 self.fleet.signals.raise((session, stage), None)?;
             }
         }
-        self.fleet.progress.count_step(at);
+        self.fleet.progress.count_step();
         Ok(())
     }
 

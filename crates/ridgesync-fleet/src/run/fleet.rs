@@ -1,7 +1,7 @@
 //! What the devices of one shard share during a run.
 
 use std::collections::HashMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -44,8 +44,9 @@ impl Fleet {
     /// Starts a proxy towards the acceptor of `contact`.
     pub fn start_proxy(&self, contact: &Contact, conditions: LinkConditions) -> Result<Proxy> {
         let acceptor = contact.devices[1];
-        let local_address =
-            SocketAddr::from((Ipv4Addr::LOCALHOST, self.listen_ports[acceptor].load(Ordering::SeqCst)));
+        let own_ip = self.shards.get_bind_address().map(|address| address.ip()).filter(IpAddr::is_loopback);
+        let port = self.listen_ports[acceptor].load(Ordering::SeqCst);
+        let local_address = SocketAddr::new(own_ip.unwrap_or(Ipv4Addr::LOCALHOST.into()), port);
         let target = self.shards.find_remote_device(acceptor).unwrap_or(local_address);
         let links = &self.scenario.links;
         let medium_index =

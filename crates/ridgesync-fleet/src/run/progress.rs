@@ -10,29 +10,31 @@ const LINE_INTERVAL: Duration = Duration::from_secs(15);
 /// Counts the steps of this shard's devices.
 pub(super) struct Progress {
     bar: ProgressBar,
-    latest_at_s: AtomicU64,
+    /// Ascending.
+    step_times: Vec<f64>,
     printed_line_count: AtomicU64,
 }
 
 impl Progress {
-    pub fn new(step_count: usize) -> Self {
-        let style = ProgressStyle::with_template("{wide_bar} {percent}% of the steps, {elapsed}, {msg}");
-        let bar = ProgressBar::new(step_count as u64).with_style(style.expect("the template is valid"));
-        Self { bar, latest_at_s: AtomicU64::new(0), printed_line_count: AtomicU64::new(0) }
+    /// `step_times` has the scenario time of every step.
+    pub fn new(mut step_times: Vec<f64>) -> Self {
+        step_times.sort_by(f64::total_cmp);
+        let style = ProgressStyle::with_template("{wide_bar} {percent}%, {elapsed}, {msg}");
+        let bar = ProgressBar::new(step_times.len() as u64).with_style(style.expect("the template is valid"));
+        Self { bar, step_times, printed_line_count: AtomicU64::new(0) }
     }
 
-    /// Counts a step at the scenario time `at`.
-    pub fn count_step(&self, at: f64) {
-        let latest_at_s = self.latest_at_s.fetch_max(at as u64, Ordering::Relaxed).max(at as u64);
-        let message = format!("scenario hour {:.1}", latest_at_s as f64 / 3600.0);
+    /// Devices run ahead of each other, so the hour shown is the one by which the schedule has as many steps.
+    pub fn count_step(&self) {
         self.bar.inc(1);
+        let (played_count, step_count) = (self.bar.position() as usize, self.step_times.len());
+        let message = format!("scenario hour {:.1}", self.step_times[played_count - 1] / 3600.0);
         let elapsed_s = self.bar.elapsed().as_secs();
         let line_count = elapsed_s / LINE_INTERVAL.as_secs();
         if !self.bar.is_hidden() {
             self.bar.set_message(message);
         } else if self.printed_line_count.fetch_max(line_count, Ordering::Relaxed) < line_count {
-            let (step_index, step_count) = (self.bar.position(), self.bar.length().unwrap_or(0));
-            eprintln!("{elapsed_s} s: step {step_index} of {step_count}, {message}");
+            eprintln!("{elapsed_s} s: step {played_count} of {step_count}, {message}");
         }
     }
 

@@ -86,7 +86,7 @@ pub(super) fn play_steps(
                 Step::Event(event_index) => poller.play_at(at, |device| device.play_event(event_index))?,
                 Step::Recover => poller.play_at(at.min(end_s), Device::recover)?,
             }
-            fleet.progress.count_step(at);
+            fleet.progress.count_step();
         }
         poller.poll_until(end_s + SETTLE_TIME_S)
     })?;

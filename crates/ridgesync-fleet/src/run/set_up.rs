@@ -58,8 +58,8 @@ pub(super) fn create_fleet(
     let catalog = Arc::new(Catalog::new(&scenario).with_indexed_devices());
     let history_directory = arguments.history_directory.as_deref().unwrap_or(temporary_directory);
     let history_path = create_history_path(history_directory, shards.own_index())?;
-    let step_count = own_devices.iter().map(|&device| plan.steps[device].len()).sum();
-    eprintln!("Set up {} devices with {step_count} steps in {:.1?}", own_devices.len(), start.elapsed());
+    let step_times = own_devices.iter().flat_map(|&device| &plan.steps[device]).map(|step| step.0).collect();
+    eprintln!("Set up {} devices in {:.1?}", own_devices.len(), start.elapsed());
     let fleet = Fleet {
         history: Mutex::new(HistoryWriter::create(&history_path, &catalog)?),
         clock: match options.start_time {
@@ -70,7 +70,7 @@ pub(super) fn create_fleet(
         boards: BoardIds::new(board_ids),
         executable: std::env::current_exe().context("cannot find the ridgesync executable")?,
         listen_ports: scenario.devices.iter().map(|_| AtomicU16::new(0)).collect(),
-        progress: Progress::new(step_count),
+        progress: Progress::new(step_times),
         arguments,
         scenario,
         plan,

@@ -1,0 +1,154 @@
+//! The demo and `fleet run`, on real processes.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+use std::thread;
+use std::time::UNIX_EPOCH;
+
+use serde_json::Value;
+use tempfile::TempDir;
+
+use crate::support::{create_command, expect_failure, expect_success};
+
+/// The writer's move reaches the reader only through the courier. The reader joins board x afterwards.
+const RELAY_SCENARIO: &str = r#"{"type":"scenario","name":"relay","duration_s":100}
+{"type":"link","name":"wifi","bytes_per_s":2500000,"rtt_ms":5}
+{"type":"link","name":"satellite","bytes_per_s":20000,"rtt_ms":700,"shared":true}
+{"type":"device","name":"hq","archive":true}
+{"type":"device","name":"writer"}
+{"type":"device","name":"courier"}
+{"type":"device","name":"reader"}
+{"type":"board","name":"x","holders":["writer"],"items":[{"id":"t1"},{"id":"s1","counters":{"count":4}}]}
+{"type":"board","name":"y","holders":["writer","reader"],"items":[]}
+{"type":"transaction","at":0,"device":"writer","ops":[{"op":"move","board":"x","pick":0,"to":"y"}]}
+{"type":"meeting","at":10,"duration_s":10,"link":"wifi","devices":["courier","writer"]}
+{"type":"meeting","at":30,"duration_s":10,"link":"wifi","devices":["courier","reader"]}
+{"type":"join","at":50,"device":"reader","board":"x"}
+{"type":"meeting","at":60,"duration_s":30,"link":"satellite","devices":["reader","hq"]}
+"#;
+
+/// Returns a directory that holds `scenario.jsonl` and an empty `tmp`.
+fn create_directory(scenario: &str) -> TempDir {
+    let directory = TempDir::new().unwrap();
+    fs::write(directory.path().join("scenario.jsonl"), scenario).unwrap();
+    fs::create_dir(directory.path().join("tmp")).unwrap();
+    directory
+}
+
+fn parse_command(directory: &Path, line: &str) -> Command {
+    let mut command = create_command(directory, &line.split_whitespace().collect::<Vec<_>>());
+    command.env("TMPDIR", directory.join("tmp"));
+    command
+}
+
+fn count_temporary_files(directory: &Path) -> usize {
+    fs::read_dir(directory.join("tmp")).unwrap().count()
+}
+
+/// Reads `report.json`, and asserts that every promise held.
+#[track_caller]
+fn read_passing_report(directory: &Path) -> Value {
+    let report: Value = serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap();
+    assert_eq!(
+        (&report["violation_count"], &report["undelivered_count"]),
+        (&0.into(), &0.into()),
+        "{report}"
+    );
+    report
+}
+
+#[test]
+fn demo_checks_five_promises_and_cleans_up() {
+    let directory = create_directory("");
+    let output = expect_success(&mut parse_command(directory.path(), "demo"));
+    assert_eq!(output.matches("   ok  ").count(), 5, "{output}");
+    assert_eq!(count_temporary_files(directory.path()), 0);
+}
+
+#[test]
+fn run_reports_a_relay_a_catch_up_and_a_join_and_cleans_up() {
+    let directory = create_directory(RELAY_SCENARIO);
+    expect_success(&mut parse_command(directory.path(), "fleet run scenario.jsonl --report report.json"));
+    let report = read_passing_report(directory.path());
+    assert_eq!(report["delay_s"], report["lower_bound_delay_s"]);
+    assert_eq!(report["catch_up_s"]["count"], 1);
+    assert_eq!(report["join_s"]["p50"].as_f64().map(f64::round), Some(10.0));
+    assert!(report["bytes_by_link"]["satellite"].as_u64().unwrap() > 0);
+    assert_eq!(count_temporary_files(directory.path()), 0);
+}
+
+#[test]
+fn meeting_carries_no_more_than_its_duration_and_rate_allow() {
+    let directory =
+        create_directory(&RELAY_SCENARIO.replace(r#""bytes_per_s":20000"#, r#""bytes_per_s":10"#));
+    expect_success(&mut parse_command(directory.path(), "fleet run scenario.jsonl --report report.json"));
+    let byte_count = read_passing_report(directory.path())["bytes_by_link"]["satellite"].as_u64().unwrap();
+    assert!((250..=300).contains(&byte_count), "{byte_count}");
+}
+
+#[test]
+fn promises_hold_under_every_fault_kind() {
+    let directory = create_directory("");
+    let options = "--tablets 8 --hours 24 --items-per-board 8 --boards 12 --archives 2 --faults-per-day 8";
+    expect_success(&mut parse_command(
+        directory.path(),
+        &format!("fleet generate {options} -o scenario.jsonl"),
+    ));
+    let scenario = fs::read_to_string(directory.path().join("scenario.jsonl")).unwrap();
+    for kind in ["kill", "pause", "backup", "restore", "wipe", "destroy", "clock_skew"] {
+        assert!(scenario.contains(&format!(r#""kind":"{kind}""#)), "the scenario has no {kind}");
+    }
+    expect_success(&mut parse_command(directory.path(), "fleet run scenario.jsonl --report report.json"));
+    assert!(read_passing_report(directory.path())["delay_s"]["count"].as_u64().unwrap() > 100);
+}
+
+#[test]
+fn real_time_run_delivers_a_write_over_a_live_session() {
+    let declarations = RELAY_SCENARIO.lines().take(9).collect::<Vec<_>>().join("\n").replace(":100}", ":8}");
+    let directory = create_directory(&format!(
+        r#"{declarations}
+        {{"type":"meeting","at":0,"duration_s":8,"link":"wifi","devices":["reader","writer"]}}
+        {{"type":"transaction","at":1,"device":"writer","ops":[{{"op":"move","board":"x","pick":0,"to":"y"}}]}}"#
+    ));
+    expect_success(&mut parse_command(
+        directory.path(),
+        "fleet run scenario.jsonl --real-time --report report.json",
+    ));
+    assert_eq!(read_passing_report(directory.path())["delay_s"]["count"], 1);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn shards_give_the_same_delays_as_one_machine() {
+    let directory = create_directory(RELAY_SCENARIO);
+    let directory = directory.path();
+    // Shards need fixed ports, so this process uses a loopback address of its own.
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let hosts = [9_000, 9_100, 9_200].map(|port| format!("127.200.{high}.{low}:{port}\n"));
+    fs::write(directory.join("hosts"), hosts.concat()).unwrap();
+    let start_time = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let options =
+        format!("--hosts hosts --start-time {start_time} --fleet-seed test --history-dir histories");
+    thread::scope(|scope| {
+        for index in 0..hosts.len() {
+            let line = format!("fleet run scenario.jsonl {options} --shard-index {index} --timeout-s 120");
+            scope.spawn(move || expect_success(&mut parse_command(directory, &line)));
+        }
+    });
+    expect_success(&mut parse_command(
+        directory,
+        "fleet check scenario.jsonl histories --report report.json",
+    ));
+    let sharded = read_passing_report(directory);
+    expect_success(&mut parse_command(directory, "fleet run scenario.jsonl --report report.json"));
+    assert_eq!(sharded["delay_s"], read_passing_report(directory)["delay_s"]);
+    assert_eq!(sharded["delay_s"]["count"], 2);
+}
+
+#[test]
+fn run_refuses_a_work_directory_that_has_files() {
+    let directory = create_directory(RELAY_SCENARIO);
+    let error = expect_failure(&mut parse_command(directory.path(), "fleet run scenario.jsonl --work-dir ."));
+    assert!(error.contains("--work-dir . is not empty"), "{error}");
+}
