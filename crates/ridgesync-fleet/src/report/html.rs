@@ -73,21 +73,18 @@ impl Report {
         draw_lines(&format!("Scenario time, {symbol}"), "Transactions", 1.0, &series)
     }
 
-    /// The bars are logarithmic, because Wi-Fi carries thousands of times as much as a satellite link.
     fn draw_links(&self) -> String {
         let mut links: Vec<(&String, &u64)> = self.bytes_by_link.iter().collect();
         links.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
-        let get_length = |bytes: u64| (bytes as f64).ln_1p();
-        let max_length = links.first().map_or(0.0, |(_, bytes)| get_length(**bytes)).max(1.0);
+        let max_bytes = links.first().map_or(0, |(_, bytes)| **bytes).max(1);
         let format_link = |(name, &bytes): (&String, &u64)| {
             let (name, size, width) =
-                (escape_text(name), format_bytes(bytes as f64), 100.0 * get_length(bytes) / max_length);
+                (escape_text(name), format_bytes(bytes as f64), 100.0 * bytes as f64 / max_bytes as f64);
             format!(
                 r#"<tr><th>{name}</th><td class="size">{size}</td><td><div class="bar" style="width:{width:.1}%"></div></td></tr>"#
             )
         };
-        links.into_iter().map(format_link).collect::<String>()
-            + "<caption>Bar lengths are logarithmic.</caption>"
+        links.into_iter().map(format_link).collect()
     }
 }
 

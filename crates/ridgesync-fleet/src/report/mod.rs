@@ -147,8 +147,8 @@ impl Report {
         let sum_traffic = |get_field: fn(&Traffic) -> u64| {
             measurements.traffic_by_link.values().map(get_field).sum::<u64>()
         };
-        let metadata_bytes = sum_traffic(|traffic| traffic.bytes)
-            .saturating_sub(sum_traffic(|traffic| traffic.operation_bytes));
+        let metadata_bytes = sum_traffic(|traffic| traffic.bytes) as f64
+            - sum_traffic(|traffic| traffic.operation_bytes) as f64;
         let get_link_bytes =
             |link: usize| measurements.traffic_by_link.get(&link).map_or(0, |traffic| traffic.bytes);
         let get_peak = |interval: usize| measurements.held_back_peaks.get(&interval).copied().unwrap_or(0);
@@ -170,7 +170,7 @@ impl Report {
             incomplete_catch_up_count: measurements.incomplete_catch_up_count,
             join_s: measurements.joins.summarize(),
             max_held_back_count: (0..INTERVAL_COUNT).map(get_peak).max().unwrap_or(0),
-            metadata_bytes_per_transaction: metadata_bytes as f64
+            metadata_bytes_per_transaction: metadata_bytes
                 / sum_traffic(|traffic| traffic.transaction_count).max(1) as f64,
             bytes_by_link: scenario
                 .links
