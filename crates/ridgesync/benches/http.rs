@@ -101,6 +101,7 @@ fn time_endpoints(client: &Client, token: &str, boards: &[BoardId]) -> Result<()
     measure("item with its last change", || Ok(client.get_item(small, "task-0-1")?))?;
     measure("conflicts", || Ok(client.list_conflicts(None)?))?;
     measure("board list", || Ok(client.list_boards()?))?;
+    measure("boards that show an item", || Ok(client.find_item_boards("task-0-1")?))?;
     measure("status", || Ok(client.get_status()?))?;
     measure("metrics", || Ok(client.get_metrics()?))?;
     measure("sessions", || Ok(client.list_sessions()?))?;

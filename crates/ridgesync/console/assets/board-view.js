@@ -152,13 +152,8 @@ export class BoardView {
             createButton("Restock", () => openCountForm(board, item, "Restock")),
           ];
     const editButton = createButton("Edit", () => openEditForm(board, item));
-    const row = createRow(
-      formatTitle(item),
-      formatFields(item),
-      createElement("div", {}, ...counts),
-      ...actions,
-      editButton,
-    );
+    const toolbar = createElement("div", { className: "toolbar" }, ...actions, editButton);
+    const row = createRow(formatTitle(item), formatFields(item), ...counts, toolbar);
     return setKey(`${board}/${item.id}`, row);
   }
 

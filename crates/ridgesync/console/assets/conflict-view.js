@@ -11,16 +11,17 @@ const MAX_CONFLICT_COUNT = 200;
 
 /**
  * @param {(board: string) => string} getBoardName
+ * @param {(board: string) => boolean} isActive
  * @param {(board: string, item: string) => void} showItem
  */
-export async function refreshConflicts(getBoardName, showItem) {
+export async function refreshConflicts(getBoardName, isActive, showItem) {
   /** @type {{conflicts: Conflict[], total_count: number}} */
   const { conflicts, total_count: totalCount } = await requestJson("GET", `v1/conflicts?limit=${MAX_CONFLICT_COUNT}`);
   const rows = conflicts.map((conflict) => {
-    const button = createButton("Show", () => showItem(conflict.board, conflict.item));
-    const title = `${conflict.title ?? conflict.item} (${getBoardName(conflict.board)})`;
-    const row = createRow(title, describeConflict(conflict, getBoardName), button);
-    return setKey(`${conflict.board}/${conflict.item}`, row);
+    const board = conflict.type === "superseded_move" ? conflict.winner : conflict.board;
+    const buttons = board && isActive(board) ? [createButton("Show", () => showItem(board, conflict.item))] : [];
+    const row = createRow(conflict.title ?? conflict.item, describeConflict(conflict, getBoardName), ...buttons);
+    return setKey(`${board}/${conflict.item}`, row);
   });
   if (totalCount === 0) rows.push(createParagraph("No conflicts on this device's boards.", "empty"));
   if (totalCount > conflicts.length)
@@ -31,7 +32,8 @@ export async function refreshConflicts(getBoardName, showItem) {
 
 /** @param {Conflict} conflict @param {(board: string) => string} getBoardName */
 function describeConflict(conflict, getBoardName) {
-  if (conflict.type === "negative_count") return `Overdrawn: ${conflict.counter} is ${conflict.value}.`;
+  if (conflict.type === "negative_count")
+    return `Overdrawn: ${conflict.counter} is ${conflict.value} on ${getBoardName(conflict.board)}.`;
   const winner = conflict.winner ? `a move to ${getBoardName(conflict.winner)}` : "a deletion";
   return `A move to ${getBoardName(conflict.superseded_to)} lost to ${winner}. Any supplies drawn with it stay drawn.`;
 }

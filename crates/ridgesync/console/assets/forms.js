@@ -24,7 +24,7 @@ export function openForm(title, submitLabel, controls, submit) {
   const dialog = createElement("dialog", { ariaLabel: title, onclose: () => dialog.remove() }, form);
   form.onsubmit = async (event) => {
     event.preventDefault();
-    submitButton.disabled = true;
+    Object.assign(submitButton, { disabled: true, textContent: `${submitLabel}…` });
     message.textContent = "";
     try {
       const result = await submit();
@@ -34,7 +34,7 @@ export function openForm(title, submitLabel, controls, submit) {
       Object.assign(message, { className: "error", textContent: formatError(error) });
     }
     message.scrollIntoView({ block: "center" });
-    submitButton.disabled = false;
+    Object.assign(submitButton, { disabled: false, textContent: submitLabel });
     dispatchEvent(new Event("formsubmitted"));
   };
   document.body.append(dialog);

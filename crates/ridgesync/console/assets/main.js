@@ -26,7 +26,9 @@ async function refreshSummary() {
   await refreshStatus(getBoardName);
   if (!areConflictsStale && getElement("conflicts-view").hidden) return;
   areConflictsStale = false;
-  await refreshConflicts(getBoardName, (board, item) => {
+  /** @param {string} id */
+  const isActive = (id) => boardView.boards.some((board) => board.id === id && board.state === "active");
+  await refreshConflicts(getBoardName, isActive, (board, item) => {
     boardView.selectBoard(board, item);
     showView("boards");
   });

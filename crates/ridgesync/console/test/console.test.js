@@ -241,8 +241,8 @@ test("syncs, joins, lists conflicts and leaves", async (context) => {
     );
   }
   await syncInConsole();
-  await page.getByRole("button", { name: /^Conflicts \(/ }).tap();
-  await findRow(page, "lost to a move to").first().getByText("Cut line on Ridge Road").waitFor();
+  await tapButton(page, "Conflicts (2)");
+  await findRow(page, "lost to a move to").getByText("Cut line on Ridge Road").waitFor();
   await checkLayout(page, "conflicts");
   await tapButton(findRow(page, "Overdrawn: count is -4"), "Show");
   await findRow(page, "Hose").getByText("-4").waitFor();

@@ -1,5 +1,7 @@
 //! The board directory, the replica set, and queries on single boards.
 
+use std::collections::HashSet;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
@@ -37,7 +39,14 @@ pub(super) async fn list_boards(
     QueryString(query): QueryString<BoardsQuery>,
 ) -> ApiResult<Response> {
     run_blocking(move || {
-        let mut boards = node.view().list_boards();
+        let view = node.view();
+        let mut boards = match &query.item {
+            None => view.list_boards(),
+            Some(item) => (view.boards().iter())
+                .filter(|(board, state)| state.get_item(**board, item).is_some())
+                .map(|(board, _)| view.get_board_info(*board))
+                .collect(),
+        };
         boards.retain(|board| !query.replicated_only || board.state != BoardStatus::Absent);
         Ok(Json(BoardList { boards }).into_response())
     })
@@ -119,12 +128,25 @@ pub(super) async fn list_conflicts(
     QueryString(query): QueryString<ConflictsQuery>,
 ) -> ApiResult<Response> {
     run_blocking(move || {
+        let view = node.view();
         let mut list = ConflictList { conflicts: Vec::new(), total_count: 0 };
-        for (board, state) in select_boards(&node.view(), query.board.map(|board| vec![board]))? {
-            let conflicts = state.conflicts(board);
-            list.total_count += conflicts.len();
-            let listed = conflicts.into_iter().take(query.limit.unwrap_or(usize::MAX) - list.conflicts.len());
-            list.conflicts.extend(listed.map(|conflict| describe_conflict(board, &state, conflict)));
+        let mut listed_moves = HashSet::new();
+        for (board, state) in select_boards(&view, query.board.map(|board| vec![board]))? {
+            for conflict in state.conflicts(board) {
+                // Each board that was involved records a superseded move, and keeps it when the task moves on.
+                if let items::Conflict::SupersededMove { item, to, stamp, winner } = &conflict {
+                    let has_left = |winner| {
+                        view.get_board(winner).is_ok_and(|state| state.get_item(winner, item).is_none())
+                    };
+                    if winner.is_some_and(has_left) || !listed_moves.insert((item.clone(), *to, *stamp)) {
+                        continue;
+                    }
+                }
+                list.total_count += 1;
+                if query.limit.is_none_or(|limit| list.total_count <= limit) {
+                    list.conflicts.push(describe_conflict(board, &state, conflict));
+                }
+            }
         }
         Ok(Json(list).into_response())
     })

@@ -125,6 +125,11 @@ impl Client {
         Ok(self.get_json::<BoardList>("/v1/boards")?.boards)
     }
 
+    /// `GET /v1/boards?item=ID`: the active boards that show `item`.
+    pub fn find_item_boards(&self, item: &str) -> Result<Vec<BoardInfo>> {
+        Ok(self.get_json::<BoardList>(&format!("/v1/boards?{}", encode_query(&[("item", item)])))?.boards)
+    }
+
     /// `PATCH /v1/replica-set`
     pub fn change_replica_set(&self, join: &[BoardId], leave: &[BoardId]) -> Result<()> {
         self.send_command(Method::PATCH, "/v1/replica-set", &json!({ "join": join, "leave": leave }))
@@ -148,7 +153,12 @@ impl Client {
 
     /// `POST /v1/read`
     pub fn read(&self, request: &ReadRequest) -> Result<ReadResponse> {
-        self.send_json(Method::POST, "/v1/read", request)
+        parse_response(&self.read_json(request)?)
+    }
+
+    /// `POST /v1/read`, unparsed. For a large snapshot this takes a tenth of the memory of [`Client::read`].
+    pub fn read_json(&self, request: &ReadRequest) -> Result<Vec<u8>> {
+        self.fetch_body(Method::POST, "/v1/read", &encode_body(request))
     }
 
     /// `GET /v1/boards/ID/items`
@@ -229,8 +239,7 @@ impl Client {
     }
 
     fn send_json<T: DeserializeOwned>(&self, method: Method, path: &str, body: &impl Serialize) -> Result<T> {
-        let body = serde_json::to_vec(body).expect("request types have only string keys");
-        parse_response(&self.fetch_body(method, path, &body)?)
+        parse_response(&self.fetch_body(method, path, &encode_body(body))?)
     }
 
     fn send_command(&self, method: Method, path: &str, body: &impl Serialize) -> Result<()> {
@@ -317,6 +326,10 @@ impl Iterator for ChangeStream {
             }
         }
     }
+}
+
+fn encode_body(body: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(body).expect("request types have only string keys")
 }
 
 fn encode_query(query: &impl Serialize) -> String {

@@ -36,5 +36,12 @@ pub(super) fn write_json(output: &mut Vec<u8>, value: &(impl Serialize + ?Sized)
 }
 
 fn write_text(output: &mut Vec<u8>, text: &[u8]) {
-    write_json(output, &*String::from_utf8_lossy(text));
+    // Most text needs no escapes. This test has no early exit, so it vectorizes.
+    let needs_escape = |byte: u8| !(b' '..0x80).contains(&byte) | (byte == b'"') | (byte == b'\\');
+    if text.iter().fold(false, |found, &byte| found | needs_escape(byte)) {
+        return write_json(output, &*String::from_utf8_lossy(text));
+    }
+    output.push(b'"');
+    output.extend_from_slice(text);
+    output.push(b'"');
 }

@@ -57,6 +57,8 @@ pub struct CreateBoardResponse {
 pub struct BoardsQuery {
     /// Omits `absent` boards.
     pub replicated_only: bool,
+    /// Selects the active boards that show the item with this id.
+    pub item: Option<String>,
 }
 
 /// The boards that this device knows of.

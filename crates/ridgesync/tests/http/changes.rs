@@ -1,5 +1,6 @@
 //! The change stream.
 
+use futures_util::future::try_join_all;
 use ridgesync::http::types::{ChangeEvent, ChangesQuery, ReadRequest};
 use serde_json::json;
 
@@ -63,7 +64,13 @@ fn a_stalled_client_delays_nobody_and_is_told_to_read_again() {
     let stalled = device.client.open_changes(&ChangesQuery::default()).unwrap();
     let set_field = |board| json!({"op": "set", "board": board, "item": board, "fields": {"done": true}});
     let ops: Vec<_> = boards.iter().map(|board| serde_json::from_value(set_field(board)).unwrap()).collect();
-    let ids: Vec<_> = (0..5000).map(|_| device.client.commit(&ops, None).unwrap()).collect();
+    let commit_batch = |_| {
+        device
+            .runtime
+            .block_on(try_join_all((0..100).map(|_| device.node.commit(ops.clone(), None))))
+            .unwrap()
+    };
+    let ids: Vec<_> = (0..40).flat_map(commit_batch).collect();
 
     let mut results: Vec<_> = stalled.take(ids.len()).collect();
     assert_eq!(results.pop().unwrap().unwrap_err().code(), Some("cursor_expired"));

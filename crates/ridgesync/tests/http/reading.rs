@@ -13,7 +13,7 @@ fn a_snapshot_has_exactly_the_documented_form() {
     let fleet = Fleet::new();
     let device = fleet.start_device("tablet");
     let (board, empty) = (device.client.create_board("A").unwrap(), device.client.create_board("B").unwrap());
-    let fields = json!({"{": "\"\\\n\0火{", "max": u64::MAX, "min": i64::MIN, "ratio": 0.1, "yes": true});
+    let fields = json!({"{": "\"\\\n\0火{", "quote": "a\"b", "backslash": "a\\b", "tab": "a\tb", "max": u64::MAX, "min": i64::MIN, "ratio": 0.1, "yes": true});
     device.commit(json!([
         {"op": "create", "board": board, "item": "a\"{", "fields": fields, "counters": {"a": i64::MIN, "b": 0}},
         {"op": "create", "board": board, "item": "b", "fields": {"removed": 1}},
@@ -121,6 +121,13 @@ fn conflicts_and_the_last_change_name_their_cause() {
     );
     let change = first.client.get_item(board, "hose").unwrap().last_change.unwrap();
     assert_eq!((change.transaction, change.device_name.as_deref()), (draws[1], Some("second")));
+
+    assert_eq!(first.client.find_item_boards("line").unwrap(), [first.node.view().get_board_info(winner)]);
+    assert_eq!(first.client.list_conflicts(None).unwrap().len(), 2);
+    let done = first.client.create_board("Done").unwrap();
+    first.commit(json!([{"op": "move", "board": winner, "item": "line", "to": done}]));
+    first.draw_hose(board, -3);
+    assert_eq!(first.client.list_conflicts(None).unwrap(), []);
 }
 
 #[test]

@@ -23,7 +23,7 @@ pub struct Device {
     pub node: Node,
     pub token: String,
     server: Option<ApiServer>,
-    runtime: Runtime,
+    pub runtime: Runtime,
 }
 
 pub struct Response {
