@@ -1,0 +1,168 @@
+//! Blocking wrappers of the node and its change stream.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use ridgesync::{NodeConfig, PeerConfig, SyncReport};
+use ridgesync_core::items::{Conflict, Operation};
+use ridgesync_core::{BoardId, BoardInfo, Cursor, TransactionState};
+use tokio::runtime::Runtime;
+use tokio::sync::Mutex;
+
+use crate::types::{Change, Item, NodeOptions, RidgesyncError, Snapshot, Status, TransactionId};
+
+/// A running device. It shuts down when it and all its subscriptions are released.
+#[derive(uniffi::Object)]
+pub struct Node {
+    node: ridgesync::Node,
+    runtime: Runtime,
+}
+
+#[uniffi::export]
+impl Node {
+    /// Opens and locks the data directory, and starts listening for peers.
+    #[uniffi::constructor]
+    pub fn new(options: NodeOptions) -> Result<Self, RidgesyncError> {
+        let mut config = NodeConfig::new(options.data_directory);
+        if let Some(address) = options.listen_address {
+            config.listen_address = address.parse().map_err(|_| {
+                RidgesyncError::new("invalid_request", format!("listen_address {address:?} is not IP:PORT"))
+            })?;
+        }
+        config.is_discovery_enabled = options.is_discovery_enabled;
+        config.relay_budget_bytes = options.relay_budget_bytes.unwrap_or(config.relay_budget_bytes);
+        let runtime = ridgesync::build_runtime().map_err(|error| RidgesyncError::new("internal", error))?;
+        Ok(Self { node: runtime.block_on(ridgesync::Node::start(config))?, runtime })
+    }
+
+    /// Ends sessions and subscriptions, and releases the data directory.
+    pub fn shutdown(&self) -> Result<(), RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.shutdown())?)
+    }
+
+    /// Returns the `IP:PORT` on which peers connect.
+    pub fn get_listen_address(&self) -> String {
+        self.node.listen_address().to_string()
+    }
+
+    /// Creates a board, which is active at once.
+    pub fn create_board(&self, name: String) -> Result<BoardId, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.create_board(name))?)
+    }
+
+    /// Lists every board that this device knows of.
+    pub fn list_boards(&self) -> Vec<BoardInfo> {
+        self.node.view().list_boards()
+    }
+
+    /// Joins and leaves boards. Works offline, and is durable on return.
+    #[uniffi::method(default(join = [], leave = []))]
+    pub fn change_replica_set(&self, join: Vec<BoardId>, leave: Vec<BoardId>) -> Result<(), RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.change_replica_set(join, leave))?)
+    }
+
+    /// Commits a transaction, and returns after it is synced to disk. A repeated `request_id` returns the
+    /// first result and writes nothing.
+    #[uniffi::method(default(request_id = None))]
+    pub fn commit(
+        &self,
+        operations: Vec<Operation>,
+        request_id: Option<String>,
+    ) -> Result<TransactionId, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.commit(operations, request_id))?)
+    }
+
+    /// Returns how far a transaction has spread, or null if this device did not write it.
+    pub fn get_transaction_state(
+        &self,
+        id: TransactionId,
+    ) -> Result<Option<TransactionState>, RidgesyncError> {
+        Ok(self.node.view().get_transaction_state(id))
+    }
+
+    /// Reads one atomic snapshot of `boards`, by default of all active ones.
+    #[uniffi::method(default(boards = None))]
+    pub fn read(&self, boards: Option<Vec<BoardId>>) -> Result<Snapshot, RidgesyncError> {
+        let view = self.node.view();
+        let read_board = |board| {
+            let items = view.get_board(board)?.items(board);
+            let items = items
+                .map(|(id, item)| (id.to_owned(), Item { fields: item.fields, counters: item.counters }));
+            Ok((board, items.collect()))
+        };
+        let boards = boards.unwrap_or_else(|| view.boards().keys().copied().collect());
+        let boards = boards.into_iter().map(read_board).collect::<Result<_, RidgesyncError>>()?;
+        Ok(Snapshot { boards, cursor: view.cursor() })
+    }
+
+    /// Lists the superseded moves and the counts below zero on `board`.
+    pub fn list_conflicts(&self, board: BoardId) -> Result<Vec<Conflict>, RidgesyncError> {
+        Ok(self.node.view().get_board(board)?.conflicts(board))
+    }
+
+    /// Subscribes to the changes after a snapshot's or a change's cursor, by default from now.
+    #[uniffi::method(default(after = None))]
+    pub fn subscribe(self: Arc<Self>, after: Option<Cursor>) -> Result<Subscription, RidgesyncError> {
+        Ok(Subscription { subscription: Mutex::new(self.node.subscribe(after)?), node: self })
+    }
+
+    /// Runs one meeting with the peer at `address` (`HOST:PORT`). Without `relay`, it downloads only what
+    /// this device's own boards need.
+    #[uniffi::method(default(relay = true))]
+    pub fn sync(&self, address: &str, relay: bool) -> Result<SyncReport, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.sync(address, relay))?)
+    }
+
+    /// Keeps a live session with the peer at `address`, with reconnects, until the node shuts down.
+    #[uniffi::method(default(relay = true))]
+    pub fn add_peer(&self, address: String, relay: bool) -> Result<(), RidgesyncError> {
+        let _runtime_guard = self.runtime.enter();
+        Ok(self.node.add_peer(PeerConfig { address, relay })?)
+    }
+
+    /// Ends the live session with `address`, and returns whether it was a live peer.
+    pub fn remove_peer(&self, address: &str) -> bool {
+        self.node.remove_peer(address)
+    }
+
+    /// Returns the delivery state of this device's edits, and the rest of the status as JSON.
+    pub fn get_status(&self) -> Result<Status, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.get_status())?.into())
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        // Acknowledged data is already on disk, so a failure here only slows the next start.
+        self.shutdown().ok();
+    }
+}
+
+/// The change stream of a node.
+#[derive(uniffi::Object)]
+pub struct Subscription {
+    subscription: Mutex<ridgesync::Subscription>,
+    node: Arc<Node>,
+}
+
+#[uniffi::export]
+impl Subscription {
+    /// Waits for the next change, and returns null after `timeout_ms`. Fails with `shutting_down` after the
+    /// node has shut down, and with `cursor_expired` if the caller has fallen too far behind.
+    pub fn wait_for_change(&self, timeout_ms: u64) -> Result<Option<Change>, RidgesyncError> {
+        let Ok(result) = self.node.runtime.block_on(async {
+            let receive_change = async { self.subscription.lock().await.next_change().await };
+            tokio::time::timeout(Duration::from_millis(timeout_ms), receive_change).await
+        }) else {
+            return Ok(None);
+        };
+        let change = Arc::unwrap_or_clone(result?.ok_or(ridgesync::Error::ShutDown)?);
+        Ok(Some(Change {
+            cursor: change.cursor,
+            transactions: change.transactions,
+            boards: change.boards,
+            replaced_boards: change.replaced_boards,
+            removed_boards: change.removed_boards,
+        }))
+    }
+}

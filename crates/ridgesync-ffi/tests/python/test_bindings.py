@@ -1,0 +1,139 @@
+"""Drives two nodes on loopback through the generated Python bindings."""
+
+import json
+import tempfile
+import unittest
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import ridgesync
+from ridgesync import BoardStatus, Node, NodeOptions, Operation, RidgesyncError, TransactionState, Value
+
+CHANGE_TIMEOUT_MS = 60_000
+
+# UniFFI attaches the variant at run time, where mypy cannot see it.
+Failure = RidgesyncError.Failed  # type: ignore[attr-defined]
+
+
+class BindingsTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.directory = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        ridgesync.init_fleet(str(self.directory / "fleet"))
+        for name in ("dispatcher", "crew"):
+            ridgesync.enroll_device(str(self.directory / "fleet"), str(self.directory / name), name)
+        self.dispatcher, self.crew = self.start_node("dispatcher"), self.start_node("crew")
+        self.tasks, self.supplies = map(self.dispatcher.create_board, ("Tasks", "Supplies"))
+        self.dispatcher.commit([Operation.CREATE(self.supplies, "hose", {}, {"count": 10})])
+
+    def build_options(self, name: str) -> NodeOptions:
+        data_directory = str(self.directory / name)
+        return NodeOptions(
+            data_directory=data_directory, listen_address="127.0.0.1:0", is_discovery_enabled=False
+        )
+
+    def start_node(self, name: str) -> Node:
+        node = Node(self.build_options(name))
+        self.addCleanup(node.shutdown)
+        return node
+
+    def sync_nodes(self) -> None:
+        self.assertTrue(self.crew.sync(self.dispatcher.get_listen_address()).complete)
+
+    def draw_hose(self, node: Node, amount: int, request_id: str | None = None) -> str:
+        return node.commit([Operation.ADD(self.supplies, "hose", "count", -amount)], request_id)
+
+    def get_hose_count(self, node: Node) -> int:
+        return node.read([self.supplies]).boards[self.supplies]["hose"].counters["count"]
+
+    def assert_error(self, expected_code: str, call: Callable[[], object]) -> None:
+        with self.assertRaises(Failure) as context:
+            call()
+        self.assertEqual(context.exception.code, expected_code)
+
+    def test_move_and_draw_reaches_a_peer_as_one_change(self) -> None:
+        done = self.dispatcher.create_board("Done")
+        self.dispatcher.commit([Operation.CREATE(self.tasks, "line", {"title": Value.TEXT("Cut line")}, {})])
+        self.crew.change_replica_set(join=[done, self.supplies])
+        self.assertEqual({board.state for board in self.crew.list_boards()}, {BoardStatus.JOINING})
+        self.sync_nodes()
+        subscription = self.crew.subscribe(self.crew.read().cursor)
+        self.assertIsNone(subscription.wait_for_change(0))
+
+        operations = [
+            Operation.MOVE(self.tasks, "line", done),
+            Operation.ADD(self.supplies, "hose", "count", -3),
+        ]
+        transaction = self.dispatcher.commit(operations)
+        self.assertEqual(self.dispatcher.get_transaction_state(transaction), TransactionState.SAVED)
+        self.crew.add_peer(self.dispatcher.get_listen_address())
+
+        change = subscription.wait_for_change(CHANGE_TIMEOUT_MS)
+        assert change is not None
+        self.assertEqual((change.transactions, set(change.boards)), ([transaction], {done, self.supplies}))
+        self.assertEqual(self.crew.read().boards[done]["line"].fields, {"title": Value.TEXT("Cut line")})
+        self.assertEqual(self.get_hose_count(self.crew), 7)
+        self.assertTrue(self.crew.remove_peer(self.dispatcher.get_listen_address()))
+
+    def test_values_round_trip(self) -> None:
+        values = [
+            Value.BOOL(True),
+            Value.INT(-(2**63)),
+            Value.U_INT(2**64 - 1),
+            Value.FLOAT(0.1),
+            Value.TEXT("火\0🔥"),
+        ]
+        fields = {str(index): value for index, value in enumerate(values)}
+        self.dispatcher.commit([Operation.CREATE(self.tasks, "task", fields | {"removed": values[0]}, {})])
+        self.dispatcher.commit([Operation.SET(self.tasks, "task", {"removed": None})])
+        self.assertEqual(self.dispatcher.read().boards[self.tasks]["task"].fields, fields)
+
+    def test_overdrawn_supply_is_a_conflict(self) -> None:
+        self.crew.change_replica_set(join=[self.supplies])
+        self.sync_nodes()
+        self.draw_hose(self.dispatcher, 7)
+        self.draw_hose(self.crew, 6)
+        self.sync_nodes()
+        expected = [ridgesync.Conflict.NEGATIVE_COUNT("hose", "count", -3)]
+        self.assertEqual(self.crew.list_conflicts(self.supplies), expected)
+
+    def test_failures_have_the_codes_of_the_http_api(self) -> None:
+        node = self.dispatcher
+        self.assert_error("item_not_found", lambda: node.commit([Operation.DELETE(self.tasks, "missing")]))
+        self.assert_error(
+            "invalid_request", lambda: node.commit([Operation.DELETE("not a board id", "hose")])
+        )
+        self.assert_error("invalid_request", lambda: node.get_transaction_state("not an id"))
+        self.assert_error("invalid_request", lambda: node.subscribe("not a cursor"))
+        not_a_number = {"value": Value.FLOAT(float("nan"))}
+        self.assert_error(
+            "invalid_request", lambda: node.commit([Operation.SET(self.supplies, "hose", not_a_number)])
+        )
+        self.assert_error("board_not_replicated", lambda: self.crew.read([self.tasks]))
+        subscription = node.subscribe()
+        node.shutdown()
+        self.assert_error("shutting_down", lambda: subscription.wait_for_change(CHANGE_TIMEOUT_MS))
+        self.assert_error("shutting_down", lambda: node.create_board("Late"))
+
+    def test_commits_from_threads_survive_a_restart_and_apply_once(self) -> None:
+        with ThreadPoolExecutor(8) as pool:
+            ids = list(pool.map(lambda index: self.draw_hose(self.dispatcher, 1, str(index)), range(32)))
+        self.dispatcher.shutdown()
+        restarted = self.start_node("dispatcher")
+        self.assertEqual(self.draw_hose(restarted, 1, "5"), ids[5])
+        self.assertEqual(self.get_hose_count(restarted), 10 - 32)
+        status = restarted.get_status()
+        self.assertEqual((status.name, status.unforwarded_count), ("dispatcher", 33))
+        self.assertEqual(json.loads(status.json)["active_board_count"], 2)
+
+    def test_releasing_a_node_unlocks_its_data_directory(self) -> None:
+        self.dispatcher.shutdown()
+        node = Node(self.build_options("dispatcher"))
+        with self.assertRaisesRegex(Failure, "in use"):
+            Node(self.build_options("dispatcher"))
+        del node
+        self.assertEqual(self.get_hose_count(self.start_node("dispatcher")), 10)
+
+
+if __name__ == "__main__":
+    unittest.main()
