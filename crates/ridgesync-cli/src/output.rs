@@ -98,10 +98,18 @@ pub fn format_time(time_s: u64) -> String {
 }
 
 /// Creates a bar on standard error, which is drawn only on a terminal and erased when dropped.
-pub fn create_progress_bar(message: &'static str, length: u64) -> ProgressBar {
-    let style = ProgressStyle::with_template("{wide_bar} {percent:>3}% {elapsed:>3} {msg}")
-        .expect("the template is valid");
-    let bar = ProgressBar::new(length).with_style(style).with_finish(ProgressFinish::AndClear);
-    bar.set_message(message);
-    bar
+pub fn create_progress_bar(message: &'static str, length: Option<u64>) -> ProgressBar {
+    let bar = ProgressBar::no_length().with_finish(ProgressFinish::AndClear);
+    set_progress_length(&bar, length);
+    bar.with_message(message)
+}
+
+/// Sets the bar's length. With `None`, it is drawn as a spinner.
+pub fn set_progress_length(bar: &ProgressBar, length: Option<u64>) {
+    let template = match length {
+        Some(_) => "{elapsed:>3} {bar:24} {percent:>3}% {wide_msg}",
+        None => "{elapsed:>3} {spinner} {wide_msg}",
+    };
+    bar.set_style(ProgressStyle::with_template(template).expect("the template is valid"));
+    bar.set_length(length.unwrap_or_default());
 }

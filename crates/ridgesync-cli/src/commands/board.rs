@@ -31,6 +31,7 @@ enum BoardCommand {
     /// Create a board, which this device stores at once
     Create {
         /// The board's name
+        #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
         name: String,
         /// Create the board even if another has this name
         #[arg(long)]

@@ -82,7 +82,7 @@ fn describe_edits(status: &NodeStatus) -> Vec<String> {
         ));
     }
     if lines.is_empty() {
-        lines.push("All have reached an archive.".to_owned());
+        lines.push("None is waiting to reach an archive.".to_owned());
     }
     lines
 }
@@ -193,7 +193,11 @@ fn get_device_name(status: &NodeStatus, device: DeviceId) -> String {
 fn format_age(status: &NodeStatus, time_s: u64) -> String {
     let now_s = jiff::Timestamp::now().as_second().saturating_add(status.clock_offset_s);
     let age_s = u64::try_from(now_s).unwrap_or(0).saturating_sub(time_s);
-    format!("{} ago", HumanDuration(Duration::from_secs(age_s)))
+    if age_s == 0 {
+        "just now".to_owned()
+    } else {
+        format!("{} ago", HumanDuration(Duration::from_secs(age_s)))
+    }
 }
 
 fn truncate_lines(mut lines: Vec<String>) -> Vec<String> {

@@ -9,7 +9,7 @@ use indicatif::{DecimalBytes, ProgressBar};
 use ridgesync::SessionKind;
 use ridgesync::http::client::Client;
 
-use crate::output::{Output, create_progress_bar, escape_controls, format_count};
+use crate::output::{Output, create_progress_bar, escape_controls, format_count, set_progress_length};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -27,7 +27,7 @@ pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output)
     let report = thread::scope(|scope| {
         let (done_sender, done_receiver) = mpsc::channel::<()>();
         scope.spawn(move || {
-            let progress = create_progress_bar("connecting", 1);
+            let progress = create_progress_bar("connecting", None);
             while !progress.is_hidden()
                 && done_receiver.recv_timeout(POLL_INTERVAL) == Err(RecvTimeoutError::Timeout)
             {
@@ -63,10 +63,14 @@ fn update_progress(progress: &ProgressBar, client: &Client) {
     let meetings =
         client.list_sessions().into_iter().flatten().filter(|session| session.kind == SessionKind::Sync);
     let Some(session) = meetings.min_by_key(|session| session.duration_ms) else { return };
-    progress.set_length(session.expected_entries.max(session.entries_received).max(1));
+    // Only the catch-up on the device's own boards announces its size.
+    let length = Some(session.expected_entries).filter(|&count| count > session.entries_received);
+    set_progress_length(progress, length);
     progress.set_position(session.entries_received);
+    progress.tick();
     progress.set_message(format!(
-        "{} in, {} out{}",
+        "{}, {} in, {} out{}",
+        format_count(session.entries_received, "transaction"),
         DecimalBytes(session.bytes_received),
         DecimalBytes(session.bytes_sent),
         if session.is_current { ", own boards are current" } else { "" },

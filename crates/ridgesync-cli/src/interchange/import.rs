@@ -113,7 +113,7 @@ fn read_file(arguments: &ImportArguments) -> Result<ImportFile> {
         );
     }
     let format = arguments.format.unwrap_or_else(|| Format::from_path(&arguments.file));
-    let progress = create_progress_bar("checking the file", text.len() as u64);
+    let progress = create_progress_bar("checking the file", Some(text.len() as u64));
     let file = ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)?;
     file.check_item_ids(arguments.allow_repeated_ids)?;
     Ok(file)
@@ -181,7 +181,7 @@ fn find_existing_items(
             }
         }
     }
-    let progress = create_progress_bar("looking for existing items", active_ids.len() as u64);
+    let progress = create_progress_bar("looking for existing items", Some(active_ids.len() as u64));
     let results: Mutex<(HashSet<usize>, &mut Warnings)> = Mutex::new((HashSet::new(), &mut file.warnings));
     active_ids.par_chunks(READ_BOARD_COUNT).try_for_each(|ids| -> Result<()> {
         let request = ReadRequest { boards: Some(ids.to_vec()), ..ReadRequest::default() };
@@ -217,7 +217,7 @@ fn write_boards(
     item_count: usize,
     client: &Client,
 ) -> Result<()> {
-    let progress = create_progress_bar("writing", item_count as u64);
+    let progress = create_progress_bar("writing", Some(item_count as u64));
     let mut boards_by_name: HashMap<String, Vec<_>> = HashMap::new();
     for (board, &target) in boards.iter().zip(targets) {
         boards_by_name.entry(board.get_name()).or_default().push((board, target));

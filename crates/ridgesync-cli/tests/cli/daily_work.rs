@@ -61,7 +61,7 @@ fn status_follows_an_edit_to_the_archive() {
     assert_eq!(tablet.run_json(&["status", &id])["state"], "forwarded");
     tablet.sync_with(&archive);
     assert_eq!(tablet.run_json(&["status", &id])["state"], "archived");
-    assert_contains(&tablet.run(&["status"]), &["All have reached an archive", "hq", "peer"]);
+    assert_contains(&tablet.run(&["status"]), &["None is waiting", "hq", "peer"]);
 
     let rows = tablet.export_rows();
     tablet.run(&["compact"]);
