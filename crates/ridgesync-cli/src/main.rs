@@ -73,7 +73,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    match run_command(Arguments::parse().command) {
+    let command = Arguments::parse().command;
+    let Some(result) = output::catch_print_panic(|| run_command(command)) else {
+        // The command did not finish, so this is the status of a process that SIGPIPE has ended.
+        return ExitCode::from(141);
+    };
+    match result {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<output::ClosedPipe>() => ExitCode::SUCCESS,
         Err(error) => {

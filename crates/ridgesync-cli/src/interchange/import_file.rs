@@ -113,9 +113,7 @@ impl RowSink for ImportFile {
             None if id.is_some() && fields.is_empty() && counters.is_empty() => None,
             None => {
                 let row = serde_json::to_string(&Row { board: name, board_id, item, fields, counters })?;
-                bail!(
-                    "the row {row} has no item id. Give it one, or delete the row if it is a total or a note"
-                );
+                bail!("the row {row} has no item id. Give it one, or delete the row if it is a note");
             }
         };
         let index = *self.board_indexes.entry((name, id)).or_insert_with_key(|(name, _)| {

@@ -52,8 +52,12 @@ fn parse_row(text: &str) -> Result<Row> {
     // Serde would also accept an array of the members' values.
     let start = || text.chars().take(40).collect::<String>();
     ensure!(text.trim_start().starts_with('{'), "{:?} is not an object. {LINE_FORM}", start());
-    let InputRow { board, board_id, item, fields, counters } = serde_json::from_str(text)
-        .map_err(|error| anyhow!("{}. {LINE_FORM}", error.to_string().replace(" line 1 ", " ")))?;
+    let InputRow { board, board_id, item, fields, counters } =
+        serde_json::from_str(text).map_err(|error| {
+            let excerpt = &text[text.floor_char_boundary(error.column().saturating_sub(20))
+                ..text.floor_char_boundary(error.column() + 20)];
+            anyhow!("{}, near `{excerpt}`. {LINE_FORM}", error.to_string().replace(" line 1 ", " "))
+        })?;
     let drop_nulls = |map: Option<BTreeMap<_, _>>| {
         map.into_iter().flatten().filter_map(|(name, value)| Option::zip(Some(name), value))
     };

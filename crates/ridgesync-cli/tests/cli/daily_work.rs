@@ -146,9 +146,17 @@ fn closed_pipe_is_not_an_error() {
     let device = fleet.start_tablet("tablet");
     device.import_sample();
     for arguments in [&["board", "list"][..], &["export"], &["status", "--json"], &["console"]] {
-        let (reader, writer) = std::io::pipe().unwrap();
-        drop(reader);
-        let output = device.create_command(arguments).stdout(writer).output().unwrap();
+        let output = device.create_command(arguments).stdout(create_closed_pipe()).output().unwrap();
         assert!(output.status.success() && output.stderr.is_empty(), "{arguments:?}: {output:?}");
     }
+}
+
+#[test]
+fn closed_pipe_stops_the_demo_without_a_panic() {
+    let output = Fleet::new().create_command(&["demo"]).stdout(create_closed_pipe()).output().unwrap();
+    assert_eq!((output.status.code(), output.stderr), (Some(141), Vec::new()));
+}
+
+fn create_closed_pipe() -> std::io::PipeWriter {
+    std::io::pipe().unwrap().1
 }

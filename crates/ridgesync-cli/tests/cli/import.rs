@@ -51,8 +51,12 @@ fn other_spellings_of_the_sample_give_the_same_rows() {
         ("title", format!("Item\n\"Fire 2027,,\n,,,\n{SAMPLE}")),
         ("header words", format!("{}\n{body}", header.to_uppercase().replace('_', " "))),
         ("empty rows and column", SAMPLE.replace('\n', ",\n\n ,,\n")),
-        ("repeated header", SAMPLE.replace("Camp supplies,hose", &format!("{header}\nCamp supplies,hose"))),
+        (
+            "repeated header",
+            SAMPLE.replace("Camp supplies,hose", &format!("\u{feff}{header}\nCamp supplies,hose")),
+        ),
         ("full-width digits", SAMPLE.replace("12.5", "１２．５")),
+        ("totals", format!("{SAMPLE}Total:,,,,,1306.50,,,1246\n")),
         ("decomposed accents", SAMPLE.replace('ñ', "n\u{303}")),
     ];
     for (name, content) in variants {
@@ -101,7 +105,7 @@ fn bad_row_is_named_and_imports_nothing() {
     let append_row = |row: &str| format!("{SAMPLE}{row}\n").into_bytes();
     let cases: Vec<(Vec<u8>, &[&str])> = vec![
         (append_row("Camp supplies,rope,,,,,,,2.5"), &["line 10", "\"2.5\"", "whole number"]),
-        (append_row("Total,,,,,1306.5,,,1246"), &["line 10", "Total", "no item id"]),
+        (append_row("Checked by Ana,,,,,,,,"), &["line 10", "Checked by Ana", "no item id"]),
         (append_row(",t-300,,,,,,,"), &["line 10", "\"t-300\"", "--board"]),
         (append_row("Camp supplies,hose,,,,,,,1"), &["line 10", "\"hose\"", "line 7"]),
         (append_row("Other,t-101,,,,,,,"), &["line 10", "line 2", "--allow-repeated-ids"]),

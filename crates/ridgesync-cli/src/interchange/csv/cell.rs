@@ -6,7 +6,7 @@ use std::borrow::Cow;
 
 use unicode_normalization::{UnicodeNormalization, is_nfc};
 
-use super::number::{DecimalMark, normalize_number};
+use super::number::is_number;
 
 /// The content of a cell.
 pub enum Cell<'a> {
@@ -67,5 +67,5 @@ fn needs_escape(text: &str) -> bool {
         || text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
         || normalize_text(text) != text
         || parse_boolean(text).is_some()
-        || [DecimalMark::Point, DecimalMark::Comma].iter().any(|&mark| normalize_number(text, mark).is_some())
+        || is_number(text)
 }

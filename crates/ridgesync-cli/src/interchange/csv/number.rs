@@ -57,6 +57,11 @@ pub fn normalize_number(text: &str, mark: DecimalMark) -> Option<String> {
     Some(number + exponent)
 }
 
+/// Whether `text` is a number with either decimal mark.
+pub fn is_number(text: &str) -> bool {
+    [DecimalMark::Point, DecimalMark::Comma].iter().any(|&mark| normalize_number(text, mark).is_some())
+}
+
 /// Converts the result of [`normalize_number`]: a fraction or an exponent gives a float.
 ///
 /// Returns `None` if the number is out of range.

@@ -7,11 +7,12 @@ use ridgesync::core::items::Value;
 use super::cell::parse_cell;
 use super::column::Column;
 use super::header::{ColumnType, parse_header};
-use super::number::{DecimalMark, is_rounded_identifier};
+use super::number::{DecimalMark, is_number, is_rounded_identifier};
 use super::records::{Record, Records, split_line};
 use crate::interchange::{Row, RowSink};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
+const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 /// The header must be among this many first lines.
 const MAX_HEADER_LINE: usize = 50;
 
@@ -53,12 +54,11 @@ pub fn read_csv(
         sink.warn("lines above the header are ignored", 1, split_line(text.trim_start()).0);
     }
     check_columns(&table.columns, options).with_context(|| format!("line {}", table.header.line))?;
-    let is_data = |record: &Record| record.cells != table.header.cells;
 
     let mut min_cell_count = usize::MAX;
     for record in table.records.clone() {
         let record = record?;
-        if is_data(&record) {
+        if !table.is_repeated_header(&record) && !table.is_total_row(&record) {
             min_cell_count = min_cell_count.min(record.cells.len());
             for (column, cell) in table.columns.iter_mut().zip(&record.cells) {
                 if !matches!(column.declared_type, ColumnType::Board | ColumnType::Item | ColumnType::Text) {
@@ -71,7 +71,9 @@ pub fn read_csv(
 
     let mut records = table.records.clone();
     while let Some(record) = records.next().transpose()? {
-        if is_data(&record) {
+        if table.is_total_row(&record) {
+            sink.warn("a row of totals is ignored", record.line, &table.format_record(&record));
+        } else if !table.is_repeated_header(&record) {
             table
                 .check_cell_count(&record, min_cell_count, sink)
                 .and_then(|()| table.convert_record(&record, sink))
@@ -167,6 +169,31 @@ fn check_columns(columns: &[Column], options: &CsvOptions) -> Result<()> {
 }
 
 impl Table<'_> {
+    /// Concatenated files repeat the header, with its byte order mark.
+    fn is_repeated_header(&self, record: &Record) -> bool {
+        record.cells.iter().map(|cell| cell.trim_start_matches('\u{feff}')).eq(&self.header.cells)
+    }
+
+    /// Whether `record` is a label such as "Total" and numbers, and does not name both a board and an item.
+    fn is_total_row(&self, record: &Record) -> bool {
+        let cells =
+            self.columns.iter().zip(&record.cells).map(|(column, cell)| (column.declared_type, cell.trim()));
+        let cells = cells.filter(|(_, cell)| !cell.is_empty());
+        let is_label = |cell: &str| {
+            TOTAL_LABELS.iter().any(|label| cell.trim_end_matches(':').eq_ignore_ascii_case(label))
+        };
+        cells.clone().next().is_some_and(|(_, cell)| is_label(cell))
+            && cells.clone().skip(1).all(|(_, cell)| is_number(cell))
+            && cells
+                .filter(|(column_type, _)| matches!(column_type, ColumnType::Board | ColumnType::Item))
+                .count()
+                < 2
+    }
+
+    fn format_record(&self, record: &Record) -> String {
+        record.cells.join(&char::from(self.separator).to_string())
+    }
+
     /// An unquoted separator inside a text shifts the cells after it, and shows only in the cell count.
     fn check_cell_count(
         &self,
@@ -175,15 +202,18 @@ impl Table<'_> {
         sink: &mut impl RowSink,
     ) -> Result<()> {
         let (cell_count, column_count) = (record.cells.len(), self.columns.len());
-        let format_record = || record.cells.join(&char::from(self.separator).to_string());
         ensure!(
             cell_count <= column_count.max(min_cell_count),
             "{:?} has {cell_count} cells, and the header has {column_count}. Put quotes around a cell that contains {:?}",
-            format_record(),
+            self.format_record(record),
             char::from(self.separator),
         );
         if self.columns.iter().skip(cell_count).any(|column| !column.name.is_empty()) {
-            sink.warn("the last cells are missing and are read as empty", record.line, &format_record());
+            sink.warn(
+                "the last cells are missing and are read as empty",
+                record.line,
+                &self.format_record(record),
+            );
         }
         Ok(())
     }
