@@ -10,3 +10,4 @@ pub mod prepare;
 pub mod report;
 pub mod run;
 pub mod scenario;
+pub mod simulate;

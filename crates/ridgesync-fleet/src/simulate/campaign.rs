@@ -1,0 +1,88 @@
+//! `fleet campaign`: many small simulations with every fault kind, one per seed.
+
+use std::num::NonZero;
+use std::panic::catch_unwind;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Result, anyhow, ensure};
+use indicatif::ProgressBar;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::{SimulationOptions, count_cores, lock, simulate_scenario};
+use crate::generate::generate_tiny_scenario;
+
+/// The arguments of `fleet campaign`.
+#[derive(Debug, clap::Args)]
+pub struct CampaignArguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    pub first_seed: u64,
+    /// The number of seeds.
+    #[arg(long = "seeds", value_name = "COUNT", default_value_t = 1000)]
+    pub seed_count: u64,
+    /// Stop after this many seeds have failed.
+    #[arg(long = "max-failures", value_name = "COUNT", default_value_t = 10)]
+    pub max_failure_count: usize,
+    /// The number of threads.
+    #[arg(long = "threads", value_name = "COUNT", default_value_t = count_cores())]
+    pub thread_count: NonZero<usize>,
+}
+
+/// Runs `fleet campaign`. Prints each failing seed with the commands that reproduce it.
+pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
+    let (next_offset, failed_seeds) = (AtomicU64::new(0), Mutex::new(Vec::new()));
+    let progress = ProgressBar::new(arguments.seed_count);
+    let run_worker = || {
+        while lock(&failed_seeds).len() < arguments.max_failure_count.max(1)
+            && let offset = next_offset.fetch_add(1, Ordering::Relaxed)
+            && offset < arguments.seed_count
+        {
+            let seed = arguments.first_seed.wrapping_add(offset);
+            if let Err(error) = check_seed(seed) {
+                progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {}", format_commands(seed)));
+                lock(&failed_seeds).push(seed);
+            }
+            progress.inc(1);
+        }
+    };
+    // In a pool of one thread, the parallel loops of a small simulation cost nothing.
+    let create_pool = |_| rayon::ThreadPoolBuilder::new().num_threads(1).build();
+    let pools = (0..arguments.thread_count.get()).map(create_pool).collect::<Result<Vec<_>, _>>()?;
+    std::thread::scope(|scope| pools.iter().for_each(|pool| drop(scope.spawn(|| pool.install(run_worker)))));
+    progress.finish_and_clear();
+    let failed_seeds = lock(&failed_seeds);
+    ensure!(failed_seeds.is_empty(), "of {} seeds, these fail: {failed_seeds:?}", progress.position());
+    println!("{} seeds pass", progress.position());
+    Ok(())
+}
+
+/// Plays and checks the scenario and the options that `seed` draws.
+pub(super) fn check_seed(seed: u64) -> Result<()> {
+    let check = || simulate_scenario(&generate_tiny_scenario(seed), &draw_options(seed))?.ensure_success();
+    catch_unwind(check).unwrap_or_else(|_| Err(anyhow!("the simulation panicked")))
+}
+
+fn draw_options(seed: u64) -> SimulationOptions {
+    let (mut rng, defaults) = (ChaCha8Rng::seed_from_u64(seed), SimulationOptions::default());
+    let mut choose = |values: &[u64]| *values.choose(&mut rng).expect("values is not empty");
+    SimulationOptions {
+        seed,
+        disk_faults: choose(&[0, 0, 2, 10]) as usize,
+        retention_s: choose(&[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s]),
+        silent_cuts: rng.random(),
+        storage_report: None,
+        thread_count: NonZero::<usize>::MIN,
+    }
+}
+
+fn format_commands(seed: u64) -> String {
+    let SimulationOptions { disk_faults, retention_s, silent_cuts, .. } = draw_options(seed);
+    format!(
+        "ridgesync fleet generate --tiny --seed {seed} -o tiny.jsonl && ridgesync fleet simulate tiny.jsonl \
+         --seed {seed} --disk-faults {disk_faults} --retention-s {retention_s}{}",
+        if silent_cuts { " --silent-cuts" } else { "" }
+    )
+}

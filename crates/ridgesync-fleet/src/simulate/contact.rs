@@ -1,0 +1,111 @@
+//! Contacts: the parts of meetings during which their link is up.
+
+use std::ops::Range;
+
+use crate::scenario::{EventKind, Scenario};
+
+/// Virtual time, in microseconds from the start of the scenario.
+pub type Micros = u64;
+
+/// One second of virtual time.
+pub const SECOND: Micros = 1_000_000;
+
+/// The time of an event that never happens.
+pub const NEVER: Micros = Micros::MAX;
+
+/// Converts scenario seconds to virtual time.
+pub fn to_micros(seconds: f64) -> Micros {
+    (seconds * SECOND as f64).round() as Micros
+}
+
+/// Converts virtual time to scenario seconds.
+pub fn to_seconds(time: Micros) -> f64 {
+    time as f64 / SECOND as f64
+}
+
+/// An interval in which each pair of `devices` has a connection.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Contact {
+    pub interval: Range<Micros>,
+    pub link: usize,
+    /// The one-way delay, at least 1.
+    pub latency: Micros,
+    /// Contacts with the same channel divide its rate.
+    pub channel: usize,
+    pub devices: Vec<usize>,
+}
+
+/// The contacts of `scenario` in order of their start. Channels are numbered from 0 in order of first use.
+pub fn list_contacts(scenario: &Scenario) -> Vec<Contact> {
+    let mut outages = vec![Vec::new(); scenario.links.len()];
+    for event in &scenario.events {
+        if let EventKind::Outage { duration_s, link } = event.kind {
+            outages[link].push(to_micros(event.at)..to_micros(event.at + duration_s));
+        }
+    }
+    let mut contacts = Vec::new();
+    for event in &scenario.events {
+        if let EventKind::Meeting { duration_s, link, devices } = &event.kind {
+            let meeting = to_micros(event.at)..to_micros(event.at + duration_s);
+            let latency = to_micros(scenario.links[*link].rtt_ms / 2000.0).max(1);
+            contacts.extend(subtract_intervals(meeting, &outages[*link]).into_iter().map(|interval| {
+                Contact { interval, link: *link, latency, channel: 0, devices: devices.clone() }
+            }));
+        }
+    }
+    contacts.sort_by_key(|contact| contact.interval.start);
+    assign_channels(scenario, &mut contacts);
+    contacts
+}
+
+/// The nonempty parts of `interval` outside `holes`, which are in order of their start.
+fn subtract_intervals(mut interval: Range<Micros>, holes: &[Range<Micros>]) -> Vec<Range<Micros>> {
+    let mut parts = Vec::new();
+    for hole in holes.iter().filter(|hole| !hole.is_empty()) {
+        parts.push(interval.start..hole.start.min(interval.end));
+        interval.start = interval.start.max(hole.end);
+    }
+    parts.push(interval);
+    parts.retain(|part| !part.is_empty());
+    parts
+}
+
+/// Gives each contact its own channel, except that overlapping contacts on a shared link have the same one.
+fn assign_channels(scenario: &Scenario, contacts: &mut [Contact]) {
+    let mut channel_count = 0;
+    let mut latest_by_link = vec![(0, 0); scenario.links.len()];
+    for contact in contacts {
+        let (channel, busy_until) = &mut latest_by_link[contact.link];
+        if !scenario.links[contact.link].shared || *busy_until <= contact.interval.start {
+            *channel = channel_count;
+            channel_count += 1;
+        }
+        *busy_until = contact.interval.end.max(*busy_until);
+        contact.channel = *channel;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::{Event, Link};
+
+    #[test]
+    fn outages_split_meetings_and_overlapping_contacts_share_a_channel() {
+        let meet = |at, duration_s| Event {
+            at,
+            kind: EventKind::Meeting { duration_s, link: 0, devices: vec![0, 1] },
+        };
+        let outage = Event { at: 4.0, kind: EventKind::Outage { duration_s: 3.0, link: 0 } };
+        let scenario = Scenario {
+            links: vec![Link { name: "satellite".into(), bytes_per_s: 1.0, rtt_ms: 700.0, shared: true }],
+            events: vec![meet(0.0, 10.0), meet(2.0, 3.0), outage, meet(5.0, 1.0)],
+            ..Scenario::default()
+        };
+        let summaries: Vec<_> = list_contacts(&scenario)
+            .into_iter()
+            .map(|contact| (contact.interval.start / SECOND, contact.interval.end / SECOND, contact.channel))
+            .collect();
+        assert_eq!(summaries, [(0, 4, 0), (2, 4, 0), (7, 10, 1)]);
+    }
+}

@@ -1,0 +1,123 @@
+//! Plays one task in conservative time windows.
+//!
+//! Nothing that is sent in a window as long as a link's latency arrives in it. So the parts of a component
+//! that only its slowest links connect run independently within each window, and each part is divided
+//! again by its faster links, down to single devices.
+
+use std::sync::Mutex;
+
+use rayon::prelude::*;
+
+use super::contact::{Micros, NEVER};
+use super::device::Device;
+use super::environment::Environment;
+use super::lock;
+use super::schedule::{Component, Task, split_component};
+
+/// A group with more parts than this handles its events in batches, every `BATCH_INTERVAL`.
+const MAX_EXACT_PART_COUNT: usize = 256;
+
+/// Long enough to give each core work when an archive serves a whole fleet on Wi-Fi.
+pub const BATCH_INTERVAL: Micros = 50_000;
+
+/// The devices, with what they share.
+pub struct World<'a> {
+    pub environment: &'a Environment<'a>,
+    pub devices: Vec<Mutex<Device<'a>>>,
+}
+
+enum Group {
+    Device(usize),
+    Network { parts: Vec<Group>, channels: Vec<usize>, latency: Micros },
+}
+
+impl World<'_> {
+    /// Plays `task`. Its devices must have played their earlier tasks.
+    pub fn run_task(&self, task: &Task) {
+        let (contacts, component) = (&self.environment.contacts, &task.component);
+        let visit_members = |is_selected: &dyn Fn(usize) -> bool, visit: &dyn Fn(&mut Device, usize)| {
+            for &contact in component.contacts.iter().filter(|&&contact| is_selected(contact)) {
+                contacts[contact]
+                    .devices
+                    .iter()
+                    .for_each(|&device| visit(&mut lock(&self.devices[device]), contact));
+            }
+        };
+        visit_members(&|index| contacts[index].interval.start == task.start, &|device, index| {
+            device.open_contact(index)
+        });
+        let group = self.create_group(component);
+        // Most of the fleet waits for the tasks of an archive, so these get several threads each.
+        let has_archive =
+            component.devices.iter().any(|&device| self.environment.scenario.devices[device].archive);
+        if has_archive && self.environment.options.thread_count.get() > 1 {
+            rayon::scope(|_| self.run_group(&group, 0, task.end, true));
+        } else {
+            self.run_group(&group, 0, task.end, false);
+        }
+        visit_members(&|index| contacts[index].interval.end == task.end, &|device, index| {
+            device.cut_contact(index)
+        });
+    }
+
+    fn create_group(&self, component: &Component) -> Group {
+        let contacts = &self.environment.contacts;
+        let Some(latency) = component.contacts.iter().map(|&index| contacts[index].latency).max() else {
+            return Group::Device(component.devices[0]);
+        };
+        let (slowest, faster): (Vec<usize>, _) =
+            component.contacts.iter().partition(|&&index| contacts[index].latency == latency);
+        let mut channels: Vec<usize> = slowest.into_iter().map(|index| contacts[index].channel).collect();
+        channels.sort_unstable();
+        channels.dedup();
+        let parts =
+            split_component(&Component { devices: component.devices.clone(), contacts: faster }, contacts);
+        Group::Network {
+            parts: parts.iter().map(|part| self.create_group(part)).collect(),
+            channels,
+            latency,
+        }
+    }
+
+    fn get_next_time(&self, group: &Group) -> Micros {
+        match group {
+            Group::Device(index) => lock(&self.devices[*index]).get_next_time(),
+            Group::Network { parts, channels, .. } => {
+                let channel_times =
+                    channels.iter().map(|&index| lock(&self.environment.channels[index]).get_next_time());
+                parts.iter().map(|part| self.get_next_time(part)).chain(channel_times).min().unwrap_or(NEVER)
+            }
+        }
+    }
+
+    /// Plays the events of `group` before `end`. Devices handle those before `earliest` at `earliest`.
+    fn run_group(&self, group: &Group, earliest: Micros, end: Micros, is_parallel: bool) {
+        let (parts, channels, latency) = match group {
+            Group::Device(index) => return lock(&self.devices[*index]).run_until(earliest, end, is_parallel),
+            Group::Network { parts, channels, latency } => (parts, channels, *latency),
+        };
+        let is_batched = parts.len() > MAX_EXACT_PART_COUNT && latency < BATCH_INTERVAL;
+        loop {
+            let start = self.get_next_time(group);
+            if start >= end {
+                return;
+            }
+            let window_end = end.min(start.max(earliest) + if is_batched { BATCH_INTERVAL } else { latency });
+            let earliest = if is_batched { window_end - 1 } else { earliest };
+            let busy_parts: Vec<&Group> =
+                parts.iter().filter(|part| self.get_next_time(part) < window_end).collect();
+            let run_part = |part: &&Group| self.run_group(part, earliest, window_end, is_parallel);
+            if is_parallel {
+                busy_parts.par_iter().with_max_len(1).for_each(run_part);
+            } else {
+                busy_parts.iter().for_each(run_part);
+            }
+            for &index in channels {
+                lock(&self.environment.channels[index]).run_until(window_end, |arrival, packet| {
+                    lock(&self.devices[packet.flow.sender]).queue_acknowledgement(arrival, &packet);
+                    lock(&self.devices[packet.flow.receiver]).queue_packet(arrival, packet);
+                });
+            }
+        }
+    }
+}

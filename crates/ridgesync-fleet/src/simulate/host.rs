@@ -1,0 +1,314 @@
+//! One device's replica with its history: what the node's writer thread and a client do.
+
+use std::collections::BTreeSet;
+
+use ridgesync_core::store::StoreError;
+use ridgesync_core::{
+    BoardId, Change, Context, Delivery, DeviceId, Replica, ReplicaConfig, ReplicaError, Time, View,
+};
+
+use super::contact::{Micros, SECOND, to_seconds};
+use super::disk_faults::DiskEvent;
+use super::environment::{Environment, START_WALL_S};
+use super::store::SimulatedStore;
+use crate::history::{BoardContent, Detail, Disk, Outcome, Recorder};
+use crate::scenario::{Operation, resolve_picks};
+
+/// The interval of `Replica::maintain`, which runs at the device's next event.
+const MAINTENANCE_INTERVAL: Micros = 60 * SECOND;
+
+/// A write is tried this many times while the disk is full or entries are damaged.
+const MAX_ATTEMPT_COUNT: usize = 3;
+
+/// In a large fleet, a read covers this many boards, in rotation, and records only their hashes.
+const SAMPLED_BOARD_COUNT: usize = 4;
+
+/// A fleet with at most this many boards is read whole, item by item.
+const MAX_DETAILED_BOARD_COUNT: usize = 200;
+
+pub type SimulatedReplica = Replica<SimulatedStore>;
+
+pub struct Host<'a> {
+    pub environment: &'a Environment<'a>,
+    pub index: usize,
+    pub id: DeviceId,
+    pub now: Micros,
+    pub clock_offset_s: f64,
+    pub recorder: Recorder,
+    pub replica: SimulatedReplica,
+    /// The indexes of the active and joining boards of a tablet.
+    replica_set: BTreeSet<usize>,
+    backup: Option<(DeviceId, SimulatedStore, BTreeSet<usize>)>,
+    /// The disk that the next start finds, unless it is the current one.
+    next_disk: Option<(Disk, SimulatedStore)>,
+    start_count: u64,
+    read_count: usize,
+    next_maintenance: Micros,
+}
+
+/// Opens the `start_count`th run of the scenario's device `index`.
+pub fn open_replica(
+    environment: &Environment,
+    (index, start_count): (usize, u64),
+    id: DeviceId,
+    store: SimulatedStore,
+) -> Result<SimulatedReplica, StoreError> {
+    let (device, options) = (&environment.scenario.devices[index], environment.options);
+    let mut config = ReplicaConfig::new(id, device.archive, environment.derive_seed((index, start_count)));
+    config.relay_budget_bytes = device.relay_budget_bytes.unwrap_or(config.relay_budget_bytes);
+    config.retention_s = options.retention_s;
+    Replica::open(config, store)
+}
+
+/// Applies all that `replica` can apply, and makes it durable.
+fn settle_replica(replica: &mut SimulatedReplica, now: Time) -> Result<Vec<Change>, StoreError> {
+    while replica.advance(now)? {}
+    replica.flush()
+}
+
+impl<'a> Host<'a> {
+    /// The scenario's device `index` at time 0, with `replica` showing `boards`.
+    pub fn new(
+        environment: &'a Environment<'a>,
+        index: usize,
+        replica: SimulatedReplica,
+        boards: &[usize],
+    ) -> Self {
+        Self {
+            environment,
+            index,
+            id: DeviceId(index as u32),
+            now: 0,
+            clock_offset_s: 0.0,
+            recorder: Recorder::new(environment.catalog.clone(), index),
+            replica,
+            replica_set: boards.iter().copied().collect(),
+            backup: None,
+            next_disk: None,
+            start_count: 0,
+            read_count: 0,
+            next_maintenance: 0,
+        }
+    }
+
+    pub fn is_archive(&self) -> bool {
+        self.environment.scenario.devices[self.index].archive
+    }
+
+    pub fn create_context<'b>(&'b self, view: &'b View) -> Context<'b> {
+        Context { view, store: self.replica.store(), now: self.get_time() }
+    }
+
+    /// Commits the scenario's transaction with `event_index`.
+    pub fn commit_transaction(&mut self, event_index: usize, operations: &[Operation]) {
+        let (view, board_ids) = (self.replica.view(), &self.environment.board_ids);
+        // A board that is not active gets a placeholder, so that the engine has to refuse the transaction.
+        let list_task_ids = |board: usize| match view.get_board(board_ids[board]) {
+            Ok(state) => state.task_ids().collect(),
+            Err(_) => vec!["none"],
+        };
+        let resolved = resolve_picks(operations, list_task_ids);
+        let operations: Vec<_> = resolved.iter().map(|operation| operation.to_core(board_ids)).collect();
+        if operations.is_empty() {
+            return;
+        }
+        let commit = |replica: &mut SimulatedReplica, now| match replica.commit(&operations, None, now) {
+            Ok(dot) => Ok(Outcome::Accepted(dot)),
+            Err(ReplicaError::Store(error)) => Err(error),
+            Err(error) => Ok(Outcome::Refused(error.code().into())),
+        };
+        if let Some((outcome, changes)) = self.write(commit) {
+            self.recorder.record_commit(to_seconds(self.now), event_index, &resolved, outcome);
+            self.record_changes(changes);
+        }
+    }
+
+    /// Joins or leaves the board with index `board`.
+    pub fn change_replica_set(&mut self, board: usize, is_join: bool) {
+        let ids = [self.environment.board_ids[board]];
+        let (join, leave) = if is_join { (&ids[..], &[][..]) } else { (&[][..], &ids[..]) };
+        let Some(((), changes)) = self.write(|replica, now| change_boards(replica, join, leave, now)) else {
+            return;
+        };
+        if is_join {
+            self.replica_set.insert(board);
+            self.recorder.record_join(to_seconds(self.now), board);
+        } else {
+            self.replica_set.remove(&board);
+            self.recorder.record_leave(to_seconds(self.now), board);
+        }
+        self.record_changes(changes);
+    }
+
+    /// Stores and applies `deliveries`. Returns whether they are durable.
+    pub fn ingest_deliveries(&mut self, mut deliveries: Vec<Delivery>) -> bool {
+        let can_fail = self.environment.options.disk_faults > 0;
+        let ingest = |replica: &mut SimulatedReplica, now| {
+            let attempt = if can_fail { deliveries.clone() } else { std::mem::take(&mut deliveries) };
+            attempt.into_iter().try_for_each(|delivery| replica.ingest(delivery, now))
+        };
+        let Some(((), changes)) = self.write(ingest) else { return false };
+        self.record_changes(changes);
+        true
+    }
+
+    /// Runs the periodic work if it is due.
+    pub fn maintain_replica(&mut self) {
+        if self.now >= self.next_maintenance {
+            self.next_maintenance = self.now + MAINTENANCE_INTERVAL;
+            if let Some(((), changes)) = self.write(|replica, now| replica.maintain(now)) {
+                self.record_changes(changes);
+            }
+        }
+    }
+
+    /// Records what the device shows and how much it holds back.
+    pub fn record_read(&mut self) {
+        let (view, at) = (self.replica.view(), to_seconds(self.now));
+        if self.environment.board_ids.len() <= MAX_DETAILED_BOARD_COUNT {
+            self.recorder.record_read(at, &self.read_boards(view.boards().keys()), Detail::Items);
+        } else {
+            self.read_count += 1;
+            let start = BoardId(
+                self.environment.derive_seed((self.read_count, 0)) % self.environment.board_ids.len() as u64
+                    + self.environment.board_ids[0].0,
+            );
+            let sample = view.boards().range(start..).map(|(id, _)| id).take(SAMPLED_BOARD_COUNT);
+            self.recorder.record_read(at, &self.read_boards(sample), Detail::Hashes);
+        }
+        self.record_held_back();
+    }
+
+    pub fn record_final_read(&mut self) {
+        let boards = self.read_boards(self.replica.view().boards().keys());
+        self.recorder.record_final_read(to_seconds(self.now), &boards);
+    }
+
+    pub fn record_held_back(&mut self) {
+        if let Ok(count) = self.replica.view().count_held_back(self.replica.store()) {
+            self.recorder.record_held_back(to_seconds(self.now), count);
+        }
+    }
+
+    pub fn back_up_disk(&mut self) {
+        self.recorder.record_backup(to_seconds(self.now));
+        let store = self.next_disk.as_ref().map_or(self.replica.store(), |(_, store)| store);
+        self.backup = Some((self.id, store.clone(), self.replica_set.clone()));
+    }
+
+    /// Makes the next start find the last backup.
+    pub fn restore_disk(&mut self) {
+        let (id, store, replica_set) =
+            self.backup.clone().expect("a valid scenario has a backup before a restore");
+        (self.id, self.next_disk, self.replica_set) = (id, Some((Disk::Restored, store)), replica_set);
+    }
+
+    /// Makes the next start find an empty disk that is enrolled as `id`.
+    pub fn wipe_disk(&mut self, id: DeviceId) {
+        (self.id, self.next_disk) = (id, Some((Disk::Wiped, self.replica.store().create_empty(id))));
+    }
+
+    /// Starts a new process, on a disk that works.
+    pub fn restart_replica(&mut self) -> Result<(), StoreError> {
+        self.replica.store().faults.inject_event(DiskEvent::Heal);
+        let (disk, store) =
+            self.next_disk.take().unwrap_or_else(|| (Disk::Kept, self.replica.store().clone()));
+        self.start_count += 1;
+        self.replica = open_replica(self.environment, (self.index, self.start_count), self.id, store)?;
+        let (view, now) = (self.replica.view(), self.get_time());
+        let active = self.list_indexes(view.boards().keys());
+        self.recorder.record_restart(to_seconds(self.now), disk, &active, view.visible_cut());
+        self.recorder.record_identity(to_seconds(self.now), self.id);
+        if disk == Disk::Wiped && !self.is_archive() {
+            let boards: Vec<_> =
+                self.replica_set.iter().map(|&board| self.environment.board_ids[board]).collect();
+            change_boards(&mut self.replica, &boards, &[], now)?;
+        }
+        let changes = settle_replica(&mut self.replica, now)?;
+        self.record_changes(changes);
+        self.record_read();
+        Ok(())
+    }
+
+    /// Damages one entry that an archive stores too. The save point keeps it out of the journal's replay,
+    /// whose failure the node handles and the core does not.
+    pub fn damage_entry(&mut self, index: usize) {
+        if let Some(((), changes)) = self.write(|replica, _| replica.save()) {
+            self.record_changes(changes);
+            let (view, store) = (self.replica.view(), self.replica.store());
+            let candidates = store.list_dots().intersection(view.archived_cut());
+            let index = index.checked_rem(candidates.count_dots() as usize);
+            let chosen = index.and_then(|index| candidates.iter().nth(index)).into_iter().collect();
+            store.faults.change_damaged(|damaged| damaged.union(&chosen));
+        }
+    }
+
+    /// Stages `mutation` and what follows from it, and flushes. Returns `None` if an injected fault
+    /// prevents that.
+    pub fn write<T>(
+        &mut self,
+        mut mutation: impl FnMut(&mut SimulatedReplica, Time) -> Result<T, StoreError>,
+    ) -> Option<(T, Vec<Change>)> {
+        let (now, replica) = (self.get_time(), &mut self.replica);
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let error =
+                match mutation(replica, now).and_then(|value| Ok((value, settle_replica(replica, now)?))) {
+                    Ok(result) => return Some(result),
+                    Err(error) => error,
+                };
+            assert!(self.environment.options.disk_faults > 0, "device {} failed: {error}", self.index);
+            let recovery = match error {
+                StoreError::Full => replica.release_space(),
+                StoreError::DamagedEntries(range) => replica.ingest(Delivery::Damaged(range), now),
+                _ => return None,
+            };
+            let changes = recovery.and_then(|()| replica.flush()).ok()?;
+            assert!(changes.is_empty(), "removing entries shows nothing");
+        }
+        None
+    }
+
+    fn get_time(&self) -> Time {
+        let wall_s = (START_WALL_S as f64 + to_seconds(self.now) + self.clock_offset_s) as u64;
+        Time { wall_s, monotonic_ms: self.now / 1000 }
+    }
+
+    pub fn record_changes(&mut self, changes: Vec<Change>) {
+        for change in changes {
+            let replaced = self.list_indexes(change.replaced_boards.iter());
+            let removed = self.list_indexes(change.removed_boards.iter());
+            self.recorder.record_change(
+                to_seconds(self.now),
+                &change.transactions,
+                &replaced,
+                &removed,
+                &change.cut,
+            );
+        }
+    }
+
+    fn list_indexes<'b>(&self, boards: impl Iterator<Item = &'b BoardId>) -> Vec<usize> {
+        boards.map(|&board| self.environment.get_board_index(board)).collect()
+    }
+
+    fn read_boards<'b>(&self, boards: impl Iterator<Item = &'b BoardId>) -> Vec<BoardContent> {
+        let (environment, view) = (self.environment, self.replica.view());
+        let read_board = |id: &BoardId| {
+            environment.reader.read_board(environment.get_board_index(*id), *id, &view.boards()[id])
+        };
+        boards.map(read_board).collect()
+    }
+}
+
+/// `Replica::change_replica_set` for a tablet, which the engine has no reason to refuse.
+fn change_boards(
+    replica: &mut SimulatedReplica,
+    join: &[BoardId],
+    leave: &[BoardId],
+    now: Time,
+) -> Result<(), StoreError> {
+    replica.change_replica_set(join, leave, now).map_err(|error| match error {
+        ReplicaError::Store(error) => error,
+        error => panic!("the replica set change was refused: {error}"),
+    })
+}

@@ -1,0 +1,169 @@
+//! `fleet simulate`: the real engine and its wire bytes in virtual time (docs/simulator.md).
+//!
+//! The result depends only on the scenario and the options, not on the number of threads.
+
+mod campaign;
+mod channel;
+mod connection;
+mod contact;
+mod device;
+mod disk_faults;
+mod environment;
+mod group;
+mod host;
+mod reader;
+mod schedule;
+mod script;
+mod setup;
+mod shared_log;
+mod storage_report;
+mod store;
+
+use std::num::NonZero;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+use anyhow::{Context, Result, bail};
+use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
+use ridgesync_core::ReplicaConfig;
+
+pub use self::campaign::{CampaignArguments, run_campaign};
+use self::device::Device;
+use self::environment::{Environment, START_WALL_S};
+use self::group::World;
+use crate::check::check_history;
+use crate::history::{Catalog, Segment};
+use crate::prepare::InitialBoards;
+use crate::report::{Report, ReportArguments};
+use crate::scenario::Scenario;
+
+/// The arguments of `fleet simulate`.
+#[derive(Debug, clap::Args)]
+pub struct SimulateArguments {
+    /// The scenario: .jsonl or .jsonl.zst.
+    pub scenario: PathBuf,
+    #[command(flatten)]
+    #[allow(missing_docs)]
+    pub report: ReportArguments,
+    #[command(flatten)]
+    #[allow(missing_docs)]
+    pub options: SimulationOptions,
+}
+
+/// What a simulation depends on besides its scenario.
+#[derive(Clone, Debug, clap::Args)]
+pub struct SimulationOptions {
+    /// Decides writer ids, repair delays and disk faults.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Disk faults per device: a full disk, an I/O error, a power loss or a damaged log entry.
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub disk_faults: usize,
+    /// Let sessions notice the end of a meeting only through their timeout.
+    #[arg(long)]
+    pub silent_cuts: bool,
+    /// How long devices keep archived history.
+    #[arg(long, value_name = "SECONDS", default_value_t = ReplicaConfig::DEFAULT_RETENTION_S)]
+    pub retention_s: u64,
+    /// Write what each device stores on each day to this file.
+    #[arg(long, value_name = "FILE.csv")]
+    pub storage_report: Option<PathBuf>,
+    /// The number of threads. It does not affect the result.
+    #[arg(long = "threads", value_name = "COUNT", default_value_t = count_cores())]
+    pub thread_count: NonZero<usize>,
+}
+
+impl Default for SimulationOptions {
+    fn default() -> Self {
+        Self {
+            seed: 1,
+            disk_faults: 0,
+            silent_cuts: false,
+            retention_s: ReplicaConfig::DEFAULT_RETENTION_S,
+            storage_report: None,
+            thread_count: count_cores(),
+        }
+    }
+}
+
+/// Runs `fleet simulate`.
+pub fn run_simulation(arguments: &SimulateArguments) -> Result<()> {
+    let scenario = Scenario::read(&arguments.scenario)?;
+    eprintln!("{scenario}");
+    let style = ProgressStyle::with_template("{elapsed_precise} {wide_bar} {pos}/{len} tasks")?;
+    let recording =
+        record_simulation(&scenario, &arguments.options, &ProgressBar::no_length().with_style(style))?;
+    arguments.report.publish(&check_history(&scenario, &recording.catalog, &recording.segments)?)?;
+    recording.ensure_no_errors()
+}
+
+/// Plays and checks `scenario`. A violated promise is in the report; a failure of the engine is an error.
+pub fn simulate_scenario(scenario: &Scenario, options: &SimulationOptions) -> Result<Report> {
+    let recording = record_simulation(scenario, options, &ProgressBar::hidden())?;
+    recording.ensure_no_errors()?;
+    check_history(scenario, &recording.catalog, &recording.segments)
+}
+
+/// What the clients of all devices sent and saw.
+struct Recording {
+    catalog: Arc<Catalog>,
+    segments: Vec<Segment>,
+    errors: Vec<String>,
+}
+
+impl Recording {
+    fn ensure_no_errors(&self) -> Result<()> {
+        let Some(first) = self.errors.first() else { return Ok(()) };
+        bail!("the engine failed {} times, for example on {first}", self.errors.len())
+    }
+}
+
+fn record_simulation(
+    scenario: &Scenario,
+    options: &SimulationOptions,
+    progress: &ProgressBar,
+) -> Result<Recording> {
+    let initial = InitialBoards::new(scenario, START_WALL_S)?;
+    let environment = Environment::new(scenario, options, &initial);
+    let hosts = setup::create_hosts(&environment, &initial).context("cannot set the devices up")?;
+    drop(initial);
+    let devices = hosts.into_iter().zip(script::write_scripts(&environment));
+    let devices = devices.map(|(host, script)| Mutex::new(Device::new(host, script))).collect();
+    let world = World { environment: &environment, devices };
+    let tasks = schedule::plan_tasks(&environment.contacts, scenario.devices.len(), environment.end);
+    progress.set_length(tasks.len() as u64);
+    schedule::run_tasks(&tasks, options.thread_count.get(), |task| {
+        world.run_task(task);
+        progress.inc(1);
+    });
+    progress.finish_and_clear();
+    if let Some(path) = &options.storage_report {
+        let rows: String =
+            world.devices.iter().map(|device| std::mem::take(&mut lock(device).storage_rows)).collect();
+        std::fs::write(path, storage_report::HEADER.to_owned() + &rows)
+            .with_context(|| format!("cannot write {}", path.display()))?;
+    }
+    let finish_device = |device: Mutex<Device>| {
+        let mut device = device.into_inner().unwrap_or_else(PoisonError::into_inner);
+        device.host.now = environment.end;
+        if device.is_running() {
+            device.host.record_final_read();
+        }
+        (device.host.recorder.take_segment(), device.errors)
+    };
+    let (segments, errors): (Vec<_>, Vec<_>) = world.devices.into_par_iter().map(finish_device).unzip();
+    Ok(Recording { catalog: environment.catalog.clone(), segments, errors: errors.concat() })
+}
+
+fn count_cores() -> NonZero<usize> {
+    std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN)
+}
+
+/// Locks `mutex`. A panic in another thread ends the simulation anyway.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,117 @@
+use proptest::prelude::*;
+use ridgesync_core::memory_store::MemoryStore;
+use ridgesync_core::store::Store;
+use ridgesync_core::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
+
+use super::shared_log::SharedLog;
+use super::store::SimulatedStore;
+use super::*;
+use crate::generate::{GenerateOptions, generate_scenario};
+
+const DECLARATIONS: &str = r#"{"type":"scenario","name":"test","duration_s":2000}
+{"type":"link","name":"satellite","bytes_per_s":20000,"rtt_ms":700,"shared":true}
+{"type":"device","name":"a"}
+{"type":"device","name":"b"}
+{"type":"board","name":"x","holders":["a","b"],"items":[{"id":"s","counters":{"count":1}}]}
+{"type":"transaction","at":1,"device":"a","ops":[{"op":"add","board":"x","item":"s","counter":"count","delta":1}]}"#;
+
+/// The mean delay of one transaction at time 1 that `events` carry from one tablet to another.
+fn measure_delay_s(events: &str) -> f64 {
+    let scenario = Scenario::parse(format!("{DECLARATIONS}\n{events}").as_bytes()).unwrap();
+    let report = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap();
+    report.ensure_success().unwrap();
+    report.delay_s.mean
+}
+
+#[test]
+fn a_transaction_arrives_after_the_handshake_and_one_request() {
+    let delay_s = measure_delay_s(
+        r#"{"type":"meeting","at":1,"duration_s":60,"link":"satellite","devices":["b","a"]}"#,
+    );
+    assert!((3.0 * 0.7..3.5 * 0.7).contains(&delay_s), "delay_s {delay_s}");
+}
+
+#[test]
+fn a_meeting_resumes_after_an_outage_a_kill_and_a_pause() {
+    let meeting = r#"{"type":"meeting","at":10,"duration_s":900,"link":"satellite","devices":["a","b"]}"#;
+    for interruption in [
+        r#"{"type":"outage","at":11,"duration_s":300,"link":"satellite"}"#,
+        r#"{"type":"fault","at":11,"duration_s":300,"device":"a","kind":"kill"}"#,
+        r#"{"type":"fault","at":11,"duration_s":300,"device":"b","kind":"kill"}"#,
+        r#"{"type":"fault","at":11,"duration_s":300,"device":"b","kind":"pause"}"#,
+    ] {
+        let delay_s = measure_delay_s(&format!("{meeting}\n{interruption}"));
+        assert!((310.0..316.0).contains(&delay_s), "delay_s {delay_s} after {interruption}");
+    }
+}
+
+#[test]
+fn the_history_does_not_depend_on_the_thread_count() {
+    let options = GenerateOptions {
+        tablets: 40,
+        hours: 12.0,
+        items_per_board: 8,
+        boards_per_tablet: Some(20),
+        faults_per_day: 0.5,
+        ..GenerateOptions::default()
+    };
+    let scenario = generate_scenario(&options).unwrap();
+    let record_history = |thread_count, seed| {
+        let thread_count = NonZero::new(thread_count).unwrap();
+        let options = SimulationOptions { thread_count, seed, ..SimulationOptions::default() };
+        record_simulation(&scenario, &options, &ProgressBar::hidden()).unwrap().segments
+    };
+    let expected = record_history(1, 1);
+    assert!(record_history(4, 1) == expected, "4 threads change the history");
+    assert!(record_history(4, 2) != expected, "another seed gives the same history");
+}
+
+#[test]
+fn a_share_of_the_campaign_passes() {
+    for seed in 0..200 {
+        campaign::check_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
+/// Variant 0 is the author's entry, 1 to 3 are trimmed forms of it, and 4 is another whole entry.
+fn create_entry(dot: Dot, variant: u8) -> Entry {
+    let operations = [dot.sequence as u8, u8::from(variant == 4)];
+    let whole = Entry::new(dot, Stamp(7), Some(&[]), [0, 1].map(|board| (BoardId(board), &operations[..])));
+    if variant.is_multiple_of(4) { whole } else { whole.as_ref().trim(|board| variant >> board.0 & 1 == 1) }
+}
+
+fn apply_store_operation(store: &mut dyn Store, (kind, variant, dots): &(u8, u8, DotSet)) -> Vec<Entry> {
+    let mut scanned = Vec::new();
+    match kind {
+        0 | 1 => store
+            .put_entries(&dots.iter().map(|dot| create_entry(dot, *variant)).collect::<Vec<_>>())
+            .unwrap(),
+        2 => store.remove_entries(dots.ranges()).unwrap(),
+        3 => store.commit().unwrap(),
+        4 => store.roll_back(),
+        _ => store.scan_entries(dots.ranges(), &mut |entry| scanned.push(entry.to_entry())).unwrap(),
+    }
+    scanned
+}
+
+fn generate_dots() -> impl Strategy<Value = DotSet> {
+    let dot = (0..2u32, 1..9u32)
+        .prop_map(|(device, sequence)| Dot::new(WriterId::new(DeviceId(device), 0), sequence));
+    prop::collection::vec(dot, 0..20).prop_map(DotSet::from_iter)
+}
+
+proptest! {
+    #[test]
+    fn the_simulated_store_matches_the_memory_store(
+        operations in prop::collection::vec((0..8u8, 0..5u8, generate_dots()), 0..40),
+    ) {
+        let shared_log = Arc::new(SharedLog::new(2));
+        for sequence in 1..9 {
+            shared_log.append_entry(create_entry(Dot::new(WriterId::new(DeviceId(1), 0), sequence), 0).as_ref());
+        }
+        let (mut actual, mut expected) = (SimulatedStore::new(DeviceId(0), shared_log, true), MemoryStore::default());
+        for operation in &operations {
+            prop_assert_eq!(apply_store_operation(&mut actual, operation), apply_store_operation(&mut expected, operation));
+        }
+    }
+}
