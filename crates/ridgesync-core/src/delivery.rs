@@ -12,6 +12,8 @@ pub enum Delivery {
     Entries(Vec<Entry>),
     /// Whole or trimmed entries that a cut needs, whatever the budget.
     NeededEntries(Vec<Entry>),
+    /// Whole entries from a damaged store. This device's own count as stored nowhere else.
+    Recovered(Vec<Entry>),
     /// For these dots, every slice on the scope has been delivered.
     Coverage {
         /// The boards.

@@ -114,11 +114,15 @@ impl DotSet {
 
     /// Whether every dot is also in `other`.
     pub fn is_subset(&self, other: &Self) -> bool {
-        let mut candidates = other.ranges.iter().peekable();
+        let mut others = other.ranges();
         Arc::ptr_eq(&self.ranges, &other.ranges)
             || self.ranges.iter().all(|&range| {
-                while candidates.next_if(|candidate| candidate.precedes(range)).is_some() {}
-                candidates.peek().is_some_and(|candidate| {
+                if others.first() == Some(&range) {
+                    others = &others[1..];
+                    return true;
+                }
+                split_while(&mut others, |candidate| candidate.precedes(range));
+                others.first().is_some_and(|candidate| {
                     candidate.writer == range.writer
                         && candidate.first <= range.first
                         && range.last <= candidate.last
@@ -134,15 +138,16 @@ impl DotSet {
         if self.is_subset(other) {
             return other.clone();
         }
-        let mut ranges = Vec::with_capacity(self.ranges.len().max(other.ranges.len()) + 4);
-        let mut others = other.ranges.iter().peekable();
-        for range in self.ranges.iter() {
-            while let Some(lower) = others.next_if(|candidate| *candidate < range) {
-                append_range(&mut ranges, *lower);
-            }
+        let (mut longer, mut shorter) = (self.ranges(), other.ranges());
+        if longer.len() < shorter.len() {
+            (longer, shorter) = (shorter, longer);
+        }
+        let mut ranges = Vec::with_capacity(longer.len() + shorter.len().min(16));
+        for range in shorter {
+            append_ranges(&mut ranges, split_while(&mut longer, |candidate| candidate <= range));
             append_range(&mut ranges, *range);
         }
-        others.for_each(|range| append_range(&mut ranges, *range));
+        append_ranges(&mut ranges, longer);
         Self::from_normalized(ranges)
     }
 
@@ -156,6 +161,9 @@ impl DotSet {
 
     /// The dots in both sets.
     pub fn intersection(&self, other: &Self) -> Self {
+        if other.ranges.len() < self.ranges.len() {
+            return other.intersection(self);
+        }
         if self.is_subset(other) {
             return self.clone();
         }
@@ -174,6 +182,9 @@ impl DotSet {
     pub fn difference(&self, other: &Self) -> Self {
         if other.is_empty() {
             return self.clone();
+        }
+        if Arc::ptr_eq(&self.ranges, &other.ranges) {
+            return Self::new();
         }
         let mut ranges = Vec::new();
         self.visit_overlaps(other, |mut range, overlaps| {
@@ -199,11 +210,13 @@ impl DotSet {
     fn visit_overlaps(&self, other: &Self, mut visit: impl FnMut(DotRange, &[DotRange])) {
         let mut others = other.ranges();
         for &range in self.ranges.iter() {
-            others = &others[others.iter().take_while(|candidate| candidate.precedes(range)).count()..];
-            visit(
-                range,
-                &others[..others.iter().take_while(|candidate| !range.precedes(**candidate)).count()],
-            );
+            if others.first() == Some(&range) {
+                visit(range, &others[..1]);
+                others = &others[1..];
+                continue;
+            }
+            split_while(&mut others, |candidate| candidate.precedes(range));
+            visit(range, split_while(&mut { others }, |candidate| !range.precedes(*candidate)));
         }
     }
 
@@ -232,7 +245,34 @@ impl<Range: Into<DotRange>> FromIterator<Range> for DotSet {
     }
 }
 
+/// Splits off the leading `ranges` for which `predicate` holds. It gallops, so that an operation on a long
+/// and a short set costs little more than the short one.
+#[inline]
+fn split_while<'a>(ranges: &mut &'a [DotRange], predicate: impl Fn(&DotRange) -> bool) -> &'a [DotRange] {
+    let (mut length, mut step) = (0, 1);
+    while ranges.get(length + step - 1).is_some_and(&predicate) {
+        (length, step) = (length + step, step * 2);
+    }
+    if step > 1 {
+        length += ranges[length..ranges.len().min(length + step - 1)].partition_point(predicate);
+    }
+    ranges.split_off(..length).expect("length is within ranges")
+}
+
+/// Appends the normalized `higher`, which must not start before the last element.
+#[inline]
+fn append_ranges(ranges: &mut Vec<DotRange>, mut higher: &[DotRange]) {
+    while let Some(&range) = higher.split_off_first() {
+        let length = ranges.len();
+        append_range(ranges, range);
+        if ranges.len() > length && !higher.is_empty() {
+            return ranges.extend_from_slice(higher);
+        }
+    }
+}
+
 /// Appends `range`, which must not start before the last element, merging the two if they touch.
+#[inline]
 fn append_range(ranges: &mut Vec<DotRange>, range: DotRange) {
     match ranges.last_mut() {
         Some(previous) if previous.writer == range.writer && range.first <= previous.last + 1 => {
@@ -251,7 +291,7 @@ mod tests {
     use super::*;
 
     fn generate_dots() -> impl Strategy<Value = Vec<Dot>> {
-        prop::collection::vec((0..3u64, 1..12u32).prop_map(|(id, n)| Dot::new(WriterId(id), n)), 0..40)
+        prop::collection::vec((0..5u64, 1..24u32).prop_map(|(id, n)| Dot::new(WriterId(id), n)), 0..120)
     }
 
     proptest! {

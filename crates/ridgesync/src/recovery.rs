@@ -106,7 +106,7 @@ pub(crate) fn restore_own_entries(replica: &mut Replica<DiskStore>, now: Time) -
         return Ok(());
     }
     let mirror = read_mirror(&replica.store().directory_lock().path);
-    replica.ingest(Delivery::NeededEntries(MirrorContents::decode(&mirror).entries), now)
+    replica.ingest(Delivery::Recovered(MirrorContents::decode(&mirror).entries), now)
 }
 
 /// Encodes the replica set of `view` for the mirror.
@@ -166,7 +166,7 @@ fn open_with_mirror(
     if is_store_empty && !config.is_archive {
         replica.restore_boards(&boards)?;
     }
-    replica.ingest(Delivery::NeededEntries(mirror.entries), now)?;
+    replica.ingest(Delivery::Recovered(mirror.entries), now)?;
     while replica.advance(now)? {}
     replica.flush()?;
     Ok(replica)
@@ -180,7 +180,7 @@ fn salvage_entries(
 ) -> Result<(), StoreError> {
     let mut batch = Vec::new();
     let mut commit_batch = |batch: &mut Vec<Entry>| {
-        replica.ingest(Delivery::NeededEntries(std::mem::take(batch)), now)?;
+        replica.ingest(Delivery::Recovered(std::mem::take(batch)), now)?;
         replica.flush().map(drop)
     };
     damaged_store.scan_entries(|entries| {

@@ -1,6 +1,6 @@
 //! Stores what sessions deliver. Showing it is the job of `advance`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
 use crate::state::{Event, JoinRequest, Origin, Piece};
@@ -21,6 +21,7 @@ impl<S: Store> Replica<S> {
                 self.store_entries(admitted)
             }
             Delivery::NeededEntries(entries) => self.store_entries(entries),
+            Delivery::Recovered(entries) => self.recover_entries(entries),
             Delivery::Coverage { scope, mut dots, removal_count } => {
                 if removal_count != self.store.get_removal_count() {
                     dots = dots.difference(&state.volatile.removed);
@@ -119,6 +120,21 @@ impl<S: Store> Replica<S> {
         let whole: DotSet =
             entries.iter().filter(|entry| entry.as_ref().is_whole()).map(|entry| entry.dot).collect();
         if whole.is_empty() { Ok(()) } else { self.record(Event::Stored(whole)) }
+    }
+
+    fn recover_entries(&mut self, entries: Vec<Entry>) -> Result<(), StoreError> {
+        let state = &self.state;
+        let known = state.visible.union(&state.whole).union(&state.archived);
+        let own = entries
+            .iter()
+            .filter(|entry| entry.dot.writer.device() == state.device && !known.contains(entry.dot));
+        let commit_order: BTreeSet<(Stamp, Dot)> = own.map(|entry| (entry.stamp, entry.dot)).collect();
+        self.store_entries(entries)?;
+        if commit_order.is_empty() {
+            Ok(())
+        } else {
+            self.record(Event::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))
+        }
     }
 
     fn learn_archived(&mut self, cut: &DotSet) -> Result<(), StoreError> {

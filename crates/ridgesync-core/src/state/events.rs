@@ -61,6 +61,8 @@ pub(crate) enum Event {
         is_archive: bool,
         wall_s: u64,
     },
+    /// Entries of earlier runs, in commit order, that no other device is known to store.
+    Recovered(Vec<Dot>),
 }
 
 impl State {
@@ -83,6 +85,7 @@ impl State {
             CutLearned(known) => self.learn_cut(known),
             Archived(dots) => self.archived = self.archived.union(&dots),
             Adopted(dots) => self.adopted = self.adopted.union(&dots),
+            Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
             Advanced(added) => return self.apply_entries(&added, store),
@@ -154,11 +157,17 @@ impl State {
         }
     }
 
-    fn apply_commit(&mut self, dot: Dot, store: &dyn StoreReader) -> Result<Option<Change>, StoreError> {
+    fn mark_unforwarded(&mut self, dot: Dot) {
         match self.unforwarded.last_mut() {
-            Some(range) if range.writer == dot.writer => range.last = dot.sequence,
+            Some(range) if range.writer == dot.writer && range.last + 1 == dot.sequence => {
+                range.last = dot.sequence
+            }
             _ => self.unforwarded.push(dot.into()),
         }
+    }
+
+    fn apply_commit(&mut self, dot: Dot, store: &dyn StoreReader) -> Result<Option<Change>, StoreError> {
+        self.mark_unforwarded(dot);
         let added: DotSet = [dot].into_iter().collect();
         self.whole = self.whole.union(&added);
         self.dependencies = DotSet::from_prefixes([dot]);

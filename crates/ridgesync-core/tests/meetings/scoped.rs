@@ -81,3 +81,15 @@ fn a_peer_that_lost_its_baseline_still_meets() {
     fleet.meet(0, 1, true);
     assert_eq!(fleet.get_count(1, 'A'), Some(3));
 }
+
+#[test]
+fn a_step_from_an_archive_is_shown_before_the_response_ends() {
+    let mut fleet = Fleet::new(&["XY", "X", "*"]);
+    for index in 0..100 {
+        fleet.add(0, "XY");
+        fleet.create_large_item(0, 'X', &index.to_string(), 1, 2_000);
+    }
+    fleet.meet(0, 2, false);
+    assert!(!fleet.meet_briefly(1, 2, 60_000));
+    assert!((Some(1)..Some(100)).contains(&fleet.get_count(1, 'X')));
+}

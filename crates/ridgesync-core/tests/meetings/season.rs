@@ -2,7 +2,7 @@
 
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
-use ridgesync_core::{Delivery, MemoryStore, Notice, SignedNotice};
+use ridgesync_core::{Delivery, MemoryStore, Notice, SignedNotice, TransactionState};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -86,4 +86,21 @@ fn a_join_does_not_grow_with_the_restarts_of_the_holders() {
     store.scan_entries(&[dot.into()], &mut |entry| dependency_count = entry.dependencies().count()).unwrap();
     assert_eq!(fleet.get_count(joiner, 'X'), Some(201));
     assert!((1..=129).contains(&dependency_count), "{dependency_count}");
+}
+
+#[test]
+fn a_recovered_transaction_is_only_saved_until_a_peer_has_it() {
+    let mut fleet = Fleet::new(&["X", "X"]);
+    let backup = fleet.replicas[0].store().clone();
+    let dot = fleet.add(0, "X");
+    let mut entries = Vec::new();
+    fleet.replicas[0]
+        .store()
+        .scan_entries(&[dot.into()], &mut |entry| entries.push(entry.to_entry()))
+        .unwrap();
+    fleet.replicas[0] = fleet.open_replica(0, false, backup);
+    apply_deliveries(&mut fleet.replicas[0], vec![Delivery::Recovered(entries)], fleet.now).unwrap();
+    assert_eq!(fleet.replicas[0].view().get_transaction_state(dot), Some(TransactionState::Saved));
+    fleet.meet(0, 1, false);
+    assert_eq!(fleet.replicas[0].view().get_transaction_state(dot), Some(TransactionState::Forwarded));
 }
