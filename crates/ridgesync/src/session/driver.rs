@@ -11,12 +11,16 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::engine::{Engine, Step};
 use super::transport::{Input, Output, build_transport};
 use super::{SessionHandle, SessionHost};
-use crate::SyncOptions;
 use crate::changes::Snapshot;
 use crate::net::{Connection, close_stream};
+use crate::{SessionKind, SyncOptions};
 
 /// How long a complete meeting may take to write its last frames.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Two missed keep-alives. A local network has no satellite stalls, and a neighbor that has walked away
+/// must be replaced soon to keep the camp connected.
+const NEIGHBOR_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
 const MIN_OVERLAP_LENGTH: usize = 64 << 10;
@@ -25,7 +29,11 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     let Connection { mut reader, mut writer, .. } = connection;
     let (peer, address) = (&handle.peer.name, handle.address);
     tracing::debug!(peer, %address, kind = ?handle.kind, "session started");
-    let (input, output, pump) = build_transport(&mut reader, &mut writer, host.silence_timeout);
+    let silence_timeout = match handle.kind {
+        SessionKind::Discovered => host.silence_timeout.min(NEIGHBOR_SILENCE_TIMEOUT),
+        _ => host.silence_timeout,
+    };
+    let (input, output, pump) = build_transport(&mut reader, &mut writer, silence_timeout);
     let end_reason = tokio::select! {
         Err(end_reason) = Driver::new(&host, &handle, input, output).run() => end_reason,
         () = handle.cancellation.cancelled() => "this device ended the session".to_owned(),
@@ -174,7 +182,9 @@ impl<'a> Driver<'a> {
         if let SessionError::Store(error) = error {
             self.host.writer.report_read_error(error, self.generation);
         }
-        tracing::warn!(peer = self.handle.peer.name, %error, "session failed");
+        if *error != SessionError::Timeout {
+            tracing::warn!(peer = self.handle.peer.name, %error, "session failed");
+        }
         error.to_string()
     }
 }

@@ -21,6 +21,9 @@ use crate::net::Connection;
 use crate::writer::Writer;
 use crate::{SessionKind, SyncOptions};
 
+/// Each permit can keep a thread and its allocator arena alive, and a tablet has few busy sessions.
+const MAX_TABLET_PERMIT_COUNT: usize = 4;
+
 /// What the sessions of one node share.
 pub(crate) struct SessionHost {
     pub writer: Writer,
@@ -44,8 +47,10 @@ impl SessionHost {
         clock: Arc<Clock>,
         trust: FleetTrust,
         silence_timeout: Duration,
+        is_archive: bool,
     ) -> Self {
-        let permit_count = get_core_count().max(2);
+        let permit_count =
+            get_core_count().clamp(2, if is_archive { usize::MAX } else { MAX_TABLET_PERMIT_COUNT });
         Self {
             writer,
             clock,
