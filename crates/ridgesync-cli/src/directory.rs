@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashMap};
 
 use anyhow::{Result, bail};
-use rayon::prelude::*;
 use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::BoardInfo;
@@ -133,13 +132,7 @@ impl Directory {
         if let Some(reference) = reference {
             return self.resolve_active_board(reference);
         }
-        let find_item = |board| match client.get_item(board, item) {
-            Ok(_) => Some(Ok(board)),
-            Err(error) if error.code() == Some("item_not_found") => None,
-            Err(error) => Some(Err(error)),
-        };
-        let boards: Vec<_> =
-            self.list_active_ids().into_par_iter().filter_map(find_item).collect::<Result<_, _>>()?;
+        let boards: Vec<_> = client.find_item_boards(item)?.iter().map(|board| board.id).collect();
         match boards.as_slice() {
             &[board] => Ok(board),
             [] => bail!(

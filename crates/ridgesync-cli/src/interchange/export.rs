@@ -1,12 +1,15 @@
 //! `ridgesync export`: writes one atomic snapshot of boards.
 
+use std::collections::BTreeMap;
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use ridgesync::core::BoardId;
 use ridgesync::http::client::Client;
-use ridgesync::http::types::{ReadRequest, ReadResponse};
+use ridgesync::http::types::{BoardContent, Item, ReadRequest};
 use serde_json::json;
+use serde_json::value::RawValue;
 
 use super::csv::write_csv;
 use super::jsonl::write_jsonl;
@@ -34,53 +37,68 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
         .iter()
         .map(|board| directory.resolve_active_board(board))
         .collect::<Result<Vec<_>>>()?;
-    let snapshot = client
-        .read(&ReadRequest { boards: Some(ids).filter(|ids| !ids.is_empty()), ..Default::default() })?;
-    let board_count = snapshot.boards.len();
-    let rows = create_rows(snapshot, &directory);
+    let request = ReadRequest { boards: Some(ids).filter(|ids| !ids.is_empty()), ..ReadRequest::default() };
+    let json = client.read_json(&request)?;
+    let mut boards = Vec::from_iter(serde_json::from_slice::<UnparsedResponse>(&json)?.boards);
+    boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
+    let snapshot = Snapshot { boards, directory: &directory };
 
     let Some(path) = &arguments.output_path else {
         let format = arguments.format.unwrap_or(if output.is_json { Format::Jsonl } else { Format::Csv });
-        return write_stdout(|stdout| write_rows(&rows, format, stdout));
+        return write_stdout(|stdout| snapshot.write_rows(format, stdout));
     };
     let format = arguments.format.unwrap_or_else(|| Format::from_path(path));
-    write_file(&rows, format, path).with_context(|| format!("cannot write --output {}", path.display()))?;
-    let item_count = rows.iter().filter(|row| row.item.is_some()).count();
-    output.print(&json!({ "board_count": board_count, "item_count": item_count }), || {
-        format!("Exported {} on {}.", format_count(item_count, "item"), format_count(board_count, "board"))
+    write_file(&snapshot, format, path)
+        .with_context(|| format!("cannot write --output {}", path.display()))?;
+    let board_count = snapshot.boards.len();
+    output.print(&json!({ "board_count": board_count }), || {
+        format!("Exported {}.", format_count(board_count, "board"))
     })
 }
 
-/// Orders the rows by board name and item id. A board's id is included only where its name does not suffice.
-fn create_rows(snapshot: ReadResponse, directory: &Directory) -> Vec<Row> {
-    let mut boards: Vec<_> = snapshot.boards.into_iter().collect();
-    boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
-    let mut rows = Vec::new();
-    for (id, content) in boards {
-        let name = directory.get_board(id).and_then(|board| board.name.clone());
-        let is_name_unique = name.as_ref().is_some_and(|name| directory.get_ids_by_name(name).len() == 1);
-        let board_id = (!is_name_unique || content.items.is_empty()).then(|| id.to_string());
-        let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
-        if content.items.is_empty() {
-            rows.push(create_row());
-        }
-        for (item, values) in content.items {
-            rows.push(Row {
-                item: Some(item),
-                fields: values.fields,
-                counters: values.counters,
-                ..create_row()
-            });
+#[derive(serde::Deserialize)]
+struct UnparsedResponse<'a> {
+    #[serde(borrow)]
+    boards: BTreeMap<BoardId, &'a RawValue>,
+}
+
+/// The boards in export order. They are parsed one at a time, since parsed items take ten times the memory.
+struct Snapshot<'a> {
+    boards: Vec<(BoardId, &'a RawValue)>,
+    directory: &'a Directory,
+}
+
+impl Snapshot<'_> {
+    fn write_rows(&self, format: Format, output: &mut impl Write) -> io::Result<()> {
+        let boards = self.boards.iter().map(|&(id, json)| self.parse_rows(id, json));
+        match format {
+            Format::Csv => write_csv(boards, output),
+            Format::Jsonl => boards.into_iter().try_for_each(|rows| write_jsonl(&rows?, output)),
         }
     }
-    rows
+
+    /// A board's id is included only where its name does not suffice.
+    fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
+        let BoardContent { items, .. } = serde_json::from_str(json.get())?;
+        let name = self.directory.get_summary(id).name;
+        let is_name_unique =
+            name.as_ref().is_some_and(|name| self.directory.get_ids_by_name(name).len() == 1);
+        let board_id = (!is_name_unique || items.is_empty()).then(|| id.to_string());
+        let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
+        if items.is_empty() {
+            return Ok(vec![create_row()]);
+        }
+        let convert_item =
+            |(id, Item { fields, counters, .. })| Row { item: Some(id), fields, counters, ..create_row() };
+        Ok(items.into_iter().map(convert_item).collect())
+    }
 }
 
 /// Replaces a regular file only once the new one is complete.
-fn write_file(rows: &[Row], format: Format, path: &Path) -> io::Result<()> {
+fn write_file(snapshot: &Snapshot, format: Format, path: &Path) -> io::Result<()> {
     let write = |file: &mut std::fs::File| {
         let mut writer = BufWriter::new(file);
-        write_rows(rows, format, &mut writer).and_then(|()| writer.flush())
+        snapshot.write_rows(format, &mut writer).and_then(|()| writer.flush())
     };
     if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
         return write(&mut std::fs::File::create(path)?);
@@ -90,11 +108,4 @@ fn write_file(rows: &[Row], format: Format, path: &Path) -> io::Result<()> {
     write(file.as_file_mut())?;
     file.as_file().sync_all()?;
     file.persist(path).map(drop).map_err(|error| error.error)
-}
-
-fn write_rows(rows: &[Row], format: Format, output: &mut impl Write) -> io::Result<()> {
-    match format {
-        Format::Csv => write_csv(rows, output),
-        Format::Jsonl => write_jsonl(rows, output),
-    }
 }

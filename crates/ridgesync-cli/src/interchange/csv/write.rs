@@ -1,7 +1,7 @@
 //! Writes rows as CSV that reads back to the same values.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 
 use ridgesync::core::items::Value;
@@ -11,44 +11,77 @@ use super::header::{ColumnType, format_header};
 use super::number::MAX_EXACT_DIGITS;
 use crate::interchange::Row;
 
-/// Writes `rows` with a header. A field whose values have several types gets one column per type.
-pub fn write_csv(rows: &[Row], output: &mut impl Write) -> io::Result<()> {
-    // Maps each column to whether a reader would infer its type and values without a declaration.
-    let mut columns: BTreeMap<(bool, &str, ColumnType), bool> = BTreeMap::new();
-    for row in rows {
-        for (name, value) in &row.fields {
-            *columns.entry((false, name, get_column_type(value))).or_insert(true) &= is_inferable(value);
+/// Writes a header and the rows of `boards`, which is iterated twice.
+pub fn write_csv(
+    boards: impl Iterator<Item = io::Result<Vec<Row>>> + Clone,
+    output: &mut impl Write,
+) -> io::Result<()> {
+    let mut layout = Layout::default();
+    for rows in boards.clone() {
+        rows?.into_iter().for_each(|row| layout.add_columns(row));
+    }
+    layout.write_header(output)?;
+    for rows in boards {
+        rows?.iter().try_for_each(|row| layout.write_row(row, output))?;
+    }
+    Ok(())
+}
+
+/// The columns of a file. A field whose values have several types gets one column per type.
+#[derive(Default)]
+struct Layout {
+    has_board_ids: bool,
+    /// For each name and type, whether a reader would infer the type and values without a declaration.
+    fields: BTreeMap<String, BTreeMap<ColumnType, bool>>,
+    counters: BTreeSet<String>,
+}
+
+impl Layout {
+    fn add_columns(&mut self, row: Row) {
+        self.has_board_ids |= row.board_id.is_some();
+        for (name, value) in row.fields {
+            *self.fields.entry(name).or_default().entry(get_column_type(&value)).or_insert(true) &=
+                is_inferable(&value);
         }
-        columns.extend(row.counters.keys().map(|name| ((true, name.as_str(), ColumnType::Counter), false)));
+        self.counters.extend(row.counters.into_keys());
     }
-    let has_board_ids = rows.iter().any(|row| row.board_id.is_some());
 
-    // Spreadsheets read a file as UTF-8 only if it starts with a byte order mark.
-    write!(output, "\u{feff}board{},item", if has_board_ids { ",board_id" } else { "" })?;
-    for (&(is_counter, name, column_type), &is_inferable) in &columns {
-        let has_one_type = columns.keys().filter(|key| (key.0, key.1) == (is_counter, name)).count() == 1;
-        write!(output, ",{}", quote_cell(&format_header(name, column_type, is_inferable && has_one_type)))?;
+    fn write_header(&self, output: &mut impl Write) -> io::Result<()> {
+        // Spreadsheets read a file as UTF-8 only if it starts with a byte order mark.
+        write!(output, "\u{feff}board{},item", if self.has_board_ids { ",board_id" } else { "" })?;
+        for (name, types) in &self.fields {
+            for (&column_type, &is_inferable) in types {
+                write!(
+                    output,
+                    ",{}",
+                    quote_cell(&format_header(name, column_type, is_inferable && types.len() == 1))
+                )?;
+            }
+        }
+        for name in &self.counters {
+            write!(output, ",{}", quote_cell(&format_header(name, ColumnType::Counter, false)))?;
+        }
+        writeln!(output)
     }
-    writeln!(output)?;
 
-    for row in rows {
+    fn write_row(&self, row: &Row, output: &mut impl Write) -> io::Result<()> {
         let format_text = |text: &Option<String>| text.as_deref().map(format_text).unwrap_or_default();
         write!(output, "{}", format_text(&row.board))?;
-        if has_board_ids {
+        if self.has_board_ids {
             write!(output, ",{}", format_text(&row.board_id))?;
         }
         write!(output, ",{}", format_text(&row.item))?;
-        for &(is_counter, name, column_type) in columns.keys() {
-            let cell = if is_counter {
-                row.counters.get(name).map(i64::to_string)
-            } else {
-                row.fields.get(name).filter(|value| get_column_type(value) == column_type).map(format_value)
-            };
-            write!(output, ",{}", cell.unwrap_or_default())?;
+        for (name, types) in &self.fields {
+            for &column_type in types.keys() {
+                let value = row.fields.get(name).filter(|value| get_column_type(value) == column_type);
+                write!(output, ",{}", value.map(format_value).unwrap_or_default())?;
+            }
         }
-        writeln!(output)?;
+        for name in &self.counters {
+            write!(output, ",{}", row.counters.get(name).map(i64::to_string).unwrap_or_default())?;
+        }
+        writeln!(output)
     }
-    Ok(())
 }
 
 fn get_column_type(value: &Value) -> ColumnType {
