@@ -7,7 +7,7 @@ use axum::http::{Method, Uri};
 use axum::{Json, Router, middleware};
 use tokio_util::sync::CancellationToken;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -50,6 +50,9 @@ pub fn build_openapi() -> OpenApi {
     for item in openapi.paths.paths.values_mut() {
         for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.patch].into_iter().flatten()
         {
+            if let Some(RefOr::T(success)) = operation.responses.responses.get_mut("200") {
+                success.description = "The request succeeded.".to_owned();
+            }
             operation.responses.responses.insert("default".to_owned(), failure.clone().into());
         }
     }

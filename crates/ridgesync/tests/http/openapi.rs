@@ -109,6 +109,7 @@ fn every_operation_matches_its_description() {
         untested.remove(name);
         let (method, path) = name.split_once(' ').unwrap();
         let operation = &description["paths"][path][method.to_lowercase()];
+        assert!(operation["responses"]["200"]["description"].is_string(), "OpenAPI 3.1 requires it: {name}");
         let request_line =
             template.replace("{board}", &board.to_string()).replace("{id}", &transaction.to_string());
         if !body.is_null() {

@@ -1,0 +1,39 @@
+# The HTTP layer
+
+Figures are medians from `cargo bench --package ridgesync --bench http`, on a 32-core machine with a load average of 40 to 130.
+
+## Large reads
+
+An archive's snapshot is 237 MB of JSON (2.2 million items). It must not occupy an async thread or exist in memory as a whole.
+
+| option | result |
+|---|---|
+| Build the response and serialize it | Not built. It holds every item as maps of strings; the client's parsed form of this snapshot takes 3 s to build. |
+| A blocking thread that writes into a bounded channel | Not built. Each stalled client would hold a thread. |
+| A resumable writer: one 256 KiB chunk per blocking task, straight from the slots | Chosen. 1.35 s. A stalled client holds no thread. |
+| Also copy text that needs no escapes, instead of passing it to `serde_json` | Chosen. For 220,000 items, alternating: 156, 122 and 150 ms before; 115, 110 and 110 ms after. |
+
+The full read now takes 1.09 s. Hashing the same slots takes 0.45 s, so parsing slots is a large part of the rest. Serializing
+boards in parallel was not tried, because it would take cores from sessions.
+
+## Conflicts
+
+The console asks for conflicts after every change, and the first version parsed every slot: 15 ms for 600 boards, 484 ms for 20,000.
+A cache per board was rejected, because it would keep old board states alive. A flag in each slot's first byte gave 1 to 2 ms and 60 ms.
+
+A screenshot showed one superseded move three times, once per involved board. The endpoint now lists it once, and omits it after the
+task has left the winning board.
+
+## Error paths
+
+Serde buffers an internally tagged enum, so `serde_path_to_error` stops at `ops[1]`. A refused body is parsed again without the tag,
+which gives `ops[1].delta`. Valid requests pay for neither. Serde also accepts an array for a struct, so a body must start with `{`.
+
+## OpenAPI
+
+Validating real requests and responses against the generated schemas passed at once, yet `openapi-spec-validator` refused the document:
+utoipa 6 omits an empty response description, which OpenAPI 3.1 requires. The test now checks for it.
+
+## Not fixed
+
+An item's last change scans the log back to that change: 4 ms for 600 boards and 132 ms for 20,000, for the oldest item.
