@@ -78,7 +78,14 @@ impl Testbed {
         for entry in fs::read_dir(&directory)? {
             fs::File::open(entry?.path())?.sync_all()?;
         }
-        Device::start(&NodeCommand::new(&self.executable, directory))
+        let device = Device::start(&NodeCommand::new(&self.executable, directory))?;
+        let status = device.client.get_status()?.replica;
+        ensure!(
+            status.active_board_count > 0 && status.joining_board_count == 0,
+            "data directory {name:?} did not open with its boards; the node's log ends with:\n{}",
+            device.process.read_log_tail()
+        );
+        Ok(device)
     }
 
     /// A satellite link with a rate of its own. Nodes take links with the same `index` for one link.
