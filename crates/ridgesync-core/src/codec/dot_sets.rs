@@ -10,28 +10,45 @@ use crate::{DecodeError, DotRange, DotSet, WriterId};
 /// The most ranges that a decoded set may have beyond the number in its reference.
 pub const MAX_ADDED_RANGE_COUNT: usize = 1 << 22;
 
+/// For a writer, the expected growth of its prefix over the reference, if the caller has an estimate.
+pub type GrowthPredictor<'a> = &'a dyn Fn(WriterId) -> Option<f32>;
+
 /// Encodes `set` for a peer that knows `reference`. Equal sets take no bytes.
 pub fn encode_dot_set(set: &DotSet, reference: &DotSet) -> Vec<u8> {
+    encode_with_predictor(set, reference, &|_| None)
+}
+
+/// Reverses [`encode_dot_set`], given the same `reference`.
+pub fn decode_dot_set(bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
+    decode_with_predictor(bytes, reference, &|_| None)
+}
+
+/// Like [`encode_dot_set`], for a peer that also has the same `predictor`.
+pub fn encode_with_predictor(set: &DotSet, reference: &DotSet, predictor: GrowthPredictor<'_>) -> Vec<u8> {
     if set == reference {
         return Vec::new();
     }
     let mut encoder = Encoder::new();
-    let result = DotSetModel::default().code_set(&mut encoder, set.ranges(), reference.ranges());
+    let result = DotSetModel::default().code_set(&mut encoder, set.ranges(), reference.ranges(), predictor);
     debug_assert!(result.is_ok(), "only a decoder fails");
     let mut bytes = encoder.finish();
     bytes.resize(bytes.len().max(1), 0);
     bytes
 }
 
-/// Reverses [`encode_dot_set`], given the same `reference`.
-pub fn decode_dot_set(bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
+/// Reverses [`encode_with_predictor`].
+pub fn decode_with_predictor(
+    bytes: &[u8],
+    reference: &DotSet,
+    predictor: GrowthPredictor<'_>,
+) -> Result<DotSet, DecodeError> {
     if bytes.is_empty() {
         return Ok(reference.clone());
     }
     let mut decoder = Decoder::new(bytes);
     let mut model =
         DotSetModel { decoded: Vec::with_capacity(reference.ranges().len()), ..Default::default() };
-    model.code_set(&mut decoder, &[], reference.ranges())?;
+    model.code_set(&mut decoder, &[], reference.ranges(), predictor)?;
     decoder.finish()?;
     Ok(model.decoded.into_iter().collect())
 }
@@ -45,22 +62,21 @@ enum Action {
 }
 
 /// The number of contexts for the expected growth of a writer's prefix.
-const GROWTH_CLASS_COUNT: usize = 6;
+const GROWTH_CLASS_COUNT: usize = 7;
 
 #[derive(Default)]
 struct DotSetModel {
     decoded: Vec<DotRange>,
     max_range_count: usize,
     previous_action: Action,
-    is_changed: [[BitModel; GROWTH_CLASS_COUNT]; 3],
+    is_changed: [BitModel; 3],
     is_dropped: [BitModel; 3],
-    run_lengths: [[NumberModel; 2]; 2],
+    run_lengths: [NumberModel; 2],
     is_prefix: [BitModel; 2],
     /// Decaying sums over changed prefixes. Their ratio predicts growth from the reference's length.
-    growth_sum: u64,
-    length_sum: u64,
-    /// How many of the last few prefixes grew far less than predicted, as a bit history.
-    shortfalls: u8,
+    growth_sum: f32,
+    length_sum: f32,
+    /// By whether the predictor gave the mean.
     growths: [[SignedModel; GROWTH_CLASS_COUNT]; 2],
     range_counts: NumberModel,
     shared_counts: NumberModel,
@@ -80,27 +96,33 @@ impl DotSetModel {
         coder: &mut C,
         mut set: &[DotRange],
         mut reference: &[DotRange],
+        predictor: GrowthPredictor<'_>,
     ) -> Result<(), DecodeError> {
         self.max_range_count = reference.len() + MAX_ADDED_RANGE_COUNT;
         let mut new_writers = Vec::new();
-        while let Some(&DotRange { writer, last, .. }) = reference.first() {
+        // Where most writers have grown, a growth of 0 is shorter than a run of one unchanged writer.
+        let mut change_history = 0u32;
+        while let Some(&DotRange { writer, .. }) = reference.first() {
             while set.first().is_some_and(|range| range.writer < writer) {
                 new_writers.push(split_writer(&mut set));
             }
             let (action, run_length) = find_run(set, reference);
-            let mean = (u64::from(last) + 1).saturating_mul(self.growth_sum) / self.length_sum.max(1);
-            let mean = mean.min(u32::MAX.into()) as u32;
-            let class = get_width(mean.into(), GROWTH_CLASS_COUNT - 1);
+            let is_dense = change_history.count_ones() > 8 && run_length < 8 && is_on!("dense");
+            let is_changed =
+                action == Action::Change || (action == Action::Keep && is_dense && is_prefix(&set[..1]));
+            change_history =
+                change_history.unbounded_shl(if is_changed { 1 } else { run_length.min(32) as u32 })
+                    | u32::from(action == Action::Change);
             let previous = self.previous_action as usize;
-            if self.is_changed[previous][class].code(coder, action == Action::Change) {
+            if self.is_changed[previous].code(coder, is_changed) {
                 self.previous_action = Action::Change;
                 let (ranges, known) = (split_writer(&mut set), split_writer(&mut reference));
-                self.code_changed_writer(coder, ranges, known, mean)?;
+                self.code_changed_writer(coder, ranges, known, predictor(writer))?;
                 continue;
             }
             let is_dropped = self.is_dropped[previous].code(coder, action == Action::Drop);
             self.previous_action = if is_dropped { Action::Drop } else { Action::Keep };
-            let model = &mut self.run_lengths[usize::from(is_dropped)][usize::from(class > 2)];
+            let model = &mut self.run_lengths[usize::from(is_dropped)];
             let run_length = model.code_count(coder, run_length.saturating_sub(1)) + 1;
             let run =
                 reference.split_off(..run_length).ok_or(DecodeError("a run exceeds the reference set"))?;
@@ -121,7 +143,7 @@ impl DotSetModel {
         coder: &mut C,
         ranges: &[DotRange],
         known: &[DotRange],
-        mean: u32,
+        predicted_growth: Option<f32>,
     ) -> Result<(), DecodeError> {
         let DotRange { writer, last: known_last, .. } = known[known.len() - 1];
         if !self.is_prefix[0].code(coder, is_prefix(ranges)) {
@@ -139,16 +161,16 @@ impl DotSetModel {
             );
         }
         let growth = ranges.first().map_or(0, |range| i64::from(range.last) - i64::from(known_last));
-        let context = usize::from(self.shortfalls.count_ones() > 2);
-        let model = &mut self.growths[context][get_width(mean.into(), GROWTH_CLASS_COUNT - 1)];
-        let growth = model.code_near(coder, growth, mean);
+        let length = known_last as f32 + 1.0;
+        let mean = predicted_growth.unwrap_or(length * self.growth_sum / (self.length_sum + 1.0));
+        let class = get_width((mean * 2.0) as u64, GROWTH_CLASS_COUNT - 1);
+        let model = &mut self.growths[usize::from(predicted_growth.is_some())][class];
+        let growth = model.code_near(coder, growth, if mean < 4.0 { 0 } else { mean as u32 });
         self.push_range::<C>(writer, 1, u64::from(known_last).wrapping_add(growth as u64))?;
-        self.shortfalls = self.shortfalls << 1 | u8::from(growth < i64::from(mean / 3));
-        let decay_shift = if self.shortfalls.count_ones() > 2 { 3 } else { 6 };
-        self.growth_sum += (growth.max(0) as u64) << 4;
-        self.length_sum += (u64::from(known_last) + 1) << 4;
-        self.growth_sum -= self.growth_sum >> decay_shift;
-        self.length_sum -= self.length_sum >> decay_shift;
+        if predicted_growth.is_none() {
+            self.growth_sum = self.growth_sum * 0.99 + growth.max(0) as f32;
+            self.length_sum = self.length_sum * 0.99 + length;
+        }
         Ok(())
     }
 

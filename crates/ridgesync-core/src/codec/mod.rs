@@ -5,16 +5,44 @@
 //!
 //! [`EntryRef::validate`]: crate::EntryRef::validate
 
+#[macro_use]
+mod tuning;
+
+mod boards;
 mod bulk;
+mod columns;
+mod counts;
+mod dictionary;
 mod dot_sets;
+mod entries;
+mod item_ids;
+mod knowledge;
+mod layout;
+mod limits;
+mod locations;
+mod mixer;
 mod numbers;
+mod operations;
+mod payloads;
 mod range_coder;
+mod ranks;
+mod shapes;
+mod slots;
 mod snapshot;
+mod spelling;
+mod stamps;
 mod stream;
+mod targets;
 #[cfg(test)]
 mod tests;
+mod text;
+mod values;
+mod versions;
+mod vocabulary;
+mod writers;
 
 pub use bulk::{MAX_BULK_ENTRY_COUNT, MAX_BULK_LENGTH, decode_bulk, encode_bulk};
+pub use columns::{Column, ColumnBits};
 pub use dot_sets::{MAX_ADDED_RANGE_COUNT, decode_dot_set, encode_dot_set};
 pub use snapshot::{SnapshotDecoder, SnapshotEncoder};
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};

@@ -21,6 +21,9 @@ static RATES: [u16; MAX_COUNT + 1] = {
 pub struct BitModel(i32);
 
 impl BitModel {
+    /// The number of results of [`BitModel::get_class`].
+    pub const CLASS_COUNT: usize = 7;
+
     /// Codes `bit` and adapts to it.
     #[inline]
     pub fn code<C: Coder>(&mut self, coder: &mut C, bit: bool) -> bool {
@@ -33,6 +36,28 @@ impl BitModel {
     #[inline]
     pub fn get_probability(self) -> u32 {
         (((self.0 >> (32 - PROBABILITY_BITS)) + (1 << (PROBABILITY_BITS - 1))) as u32).max(1)
+    }
+
+    /// A summary of the observations, as a context for another model: one of [`BitModel::CLASS_COUNT`].
+    #[inline]
+    pub fn get_class(self) -> usize {
+        if self.0 as usize & MAX_COUNT == 0 {
+            return 0;
+        }
+        // Finer near 0 and 1.
+        const CLASSES: &[u8; 64] = b"1222223333333333333344444444444444444444444455555555555555666666";
+        usize::from(CLASSES[self.get_probability() as usize >> (PROBABILITY_BITS - 6) & 63] - b'0')
+    }
+
+    /// Codes `bit`, adapting faster than [`BitModel::code`]: for rates that fall as a model learns.
+    #[inline]
+    pub fn code_drifting<C: Coder>(&mut self, coder: &mut C, bit: bool) -> bool {
+        let bit = self.code(coder, bit);
+        let rarity = self.get_probability().min((1 << PROBABILITY_BITS) - self.get_probability());
+        // The window holds about the same number of the rarer outcome whatever its probability.
+        let is_window_full = (self.0 as u32 & MAX_COUNT as u32) * rarity > 8 << PROBABILITY_BITS;
+        self.0 -= i32::from(is_window_full);
+        bit
     }
 
     /// Adapts to `bit`.
@@ -149,6 +174,12 @@ impl SignedModel {
 #[inline]
 pub fn get_width(value: u64, max_width: usize) -> usize {
     (64 - value.leading_zeros() as usize).min(max_width)
+}
+
+/// `log2(value)` in steps of one half, at most `max_class`: a finer context than [`get_width`].
+#[inline]
+pub fn get_half_octave(value: u32, max_class: usize) -> usize {
+    get_width(u64::from(value) * u64::from(value), max_class)
 }
 
 #[cfg(test)]

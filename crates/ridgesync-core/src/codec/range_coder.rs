@@ -3,6 +3,7 @@
 //! Every model is written once, generic over [`Coder`]. Its `code_*` functions take the value, which a
 //! decoder ignores, and return the value that was coded.
 
+use super::columns::Column;
 use crate::DecodeError;
 
 /// Probabilities are fractions of `1 << PROBABILITY_BITS`.
@@ -26,18 +27,49 @@ pub trait Coder {
     /// Narrows the interval to `count` parts, at least 1, from the part `start`.
     fn select_parts(&mut self, start: u32, count: u32);
 
+    /// The bits that an encoder has written so far, to within one. A decoder returns 0.
+    fn get_bit_position(&self) -> usize {
+        0
+    }
+
     /// Fails if a decoder has run out of input. Loops with a decoded bound call it.
     fn check_input(&self) -> Result<(), DecodeError> {
         Ok(())
     }
 
+    /// Attributes the following symbols to `column`, if this coder keeps accounts.
+    #[inline]
+    fn set_column(&mut self, _column: Column) {}
+
     /// Codes `value`, one of `count` equally likely values.
     #[inline]
     fn code_uniform(&mut self, value: u32, count: u32) -> u32 {
+        if count == 1 {
+            return 0;
+        }
         let decoded = self.divide_interval(count);
         let value = if Self::IS_ENCODER { value } else { decoded };
         self.select_parts(value, 1);
         value
+    }
+
+    /// Codes `index`, one of `count` equally likely indices. Fails if `count` is 0.
+    #[inline]
+    fn code_index(&mut self, index: usize, count: usize) -> Result<usize, DecodeError> {
+        if count == 0 {
+            return Err(DecodeError("an index refers to an empty list"));
+        }
+        Ok(self.code_uniform(index as u32, count as u32) as usize)
+    }
+
+    /// Codes `bytes` without a model. A decoder appends them to `output`.
+    fn code_raw_bytes(&mut self, bytes: &[u8], output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        for index in 0..self.code_raw_bits(bytes.len() as u64, 32) as usize {
+            self.check_input()?;
+            let byte = self.code_uniform(bytes.get(index).copied().unwrap_or(0).into(), 256);
+            output.extend((!Self::IS_ENCODER).then_some(byte as u8));
+        }
+        Ok(())
     }
 
     /// Codes the low `bit_count` bits of `value` without a model, and returns them.
@@ -69,7 +101,6 @@ impl Encoder {
     }
 
     /// The exact information content of the frame so far.
-    #[cfg(test)]
     pub fn count_bits(&self) -> f64 {
         self.output.len() as f64 * 8.0 + 64.0 - (self.range as f64).log2()
     }
@@ -135,6 +166,11 @@ impl Coder for Encoder {
     fn select_parts(&mut self, start: u32, count: u32) {
         debug_assert!(count > 0, "a symbol with count 0 cannot be encoded");
         self.narrow(self.part_width * u64::from(start), self.part_width * u64::from(count));
+    }
+
+    #[inline]
+    fn get_bit_position(&self) -> usize {
+        self.output.len() * 8 + self.range.leading_zeros() as usize
     }
 }
 

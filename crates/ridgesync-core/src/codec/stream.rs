@@ -1,11 +1,26 @@
-//! A stream of entries for slow links, in frames.
+//! A stream of entries for slow links, in frames. The models persist from frame to frame.
 
-use super::{decode_bulk, encode_bulk};
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::columns::{Accountant, Column, ColumnBits};
+use super::dictionary::Dictionary;
+use super::dot_sets::{decode_with_predictor, encode_with_predictor};
+use super::entries::EntryModel;
+use super::layout::SourceEntry;
+use super::limits::{
+    ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_MODEL_MEMORY, MAX_MODEL_MEMORY_WITH_DICTIONARY,
+};
+use super::numbers::BitModel;
+use super::range_coder::{Coder, Decoder, Encoder};
 use crate::items::BoardMap;
-use crate::{BoardId, DecodeError, DotSet, Entry};
+use crate::{BoardId, DecodeError, Dot, DotSet, Entry, EntryRef, Stamp};
 
-/// The compression ratio that sizes a frame.
-const EXPECTED_RATIO: usize = 3;
+/// An encoder loads every board at the start, and so finds the items that have left them, if it will send at
+/// least this many entries for each.
+const EAGER_ENTRIES_PER_BOARD: usize = 2;
+
+const FAILED_STREAM: DecodeError = DecodeError("an earlier frame of the stream was malformed");
 
 /// What both sides know before the first frame.
 #[derive(Clone, Debug, Default)]
@@ -28,40 +43,185 @@ pub struct SenderDictionary<'a> {
 }
 
 /// Writes the frames of one stream.
-pub struct EntryEncoder(());
+pub struct EntryEncoder(Stream);
 
 impl EntryEncoder {
     /// Starts a stream. The receiver must pass a dictionary exactly if `dictionary` is given.
-    pub fn new(_context: &StreamContext, _dictionary: Option<SenderDictionary<'_>>) -> Self {
-        Self(())
+    pub fn new(context: &StreamContext, dictionary: Option<SenderDictionary<'_>>) -> Self {
+        let Some(SenderDictionary { boards, sent, unsent }) = dictionary else {
+            return Self(Stream::new(context, None));
+        };
+        let mut stream = Stream::new(context, Some(Dictionary::new(boards.clone(), [sent, unsent])));
+        stream.priming_length =
+            sent.iter().map(|entry| entry.body.len()).sum::<usize>() * tune!("priming", 100) as usize / 100;
+        if sent.len() >= context.boards.len() * EAGER_ENTRIES_PER_BOARD {
+            (0..context.boards.len() as u32)
+                .for_each(|board| stream.model.knowledge.open_board::<Encoder>(board));
+        }
+        Self(stream)
     }
 
     /// Encodes a prefix of `entries` in about `target_length` bytes. Returns the length of the prefix, which
     /// is at least 1 unless `entries` is empty, and the frame.
     pub fn encode_frame(&mut self, entries: &[Entry], target_length: usize) -> (usize, Vec<u8>) {
-        let max_length = target_length.clamp(1, 1 << 20) * EXPECTED_RATIO;
-        let mut length = 0;
-        let has_room = |entry: &&Entry| {
-            let previous_length = length;
-            length += entry.body.len() + 12;
-            previous_length < max_length
-        };
-        let count = entries.iter().take_while(has_room).count();
-        (count, encode_bulk(&entries[..count]))
+        let mut encoder = Encoder::new();
+        (self.encode_with(&mut encoder, entries, target_length), encoder.finish())
+    }
+
+    /// Like [`EntryEncoder::encode_frame`], and adds to `bits` what each column took.
+    pub fn encode_frame_with_accounts(
+        &mut self,
+        entries: &[Entry],
+        target_length: usize,
+        bits: &mut ColumnBits,
+    ) -> (usize, Vec<u8>) {
+        let mut encoder = Encoder::new();
+        (self.encode_with(&mut Accountant::new(&mut encoder, bits), entries, target_length), encoder.finish())
+    }
+
+    /// Encodes the cut that the entries so far reach, in fewer bytes than [`encode_dot_set`](super::encode_dot_set).
+    /// `reference` should have those entries and the previous cut. The receiver must call
+    /// [`EntryDecoder::decode_cut`] at the same point of the stream. Before the first entry, the two functions
+    /// are interchangeable with the stateless ones.
+    pub fn encode_cut(&mut self, cut: &DotSet, reference: &DotSet) -> Vec<u8> {
+        let writers = &mut self.0.model.writers;
+        let bytes = encode_with_predictor(cut, reference, &|writer| writers.predict_growth(writer));
+        writers.record_cut(cut);
+        bytes
+    }
+
+    /// The bytes that operations have taken in the frames since the last call: all but dots, stamps,
+    /// dependencies and framing.
+    pub fn take_operation_length(&mut self) -> usize {
+        let length = self.0.operation_bit_count / 8;
+        self.0.operation_bit_count %= 8;
+        length
+    }
+
+    fn encode_with(&mut self, coder: &mut impl Coder, entries: &[Entry], target_length: usize) -> usize {
+        let frame = self.0.code_frame(coder, entries, target_length);
+        frame.expect("SourceEntry::parse keeps every modelled entry within the decoder's limits").entry_count
     }
 }
 
 /// Reads the frames of one stream, in order.
-pub struct EntryDecoder(());
+pub struct EntryDecoder(Option<Stream>);
 
 impl EntryDecoder {
     /// Starts a stream. `dictionary` holds the receiver's boards exactly at `context.from`.
-    pub fn new(_context: &StreamContext, _dictionary: Option<BoardMap>) -> Self {
-        Self(())
+    pub fn new(context: &StreamContext, dictionary: Option<BoardMap>) -> Self {
+        Self(Some(Stream::new(context, dictionary.map(|boards| Dictionary::new(boards, [&[], &[]])))))
     }
 
-    /// Decodes the next frame.
+    /// Decodes the next frame. The bodies share one buffer. After an error, every later call fails.
     pub fn decode_frame(&mut self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-        decode_bulk(bytes)
+        let mut stream = self.0.take().ok_or(FAILED_STREAM)?;
+        let mut decoder = Decoder::new(bytes);
+        let Frame { headers, mut bodies, .. } = stream.code_frame(&mut decoder, &[], 0)?;
+        decoder.finish()?;
+        self.0 = Some(stream);
+        bodies.shrink_to_fit();
+        let mut bodies = Bytes::from(bodies);
+        Ok(headers
+            .into_iter()
+            .map(|(dot, stamp, length)| Entry { dot, stamp, body: bodies.split_to(length) })
+            .collect())
+    }
+
+    /// Reverses [`EntryEncoder::encode_cut`], given the same `reference`.
+    pub fn decode_cut(&mut self, bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
+        let writers = &mut self.0.as_mut().ok_or(FAILED_STREAM)?.model.writers;
+        let cut = decode_with_predictor(bytes, reference, &|writer| writers.predict_growth(writer))?;
+        writers.record_cut(&cut);
+        Ok(cut)
+    }
+}
+
+/// What an encoder and a decoder keep in step.
+struct Stream {
+    context: StreamContext,
+    model: Box<EntryModel>,
+    has_checksums: bool,
+    is_primed: bool,
+    /// On an encoder, about how many bytes of the receiver's slots train the models.
+    priming_length: usize,
+    /// See [`EntryEncoder::take_operation_length`].
+    operation_bit_count: usize,
+    /// By whether the frame has an entry yet.
+    has_entry: [BitModel; 2],
+}
+
+/// A coded frame. Only a decoder fills the vectors.
+#[derive(Default)]
+struct Frame {
+    entry_count: usize,
+    /// Each entry's dot, stamp and body length.
+    headers: Vec<(Dot, Stamp, usize)>,
+    bodies: Vec<u8>,
+}
+
+impl Stream {
+    fn new(context: &StreamContext, dictionary: Option<Dictionary>) -> Self {
+        let has_checksums = dictionary.is_some();
+        let (model, has_entry) = (EntryModel::new(context, dictionary), Default::default());
+        Self {
+            context: context.clone(),
+            model,
+            has_checksums,
+            is_primed: false,
+            priming_length: 0,
+            operation_bit_count: 0,
+            has_entry,
+        }
+    }
+
+    fn code_frame<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        entries: &[Entry],
+        target_length: usize,
+    ) -> Result<Frame, DecodeError> {
+        if !std::mem::replace(&mut self.is_primed, true) {
+            self.model.knowledge.code_priming(coder, self.priming_length)?;
+        }
+        let (mut frame, mut source) = (Frame::default(), SourceEntry::default());
+        let (mut content_length, mut checksum) = (0, 0);
+        while content_length < MAX_FRAME_CONTENT {
+            coder.set_column(Column::Framing);
+            coder.check_input()?;
+            let has_room = frame.entry_count == 0 || coder.get_bit_position() / 8 < target_length;
+            let entry = entries.get(frame.entry_count).filter(|_| has_room).map(Entry::as_ref);
+            if !self.has_entry[frame.entry_count.min(1)].code(coder, entry.is_some()) {
+                break;
+            }
+            let has_dictionary = self.model.knowledge.dictionary.is_some();
+            if !self.model.limit_memory(if has_dictionary {
+                MAX_MODEL_MEMORY_WITH_DICTIONARY
+            } else {
+                MAX_MODEL_MEMORY
+            }) {
+                self.model = EntryModel::new(&self.context, None);
+            }
+            let entry = entry.unwrap_or(EntryRef { dot: Dot::default(), stamp: Stamp(0), body: &[] });
+            let (start, start_position) = (frame.bodies.len(), coder.get_bit_position());
+            let (dot, stamp) = self.model.code(coder, entry, &mut source, &mut frame.bodies)?;
+            let header_bit_count = std::mem::take(&mut self.model.header_bit_count);
+            self.operation_bit_count +=
+                coder.get_bit_position().saturating_sub(start_position + header_bit_count);
+            let body = if C::IS_ENCODER { entry.body } else { &frame.bodies[start..] };
+            if self.has_checksums {
+                let header = dot.writer.0 ^ u64::from(dot.sequence).rotate_left(48) ^ stamp.0;
+                checksum = xxh3_64_with_seed(body, checksum ^ header);
+            }
+            content_length += body.len() + ELEMENT_OVERHEAD;
+            frame.headers.extend((!C::IS_ENCODER).then_some((dot, stamp, body.len())));
+            frame.entry_count += 1;
+        }
+        coder.set_column(Column::Framing);
+        if self.has_checksums && coder.code_raw_bits(checksum >> 32, 32) != checksum >> 32 {
+            return Err(DecodeError("a frame fails its checksum: the dictionaries differ"));
+        }
+        coder.set_column(Column::Framing);
+        Ok(frame)
     }
 }

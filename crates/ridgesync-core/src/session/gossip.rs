@@ -436,9 +436,10 @@ impl Session {
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         let small_count = entries.iter().take_while(|entry| !is_large(entry)).count();
         let mut remaining = &entries[..small_count];
-        self.progress.count_sent(remaining);
         while !remaining.is_empty() {
-            let (entry_count, bytes) = self.get_encoder().encode_frame(remaining, PUSH_FRAME_LENGTH);
+            let (encoder, progress) = self.get_encoder();
+            let (entry_count, bytes) = encoder.encode_frame(remaining, PUSH_FRAME_LENGTH);
+            progress.count_sent(entry_count, encoder.take_operation_length());
             self.send(Message::Push(bytes));
             remaining = &remaining[entry_count..];
         }

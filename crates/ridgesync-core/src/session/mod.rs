@@ -31,7 +31,7 @@ pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Hello, Message, read_frame, write_frame};
 use crate::codec::{EntryDecoder, EntryEncoder, decode_dot_set};
 use crate::store::{StoreError, StoreReader};
-use crate::{DecodeError, Delivery, DeviceId, DotSet, Entry, Time, View};
+use crate::{DecodeError, Delivery, DeviceId, DotSet, Time, View};
 
 /// From this round trip on, a link counts as slow: scarce, and possibly shared with other devices.
 const SLOW_ROUND_TRIP_MS: u64 = 100;
@@ -101,15 +101,14 @@ pub struct Progress {
     pub entries_received: u64,
     /// The value of `entries_received` at which the active boards will be current.
     pub expected_entries: u64,
-    /// The uncompressed length of the slices sent.
+    /// The encoded length of the slices sent.
     pub operation_bytes_sent: u64,
 }
 
 impl Progress {
-    fn count_sent(&mut self, entries: &[Entry]) {
-        self.entries_sent += entries.len() as u64;
-        let slices = entries.iter().flat_map(|entry| entry.as_ref().slices());
-        self.operation_bytes_sent += slices.map(|(_, slice)| slice.len() as u64).sum::<u64>();
+    fn count_sent(&mut self, entry_count: usize, operation_length: usize) {
+        self.entries_sent += entry_count as u64;
+        self.operation_bytes_sent += operation_length as u64;
     }
 }
 
@@ -365,8 +364,10 @@ impl Session {
         ControlFlow::Break(())
     }
 
-    fn get_encoder(&mut self) -> &mut EntryEncoder {
-        self.encoder.get_or_insert_with(|| EntryEncoder::new(&self.baseline.create_context(), None))
+    /// The encoder of whole entries, and the totals that its frames count towards.
+    fn get_encoder(&mut self) -> (&mut EntryEncoder, &mut Progress) {
+        let create_encoder = || EntryEncoder::new(&self.baseline.create_context(), None);
+        (self.encoder.get_or_insert_with(create_encoder), &mut self.progress)
     }
 
     fn get_decoder(&mut self) -> &mut EntryDecoder {

@@ -3,10 +3,12 @@
 //! Entries are stored as they arrive and count as coverage, so an interrupted step resumes where it
 //! stopped, from any peer. Only a step makes them visible.
 
+use super::Progress;
 use super::chunks::LARGE_ENTRY_LENGTH;
 use super::plan::Plan;
 use super::wire::{
-    Begin, CatchUp, LastStep, Purpose, Response, Step, decode_heads, decode_vector, encode_heads,
+    Begin, CatchUp, LastStep, Purpose, Response, Step, check_vector, decode_heads, decode_vector,
+    encode_heads,
 };
 use crate::board_set::Scope;
 use crate::codec::{
@@ -18,6 +20,9 @@ use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
 
 const FIRST_FRAME_LENGTH: usize = 2 << 10;
 const MAX_FRAME_LENGTH: usize = 8 << 10;
+
+/// The usual length of an entry's header in a bulk frame, before compression.
+const BULK_HEADER_LENGTH: u64 = 5;
 
 /// Steps double in length from the first of these to the second, so that short windows show progress.
 const FIRST_STEP_LENGTH: usize = 8 << 10;
@@ -76,12 +81,16 @@ impl StepSender {
         (sender, [Response::Begin(begin)].into_iter().chain(stale).collect())
     }
 
-    /// The next responses and the entries in them, or `None` if only the last step remains.
-    pub fn encode_next(&mut self) -> Option<(Vec<Response>, &[Entry])> {
+    /// The next responses, or `None` if only the last step remains.
+    pub fn encode_next(&mut self, progress: &mut Progress) -> Option<Vec<Response>> {
         let (plan, start) = (&self.plan, self.next_index);
         let segment = plan.segments.iter().find(|segment| segment.end > start)?;
-        let (entry_count, response) =
-            encode_entries(self.encoder.as_mut()?, &plan.entries[start..segment.end], self.frame_length);
+        let (entry_count, response) = encode_entries(
+            self.encoder.as_mut()?,
+            &plan.entries[start..segment.end],
+            self.frame_length,
+            progress,
+        );
         self.next_index += entry_count;
         self.frame_length = MAX_FRAME_LENGTH.min(self.frame_length * 2);
         if let Response::Entries(bytes) | Response::Bulk(bytes) = &response {
@@ -96,7 +105,7 @@ impl StepSender {
         {
             responses.push(Response::Step(self.encode_step(cut)));
         }
-        Some((responses, &self.plan.entries[start..self.next_index]))
+        Some(responses)
     }
 
     /// Returns the last step and its cut.
@@ -114,8 +123,12 @@ impl StepSender {
         self.min_step_length = self.min_step_length.max(STEP_LENGTH.min(self.min_step_length * 2));
         // With no new dot, the archived part would only repeat the inventory.
         let archived = if cut == previous_cut { cut.clone() } else { cut.intersection(&self.plan.archived) };
+        let reference = previous_cut.union(&delivered);
         Step {
-            cut: encode_dot_set(&cut, &previous_cut.union(&delivered)),
+            cut: match &mut self.encoder {
+                Some(encoder) => encoder.encode_cut(&cut, &reference),
+                None => encode_dot_set(&cut, &reference),
+            },
             archived: encode_dot_set(&archived, &cut),
             last: None,
         }
@@ -127,15 +140,27 @@ pub(super) fn encode_entries(
     encoder: &mut EntryEncoder,
     entries: &[Entry],
     frame_length: usize,
+    progress: &mut Progress,
 ) -> (usize, Response) {
     // No entry takes less than a byte, so looking further ahead would be wasted.
     match entries.iter().take(frame_length).take_while(|entry| !is_large(entry)).count() {
-        0 => (1, Response::Bulk(encode_bulk(&entries[..1]))),
+        0 => (1, encode_bulk_response(&entries[..1], progress)),
         small_count => {
             let (entry_count, bytes) = encoder.encode_frame(&entries[..small_count], frame_length);
+            progress.count_sent(entry_count, encoder.take_operation_length());
             (entry_count, Response::Entries(bytes))
         }
     }
+}
+
+/// Encodes `entries` for a fast link. Operations count as their share of the uncompressed entries.
+pub(super) fn encode_bulk_response(entries: &[Entry], progress: &mut Progress) -> Response {
+    let bytes = encode_bulk(entries);
+    let slices = entries.iter().flat_map(|entry| entry.as_ref().slices());
+    let slice_length: u64 = slices.map(|(_, slice)| slice.len() as u64).sum();
+    let plain_length: u64 = entries.iter().map(|entry| entry.body.len() as u64 + BULK_HEADER_LENGTH).sum();
+    progress.count_sent(entries.len(), (bytes.len() as u64 * slice_length / plain_length.max(1)) as usize);
+    Response::Bulk(bytes)
 }
 
 pub(super) fn is_large(entry: &Entry) -> bool {
@@ -215,9 +240,13 @@ impl StepReceiver {
         deliveries: &mut Vec<Delivery>,
     ) -> Result<DotSet, DecodeError> {
         self.take_entries(deliveries);
-        let cut = decode_vector(&step.cut, &self.previous_cut.union(&self.delivered))?;
+        let reference = self.previous_cut.union(&self.delivered);
+        let cut = check_vector(match &mut self.decoder {
+            Some(decoder) => decoder.decode_cut(&step.cut, &reference)?,
+            None => decode_dot_set(&step.cut, &reference)?,
+        })?;
         let archived = decode_vector(&step.archived, &cut)?;
-        if !self.previous_cut.union(&self.delivered).is_subset(&cut) {
+        if !reference.is_subset(&cut) {
             return Err(DecodeError("step does not contain its base and its entries"));
         }
         if cut == self.previous_cut {

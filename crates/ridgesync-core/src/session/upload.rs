@@ -8,10 +8,9 @@ use super::plan::Plan;
 use super::relay::{encode_names, select_entries};
 use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
 use super::snapshots::SnapshotSender;
-use super::steps::{StepSender, encode_entries, is_large};
+use super::steps::{StepSender, encode_bulk_response, encode_entries, is_large};
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Step, check_vector, write_frame};
 use super::{Context, Session, SessionError};
-use crate::codec::encode_bulk;
 use crate::{BoardSet, DecodeError, DotSet, Entry};
 
 /// Data is written in parts of about one TLS record.
@@ -241,11 +240,10 @@ impl Session {
     fn encode_steps(&mut self, mut sender: Box<StepSender>) -> Source {
         let mut encoded_length = 0;
         while encoded_length < ENCODE_AHEAD_LENGTH {
-            let Some((responses, entries)) = sender.encode_next() else {
+            let Some(responses) = sender.encode_next(&mut self.progress) else {
                 let (step, cut) = sender.finish();
                 return Source::LastStep(step, cut);
             };
-            self.progress.count_sent(entries);
             encoded_length += self.queue_responses(responses);
         }
         Source::Steps(sender)
@@ -288,11 +286,13 @@ impl Session {
                         length - entry.body.len() < frame_length && !is_large(entry)
                     };
                     let entry_count = entries.iter().take_while(has_room).count();
-                    (entry_count, Response::Bulk(encode_bulk(&entries[..entry_count])))
+                    (entry_count, encode_bulk_response(&entries[..entry_count], &mut self.progress))
                 }
-                None => encode_entries(self.get_encoder(), entries, RELAY_FRAME_LENGTH),
+                None => {
+                    let (encoder, progress) = self.get_encoder();
+                    encode_entries(encoder, entries, RELAY_FRAME_LENGTH, progress)
+                }
             };
-        self.progress.count_sent(&entries[..entry_count]);
         // Pushes share the encoder, so its frames must not wait in the queue.
         if is_large(&entries[0]) {
             self.queue_responses(vec![response]);

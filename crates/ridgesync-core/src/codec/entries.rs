@@ -1,0 +1,165 @@
+//! One entry of a stream: its header, its shape, its boards, then its operations.
+
+use smallvec::SmallVec;
+
+use super::boards::{BoardIndex, BoardRole, GroupIndex};
+use super::columns::Column;
+use super::dictionary::Dictionary;
+use super::knowledge::Knowledge;
+use super::layout::SourceEntry;
+use super::limits::MAX_MODELLED_LENGTH;
+use super::numbers::BitModel;
+use super::operations::OperationModel;
+use super::range_coder::Coder;
+use super::shapes::ShapeModel;
+use super::stamps::EntryStampModel;
+use super::stream::StreamContext;
+use super::targets::TargetModel;
+use super::writers::WriterModel;
+use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
+
+/// The entry that an operation belongs to.
+pub struct EntryContext<'a, 'source> {
+    /// On an encoder, the entry.
+    pub source: &'a SourceEntry<'source>,
+    /// The boards of the slices that the shape lists.
+    pub boards: &'a [BoardIndex],
+    /// Its stamp.
+    pub stamp: Stamp,
+    /// The author's group.
+    pub group: GroupIndex,
+    is_whole: bool,
+}
+
+impl EntryContext<'_, '_> {
+    /// Whether a slice on `board` would have been kept.
+    #[inline]
+    pub fn may_have_slice(&self, board: BoardIndex, knowledge: &Knowledge) -> bool {
+        self.is_whole || (board as usize) < knowledge.boards.scope().len()
+    }
+}
+
+/// All models of an entry stream.
+#[derive(Default)]
+pub struct EntryModel {
+    /// The boards, slots and values.
+    pub knowledge: Knowledge,
+    /// The authors and their rates.
+    pub writers: WriterModel,
+    stamps: EntryStampModel,
+    shapes: ShapeModel,
+    targets: TargetModel,
+    operations: OperationModel,
+    /// The bits spent on dots, stamps and dependencies since the caller last took them.
+    pub header_bit_count: usize,
+    is_raw: BitModel,
+    is_whole: [BitModel; 2],
+    was_whole: bool,
+    dependencies: Vec<Dot>,
+}
+
+impl EntryModel {
+    /// Starts a stream.
+    pub fn new(context: &StreamContext, dictionary: Option<Dictionary>) -> Box<Self> {
+        let (knowledge, writers) =
+            (Knowledge::new(&context.boards, dictionary), WriterModel::new(context.from.clone()));
+        Box::new(Self { knowledge, writers, ..Self::default() })
+    }
+
+    /// Codes `entry`, and returns its dot and stamp. A decoder appends the body to `output`. `source` is scratch
+    /// space.
+    pub fn code<'a, C: Coder>(
+        &mut self,
+        coder: &mut C,
+        entry: EntryRef<'a>,
+        source: &mut SourceEntry<'a>,
+        output: &mut Vec<u8>,
+    ) -> Result<(Dot, Stamp), DecodeError> {
+        let start_position = coder.get_bit_position();
+        let (dot, writer, is_same_writer) = self.writers.code_dot(coder, entry.dot)?;
+        coder.set_column(Column::Stamps);
+        let stamp = self.stamps.code(coder, entry.stamp, is_same_writer);
+        coder.set_column(Column::Framing);
+        if self.is_raw.code(coder, C::IS_ENCODER && !source.parse(entry)) {
+            coder.code_raw_bytes(entry.body, output)?;
+            return Ok((dot, stamp));
+        }
+        let is_whole = self.is_whole[usize::from(self.was_whole)].code(coder, entry.is_whole());
+        self.was_whole = is_whole;
+        if is_whole {
+            self.dependencies.clear();
+            self.dependencies.extend(entry.dependencies());
+            self.writers.code_dependencies(coder, writer, &mut self.dependencies, MAX_MODELLED_LENGTH / 8)?;
+        }
+        self.header_bit_count += coder.get_bit_position().saturating_sub(start_position);
+        let group = self.knowledge.boards.find_group(writer, dot.writer.device());
+        self.code_slices(coder, source, (group, stamp, is_whole))?;
+        if !C::IS_ENCODER {
+            self.operations.builder.write_body(is_whole.then_some(&self.dependencies), output);
+        }
+        Ok((dot, stamp))
+    }
+
+    /// Replaces the models of values, and those of slots, if their estimated size exceeds `max_memory`. Returns
+    /// false if the models of writers and boards exceed it. Both sides compute the same estimates.
+    #[inline]
+    pub fn limit_memory(&mut self, max_memory: usize) -> bool {
+        let Knowledge { values, slots, .. } = &mut self.knowledge;
+        let value_memory = values.get_memory_usage()
+            + slots.get_field_memory_usage()
+            + self.shapes.get_memory_usage()
+            + self.operations.get_memory_usage();
+        if value_memory > max_memory {
+            (*values, self.shapes, self.operations) = Default::default();
+            slots.clear_fields();
+        }
+        if self.knowledge.get_slot_memory_usage() + self.targets.get_memory_usage() > max_memory {
+            self.knowledge.clear_slots();
+            (self.targets, self.operations) = Default::default();
+        }
+        self.knowledge.boards.get_memory_usage() + self.writers.get_memory_usage() <= max_memory
+    }
+
+    #[inline]
+    fn code_slices<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        source: &SourceEntry<'_>,
+        (group, stamp, is_whole): (GroupIndex, Stamp, bool),
+    ) -> Result<(), DecodeError> {
+        let knowledge = &mut self.knowledge;
+        coder.set_column(Column::Shapes);
+        let history = (is_whole, knowledge.boards.get_width_history(group));
+        let shape =
+            self.shapes.code(coder, (&source.key, source.slices.len()), history, &mut knowledge.values)?;
+
+        coder.set_column(Column::Boards);
+        let role = if is_whole { BoardRole::WholeSlice } else { BoardRole::TrimmedSlice };
+        let mut boards: SmallVec<[BoardIndex; 4]> = SmallVec::new();
+        for index in 0..shape.len() {
+            coder.check_input()?;
+            let id = source.slices.get(index).map_or(BoardId(0), |slice| slice.board);
+            boards.push(knowledge.boards.code(coder, id, group, role)?);
+        }
+
+        let context = EntryContext { source, boards: &boards, stamp, group, is_whole };
+        for (index, (&slice, &board)) in shape.iter().zip(&boards).enumerate() {
+            knowledge.open_board::<C>(board);
+            let signatures = self.shapes.get_slice(slice);
+            if !C::IS_ENCODER && signatures.is_empty() {
+                self.operations.builder.add_board(knowledge.boards.get_id(board));
+            }
+            let mut order =
+                source.slices.get(index).map_or(&[][..], |slice| &source.order[slice.operations.clone()]);
+            for run in signatures.chunk_by(|a, b| a == b) {
+                let signature = self.shapes.signatures.get(run[0]);
+                let sources = (order.split_off(..run.len()).unwrap_or_default(), run.len());
+                for target in self.targets.code(coder, (board, signature), sources, &context, knowledge)? {
+                    coder.check_input()?;
+                    self.operations.code(coder, (target, signature), &context, knowledge)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

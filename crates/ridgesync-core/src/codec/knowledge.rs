@@ -1,0 +1,149 @@
+//! The state that the models of operations and payloads share.
+
+use foldhash::HashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::boards::{BoardIndex, BoardModel};
+use super::columns::Column;
+use super::dictionary::Dictionary;
+use super::numbers::{BitModel, NumberModel};
+use super::range_coder::Coder;
+use super::slots::{BOARD_MEMORY, SlotClass, SlotIndex, SlotTable};
+use super::values::ValueModel;
+use crate::{BoardId, DecodeError};
+
+/// Priming stops when the value models have grown to this many bytes. A decoder accepts twice as much.
+const MAX_PRIMED_MEMORY: usize = 8 << 20;
+
+/// Priming starts with this fraction of its limit, and earns more bytes of slots for each token that it learns.
+const INITIAL_PRIMING_DIVISOR: usize = 25;
+const PRIMING_CREDIT_PER_TOKEN: usize = 150;
+
+/// What both sides know about boards, slots and values.
+#[derive(Default)]
+pub struct Knowledge {
+    /// The boards named so far.
+    pub boards: BoardModel,
+    /// Their slots.
+    pub slots: SlotTable,
+    /// The names and values.
+    pub values: ValueModel,
+    /// The receiver's boards.
+    pub dictionary: Option<Dictionary>,
+    /// Only an encoder fills it: by the hash of an item id, the last board that the item is known to have left.
+    departures: HashMap<u64, BoardIndex>,
+    /// The part of the slot table that came from the dictionary. An encoder loads more boards than a decoder.
+    loaded_memory: usize,
+}
+
+impl Knowledge {
+    /// Starts a stream on `scope`.
+    pub fn new(scope: &[BoardId], dictionary: Option<Dictionary>) -> Self {
+        Self { boards: BoardModel::new(scope), dictionary, ..Self::default() }
+    }
+
+    /// Whether the dictionary covers `board`. Then the slot table has all slots of the board.
+    #[inline]
+    pub fn is_in_dictionary(&self, board: BoardIndex) -> bool {
+        self.dictionary.is_some() && (board as usize) < self.boards.scope().len()
+    }
+
+    /// Loads the slots of `board` from the dictionary, unless it is open.
+    #[inline]
+    pub fn open_board<C: Coder>(&mut self, board: BoardIndex) {
+        if self.slots.open_board(board)
+            && let Some(dictionary) = &self.dictionary
+            && let Some(&id) = self.boards.scope().get(board as usize)
+        {
+            let memory_before = self.slots.get_memory_usage() - BOARD_MEMORY;
+            for (slot, tallies, _) in dictionary.get_slots(id) {
+                self.slots.append_slot(board, slot.id_bytes(), tallies);
+                if C::IS_ENCODER
+                    && SlotClass::from_tallies(tallies) == SlotClass::Hidden
+                    && is_on!("olddonors")
+                {
+                    self.departures.entry(xxh3_64(slot.id_bytes())).or_insert(board);
+                }
+            }
+            self.loaded_memory += self.slots.get_memory_usage() - memory_before;
+        }
+    }
+
+    /// The slot of `id` on the open `board`, added if there is none.
+    #[inline]
+    pub fn find_or_add_slot(&mut self, board: BoardIndex, id: &[u8]) -> SlotIndex {
+        match self.slots.find_slot(board, id, SlotClass::Hidden) {
+            Some((class, rank)) => self.slots.get_slot_at(board, class, rank),
+            None => self.add_slot(board, id),
+        }
+    }
+
+    /// Adds a slot that `board` is not known to have.
+    #[inline]
+    pub fn add_slot(&mut self, board: BoardIndex, id: &[u8]) -> SlotIndex {
+        self.slots.add_slot(board, id, self.is_in_dictionary(board).then_some(0))
+    }
+
+    /// Notes, on an encoder, that the item of `slot` has left its board.
+    #[inline]
+    pub fn record_departure(&mut self, slot: SlotIndex) {
+        self.departures.insert(xxh3_64(self.slots.get_id(slot)), self.slots.get(slot).board);
+    }
+
+    /// On an encoder, the board and the rank of a hidden slot of the item `id`.
+    pub fn find_departure(&self, id: &[u8]) -> Option<(BoardIndex, usize)> {
+        let board = *self.departures.get(&xxh3_64(id))?;
+        let (class, rank) = self.slots.find_slot(board, id, SlotClass::Hidden)?;
+        (class == SlotClass::Hidden && is_on!("donors")).then_some((board, rank))
+    }
+
+    /// Trains the value models on at most `max_length` bytes of slots whose fields the encoder knows to be the
+    /// receiver's. A decoder ignores `max_length`.
+    pub fn code_priming<C: Coder>(&mut self, coder: &mut C, max_length: usize) -> Result<(), DecodeError> {
+        let Some(dictionary) = &self.dictionary else { return Ok(()) };
+        coder.set_column(Column::Priming);
+        let (mut gaps, mut is_used) = (NumberModel::default(), [BitModel::default(); 2]);
+        let mut boards = self.boards.scope();
+        let (mut length, mut credit) = (0, max_length / INITIAL_PRIMING_DIVISOR);
+        loop {
+            let has_room = C::IS_ENCODER
+                && length < credit.min(max_length)
+                && self.values.get_memory_usage() < MAX_PRIMED_MEMORY;
+            let next = boards.iter().position(|&board| has_room && dictionary.is_mostly_unchanged(board));
+            let Some(gap) = gaps.code_count(coder, next.map_or(0, |index| index + 1)).checked_sub(1) else {
+                return Ok(());
+            };
+            let skipped =
+                boards.split_off(..=gap).ok_or(DecodeError("a primed board is outside the scope"))?;
+            for (slot, tallies, is_unchanged) in dictionary.get_slots(skipped[gap]) {
+                let memory_usage = self.values.get_memory_usage();
+                if memory_usage > MAX_PRIMED_MEMORY * 2 {
+                    break;
+                }
+                let is_chosen =
+                    is_unchanged && length < credit.min(max_length) && memory_usage < MAX_PRIMED_MEMORY;
+                if tallies.supply_balance == 0
+                    && is_used[usize::from(tallies.slice_count > 1)].code(coder, is_chosen)
+                {
+                    let token_count = self.values.count_tokens();
+                    for field in slot.parse().content.fields {
+                        let name = self.values.observe_name(field.name);
+                        self.values.observe_value(name, field.value);
+                    }
+                    length += slot.as_bytes().len();
+                    credit += (self.values.count_tokens() - token_count) * PRIMING_CREDIT_PER_TOKEN;
+                }
+            }
+        }
+    }
+
+    /// An estimate of the bytes allocated for slots, other than from the dictionary. It is the same on both sides.
+    pub fn get_slot_memory_usage(&self) -> usize {
+        self.slots.get_memory_usage() - self.loaded_memory
+    }
+
+    /// Forgets every slot, and so the dictionary.
+    pub fn clear_slots(&mut self) {
+        (self.slots, self.dictionary, self.departures, self.loaded_memory) = Default::default();
+    }
+}

@@ -1,0 +1,254 @@
+//! An entry's slices in coding order: taken apart by an encoder, and put together by a decoder.
+
+use std::ops::Range;
+
+use super::limits::{MAX_ELEMENT_COUNT, MAX_MODELLED_LENGTH, check_length};
+use super::shapes::{Kind, write_signature_key};
+use crate::items::limits::MAX_ID_LENGTH;
+use crate::items::{Effect, SliceOperation, parse_slice};
+use crate::varint::{write_prefixed, write_varint};
+use crate::{BoardId, DecodeError, Dot, EntryRef};
+
+/// An operation of the entry being encoded.
+pub struct SourceOperation<'a> {
+    /// The board of its slice.
+    pub board: BoardId,
+    /// The operation.
+    pub operation: SliceOperation<'a>,
+    /// The operation that implies it: the source half of its move, or the first copy of its repair.
+    pub implied_by: Option<usize>,
+    key: Range<usize>,
+}
+
+/// A slice that is empty or has an operation that no other implies.
+pub struct SourceSlice {
+    /// Its board.
+    pub board: BoardId,
+    /// Those operations, as a range of [`SourceEntry::order`].
+    pub operations: Range<usize>,
+    key: Range<usize>,
+}
+
+/// The entry being encoded. A decoder has an empty one.
+#[derive(Default)]
+pub struct SourceEntry<'a> {
+    /// Ascending by board and item.
+    pub operations: Vec<SourceOperation<'a>>,
+    /// Indices of operations: for each slice, ascending by signature and item.
+    pub order: Vec<usize>,
+    /// Ascending by shape.
+    pub slices: Vec<SourceSlice>,
+    /// The key of the entry's shape.
+    pub key: Vec<u8>,
+    buffer: Vec<u8>,
+}
+
+impl<'a> SourceEntry<'a> {
+    /// Takes `entry` apart. Returns false if the models cannot reproduce its bytes.
+    pub fn parse(&mut self, entry: EntryRef<'a>) -> bool {
+        let is_modelled = entry.body.len() <= MAX_MODELLED_LENGTH && self.read_operations(entry);
+        if is_modelled {
+            self.find_implied_operations();
+            self.sort_by_shape();
+        }
+        is_modelled
+    }
+
+    /// The operation on `board` that the one at `index` implies.
+    #[inline]
+    pub fn find_implied(&self, index: usize, board: BoardId) -> Option<&SliceOperation<'a>> {
+        let implied =
+            &self.operations[self.find_operation(board, self.operations.get(index)?.operation.item)?];
+        (implied.implied_by == Some(index)).then_some(&implied.operation)
+    }
+
+    fn read_operations(&mut self, entry: EntryRef<'a>) -> bool {
+        self.operations.clear();
+        self.slices.clear();
+        self.key.clear();
+        // Everything but the operations. Only a canonical varint has the length of its canonical form.
+        let (framing, mut length, mut element_count) = (&mut self.key, 0, 0);
+        write_dependencies(
+            framing,
+            entry.is_whole().then(|| (entry.dependencies().count(), entry.dependencies())),
+        );
+        if !entry.body.starts_with(framing) {
+            return false;
+        }
+        for (board, slice) in entry.slices() {
+            let start = self.operations.len();
+            self.buffer.clear();
+            for operation in parse_slice(slice) {
+                let follows = |previous: &SourceOperation<'_>| previous.operation.item < operation.item;
+                if !self.operations[start..].last().is_none_or(follows)
+                    || operation.item.len() > MAX_ID_LENGTH
+                {
+                    return false;
+                }
+                element_count += count_elements(&operation.effect);
+                operation.write(&mut self.buffer);
+                self.operations.push(SourceOperation { board, operation, implied_by: None, key: 0..0 });
+            }
+            if self.buffer != slice {
+                return false;
+            }
+            write_varint(framing, slice.len() as u64);
+            length += size_of::<BoardId>() + slice.len();
+            self.slices.push(SourceSlice { board, operations: start..self.operations.len(), key: 0..0 });
+        }
+        framing.len() + length == entry.body.len()
+            && self.slices.is_sorted_by(|a, b| a.board < b.board)
+            && element_count + self.slices.len() <= MAX_ELEMENT_COUNT
+    }
+
+    fn find_implied_operations(&mut self) {
+        for index in 0..self.operations.len() {
+            let SourceOperation { operation, implied_by: None, .. } = &self.operations[index] else {
+                continue;
+            };
+            let is_free = |&other: &usize| self.operations[other].implied_by.is_none();
+            let find_free = |board| self.find_operation(board, operation.item).filter(is_free);
+            let implied: smallvec::SmallVec<[usize; 4]> = match &operation.effect {
+                Effect::MoveOut { to } => {
+                    let is_move_in = |&other: &usize| {
+                        matches!(self.operations[other].operation.effect, Effect::MoveIn { .. })
+                    };
+                    find_free(*to).filter(is_move_in).filter(|_| is_on!("pairs")).into_iter().collect()
+                }
+                Effect::Repair { locations, .. } if locations.is_sorted_by(|a, b| a.board < b.board) => {
+                    let is_copy =
+                        |&other: &usize| other > index && self.operations[other].operation == *operation;
+                    locations
+                        .iter()
+                        .filter_map(|location| find_free(location.board?).filter(is_copy))
+                        .collect()
+                }
+                _ => continue,
+            };
+            implied.into_iter().for_each(|other| self.operations[other].implied_by = Some(index));
+        }
+    }
+
+    fn sort_by_shape(&mut self) {
+        let Self { operations, order, slices, key, buffer } = self;
+        order.clear();
+        buffer.clear();
+        slices.retain_mut(|slice| {
+            let start = order.len();
+            key.clear();
+            for index in slice.operations.clone() {
+                let source = &mut operations[index];
+                if source.implied_by.is_none() {
+                    let key_start = key.len();
+                    write_operation_key(key, &source.operation.effect);
+                    source.key = key_start..key.len();
+                    order.push(index);
+                }
+            }
+            order[start..].sort_by_key(|&index| &key[operations[index].key.clone()]);
+            let key_start = buffer.len();
+            order[start..]
+                .iter()
+                .for_each(|&index| write_prefixed(buffer, &key[operations[index].key.clone()]));
+            let is_listed = order.len() > start || slice.operations.is_empty();
+            (slice.operations, slice.key) = (start..order.len(), key_start..buffer.len());
+            is_listed
+        });
+        slices.sort_by_key(|slice| &buffer[slice.key.clone()]);
+        key.clear();
+        slices.iter().for_each(|slice| write_prefixed(key, &buffer[slice.key.clone()]));
+    }
+
+    #[inline]
+    fn find_operation(&self, board: BoardId, item: &[u8]) -> Option<usize> {
+        self.operations
+            .binary_search_by_key(&(board, item), |source| (source.board, source.operation.item))
+            .ok()
+    }
+}
+
+fn count_elements(effect: &Effect<'_>) -> usize {
+    1 + match effect {
+        Effect::Create { fields, counters: amounts } | Effect::Update { fields, deltas: amounts } => {
+            fields.len() + amounts.len()
+        }
+        Effect::MoveIn { fields, .. } => fields.len(),
+        Effect::Repair { fields, locations, .. } => fields.len() + locations.len(),
+        Effect::MoveOut { .. } | Effect::Delete { .. } => 0,
+    }
+}
+
+#[inline]
+fn write_operation_key(key: &mut Vec<u8>, effect: &Effect<'_>) {
+    let (kind, fields, amounts) = match effect {
+        Effect::Create { fields, counters } => (Kind::Create, &fields[..], &counters[..]),
+        Effect::Update { fields, deltas } => (Kind::Update, &fields[..], &deltas[..]),
+        Effect::MoveOut { .. } => (Kind::MoveOut, &[][..], &[][..]),
+        Effect::MoveIn { .. } => (Kind::MoveIn, &[][..], &[][..]),
+        Effect::Delete { is_supply: false } => (Kind::DeleteTask, &[][..], &[][..]),
+        Effect::Delete { is_supply: true } => (Kind::DeleteSupply, &[][..], &[][..]),
+        Effect::Repair { .. } => (Kind::Repair, &[][..], &[][..]),
+    };
+    write_signature_key(
+        key,
+        kind,
+        fields.iter().map(|field| field.name),
+        amounts.iter().map(|amount| amount.name),
+    );
+}
+
+/// The slices of the entry being decoded, in any order.
+#[derive(Default)]
+pub struct EntryBuilder {
+    /// A board, an item id and an encoded operation, both in `bytes`. An empty slice has an empty part.
+    parts: Vec<(BoardId, Range<usize>, Range<usize>)>,
+    bytes: Vec<u8>,
+    operation_length: usize,
+}
+
+impl EntryBuilder {
+    /// Gives `board` a slice even if it gets no operation.
+    pub fn add_board(&mut self, board: BoardId) {
+        self.parts.push((board, 0..0, 0..0));
+    }
+
+    /// Adds `operation` to the slice on `board`.
+    #[inline]
+    pub fn add_operation(
+        &mut self,
+        board: BoardId,
+        operation: &SliceOperation<'_>,
+    ) -> Result<(), DecodeError> {
+        let id_start = self.bytes.len();
+        self.bytes.extend_from_slice(operation.item);
+        let start = self.bytes.len();
+        operation.write(&mut self.bytes);
+        self.parts.push((board, id_start..start, start..self.bytes.len()));
+        self.operation_length += self.bytes.len() - start;
+        check_length(self.operation_length)
+    }
+
+    /// Appends the body to `output`, and starts the next entry.
+    pub fn write_body(&mut self, dependencies: Option<&[Dot]>, output: &mut Vec<u8>) {
+        let bytes = &self.bytes;
+        self.parts.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| bytes[a.1.clone()].cmp(&bytes[b.1.clone()])));
+        write_dependencies(output, dependencies.map(|dots| (dots.len(), dots.iter().copied())));
+        for parts in self.parts.chunk_by(|a, b| a.0 == b.0) {
+            output.extend_from_slice(&parts[0].0.0.to_le_bytes());
+            write_varint(output, parts.iter().map(|part| part.2.len() as u64).sum());
+            parts.iter().for_each(|part| output.extend_from_slice(&bytes[part.2.clone()]));
+        }
+        self.parts.clear();
+        self.bytes.clear();
+        self.operation_length = 0;
+    }
+}
+
+/// Writes the start of a body as [`Entry::new`](crate::Entry::new) does, but into a buffer that is reused.
+fn write_dependencies(body: &mut Vec<u8>, dependencies: Option<(usize, impl Iterator<Item = Dot>)>) {
+    write_varint(body, dependencies.as_ref().map_or(0, |(count, _)| *count as u64 + 1));
+    for dot in dependencies.into_iter().flat_map(|(_, dots)| dots) {
+        body.extend_from_slice(&dot.writer.0.to_le_bytes());
+        write_varint(body, dot.sequence.into());
+    }
+}

@@ -1,0 +1,38 @@
+//! The bounds on what the models code. An encoder sends larger entries and slots as raw bytes, so a decoder can
+//! refuse anything beyond these.
+
+use crate::DecodeError;
+
+/// The longest modelled entry body or slot, and so the longest string or list of fields.
+pub const MAX_MODELLED_LENGTH: usize = 1 << 20;
+
+/// The most slices, operations, names and location keys in one modelled entry or slot, together.
+pub const MAX_ELEMENT_COUNT: usize = 1 << 14;
+
+/// A frame or a piece ends once it holds this many bytes of bodies or slots, each counted with
+/// [`ELEMENT_OVERHEAD`] more.
+pub const MAX_FRAME_CONTENT: usize = 4 << 20;
+pub const ELEMENT_OVERHEAD: usize = 64;
+
+/// The most estimated memory for each group of models. Between two entries or slots, both sides replace a group
+/// that exceeds it.
+pub const MAX_MODEL_MEMORY: usize = 8 << 20;
+pub const MAX_MODEL_MEMORY_WITH_DICTIONARY: usize = 32 << 20;
+
+/// No entry within the other limits takes the models of values and names beyond this.
+pub const MAX_PEAK_MEMORY: usize = 192 << 20;
+
+/// The error of [`check_length`].
+pub const TOO_LONG: DecodeError = DecodeError("a string or an entry exceeds MAX_MODELLED_LENGTH");
+
+/// Fails if `length` exceeds [`MAX_MODELLED_LENGTH`].
+#[inline]
+pub fn check_length(length: usize) -> Result<(), DecodeError> {
+    if length > MAX_MODELLED_LENGTH { Err(TOO_LONG) } else { Ok(()) }
+}
+
+/// Fails if `count` exceeds [`MAX_ELEMENT_COUNT`].
+#[inline]
+pub fn check_count(count: usize) -> Result<usize, DecodeError> {
+    if count > MAX_ELEMENT_COUNT { Err(DecodeError("a list exceeds MAX_ELEMENT_COUNT")) } else { Ok(count) }
+}

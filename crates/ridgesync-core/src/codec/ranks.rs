@@ -1,0 +1,128 @@
+//! An item as its rank in a board's list of tasks, supplies or other slots.
+//!
+//! Four predictions are mixed, with shares learned by online expectation maximization: every rank alike, the
+//! ranks that were chosen on all boards, each slot's own number of slices, and the slot chosen last.
+
+use std::hint::select_unpredictable;
+
+use super::range_coder::Coder;
+
+/// The number of ranks with their own counts.
+const COUNTED_RANK_COUNT: usize = 128;
+const MAX_RANK_TOTAL: u32 = 1 << 22;
+const MIN_HEAT_SHARE: f64 = 0.08;
+/// The model learns from its first ranks, and then from one in [`LEARNING_INTERVAL`].
+const INITIAL_SAMPLE_COUNT: u64 = 4096;
+const LEARNING_INTERVAL: u64 = 5;
+const TOTAL_MASS: f64 = (1u64 << 52) as f64;
+const PART_COUNT: f64 = (1 << 24) as f64;
+
+/// The slots that a rank is chosen from.
+pub struct Candidates<'a> {
+    /// How often each slot was used, at least 1.
+    pub heats: &'a [u16],
+    /// The sum of `heats`.
+    pub total_heat: u64,
+    /// The rank that was chosen last.
+    pub last_rank: usize,
+}
+
+/// Ranks in one kind of list.
+pub struct RankModel {
+    /// The sum of the counts below each rank.
+    starts: [u32; COUNTED_RANK_COUNT + 1],
+    shares: [f64; 4],
+    sample_count: u64,
+}
+
+impl RankModel {
+    /// Starts with equal shares.
+    pub fn new() -> Self {
+        Self {
+            starts: std::array::from_fn(|rank| rank as u32),
+            shares: [0.3, 0.3, 0.3, 0.1],
+            sample_count: 0,
+        }
+    }
+
+    /// Codes `rank`, the lowest of `draw_count` ranks that are all at least `min_rank`. `min_rank` must be
+    /// below the number of candidates. Coding the lowest first spends nothing on the order of the draws.
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        rank: usize,
+        candidates: &Candidates<'_>,
+        min_rank: usize,
+        draw_count: usize,
+    ) -> usize {
+        let &Candidates { heats, total_heat, last_rank } = candidates;
+        let count = heats.len();
+        let get_start = |rank: usize| self.starts[rank.min(COUNTED_RANK_COUNT)];
+        let totals = [count as f64, get_start(count).into(), total_heat as f64, 1.0];
+        let scales: [f64; 4] = std::array::from_fn(|index| self.shares[index] / totals[index]);
+        // Summing heats is linear in the length of the list, so it is done only where they predict.
+        let heat_scale = if self.shares[2] < MIN_HEAT_SHARE || !is_on!("heat") { 0.0 } else { scales[2] };
+        let sum_heats = |start: usize, end: usize| match heat_scale == 0.0 {
+            true => 0,
+            false => heats[start..end].iter().map(|&heat| u64::from(heat)).sum::<u64>(),
+        };
+        let [uniform_scale, rank_scale, heat_scale, last_scale] =
+            [scales[0], if is_on!("rankcounts") { scales[1] } else { 0.0 }, heat_scale, scales[3]]
+                .map(|scale| (scale * TOTAL_MASS) as i64 as u64);
+        // The mass below `rank`, given the sum of the heats below it.
+        let get_mass = |rank: usize, heat_below: u64| {
+            uniform_scale * rank as u64
+                + rank_scale * u64::from(get_start(rank))
+                + heat_scale * heat_below
+                + last_scale * u64::from(last_rank < rank)
+        };
+        let (mut low, mut heat_below) = (min_rank, sum_heats(0, min_rank));
+        let total_mass = get_mass(count, total_heat);
+        let inverse_tail = 1.0 / (total_mass - get_mass(low, heat_below)) as i64 as f64;
+        let get_part = |rank: usize, heat_below: u64| {
+            let survival = ((total_mass - get_mass(rank, heat_below)) as i64 as f64 * inverse_tail).min(1.0);
+            let mut all_survive = survival;
+            for _ in 1..if is_on!("sorted") { draw_count.min(16) } else { 1 } {
+                all_survive *= survival;
+            }
+            ((1.0 - all_survive) * PART_COUNT) as u32 + (rank - min_rank) as u32
+        };
+        let part = coder.divide_interval(PART_COUNT as u32 + (count - min_rank) as u32);
+        if C::IS_ENCODER {
+            (low, heat_below) = (rank, heat_below + sum_heats(low, rank));
+        } else {
+            let mut length = count - low;
+            while length > 1 {
+                let middle = low + length / 2;
+                let middle_heat = heat_below + sum_heats(low, middle);
+                let is_above = get_part(middle, middle_heat) <= part;
+                low = select_unpredictable(is_above, middle, low);
+                heat_below = select_unpredictable(is_above, middle_heat, heat_below);
+                length -= length / 2;
+            }
+        }
+        let start = get_part(low, heat_below);
+        coder.select_parts(start, get_part(low + 1, heat_below + u64::from(heats[low])) - start);
+
+        self.sample_count += 1;
+        if self.sample_count < INITIAL_SAMPLE_COUNT || self.sample_count.is_multiple_of(LEARNING_INTERVAL) {
+            let counts =
+                [1, get_start(low + 1) - get_start(low), heats[low].into(), (low == last_rank).into()];
+            self.learn(low, std::array::from_fn(|index| scales[index] * f64::from(counts[index])));
+        }
+        low
+    }
+
+    /// `masses` are what each prediction gave to `rank`.
+    fn learn(&mut self, rank: usize, masses: [f64; 4]) {
+        let rate = 1.0 / (16 + self.sample_count.min(2000) / 20) as f64;
+        let scale = rate / masses.iter().sum::<f64>();
+        for (share, mass) in self.shares.iter_mut().zip(masses) {
+            *share = (*share * (1.0 - rate) + mass * scale).max(0.002);
+        }
+        self.starts[(rank + 1).min(COUNTED_RANK_COUNT + 1)..].iter_mut().for_each(|start| *start += 1);
+        if self.starts[COUNTED_RANK_COUNT] > MAX_RANK_TOTAL {
+            self.starts.iter_mut().zip(0..).for_each(|(start, rank)| *start = *start / 2 + rank);
+        }
+    }
+}

@@ -1,0 +1,344 @@
+//! What both sides know about the slots of each board: from the dictionary, and from the stream so far.
+
+use smallvec::SmallVec;
+
+use super::boards::BoardIndex;
+use super::range_coder::Coder;
+use super::ranks::{Candidates, RankModel};
+use super::values::{NameSymbol, ValueSymbol};
+use crate::items::Tallies;
+use crate::{DecodeError, Stamp};
+
+/// The index of a slot in the order of first appearance.
+pub type SlotIndex = u32;
+
+/// The list of a board that a slot is in. It only has to be the same on both sides, not to be right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum SlotClass {
+    /// A shown task.
+    Task,
+    /// A shown supply.
+    Supply,
+    /// An item that was moved away or deleted.
+    Hidden,
+}
+
+impl SlotClass {
+    /// Every class, by its number.
+    pub const ALL: [Self; 3] = [Self::Task, Self::Supply, Self::Hidden];
+
+    /// The class of a slot with `tallies`.
+    pub fn from_tallies(tallies: Tallies) -> Self {
+        match (tallies.supply_balance > 0, tallies.task_balance > 0) {
+            (true, _) => Self::Supply,
+            (false, true) => Self::Task,
+            (false, false) => Self::Hidden,
+        }
+    }
+}
+
+/// A field whose name and value the [`ValueModel`](super::values::ValueModel) has.
+#[derive(Clone, Copy, Default)]
+pub struct KnownField {
+    /// The name.
+    pub name: NameSymbol,
+    /// The value.
+    pub value: ValueSymbol,
+    /// The stamp of the write.
+    pub stamp: Stamp,
+}
+
+/// A list of fields.
+pub type KnownFields = SmallVec<[KnownField; 6]>;
+
+/// One slot.
+pub struct SlotRecord {
+    id_start: u32,
+    id_length: u16,
+    /// The board that has the slot.
+    pub board: BoardIndex,
+    /// `None` until [`SlotTable::set_class`].
+    pub class: Option<SlotClass>,
+    /// The number of slices applied, if known.
+    pub slice_count: Option<u32>,
+    /// See [`SlotRecord::get_created`]. 0 if unknown.
+    pub created: Stamp,
+    /// The fields that the stream has written or carried: a range of `SlotTable::fields`.
+    field_start: u32,
+    field_count: u16,
+}
+
+impl SlotRecord {
+    /// The stamp of the item's create, if the stream has carried it, and with it all fields.
+    #[inline]
+    pub fn get_created(&self) -> Option<Stamp> {
+        Some(self.created).filter(|created| created.0 != 0)
+    }
+}
+
+/// What [`SlotTable::get_memory_usage`] counts for an open board.
+pub const BOARD_MEMORY: usize = 400;
+
+/// Slots with more fields keep only the first ones.
+const MAX_KNOWN_FIELD_COUNT: usize = 256;
+
+/// The slots of one class on one board, ascending by id.
+#[derive(Default)]
+struct SlotList {
+    /// Each slot with the sort key of its id.
+    slots: Vec<(u64, SlotIndex)>,
+    heats: Vec<u16>,
+    total_heat: u64,
+    last_rank: usize,
+}
+
+/// The slots of all boards.
+#[derive(Default)]
+pub struct SlotTable {
+    ids: Vec<u8>,
+    records: Vec<SlotRecord>,
+    fields: Vec<KnownField>,
+    /// For each board, 1 + its index in `lists`, or 0 if it is not open.
+    list_indices: Vec<u32>,
+    lists: Vec<[SlotList; 3]>,
+    rank_models: [Option<Box<RankModel>>; 3],
+}
+
+impl SlotTable {
+    /// Gives `board` empty lists, and returns true, unless it has lists.
+    #[inline]
+    pub fn open_board(&mut self, board: BoardIndex) -> bool {
+        self.list_indices.resize(self.list_indices.len().max(board as usize + 1), 0);
+        let is_new = self.list_indices[board as usize] == 0;
+        if is_new {
+            self.lists.push(Default::default());
+            self.list_indices[board as usize] = self.lists.len() as u32;
+        }
+        is_new
+    }
+
+    /// Adds a slot of the dictionary to `board`, in ascending order of `id`.
+    #[inline]
+    pub fn append_slot(&mut self, board: BoardIndex, id: &[u8], tallies: Tallies) {
+        let slot = self.add_slot(board, id, Some(tallies.slice_count as u32));
+        let class = SlotClass::from_tallies(tallies);
+        self.records[slot as usize].class = Some(class);
+        let list = self.get_list_mut(board, class);
+        list.insert(list.slots.len(), (get_sort_key(id), slot), tallies.slice_count.clamp(1, 1 << 12) as u16);
+    }
+
+    /// Adds a slot that is in no list yet. `id` is at most `MAX_ID_LENGTH` long.
+    #[inline]
+    pub fn add_slot(&mut self, board: BoardIndex, id: &[u8], slice_count: Option<u32>) -> SlotIndex {
+        let (id_start, id_length) = (self.ids.len() as u32, id.len() as u16);
+        self.ids.extend_from_slice(id);
+        let (class, created, field_start, field_count) = Default::default();
+        self.records.push(SlotRecord {
+            id_start,
+            id_length,
+            board,
+            class,
+            slice_count,
+            created,
+            field_start,
+            field_count,
+        });
+        self.records.len() as u32 - 1
+    }
+
+    /// The record of `slot`.
+    #[inline]
+    pub fn get(&self, slot: SlotIndex) -> &SlotRecord {
+        &self.records[slot as usize]
+    }
+
+    /// The record of `slot`, to change.
+    #[inline]
+    pub fn get_mut(&mut self, slot: SlotIndex) -> &mut SlotRecord {
+        &mut self.records[slot as usize]
+    }
+
+    /// The item id of `slot`.
+    #[inline]
+    pub fn get_id(&self, slot: SlotIndex) -> &[u8] {
+        let record = self.get(slot);
+        &self.ids[record.id_start as usize..][..record.id_length.into()]
+    }
+
+    /// The number of slots of `class` on the open `board`.
+    #[inline]
+    pub fn count_slots(&self, board: BoardIndex, class: SlotClass) -> usize {
+        self.get_list(board, class).slots.len()
+    }
+
+    /// The slot at `rank` among those of `class` on the open `board`.
+    #[inline]
+    pub fn get_slot_at(&self, board: BoardIndex, class: SlotClass, rank: usize) -> SlotIndex {
+        self.get_list(board, class).slots[rank].1
+    }
+
+    /// The class and the rank of `id` on the open `board`. The search starts with `likely_class`.
+    #[inline]
+    pub fn find_slot(
+        &self,
+        board: BoardIndex,
+        id: &[u8],
+        likely_class: SlotClass,
+    ) -> Option<(SlotClass, usize)> {
+        let others = SlotClass::ALL.into_iter().filter(|&class| class != likely_class);
+        std::iter::once(likely_class)
+            .chain(others)
+            .find_map(|class| Some((class, self.find_rank(board, class, id).ok()?)))
+    }
+
+    /// Codes the slot at `rank` in a list of the open `board`, as [`RankModel::code`] does. Also returns the rank.
+    #[inline]
+    pub fn code_rank<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (board, class): (BoardIndex, SlotClass),
+        rank: usize,
+        min_rank: usize,
+        draw_count: usize,
+    ) -> Result<(SlotIndex, usize), DecodeError> {
+        let list = &mut self.lists[self.list_indices[board as usize] as usize - 1][class as usize];
+        if min_rank >= list.slots.len() {
+            return Err(DecodeError("a rank exceeds the slots of its board"));
+        }
+        let candidates =
+            Candidates { heats: &list.heats, total_heat: list.total_heat, last_rank: list.last_rank };
+        let model = self.rank_models[class as usize].get_or_insert_with(|| Box::new(RankModel::new()));
+        let rank = model.code(coder, rank, &candidates, min_rank, draw_count);
+        if list.heats[rank] == u16::MAX {
+            list.heats.iter_mut().for_each(|heat| *heat = heat.div_ceil(2));
+            list.total_heat = list.heats.iter().map(|&heat| u64::from(heat)).sum();
+        }
+        list.heats[rank] += 1;
+        (list.total_heat, list.last_rank) = (list.total_heat + 1, rank);
+        Ok((list.slots[rank].1, rank))
+    }
+
+    /// Counts one more slice on `slot`.
+    #[inline]
+    pub fn count_slice(&mut self, slot: SlotIndex) {
+        let count = &mut self.get_mut(slot).slice_count;
+        *count = count.map(|count| count.wrapping_add(1));
+    }
+
+    /// Moves `slot` to the list of `class`.
+    #[inline]
+    pub fn set_class(&mut self, slot: SlotIndex, class: SlotClass) -> Result<(), DecodeError> {
+        let &SlotRecord { board, class: old_class, .. } = self.get(slot);
+        if old_class == Some(class) {
+            return Ok(());
+        }
+        let duplicate = DecodeError("a board has two slots with one id");
+        if let Some(old_class) = old_class {
+            let list = self.get_list(board, old_class);
+            let rank = match list.slots.get(list.last_rank) {
+                Some(&(_, last)) if last == slot => list.last_rank,
+                _ => self.find_rank(board, old_class, self.get_id(slot)).map_err(|_| duplicate.clone())?,
+            };
+            self.get_list_mut(board, old_class).remove(rank);
+        }
+        let rank = self.find_rank(board, class, self.get_id(slot)).err().ok_or(duplicate)?;
+        let key = get_sort_key(self.get_id(slot));
+        self.get_list_mut(board, class).insert(rank, (key, slot), 1);
+        self.get_mut(slot).class = Some(class);
+        Ok(())
+    }
+
+    /// The fields that the stream has written to `slot` or carried from it, in no order.
+    #[inline]
+    pub fn get_fields(&self, slot: SlotIndex) -> &[KnownField] {
+        let record = self.get(slot);
+        &self.fields[record.field_start as usize..][..record.field_count.into()]
+    }
+
+    /// Merges `fields`, whose names are distinct, into the known fields of `slot`. The later stamp wins.
+    #[inline]
+    pub fn merge_fields(&mut self, slot: SlotIndex, fields: &[KnownField]) {
+        let record = &mut self.records[slot as usize];
+        let old_count = usize::from(record.field_count);
+        for &field in fields {
+            let (start, count) = (record.field_start as usize, usize::from(record.field_count));
+            if let Some(known) =
+                self.fields[start..][..old_count].iter_mut().find(|known| known.name == field.name)
+            {
+                *known = if field.stamp >= known.stamp { field } else { *known };
+            } else if count < MAX_KNOWN_FIELD_COUNT {
+                if start + count != self.fields.len() {
+                    record.field_start = self.fields.len() as u32;
+                    self.fields.extend_from_within(start..start + count);
+                }
+                self.fields.push(field);
+                record.field_count += 1;
+            }
+        }
+    }
+
+    /// Forgets the fields of every slot.
+    pub fn clear_fields(&mut self) {
+        self.fields = Vec::new();
+        for record in &mut self.records {
+            (record.created, record.field_start, record.field_count) = Default::default();
+        }
+    }
+
+    /// The bytes that [`SlotTable::clear_fields`] would free.
+    pub fn get_field_memory_usage(&self) -> usize {
+        self.fields.len() * size_of::<KnownField>()
+    }
+
+    /// An estimate of the bytes allocated, other than for fields.
+    pub fn get_memory_usage(&self) -> usize {
+        self.ids.len() + self.records.len() * 80 + self.lists.len() * BOARD_MEMORY
+    }
+
+    #[inline]
+    fn find_rank(&self, board: BoardIndex, class: SlotClass, id: &[u8]) -> Result<usize, usize> {
+        let (slots, key) = (&self.get_list(board, class).slots, get_sort_key(id));
+        let start = slots.partition_point(|&(other, _)| other < key);
+        let tie_count = match slots.get(start + 1) {
+            Some(&(other, _)) if other == key => slots[start..].partition_point(|&(other, _)| other == key),
+            _ => usize::from(slots.get(start).is_some_and(|&(other, _)| other == key)),
+        };
+        let result = slots[start..start + tie_count].binary_search_by(|&(_, slot)| self.get_id(slot).cmp(id));
+        result.map(|index| start + index).map_err(|index| start + index)
+    }
+
+    #[inline]
+    fn get_list(&self, board: BoardIndex, class: SlotClass) -> &SlotList {
+        &self.lists[self.list_indices[board as usize] as usize - 1][class as usize]
+    }
+
+    #[inline]
+    fn get_list_mut(&mut self, board: BoardIndex, class: SlotClass) -> &mut SlotList {
+        &mut self.lists[self.list_indices[board as usize] as usize - 1][class as usize]
+    }
+}
+
+impl SlotList {
+    #[inline]
+    fn insert(&mut self, rank: usize, slot: (u64, SlotIndex), heat: u16) {
+        self.slots.insert(rank, slot);
+        self.heats.insert(rank, heat);
+        self.total_heat += u64::from(heat);
+        self.last_rank = rank;
+    }
+
+    fn remove(&mut self, rank: usize) {
+        self.slots.remove(rank);
+        self.total_heat -= u64::from(self.heats.remove(rank));
+        self.last_rank = usize::MAX;
+    }
+}
+
+/// The first 8 bytes of `id`, padded with zeros. Ids with different keys compare as their keys do.
+#[inline]
+fn get_sort_key(id: &[u8]) -> u64 {
+    match id.first_chunk() {
+        Some(bytes) => u64::from_be_bytes(*bytes),
+        None => id.iter().zip((0..8).rev()).map(|(&byte, index)| u64::from(byte) << (index * 8)).sum(),
+    }
+}

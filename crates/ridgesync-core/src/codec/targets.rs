@@ -1,0 +1,176 @@
+//! Which slot each operation is on: by rank if both sides know the slot, and otherwise by item id.
+
+use smallvec::SmallVec;
+
+use super::boards::{BoardIndex, BoardRole};
+use super::columns::Column;
+use super::entries::EntryContext;
+use super::item_ids::ItemIdModel;
+use super::knowledge::Knowledge;
+use super::limits::check_length;
+use super::numbers::{BitModel, get_width};
+use super::range_coder::Coder;
+use super::shapes::{Kind, Signature};
+use super::slots::{SlotClass, SlotIndex};
+use crate::{BoardId, DecodeError};
+
+/// An operation with its slot.
+#[derive(Clone, Copy, Default)]
+pub struct Target {
+    /// On an encoder, the index of the operation in the source entry.
+    pub source: usize,
+    /// The slot.
+    pub slot: SlotIndex,
+    /// A slot of the same item that was known before.
+    pub donor: Option<SlotIndex>,
+    /// The class and the rank, if the slot is known.
+    position: Option<(SlotClass, usize)>,
+}
+
+/// The targets of one run of operations.
+pub type Targets = SmallVec<[Target; 4]>;
+
+/// The models of targets.
+#[derive(Default)]
+pub struct TargetModel {
+    /// By kind, likely class and what is known of the board: is the slot unknown, is it of the likely class,
+    /// is it of the first other class.
+    classes: [[[[BitModel; 3]; 8]; 2]; Kind::ALL.len()],
+    has_donor: [BitModel; 2],
+    /// For creates, and for other operations.
+    ids: [ItemIdModel; 2],
+    last_created: Option<SlotIndex>,
+    last_created_by_group: Vec<Option<SlotIndex>>,
+    id: Vec<u8>,
+}
+
+impl TargetModel {
+    /// Codes the slots of `count` operations with one `signature` on the open `board`. An encoder passes their
+    /// indices as `sources`, ascending by item.
+    #[inline]
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (board, signature): (BoardIndex, &Signature),
+        (sources, count): (&[usize], usize),
+        context: &EntryContext<'_, '_>,
+        knowledge: &mut Knowledge,
+    ) -> Result<Targets, DecodeError> {
+        coder.set_column(Column::Ranks);
+        let is_supply = !signature.counters.is_empty() || signature.kind == Kind::DeleteSupply;
+        let [likely, first_other, second_other] = match signature.kind {
+            Kind::Create | Kind::MoveIn => [SlotClass::Hidden, SlotClass::Task, SlotClass::Supply],
+            _ if is_supply => [SlotClass::Supply, SlotClass::Hidden, SlotClass::Task],
+            _ => [SlotClass::Task, SlotClass::Hidden, SlotClass::Supply],
+        };
+        let get_item = |source: usize| {
+            context.source.operations.get(source).map_or(&[][..], |source| source.operation.item)
+        };
+        let find_target = |&source: &usize| Target {
+            source,
+            position: knowledge.slots.find_slot(board, get_item(source), likely),
+            ..Target::default()
+        };
+        let mut targets: Targets = sources.iter().map(find_target).collect();
+        targets.sort_by_key(|target| target.position);
+        targets.resize(count, Target::default());
+
+        let coverage = match knowledge.is_in_dictionary(board) {
+            true if likely != SlotClass::Hidden => 7,
+            _ => get_width(knowledge.slots.count_slots(board, likely) as u64, 6),
+        };
+        let [is_unknown, is_likely, is_first_other] =
+            &mut self.classes[signature.kind as usize][usize::from(is_supply)][coverage];
+        for target in &mut targets {
+            let (class, rank) = target.position.unwrap_or((likely, 0));
+            target.position = if is_unknown.code(coder, target.position.is_none()) {
+                None
+            } else if is_likely.code(coder, class == likely) {
+                Some((likely, rank))
+            } else if is_first_other.code(coder, class == first_other) {
+                Some((first_other, rank))
+            } else {
+                Some((second_other, rank))
+            };
+        }
+        let mut id_length = 0;
+        let get_class = |target: &Target| target.position.map(|(class, _)| class);
+        for run in targets.chunk_by_mut(|a, b| get_class(a) == get_class(b)) {
+            let (mut min_rank, run_length) = (0, run.len());
+            for (index, target) in run.iter_mut().enumerate() {
+                coder.check_input()?;
+                if let Some((class, rank)) = target.position {
+                    coder.set_column(Column::Ranks);
+                    let (slot, rank) = knowledge.slots.code_rank(
+                        coder,
+                        (board, class),
+                        rank,
+                        min_rank,
+                        run_length - index,
+                    )?;
+                    (target.slot, target.donor, min_rank) = (slot, Some(slot), rank + 1);
+                } else {
+                    coder.set_column(Column::NewIds);
+                    target.donor =
+                        self.code_id(coder, get_item(target.source), signature.kind, context, knowledge)?;
+                    id_length += self.id.len();
+                    check_length(id_length)?;
+                    target.slot = knowledge.add_slot(board, &self.id);
+                    if signature.kind == Kind::Create {
+                        self.last_created = Some(target.slot);
+                        self.last_created_by_group[context.group as usize] = self.last_created;
+                    }
+                }
+            }
+        }
+        Ok(targets)
+    }
+
+    /// An estimate of the bytes allocated.
+    pub fn get_memory_usage(&self) -> usize {
+        self.ids.iter().map(ItemIdModel::get_memory_usage).sum()
+    }
+
+    /// Codes `id` and leaves it in `self.id`. Returns the hidden slot on another board that it was taken from.
+    fn code_id<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        id: &[u8],
+        kind: Kind,
+        context: &EntryContext<'_, '_>,
+        knowledge: &mut Knowledge,
+    ) -> Result<Option<SlotIndex>, DecodeError> {
+        if matches!(kind, Kind::MoveIn | Kind::Repair) {
+            let departure = if C::IS_ENCODER { knowledge.find_departure(id) } else { None };
+            if self.has_donor[usize::from(kind == Kind::Repair)].code(coder, departure.is_some()) {
+                let board_id = departure.map_or(BoardId(0), |(board, _)| knowledge.boards.get_id(board));
+                let board = knowledge.boards.code(coder, board_id, context.group, BoardRole::Source)?;
+                knowledge.open_board::<C>(board);
+                let rank = departure.map_or(0, |(_, rank)| rank);
+                let (donor, _) = knowledge.slots.code_rank(coder, (board, SlotClass::Hidden), rank, 0, 1)?;
+                self.id.clear();
+                self.id.extend_from_slice(knowledge.slots.get_id(donor));
+                return Ok(Some(donor));
+            }
+        }
+        let group = context.group;
+        let predecessors = if kind == Kind::Create {
+            self.last_created_by_group.resize(self.last_created_by_group.len().max(group as usize + 1), None);
+            [self.last_created_by_group[group as usize], self.last_created]
+        } else {
+            [None; 2]
+        };
+        let predecessors = predecessors.map(|slot| slot.map_or(&[][..], |slot| knowledge.slots.get_id(slot)));
+        let hash_context = |_: &[u8], prefix_hash: u32| {
+            prefix_hash ^ if is_on!("idgroup") { group.wrapping_mul(0x9e37_79b1) } else { 0 }
+        };
+        self.ids[usize::from(kind != Kind::Create)].code(
+            coder,
+            id,
+            &predecessors,
+            hash_context,
+            &mut self.id,
+        )?;
+        Ok(None)
+    }
+}

@@ -1,0 +1,237 @@
+//! Random concurrent histories: a few devices edit, move, delete, re-create and repair a few items.
+
+use std::collections::BTreeMap;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
+use crate::items::{BoardMap, Operation, Value, build_repair, build_slices};
+use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
+
+const START_S: u64 = 1_800_000_000;
+const WORDS: [&str; 12] = ["a", "line", "Ridge", "C-12", "", " ", "é火", "0", "007", ", ", "\n", "hose"];
+
+/// The entries of a fleet, and some cuts that its devices had.
+pub struct History {
+    pub boards: Vec<BoardId>,
+    /// Whole, ascending by stamp and dot.
+    pub entries: Vec<Entry>,
+    pub cuts: Vec<DotSet>,
+    pub rng: ChaCha8Rng,
+}
+
+#[derive(Clone, Default)]
+struct Device {
+    cut: DotSet,
+    boards: BoardMap,
+    stamp: Stamp,
+}
+
+impl History {
+    pub fn generate(seed: u64, step_count: usize) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let create_board =
+            |index: u64| BoardId((index % 2) << 50 | 0x1234_5678 | index << 32 >> rng.random_range(0..33));
+        let mut boards: Vec<BoardId> = (1..6).map(create_board).collect();
+        boards.sort_unstable();
+        boards.dedup();
+        let mut history = Self { boards, entries: Vec::new(), cuts: vec![DotSet::new()], rng };
+        let mut devices =
+            vec![Device { boards: history.build_boards(&DotSet::new()), ..Device::default() }; 4];
+        let (sync_share, item_count) = (history.rng.random_range(0.05..0.5), history.rng.random_range(2..12));
+        for step in 0..step_count {
+            let index = history.rng.random_range(0..devices.len());
+            if history.rng.random_bool(sync_share) {
+                let peer = devices.choose(&mut history.rng).unwrap().clone();
+                let device = &mut devices[index];
+                history.apply_entries(&mut device.boards, &peer.cut.difference(&device.cut));
+                (device.cut, device.stamp) = (device.cut.union(&peer.cut), device.stamp.max(peer.stamp));
+            } else {
+                let writer = WriterId::new(DeviceId(index as u32 * 3), index as u32 ^ 0x9e37_79b9);
+                history.commit(&mut devices[index], writer, START_S + step as u64 / 3, item_count);
+            }
+            history.cuts.push(devices[index].cut.clone());
+        }
+        history
+    }
+
+    /// The state of every board at `cut`.
+    pub fn build_boards(&self, cut: &DotSet) -> BoardMap {
+        let mut boards: BoardMap =
+            self.boards.iter().map(|&board| (board, crate::items::BoardState::default())).collect();
+        self.apply_entries(&mut boards, cut);
+        boards
+    }
+
+    /// A random catch-up between two of the cuts.
+    pub fn draw_catch_up(&mut self) -> CatchUp {
+        let from = self.cuts.choose(&mut self.rng).unwrap().clone();
+        let sender_cut = from
+            .union(self.cuts.choose(&mut self.rng).unwrap())
+            .union(self.cuts.choose(&mut self.rng).unwrap());
+        let scope: Vec<BoardId> = self.boards.iter().copied().filter(|_| self.rng.random_bool(0.7)).collect();
+        let [unsent_share, whole_share] = [(); 2].map(|()| *[0.0, 0.0, 0.3].choose(&mut self.rng).unwrap());
+        let (mut sent, mut unsent) = (Vec::new(), Vec::new());
+        for entry in
+            self.entries.iter().filter(|entry| sender_cut.contains(entry.dot) && !from.contains(entry.dot))
+        {
+            let trimmed = entry.as_ref().trim(|board| scope.contains(&board));
+            let entry = if self.rng.random_bool(whole_share) { entry.clone() } else { trimmed };
+            if self.rng.random_bool(unsent_share) { &mut unsent } else { &mut sent }.push(entry);
+        }
+        let [receiver_boards, sender_boards] = [&from, &sender_cut].map(|cut| self.build_boards(cut));
+        CatchUp {
+            context: StreamContext { from, boards: scope },
+            receiver_boards,
+            sender_boards,
+            sent,
+            unsent,
+        }
+    }
+
+    fn apply_entries(&self, boards: &mut BoardMap, dots: &DotSet) {
+        self.entries
+            .iter()
+            .filter(|entry| dots.contains(entry.dot))
+            .for_each(|entry| apply_entry(boards, entry));
+    }
+
+    fn commit(&mut self, device: &mut Device, writer: WriterId, now_s: u64, item_count: usize) {
+        let stamp = Stamp::from_seconds(now_s).max(Stamp(device.stamp.0 + 1));
+        let list_due = |(&board, state): (&BoardId, &crate::items::BoardState)| {
+            state.due_items().map(|item| (board, item.to_owned())).collect::<Vec<_>>()
+        };
+        let due: Vec<_> = device.boards.iter().flat_map(list_due).collect();
+        let mut slices =
+            if self.rng.random_bool(0.3) { build_repair(&device.boards, &due) } else { Vec::new() };
+        if slices.is_empty() {
+            let mut operations = Vec::new();
+            for _ in 0..self.rng.random_range(1..16) {
+                operations.push(self.draw_operation(item_count));
+                match build_slices(&device.boards, &operations, stamp) {
+                    Ok(valid) => slices = valid,
+                    Err(_) => _ = operations.pop(),
+                }
+            }
+        }
+        let dot = Dot::new(writer, device.cut.get_prefix_length(writer) + 1);
+        let dependencies: Vec<Dot> = device.cut.last_dots().filter(|other| other.writer != writer).collect();
+        let entry = Entry::new(
+            dot,
+            stamp,
+            Some(&dependencies),
+            slices.iter().map(|(board, slice)| (*board, &slice[..])),
+        );
+        apply_entry(&mut device.boards, &entry);
+        (device.cut, device.stamp) = (device.cut.union(&DotSet::from_prefixes([dot])), stamp);
+        let index = self.entries.partition_point(|other| (other.stamp, other.dot) < (stamp, dot));
+        self.entries.insert(index, entry);
+    }
+
+    fn draw_operation(&mut self, item_count: usize) -> Operation {
+        let rng = &mut self.rng;
+        let [board, to] = [(); 2].map(|()| *self.boards.choose(rng).unwrap());
+        let number = rng.random_range(0..item_count);
+        let item = match number % 3 {
+            0 => format!("t{}", 95 + number),
+            1 => format!("item-with-a-long-prefix/{number}"),
+            _ => format!("{:08x}-ab4f-4e2d-9c1b-{number:012x}", number * 0x0765_4321),
+        };
+        let names = ["crew", "note", "status", ""];
+        let fields: BTreeMap<String, Value> = (0..rng.random_range(0..4))
+            .map(|_| (names.choose(rng).unwrap().to_string(), draw_value(rng)))
+            .collect();
+        let counter = names.choose(rng).unwrap().to_string();
+        match rng.random_range(0..20) {
+            0 => Operation::Create { board, item, fields, counters: BTreeMap::new() },
+            1 if number % 4 == 0 => Operation::Create {
+                board,
+                item,
+                fields,
+                counters: [(counter, rng.random::<i64>() >> 8)].into(),
+            },
+            1..3 => Operation::Delete { board, item },
+            3..6 => {
+                Operation::Add { board, item, counter, delta: rng.random::<i64>() >> rng.random_range(8..64) }
+            }
+            6..12 => {
+                let fields =
+                    fields.into_iter().map(|(name, value)| (name, rng.random_bool(0.9).then_some(value)));
+                Operation::Set { board, item, fields: fields.collect() }
+            }
+            _ => Operation::Move { board, item, to },
+        }
+    }
+}
+
+fn draw_value(rng: &mut ChaCha8Rng) -> Value {
+    match rng.random_range(0..10) {
+        0 => Value::Bool(rng.random()),
+        1 => Value::Int(rng.random::<i64>() >> rng.random_range(0..64)),
+        2 => Value::UInt(rng.random()),
+        3 => Value::Float(*[-0.0, 0.1, -121.4567, 1e300, 5e-324, rng.random()].choose(rng).unwrap()),
+        4 => Value::Text(format!("{:032x}", rng.random::<u128>())),
+        _ => {
+            let words: Vec<&str> = (0..rng.random_range(0..8)).map(|_| *WORDS.choose(rng).unwrap()).collect();
+            Value::Text(words.join(" "))
+        }
+    }
+}
+
+pub fn apply_entry(boards: &mut BoardMap, entry: &Entry) {
+    for (board, slice) in entry.as_ref().slices() {
+        boards.entry(board).or_default().apply_slice(board, entry.stamp, slice);
+    }
+}
+
+/// What the two sides of a stream have.
+#[derive(Default)]
+pub struct CatchUp {
+    pub context: StreamContext,
+    pub receiver_boards: BoardMap,
+    pub sender_boards: BoardMap,
+    pub sent: Vec<Entry>,
+    pub unsent: Vec<Entry>,
+}
+
+impl CatchUp {
+    pub fn create_encoder(&self, uses_dictionary: bool) -> EntryEncoder {
+        let dictionary =
+            SenderDictionary { boards: &self.sender_boards, sent: &self.sent, unsent: &self.unsent };
+        EntryEncoder::new(&self.context, uses_dictionary.then_some(dictionary))
+    }
+
+    pub fn create_decoder(&self, uses_dictionary: bool) -> EntryDecoder {
+        EntryDecoder::new(&self.context, uses_dictionary.then(|| self.receiver_boards.clone()))
+    }
+
+    pub fn encode_frames(&self, uses_dictionary: bool, target_length: usize) -> Vec<Vec<u8>> {
+        let (mut encoder, mut remaining, mut frames) =
+            (self.create_encoder(uses_dictionary), &self.sent[..], Vec::new());
+        while !remaining.is_empty() {
+            let (count, frame) = encoder.encode_frame(remaining, target_length);
+            remaining = &remaining[count..];
+            frames.push(frame);
+        }
+        frames
+    }
+
+    /// Asserts that the receiver gets the sent entries, and returns the length of the frames.
+    #[track_caller]
+    pub fn assert_round_trip(&self, uses_dictionary: bool, target_length: usize) -> usize {
+        let (frames, mut decoder) =
+            (self.encode_frames(uses_dictionary, target_length), self.create_decoder(uses_dictionary));
+        let decoded: Vec<Entry> =
+            frames.iter().flat_map(|frame| decoder.decode_frame(frame).unwrap()).collect();
+        assert!(decoded == self.sent, "the decoded entries differ");
+        frames.iter().map(Vec::len).sum()
+    }
+}
+
+/// The number of random cases: `default`, or the value of `RIDGESYNC_CODEC_CASES` for a longer campaign.
+pub fn get_case_count(default: u64) -> u64 {
+    std::env::var("RIDGESYNC_CODEC_CASES")
+        .map_or(default, |count| count.parse().expect("RIDGESYNC_CODEC_CASES is a number"))
+}

@@ -1,0 +1,179 @@
+//! Entry streams.
+
+use proptest::prelude::*;
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{Rng as _, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::history::{CatchUp, History, apply_entry, get_case_count};
+use super::stateless::generate_arbitrary_entries;
+use crate::codec::{Column, ColumnBits, encode_dot_set};
+use crate::items::{BoardMap, Operation, Value, build_slices};
+use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
+
+const SOURCE: BoardId = BoardId(0x0000_0512_3456_7890);
+const DESTINATION: BoardId = BoardId(0x0000_0512_3456_7895);
+const TITLE: &str = "Inspect the culvert below the second switchback";
+
+#[test]
+fn concurrent_histories_round_trip() {
+    let mut bits = ColumnBits::new();
+    for seed in 0..get_case_count(150) {
+        println!("seed {seed}");
+        let mut history = History::generate(seed, 150);
+        for _ in 0..6 {
+            let mut catch_up = history.draw_catch_up();
+            let target_length = *[0, 100, 8192].choose(&mut history.rng).unwrap();
+            catch_up.assert_round_trip(true, target_length);
+            catch_up.assert_round_trip(false, target_length);
+            catch_up.create_encoder(true).encode_frame_with_accounts(&catch_up.sent, usize::MAX, &mut bits);
+            catch_up.sent.shuffle(&mut history.rng);
+            catch_up.assert_round_trip(true, target_length);
+        }
+    }
+    for column in [Column::Priming, Column::PayloadReferences, Column::SlotVersions, Column::Dependencies] {
+        assert!(bits[&column] > 1000.0, "the histories hardly exercise {column:?}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn entries_with_any_bytes_round_trip(sent in generate_arbitrary_entries(), target_length in 0..200usize) {
+        CatchUp { sent, ..CatchUp::default() }.assert_round_trip(false, target_length);
+    }
+}
+
+#[test]
+fn entries_with_changed_bytes_round_trip() {
+    for seed in 0..get_case_count(150) {
+        println!("seed {seed}");
+        let mut history = History::generate(seed, 60);
+        let mut sent = history.entries.clone();
+        for entry in &mut sent {
+            entry.body = super::malformed::mutate_bytes(&entry.body, &mut history.rng).into();
+        }
+        CatchUp { sent, ..CatchUp::default() }.assert_round_trip(false, 500);
+    }
+}
+
+#[test]
+fn cuts_round_trip_between_frames() {
+    for seed in 0..get_case_count(50) {
+        let mut history = History::generate(seed, 100);
+        let catch_up = history.draw_catch_up();
+        let (mut encoder, mut decoder) = (catch_up.create_encoder(true), catch_up.create_decoder(true));
+        let mut remaining = &catch_up.sent[..];
+        while !remaining.is_empty() {
+            let [cut, reference] = [(); 2].map(|()| history.cuts.choose(&mut history.rng).unwrap());
+            let bytes = encoder.encode_cut(cut, reference);
+            if remaining.len() == catch_up.sent.len() {
+                assert_eq!(bytes, encode_dot_set(cut, reference), "seed {seed}");
+            } else {
+                assert_eq!(decoder.decode_cut(&bytes, reference).as_ref(), Ok(cut), "seed {seed}");
+            }
+            let (count, frame) = encoder.encode_frame(remaining, 100);
+            assert_eq!(decoder.decode_frame(&frame).unwrap(), remaining[..count], "seed {seed}");
+            remaining = &remaining[count..];
+        }
+    }
+}
+
+#[test]
+fn a_move_between_two_of_the_receivers_boards_carries_no_fields() {
+    let mut boards = BoardMap::new();
+    commit(&mut boards, 1, &[create_task("t1", TITLE)]);
+    let receiver_boards = boards.clone();
+    let sent = vec![commit(&mut boards, 2, &[move_task("t1")]).as_ref().trim(|_| true)];
+    let catch_up = create_catch_up(receiver_boards, boards, sent);
+    let (with_dictionary, without) =
+        (catch_up.assert_round_trip(true, 0), catch_up.assert_round_trip(false, 0));
+    assert!(with_dictionary + TITLE.len() / 2 < without, "{with_dictionary} bytes against {without}");
+}
+
+#[test]
+fn a_field_that_the_receiver_has_overwritten_concurrently_is_sent_in_full() {
+    let mut mover_boards = BoardMap::new();
+    commit(&mut mover_boards, 1, &[create_task("t1", TITLE)]);
+    let mut receiver_boards = mover_boards.clone();
+    let fields = [("title".to_owned(), Some(Value::from("changed")))].into();
+    commit(&mut receiver_boards, 3, &[Operation::Set { board: SOURCE, item: "t1".into(), fields }]);
+    let entry = commit(&mut mover_boards, 2, &[move_task("t1")]);
+    let mut sender_boards = receiver_boards.clone();
+    apply_entry(&mut sender_boards, &entry);
+    create_catch_up(receiver_boards, sender_boards, vec![entry]).assert_round_trip(true, 0);
+}
+
+#[test]
+fn a_different_dictionary_fails_the_checksum_and_ends_the_stream() {
+    let [mut boards, mut other_boards] = [BoardMap::new(), BoardMap::new()];
+    commit(&mut boards, 1, &[create_task("t1", TITLE)]);
+    commit(&mut other_boards, 1, &[create_task("t1", "another title")]);
+    let sent = vec![commit(&mut boards, 2, &[move_task("t1")])];
+    let catch_up = create_catch_up(other_boards, boards, sent);
+    let (frames, mut decoder) = (catch_up.encode_frames(true, 0), catch_up.create_decoder(true));
+    assert!(decoder.decode_frame(&frames[0]).unwrap_err().0.contains("checksum"));
+    assert!(decoder.decode_frame(&frames[0]).unwrap_err().0.contains("earlier frame"));
+}
+
+#[test]
+fn one_edit_on_a_new_stream_is_short() {
+    let mut boards = BoardMap::new();
+    commit(&mut boards, 1, &[create_task("t1234567", TITLE)]);
+    let fields = [("status".to_owned(), Some(Value::from("in progress")))].into();
+    let sent =
+        vec![commit(&mut boards, 2, &[Operation::Set { board: SOURCE, item: "t1234567".into(), fields }])];
+    let length = CatchUp { sent, ..CatchUp::default() }.assert_round_trip(false, 0);
+    assert!(length <= 60, "the edit took {length} bytes");
+}
+
+#[test]
+fn a_stream_that_outgrows_its_models_round_trips() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let create_entry = |index: u64| {
+        let words: Vec<String> = (0..2).map(|_| rng.random_range(0..1u64 << 16).to_string()).collect();
+        let mut entry =
+            commit(&mut BoardMap::new(), index, &[create_task(&format!("t{index}"), &words.join(" "))]);
+        entry.dot.writer = WriterId::new(DeviceId(index as u32 / 4), 1);
+        entry
+    };
+    let catch_up = CatchUp { sent: (1..150_000).map(create_entry).collect(), ..CatchUp::default() };
+    assert!(catch_up.encode_frames(false, usize::MAX).len() > 1, "a frame has no limit on its content");
+    catch_up.assert_round_trip(false, usize::MAX);
+}
+
+#[test]
+fn the_largest_values_round_trip() {
+    let text = "word ".repeat(crate::items::limits::MAX_VALUE_LENGTH / 5);
+    let entry = commit(
+        &mut BoardMap::new(),
+        1,
+        &[create_task("t1", &text), create_task("t2", &"x".repeat(text.len()))],
+    );
+    let slice = entry.as_ref().slices().next().unwrap().1;
+    let oversized = Entry::new(entry.dot, entry.stamp, None, (0..5).map(|board| (BoardId(board), slice)));
+    CatchUp { sent: vec![entry, oversized], ..CatchUp::default() }.assert_round_trip(false, 8192);
+}
+
+fn create_task(item: &str, title: &str) -> Operation {
+    let fields = [("title".to_owned(), Value::from(title))].into();
+    Operation::Create { board: SOURCE, item: item.into(), fields, counters: Default::default() }
+}
+
+fn move_task(item: &str) -> Operation {
+    Operation::Move { board: SOURCE, item: item.into(), to: DESTINATION }
+}
+
+/// Applies `operations` as the entry with `sequence`, and returns it.
+fn commit(boards: &mut BoardMap, sequence: u64, operations: &[Operation]) -> Entry {
+    let stamp = Stamp::from_seconds(1_800_000_000 + sequence);
+    let slices = build_slices(boards, operations, stamp).unwrap();
+    let dot = Dot::new(WriterId::new(DeviceId(1234), 0x9e37_79b9), sequence as u32);
+    let entry = Entry::new(dot, stamp, Some(&[]), slices.iter().map(|(board, slice)| (*board, &slice[..])));
+    apply_entry(boards, &entry);
+    entry
+}
+
+fn create_catch_up(receiver_boards: BoardMap, sender_boards: BoardMap, sent: Vec<Entry>) -> CatchUp {
+    let context = crate::codec::StreamContext { from: DotSet::new(), boards: vec![SOURCE, DESTINATION] };
+    CatchUp { context, receiver_boards, sender_boards, sent, unsent: Vec::new() }
+}

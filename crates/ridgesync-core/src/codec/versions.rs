@@ -1,0 +1,80 @@
+//! The incarnation and the stated slice count of an operation. Both nearly always follow from its slot.
+
+use foldhash::HashMap;
+
+use super::columns::Column;
+use super::numbers::{BitModel, NumberModel, SignedModel};
+use super::range_coder::Coder;
+use super::shapes::Kind;
+use super::slots::{SlotIndex, SlotTable};
+use super::stamps::StoredStampModel;
+use crate::Stamp;
+use crate::items::SliceOperation;
+
+/// The incarnation and the stated count.
+pub type Version = (Stamp, Option<u64>);
+
+/// The models of versions.
+#[derive(Default)]
+pub struct VersionModel {
+    /// The slots whose next write is expected to have an incarnation other than 0.
+    incarnations: HashMap<SlotIndex, Stamp>,
+    /// By kind, and by whether the slot's count is known.
+    is_unexpected: [[BitModel; 2]; Kind::ALL.len()],
+    incarnation_models: [StoredStampModel; 2],
+    has_stated_count: [BitModel; Kind::ALL.len()],
+    count_errors: [SignedModel; 2],
+    unknown_counts: [NumberModel; 2],
+}
+
+impl VersionModel {
+    /// Codes the version of `source`, an operation of `kind` with `stamp`, and counts its slice on `slot`.
+    /// `donor` is the slot that a payload comes from.
+    #[inline]
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        source: Option<&SliceOperation<'_>>,
+        (kind, stamp): (Kind, Stamp),
+        (slot, donor): (SlotIndex, Option<SlotIndex>),
+        slots: &mut SlotTable,
+    ) -> Version {
+        coder.set_column(Column::SlotVersions);
+        let mut version = source.map_or((Stamp(0), None), |source| (source.incarnation, source.stated_count));
+        let known_count = slots.get(slot).slice_count.map(u64::from).filter(|_| is_on!("counts"));
+        let is_delete = matches!(kind, Kind::DeleteTask | Kind::DeleteSupply);
+        let known_incarnation = self.incarnations.get(&donor.unwrap_or(slot)).copied().unwrap_or_default();
+        let expected = (
+            if is_delete || kind == Kind::MoveOut { Stamp(0) } else { known_incarnation },
+            Some(known_count.unwrap_or(0)).filter(|_| !matches!(kind, Kind::Update | Kind::Repair)),
+        );
+        if self.is_unexpected[kind as usize][usize::from(known_count.is_some())]
+            .code(coder, version != expected)
+        {
+            let model = &mut self.incarnation_models[usize::from(kind == Kind::Create)];
+            let incarnation = model.code(coder, version.0, &[expected.0, Stamp(0), stamp], stamp);
+            let has_count = self.has_stated_count[kind as usize].code(coder, version.1.is_some());
+            let (count, is_move_out) = (version.1.unwrap_or(0), usize::from(kind == Kind::MoveOut));
+            let code_count = || match known_count {
+                Some(known_count) => self.count_errors[is_move_out].code_relative(coder, count, known_count),
+                None => self.unknown_counts[is_move_out].code(coder, count),
+            };
+            version = (incarnation, has_count.then(code_count));
+        } else {
+            version = expected;
+        }
+        // A create after a delete takes the delete's stamp as its incarnation.
+        let next_incarnation = if is_delete { stamp } else { version.0 };
+        if next_incarnation.0 != 0 {
+            self.incarnations.insert(slot, next_incarnation);
+        }
+        slots.get_mut(slot).slice_count =
+            known_count.or(version.1).map(|count| (count as u32).wrapping_add(1));
+        version
+    }
+
+    /// An estimate of the bytes allocated.
+    pub fn get_memory_usage(&self) -> usize {
+        self.incarnations.len() * 32
+    }
+}
