@@ -20,6 +20,13 @@ const CLUSTER_BITS: u32 = 24;
 
 /// Devices that were enrolled this close together are likelier to share a group.
 const NEIGHBOR_DISTANCE: u32 = 4;
+/// The odds at which a comparison of such neighbors starts. Others start at 1.
+const NEIGHBOR_ODDS: f32 = 30.0;
+const REJECTION_ODDS: f32 = 0.3;
+const MERGE_ODDS: f32 = 300.0;
+/// A group that has used boards more often than this stops comparing. Others can still merge into it.
+const MAX_COMPARED_COUNT: u32 = 60;
+const PRIOR_COUNT: u32 = 3;
 
 /// The boards of the scope by their index in it, then the other boards in the order of first appearance.
 pub type BoardIndex = u32;
@@ -115,8 +122,7 @@ impl BoardModel {
             let nearby = DeviceId(device.0.saturating_sub(NEIGHBOR_DISTANCE))
                 ..=DeviceId(device.0.saturating_add(NEIGHBOR_DISTANCE));
             let neighbor = self.devices.range(nearby).min_by_key(|(other, _)| other.0.abs_diff(device.0));
-            self.groups[writer as usize].candidate =
-                neighbor.map(|(_, &neighbor)| (neighbor, tune!("near", 30) as f32));
+            self.groups[writer as usize].candidate = neighbor.map(|(_, &neighbor)| (neighbor, NEIGHBOR_ODDS));
             self.devices.insert(device, writer);
         }
         self.find_root(writer)
@@ -172,18 +178,9 @@ impl BoardModel {
             return Ok(first + mixer.code_without_counting(coder, symbol, [&space.frequencies], [counts]));
         }
         let cell_count = counts.cells().len();
-        let mut none = SparseCounts::default();
-        let symbol = space.mixer.code(
-            coder,
-            symbol,
-            [&mut space.frequencies],
-            [if is_on!("affinity") { &mut *counts } else { &mut none }],
-            None,
-        );
+        let symbol = space.mixer.code(coder, symbol, [&mut space.frequencies], [&mut *counts], None);
         self.cell_count += counts.cells().len().saturating_sub(cell_count);
-        if is_on!("groups") {
-            self.compare_groups(group_index, usize::from(is_outside), symbol, count);
-        }
+        self.compare_groups(group_index, usize::from(is_outside), symbol, count);
         Ok(first + symbol)
     }
 
@@ -208,7 +205,7 @@ impl BoardModel {
         let space = &mut self.spaces[space_index];
         space.last_users.resize(space.last_users.len().max(symbol as usize + 1), group);
         let last_user = std::mem::replace(&mut space.last_users[symbol as usize], group);
-        if self.groups[group as usize].counts[space_index].total() > tune!("mature", 60) as u32 * UNIT {
+        if self.groups[group as usize].counts[space_index].total() > MAX_COMPARED_COUNT * UNIT {
             return;
         }
         let base_probability = (space.frequencies.get_count(symbol) + UNIT) as f32
@@ -221,7 +218,7 @@ impl BoardModel {
             let own_count = own.get_count(symbol).saturating_sub(UNIT);
             // A Pitman-Yor prediction: the discounted counts go to the base distribution.
             let predict = |count: u32, total: u32, length: usize| {
-                let escape = (length as u32 * (UNIT - FIRST_COUNT) + tune!("prior", 3) as u32 * UNIT) as f32;
+                let escape = (length as u32 * (UNIT - FIRST_COUNT) + PRIOR_COUNT * UNIT) as f32;
                 (count as f32 + escape * base_probability) / (total as f32 + escape)
             };
             let length = own.cells().len() - usize::from(own_count == 0 && !own.cells().is_empty());
@@ -232,13 +229,13 @@ impl BoardModel {
             );
             ratio *= pooled / predict(own_count, own.total(), length);
         }
-        if candidate == group || ratio < tune!("reject", 0.3) as f32 {
+        if candidate == group || ratio < REJECTION_ODDS {
             let last_user = self.find_root(last_user);
             let [own, other] =
                 [group, last_user].map(|index| self.groups[index as usize].device.unwrap_or_default().0);
-            let odds = if own.abs_diff(other) <= NEIGHBOR_DISTANCE { tune!("near", 30) as f32 } else { 1.0 };
+            let odds = if own.abs_diff(other) <= NEIGHBOR_DISTANCE { NEIGHBOR_ODDS } else { 1.0 };
             self.groups[group as usize].candidate = Some((last_user, odds));
-        } else if ratio < tune!("accept", 300) as f32 {
+        } else if ratio < MERGE_ODDS {
             self.groups[group as usize].candidate = Some((candidate, ratio));
         } else {
             let merged = &mut self.groups[group as usize];

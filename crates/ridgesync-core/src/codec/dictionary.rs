@@ -67,9 +67,7 @@ impl Dictionary {
     /// Whether `board` has had few enough later slices that naming its unchanged slots is cheap.
     pub fn is_mostly_unchanged(&self, board: BoardId) -> bool {
         let changed_count = self.later.get(&board).map_or(0, |later| later.slots.len());
-        self.boards
-            .get(&board)
-            .is_some_and(|state| changed_count * 100 < state.slot_count() * tune!("changed", 50) as usize)
+        self.boards.get(&board).is_some_and(|state| changed_count * 2 < state.slot_count())
     }
 
     /// The receiver's slots on `board`, ascending by id. Each is this side's copy, with the receiver's tallies,

@@ -107,7 +107,7 @@ impl DotSetModel {
                 new_writers.push(split_writer(&mut set));
             }
             let (action, run_length) = find_run(set, reference);
-            let is_dense = change_history.count_ones() > 8 && run_length < 8 && is_on!("dense");
+            let is_dense = change_history.count_ones() > 8 && run_length < 8;
             let is_changed =
                 action == Action::Change || (action == Action::Keep && is_dense && is_prefix(&set[..1]));
             change_history =

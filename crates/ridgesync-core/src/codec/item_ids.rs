@@ -36,7 +36,7 @@ impl ItemIdModel {
         for (index, predecessor) in predecessors.iter().enumerate() {
             let (known_stem, known_number) = split_number(predecessor);
             let digit_count = predecessor.len() - known_stem.len();
-            if digit_count == 0 || !is_on!("successor") {
+            if digit_count == 0 {
                 continue;
             }
             let increment = number.wrapping_sub(known_number + 1);

@@ -58,10 +58,7 @@ impl Knowledge {
             let memory_before = self.slots.get_memory_usage() - BOARD_MEMORY;
             for (slot, tallies, _) in dictionary.get_slots(id) {
                 self.slots.append_slot(board, slot.id_bytes(), tallies);
-                if C::IS_ENCODER
-                    && SlotClass::from_tallies(tallies) == SlotClass::Hidden
-                    && is_on!("olddonors")
-                {
+                if C::IS_ENCODER && SlotClass::from_tallies(tallies) == SlotClass::Hidden {
                     self.departures.entry(xxh3_64(slot.id_bytes())).or_insert(board);
                 }
             }
@@ -94,7 +91,7 @@ impl Knowledge {
     pub fn find_departure(&self, id: &[u8]) -> Option<(BoardIndex, usize)> {
         let board = *self.departures.get(&xxh3_64(id))?;
         let (class, rank) = self.slots.find_slot(board, id, SlotClass::Hidden)?;
-        (class == SlotClass::Hidden && is_on!("donors")).then_some((board, rank))
+        (class == SlotClass::Hidden).then_some((board, rank))
     }
 
     /// Trains the value models on at most `max_length` bytes of slots whose fields the encoder knows to be the

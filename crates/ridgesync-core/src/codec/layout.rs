@@ -113,7 +113,7 @@ impl<'a> SourceEntry<'a> {
                     let is_move_in = |&other: &usize| {
                         matches!(self.operations[other].operation.effect, Effect::MoveIn { .. })
                     };
-                    find_free(*to).filter(is_move_in).filter(|_| is_on!("pairs")).into_iter().collect()
+                    find_free(*to).filter(is_move_in).into_iter().collect()
                 }
                 Effect::Repair { locations, .. } if locations.is_sorted_by(|a, b| a.board < b.board) => {
                     let is_copy =

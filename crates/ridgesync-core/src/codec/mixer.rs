@@ -91,7 +91,6 @@ impl<const DENSE: usize, const SPARSE: usize> Mixer<DENSE, SPARSE> {
         let (symbol, interval) = self.code_symbol(coder, symbol, dense_counts, sparse_counts, guess);
         // The dense levels count only what the levels above them do not explain.
         let amount = ((interval.base_mass * u64::from(UNIT) + interval.mass * 2 / 3) / interval.mass) as u32;
-        let amount = if is_on!("exclusion") { amount } else { UNIT };
         if amount > 0 {
             dense.into_iter().for_each(|counts| counts.add(symbol, amount));
         }
@@ -134,7 +133,7 @@ impl<const DENSE: usize, const SPARSE: usize> Mixer<DENSE, SPARSE> {
         let guess_class = guess.map_or(0, |guess| guess.class % CLASS_COUNT);
 
         self.countdown = self.countdown.checked_sub(1).unwrap_or(LEARNING_INTERVAL - 1);
-        let mut is_learning = self.countdown == 0 || !is_on!("sampling");
+        let mut is_learning = self.countdown == 0;
         let (mut remainder, mut total_mass) = ((1u64 << (PART_BITS + MASS_BITS)) as f32, 0);
         let mut take_share = |share: &Share, total: u32| {
             is_learning |= total > 0 && share.sample_count < INITIAL_SAMPLE_COUNT;

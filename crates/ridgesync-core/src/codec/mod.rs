@@ -5,9 +5,6 @@
 //!
 //! [`EntryRef::validate`]: crate::EntryRef::validate
 
-#[macro_use]
-mod tuning;
-
 mod boards;
 mod bulk;
 mod columns;

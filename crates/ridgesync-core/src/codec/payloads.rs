@@ -72,13 +72,12 @@ impl PayloadModel {
     ) -> Result<(Stamp, KnownFields), DecodeError> {
         coder.set_column(Column::PayloadReferences);
         let PayloadContext { usage, stamp, .. } = context;
-        let donor = context.donor.filter(|_| is_on!("references"));
+        let donor = context.donor;
         let known_created = donor.and_then(|donor| knowledge.slots.get(donor).get_created());
         let known = KnownFields::from_slice(donor.map_or(&[], |donor| knowledge.slots.get_fields(donor)));
         // Once the stream has carried all fields of the donor, the dictionary adds nothing.
-        let base_board = donor
-            .filter(|_| known_created.is_none() && is_on!("base"))
-            .map(|donor| knowledge.slots.get(donor).board);
+        let base_board =
+            donor.filter(|_| known_created.is_none()).map(|donor| knowledge.slots.get(donor).board);
         let base_board = base_board.filter(|&board| knowledge.is_in_dictionary(board));
         let id = knowledge.slots.get_id(context.slot);
         let base = knowledge.dictionary.as_ref().zip(base_board);
@@ -250,7 +249,6 @@ impl CreatedStampModel {
         let mut rejected = None;
         for (models, &(distance, _, index)) in self.is_neighbor.iter_mut().zip(neighbors.iter().flatten()) {
             if rejected.replace(index) != Some(index)
-                && is_on!("idneighbor")
                 && models[distance].code(coder, self.stamps[index as usize] == stamp)
             {
                 return self.record_item(key, index);

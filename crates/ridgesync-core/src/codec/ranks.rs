@@ -61,14 +61,13 @@ impl RankModel {
         let totals = [count as f64, get_start(count).into(), total_heat as f64, 1.0];
         let scales: [f64; 4] = std::array::from_fn(|index| self.shares[index] / totals[index]);
         // Summing heats is linear in the length of the list, so it is done only where they predict.
-        let heat_scale = if self.shares[2] < MIN_HEAT_SHARE || !is_on!("heat") { 0.0 } else { scales[2] };
+        let heat_scale = if self.shares[2] < MIN_HEAT_SHARE { 0.0 } else { scales[2] };
         let sum_heats = |start: usize, end: usize| match heat_scale == 0.0 {
             true => 0,
             false => heats[start..end].iter().map(|&heat| u64::from(heat)).sum::<u64>(),
         };
         let [uniform_scale, rank_scale, heat_scale, last_scale] =
-            [scales[0], if is_on!("rankcounts") { scales[1] } else { 0.0 }, heat_scale, scales[3]]
-                .map(|scale| (scale * TOTAL_MASS) as i64 as u64);
+            [scales[0], scales[1], heat_scale, scales[3]].map(|scale| (scale * TOTAL_MASS) as i64 as u64);
         // The mass below `rank`, given the sum of the heats below it.
         let get_mass = |rank: usize, heat_below: u64| {
             uniform_scale * rank as u64
@@ -82,7 +81,7 @@ impl RankModel {
         let get_part = |rank: usize, heat_below: u64| {
             let survival = ((total_mass - get_mass(rank, heat_below)) as i64 as f64 * inverse_tail).min(1.0);
             let mut all_survive = survival;
-            for _ in 1..if is_on!("sorted") { draw_count.min(16) } else { 1 } {
+            for _ in 1..draw_count.min(16) {
                 all_survive *= survival;
             }
             ((1.0 - all_survive) * PART_COUNT) as u32 + (rank - min_rank) as u32

@@ -196,8 +196,7 @@ impl ShapeModel {
         (is_whole, is_wide): (bool, &mut BitModel),
         values: &mut ValueModel,
     ) -> Result<Symbols, DecodeError> {
-        let models = &mut self.slice_classes
-            [if is_on!("wide") { is_wide.get_class() * 2 } else { 0 } + usize::from(is_whole)];
+        let models = &mut self.slice_classes[is_wide.get_class() * 2 + usize::from(is_whole)];
         let mut classes = [1, 2, 3, 0].into_iter().zip(models);
         let class =
             classes.find_map(|(class, model)| model.code(coder, slice_count == class).then_some(class));

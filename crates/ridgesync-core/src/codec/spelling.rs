@@ -134,7 +134,7 @@ const MAX_HEX_LENGTH: usize = 256;
 impl HexModel {
     /// Whether `string` is mostly lowercase hexadecimal digits, some of them letters.
     pub fn is_suitable(string: &[u8]) -> bool {
-        if !(MIN_DIGIT_COUNT..=MAX_HEX_LENGTH).contains(&string.len()) || !is_on!("hex") {
+        if !(MIN_DIGIT_COUNT..=MAX_HEX_LENGTH).contains(&string.len()) {
             return false;
         }
         let digit_count = string.iter().filter(|&&byte| parse_digit(byte).is_some()).count();

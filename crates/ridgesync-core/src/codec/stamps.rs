@@ -33,11 +33,9 @@ impl EntryStampModel {
             self.last_rewind = Stamp::from_seconds(seconds);
             seconds
         } else {
-            let model = &mut self.intervals
-                [if is_on!("pace") { get_half_octave(self.pace >> 7, PACE_CLASS_COUNT - 1) } else { 0 }];
+            let model = &mut self.intervals[get_half_octave(self.pace >> 7, PACE_CLASS_COUNT - 1)];
             let interval = model.code(coder, stamp.seconds().wrapping_sub(previous.seconds()));
-            let shift = tune!("paceshift", 5) as u32;
-            self.pace = self.pace - (self.pace >> shift) + ((interval.min(1 << 16) as u32) << (8 - shift));
+            self.pace = self.pace - self.pace / 32 + interval.min(1 << 16) as u32 * (256 / 32);
             previous.seconds().wrapping_add(interval)
         };
         // Within one second the counters ascend, if entries are in stamp order.

@@ -52,8 +52,7 @@ impl EntryEncoder {
             return Self(Stream::new(context, None));
         };
         let mut stream = Stream::new(context, Some(Dictionary::new(boards.clone(), [sent, unsent])));
-        stream.priming_length =
-            sent.iter().map(|entry| entry.body.len()).sum::<usize>() * tune!("priming", 100) as usize / 100;
+        stream.priming_length = sent.iter().map(|entry| entry.body.len()).sum();
         if sent.len() >= context.boards.len() * EAGER_ENTRIES_PER_BOARD {
             (0..context.boards.len() as u32)
                 .for_each(|board| stream.model.knowledge.open_board::<Encoder>(board));
@@ -143,7 +142,7 @@ struct Stream {
     model: Box<EntryModel>,
     has_checksums: bool,
     is_primed: bool,
-    /// On an encoder, about how many bytes of the receiver's slots train the models.
+    /// On an encoder, at most how many bytes of the receiver's slots train the models.
     priming_length: usize,
     /// See [`EntryEncoder::take_operation_length`].
     operation_bit_count: usize,

@@ -12,6 +12,9 @@ use crate::DecodeError;
 /// The number of token positions with their own probability of ending the text.
 const POSITION_COUNT: usize = 32;
 
+/// See [`TextStyle::novelty`].
+const MIN_NOVELTY: f32 = 2.0;
+
 /// What all fields share: the tokens, and what follows each.
 #[derive(Default)]
 pub struct TextModel {
@@ -97,19 +100,8 @@ impl TextModel {
                     class: get_half_octave(length as u32, 12),
                 });
                 let dense = [&mut self.frequencies, &mut style.frequencies];
-                let mut none = [SparseCounts::default(), SparseCounts::default()];
-                let [a, b] = &mut none;
-                let sparse = [
-                    if is_on!("skip") { &mut self.second_successors[second_previous] } else { a },
-                    if is_on!("bigram") { &mut self.successors[previous] } else { b },
-                ];
-                style.mixer.code(
-                    coder,
-                    (known.unwrap_or(0), self.tokens.len()),
-                    dense,
-                    sparse,
-                    guess.filter(|_| is_on!("match")),
-                )
+                let sparse = [&mut self.second_successors[second_previous], &mut self.successors[previous]];
+                style.mixer.code(coder, (known.unwrap_or(0), self.tokens.len()), dense, sparse, guess)
             };
             cursor.previous = [symbol, cursor.previous[0]];
             self.find_repeat(&mut cursor, symbol);
@@ -128,7 +120,7 @@ impl TextModel {
 
     /// Learns from `text`, which both sides know, unless such texts have stopped bringing new tokens.
     pub fn observe(&mut self, style: &mut TextStyle, text: &[u8]) {
-        if style.novelty < tune!("novelty", 2) as f32 {
+        if style.novelty < MIN_NOVELTY {
             return;
         }
         let mut cursor = self.start_text(style);

@@ -131,7 +131,6 @@ impl ValueModel {
         let symbol = field.values.find(serialized).unwrap_or_else(|| {
             if let ValueRef::Text(text) = value
                 && !HexModel::is_suitable(text)
-                && is_on!("observe")
             {
                 let style =
                     self.styles[name as usize % STYLE_COUNT].get_or_insert_with(|| self.text.create_style());

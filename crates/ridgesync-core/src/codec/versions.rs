@@ -41,7 +41,7 @@ impl VersionModel {
     ) -> Version {
         coder.set_column(Column::SlotVersions);
         let mut version = source.map_or((Stamp(0), None), |source| (source.incarnation, source.stated_count));
-        let known_count = slots.get(slot).slice_count.map(u64::from).filter(|_| is_on!("counts"));
+        let known_count = slots.get(slot).slice_count.map(u64::from);
         let is_delete = matches!(kind, Kind::DeleteTask | Kind::DeleteSupply);
         let known_incarnation = self.incarnations.get(&donor.unwrap_or(slot)).copied().unwrap_or_default();
         let expected = (

@@ -204,11 +204,12 @@ impl WriterModel {
     #[inline]
     fn predict_gap(&self, writer: &Writer) -> f32 {
         let skipped_share = (writer.skipped_sum + 1.0) / (writer.skipped_sum + writer.delivered_sum + 1.0);
-        let weight = tune!("fromweight", 1) as f32 * skipped_share;
+        // The less of a writer the stream skips, the less `from` says about how much.
         let from_duration = (self.first_gap_sums.1 + 1.0) / (self.first_gap_sums.0 + 1e-3);
-        let count = writer.skipped_sum + weight * skipped_share * (writer.initial_sequence as f32 + 1.0);
-        let rate = count / (writer.elapsed_sum + weight * from_duration + 1e-3);
-        if is_on!("gaprate") { rate * (self.entry_count - writer.clock) as f32 } else { 0.0 }
+        let count =
+            writer.skipped_sum + skipped_share * skipped_share * (writer.initial_sequence as f32 + 1.0);
+        let rate = count / (writer.elapsed_sum + skipped_share * from_duration + 1e-3);
+        rate * (self.entry_count - writer.clock) as f32
     }
 
     #[inline]
