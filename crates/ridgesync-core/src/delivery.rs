@@ -35,6 +35,8 @@ pub enum Delivery {
     Snapshots(Origin, Vec<(BoardId, Piece)>),
     /// The peer no longer serves the history below this cut.
     Stale(DotSet),
+    /// An archive no longer serves the history below this cut, so it is no use asking for it as relay data.
+    Expired(DotSet),
     /// Whether a response is still arriving. Repairs wait, since the rest may hold the same ones.
     Streaming(bool),
     /// Board names.

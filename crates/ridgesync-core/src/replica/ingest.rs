@@ -43,6 +43,8 @@ impl<S: Store> Replica<S> {
             Delivery::Snapshots(origin, pieces) => self.stage_snapshots(origin, pieces),
             Delivery::Stale(_) if !state.stale_until.is_subset(&state.visible) => Ok(()),
             Delivery::Stale(cut) => self.record(Event::FoundStale(cut)),
+            Delivery::Expired(cut) => self
+                .record(Event::FloorRaised(cut.intersection(&state.visible).intersection(&state.archived))),
             Delivery::Streaming(is_streaming) => {
                 self.is_streaming = is_streaming;
                 Ok(())

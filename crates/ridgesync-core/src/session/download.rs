@@ -273,8 +273,13 @@ impl Session {
                         self.progress.entries_received.saturating_add(begin.entry_count);
                 }
             }
-            (Response::Stale(cut), Request::CatchUp(request), _) if request.purpose == Purpose::Own => {
-                self.deliveries.push(Delivery::Stale(decode_vector(&cut, &request.from)?));
+            (Response::Stale(cut), Request::CatchUp(request), _) => {
+                let cut = decode_vector(&cut, &request.from)?;
+                if request.purpose == Purpose::Own {
+                    self.deliveries.push(Delivery::Stale(cut));
+                } else if self.config.is_peer_archive {
+                    self.deliveries.push(Delivery::Expired(cut));
+                }
             }
             (Response::Entries(bytes), _, Receiver::Steps(receiver)) => {
                 let entries = receiver.decode_frame(&bytes);

@@ -27,8 +27,8 @@ pub(super) struct Plan {
     pub heads: Option<(DotSet, Stamp)>,
     /// The boards of the scope, and the entries on them above `base` that are not sent.
     pub dictionary: Option<(BoardMap, Vec<Entry>)>,
-    /// The receiver needs snapshots unless it reaches this cut through another peer.
-    pub stale_until: Option<DotSet>,
+    /// The history that this device no longer serves, if the receiver lacks some of it.
+    pub expired: Option<DotSet>,
 }
 
 pub(super) struct Segment {
@@ -70,8 +70,9 @@ impl Plan {
                 state.select_needed_cut(store, checked, &base, &reachable, &filter, &request.required)?
             };
         let mut plan = Self {
-            stale_until: (!scope.is_empty() && !state.expired.is_subset(&target))
-                .then(|| state.expired.clone()),
+            expired: (!scope.is_empty()
+                && !state.expired.is_subset(if is_own { &target } else { &request.from }))
+            .then(|| state.expired.clone()),
             archived: state.archived.clone(),
             base,
             scope,

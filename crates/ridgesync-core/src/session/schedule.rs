@@ -8,7 +8,7 @@ use crate::{BoardSet, DotSet};
 
 /// The most bytes of entries in one response. Higher stages can run again between two responses.
 const SLOW_BYTE_LIMIT: u64 = 1 << 20;
-const FAST_BYTE_LIMIT: u64 = 16 << 20;
+const FAST_BYTE_LIMIT: u64 = 4 << 20;
 
 /// The most requests for one class of neighborhood boards in a round.
 const MAX_NEIGHBORHOOD_REQUEST_COUNT: u32 = 4;

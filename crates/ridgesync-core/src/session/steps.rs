@@ -64,7 +64,7 @@ impl StepSender {
                 Some(SenderDictionary { boards: &boards, sent: &sent, unsent: &unsent }),
             )
         });
-        let stale = plan.stale_until.as_ref().map(|cut| Response::Stale(encode_dot_set(cut, &request.from)));
+        let stale = plan.expired.as_ref().map(|cut| Response::Stale(encode_dot_set(cut, &request.from)));
         let writer_count = plan.get_target().difference(&plan.base).ranges().len();
         let is_resumed = request.purpose == Purpose::Own && request.have != request.from;
         let max_step_length = if is_resumed { STEP_LENGTH } else { usize::MAX };

@@ -63,6 +63,7 @@ pub(crate) enum Event {
     },
     /// Entries of earlier runs, in commit order, that no other device is known to store.
     Recovered(Vec<Dot>),
+    FloorRaised(DotSet),
 }
 
 impl State {
@@ -106,6 +107,7 @@ impl State {
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
             PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
             SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
+            FloorRaised(cut) => self.relay_floor = self.relay_floor.union(&cut),
             FoundStale(cut) => self.stale_until = cut,
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {

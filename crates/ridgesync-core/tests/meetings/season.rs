@@ -104,3 +104,20 @@ fn a_recovered_transaction_is_only_saved_until_a_peer_has_it() {
     fleet.meet(0, 1, false);
     assert_eq!(fleet.replicas[0].view().get_transaction_state(dot), Some(TransactionState::Forwarded));
 }
+
+#[test]
+fn a_tablet_enrolled_after_expiry_relays_its_neighborhood() {
+    let mut fleet = Fleet::new(&["XYZ", "X", "*"]);
+    fleet.meet_all();
+    (0..3).for_each(|device| fleet.compact(device));
+    let courier = fleet.add_device("Y");
+    fleet.meet(courier, 1, true);
+    fleet.meet(courier, 2, true);
+    fleet.add(0, "XZ");
+    fleet.meet(0, 2, false);
+    fleet.meet(courier, 2, true);
+    let byte_count = fleet.meet(courier, 2, true);
+    fleet.meet(1, courier, false);
+    assert_eq!(fleet.get_count(1, 'X'), Some(1));
+    assert!(byte_count <= fleet.meet(0, 2, true), "{byte_count}");
+}
