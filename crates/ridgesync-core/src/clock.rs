@@ -19,13 +19,16 @@ pub(crate) struct Clock {
     pub latest: Stamp,
     /// Added to the wall clock, so that the clock keeps ticking after it adopts a future stamp.
     offset_s: u64,
-    /// The wall clock at the last call.
+    /// Roughly the wall clock at the last call.
     wall_s: u64,
 }
 
 impl Clock {
     /// A wall clock that jumps by more than this has probably been set.
     const JUMP_THRESHOLD_S: u64 = 30 * 86_400;
+
+    /// The wall clock is recorded this coarsely, so that an idle device has nothing to write.
+    const WALL_RESOLUTION_S: u64 = 86_400;
 
     pub fn observe(&mut self, stamp: Stamp) {
         self.latest = self.latest.max(stamp);
@@ -37,7 +40,9 @@ impl Clock {
         if wall_s > self.wall_s.saturating_add(Self::JUMP_THRESHOLD_S) {
             self.offset_s = 0;
         }
-        self.wall_s = wall_s;
+        if wall_s.abs_diff(self.wall_s) > Self::WALL_RESOLUTION_S {
+            self.wall_s = wall_s;
+        }
         self.offset_s = self.offset_s.max(self.latest.seconds().saturating_sub(wall_s));
     }
 

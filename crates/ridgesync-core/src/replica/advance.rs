@@ -25,12 +25,9 @@ impl<S: Store> Replica<S> {
     /// Does one bounded unit of applying, activating or repairing. Returns whether there may be more.
     pub fn advance(&mut self, now: Time) -> Result<bool, StoreError> {
         self.run_staged(|replica| {
-            let latest = replica.state.counters.clock.latest;
             let has_worked =
                 replica.install_snapshots()? || replica.extend_visible_cut()? || replica.repair_slots(now)?;
-            if replica.state.counters.clock.latest != latest {
-                replica.state.counters.clock.synchronize(now.wall_s);
-            }
+            replica.state.counters.clock.synchronize(now.wall_s);
             if !has_worked {
                 replica.publish_join_request(now)?;
                 replica.drop_unneeded_snapshots()?;

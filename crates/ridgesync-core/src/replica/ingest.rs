@@ -88,6 +88,9 @@ impl<S: Store> Replica<S> {
 
     /// Adds `entries` to the log. A whole entry replaces a trimmed one, and trimmed ones are merged.
     fn store_entries(&mut self, mut entries: Vec<Entry>) -> Result<(), StoreError> {
+        // A tablet gets the effects of written-off entries, if an archive has them after all, by snapshots.
+        let write_offs = if self.state.is_archive { DotSet::new() } else { self.state.collect_write_offs() };
+        entries.retain(|entry| !write_offs.contains(entry.dot) || entry.as_ref().slices().next().is_none());
         entries.sort_unstable_by_key(|entry| (entry.dot, !entry.as_ref().is_whole()));
         entries.dedup_by(|later, earlier| {
             let is_duplicate = later.dot == earlier.dot;
@@ -183,8 +186,7 @@ impl<S: Store> Replica<S> {
             let create_empty_entry = |dot: Dot| Entry::new(dot, Stamp::default(), Some(&[]), []);
             self.store_entries(dots.difference(&self.state.whole).iter().map(create_empty_entry).collect())
         } else {
-            // Trimmed copies must not spread further. A whole copy can still reach an archive in time.
-            self.forget_entries(&dots.difference(&self.state.whole))
+            self.forget_entries(&dots)
         }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
+use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::{build_repair, slice_item_ids};
 use crate::state::Event;
 use crate::store::{Store, StoreError};
@@ -42,12 +43,12 @@ impl<S: Store> Replica<S> {
         }
         let slices = loop {
             let slices = build_repair(&self.state.boards, &slots);
-            if slots.len() == 1
-                || slices.iter().map(|(_, slice)| slice.len()).sum::<usize>() <= MAX_REPAIR_LENGTH
-            {
-                break slices;
+            match slices.iter().map(|(_, slice)| slice.len()).sum() {
+                ..=MAX_REPAIR_LENGTH => break slices,
+                _ if slots.len() > 1 => slots.truncate(slots.len() / 2),
+                // No peer would accept the entry, and every later one would wait for it.
+                length => break if length > MAX_ENTRY_LENGTH / 2 { Vec::new() } else { slices },
             }
-            slots.truncate(slots.len() / 2);
         };
         self.state.counters.repair_count += slots.len() as u64;
         self.record(Event::RepairsScheduled(slots.into_iter().map(|slot| (slot, None)).collect()))?;

@@ -3,7 +3,7 @@
 use super::Session;
 use super::gossip::Inventory;
 use super::wire::{CatchUp, Limit, Purpose, Request};
-use crate::state::State;
+use crate::state::{Piece, State};
 use crate::{BoardSet, DotSet};
 
 /// The most bytes of entries in one response. Higher stages can run again between two responses.
@@ -31,14 +31,14 @@ pub(super) enum Stage {
     Uploads,
     /// The snapshots that this device needs and does not have.
     Snapshots,
+    /// The unarchived entries of the snapshots that replace the active boards.
+    Custody,
     /// `Own` again, to reach the heads of those snapshots.
     Required,
     /// The slices that those snapshots lack of the visible cut.
     Gaps,
     /// Other snapshots, where those are still blocked: their holder may have been lost with its entries.
     Refresh,
-    /// The unarchived entries of the snapshots that replace the active boards.
-    Custody,
     Unarchived,
     /// The boards of the tablets on this device's fast links.
     Mates,
@@ -55,8 +55,8 @@ pub(super) enum Stage {
 use Stage::*;
 
 pub(super) const TABLET_STAGES: &[Stage] = &[
-    Own, Snapshots, Required, Gaps, Refresh, Required, Gaps, Custody, Unarchived, Mates, Near, Far, Carried,
-    Names, Archived,
+    Own, Snapshots, Custody, Required, Gaps, Refresh, Custody, Required, Gaps, Unarchived, Mates, Near, Far,
+    Carried, Names, Archived,
 ];
 pub(super) const ARCHIVE_STAGES: &[Stage] = &[Uploads, Names, Unarchived, Archived];
 
@@ -111,7 +111,15 @@ impl Session {
                 Some(request_steps(Purpose::Joining, &boards, from, &state.find_covered(&boards)))
             }
             Refresh => {
-                let boards = find_blocked_boards(state).difference(&self.download.refreshed_boards);
+                // A peer that shows the missing heads, and could not serve them, has only later ones.
+                let is_ahead = |piece: &Piece| {
+                    !piece.heads.is_subset(&state.visible) && piece.heads.is_subset(&peer.visible)
+                };
+                let is_replaceable = |board: &_| {
+                    state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead)
+                };
+                let blocked: BoardSet = find_blocked_boards(state).iter().filter(is_replaceable).collect();
+                let boards = blocked.difference(&self.download.refreshed_boards);
                 self.request_snapshots(state, boards.intersection(&self.list_snapshots_to_ask(state)), None)
             }
             Custody if state.needs_rebase() => {

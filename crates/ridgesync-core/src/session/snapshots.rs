@@ -32,7 +32,8 @@ impl SnapshotSender {
         let resume_ids: BTreeMap<BoardId, String> = resume_ids.into_iter().collect();
         let mut own_origin = None;
         let mut pieces = Vec::new();
-        for board in boards.iter() {
+        // Until it has new snapshots, a tablet may show the effects of written-off entries.
+        for board in boards.iter().filter(|_| state.written_off.is_empty()) {
             // An archive that has not heard of an active board of the peer knows it to be empty.
             let mut parts: Vec<(Origin, Piece)> =
                 if state.active.contains(board) || (state.is_archive && peer_active.contains(board)) {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{BoardsByDistance, JoinRequest, KnownCut, Origin, Piece, State};
+use super::{BoardsByDistance, JoinRequest, KnownCut, Origin, Piece, Snapshots, State};
 use crate::board_set::Scope;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Notice, SignedNotice};
@@ -196,12 +196,17 @@ impl State {
         let origin_id = origin.compute_id();
         self.snapshots.origins.insert(origin_id, origin);
         for board in removed.iter() {
-            self.snapshots.retained.insert(board, self.create_piece(board, origin_id));
+            if self.written_off.is_empty() {
+                self.snapshots.retained.insert(board, self.create_piece(board, origin_id));
+            }
             self.boards.remove(&board);
             self.board_heads.remove(&board);
             self.volatile.unsaved_boards.insert(board);
         }
         self.set_active_boards(self.active.difference(&removed));
+        if self.active.is_empty() {
+            self.written_off = DotSet::new();
+        }
         Some(Change { removed_boards: removed.iter().collect(), ..Change::default() })
     }
 
@@ -215,8 +220,10 @@ impl State {
         if let Notice::WriteOff { range } = signed.notice
             && !self.is_archive
         {
-            self.written_off = self.written_off.union(&[range].into_iter().collect());
-            self.drop_snapshots(&self.snapshots.staged.keys().copied().collect(), &BoardSet::default());
+            if !self.active.is_empty() {
+                self.written_off = self.written_off.union(&[range].into_iter().collect());
+            }
+            self.snapshots = Snapshots::default();
         }
         self.notices.insert(signed.notice, signed);
     }

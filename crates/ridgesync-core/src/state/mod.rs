@@ -129,6 +129,13 @@ impl State {
         self.unforwarded.iter().copied().collect()
     }
 
+    /// The dots of every write-off that has reached this device.
+    pub fn collect_write_offs(&self) -> DotSet {
+        let get_range =
+            |notice: &Notice| if let Notice::WriteOff { range } = notice { Some(*range) } else { None };
+        self.notices.keys().filter_map(get_range).collect()
+    }
+
     /// The members of `dots` that any run of this device committed.
     pub fn select_own_dots(&self, dots: &DotSet) -> DotSet {
         dots.filter_ranges(|range| range.writer.device() == self.device)

@@ -121,3 +121,36 @@ fn a_tablet_enrolled_after_expiry_relays_its_neighborhood() {
     assert_eq!(fleet.get_count(1, 'X'), Some(1));
     assert!(byte_count <= fleet.meet(0, 2, true), "{byte_count}");
 }
+
+#[test]
+fn no_board_is_joined_from_a_holder_that_shows_a_written_off_entry() {
+    let mut fleet = Fleet::new(&["X", "X", "Y", "", "*"]);
+    let lost = fleet.add(1, "X");
+    fleet.meet(0, 1, false);
+    let notice = SignedNotice { notice: Notice::WriteOff { range: lost.into() }, signature: Vec::new() };
+    apply_deliveries(&mut fleet.replicas[4], vec![Delivery::Notices(vec![notice])], fleet.now).unwrap();
+    for device in [2, 3] {
+        fleet.meet(device, 4, false);
+        assert!(!fleet.get_status(device).needs_snapshots);
+    }
+    fleet.change_replica_set(2, "X", "");
+    for (dialer, listener) in [(2, 0), (2, 4), (0, 4)] {
+        fleet.meet(dialer, listener, true);
+    }
+    assert_eq!([0, 2, 4].map(|device| fleet.get_count(device, 'X')), [Some(0); 3]);
+}
+
+#[test]
+fn a_stale_tablet_finishes_its_snapshots_in_short_windows_while_the_source_writes() {
+    let mut fleet = Fleet::new(&["X", "X", "X", "*"]);
+    (0..1_000).for_each(|index| fleet.create_large_item(0, 'X', &format!("task-{index}"), 1, 1_000));
+    fleet.meet(0, 3, false);
+    fleet.meet(1, 3, false);
+    fleet.compact(1);
+    let window_count = (1..9).find(|_| {
+        fleet.add(1, "X");
+        fleet.meet_briefly(2, 1, 150_000)
+    });
+    assert!(window_count > Some(3), "{window_count:?}");
+    assert_eq!(fleet.hash_board(2, 'X'), fleet.hash_board(1, 'X'));
+}
