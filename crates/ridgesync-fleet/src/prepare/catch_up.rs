@@ -2,9 +2,11 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError};
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use rayon::prelude::*;
 use ridgesync_core::local::run_meeting;
 use ridgesync_core::store::Store;
 use ridgesync_core::{Replica, ReplicaError};
@@ -112,13 +114,16 @@ pub fn prepare_catch_up(
     };
     commit_until(&mut archive, from_s, &[])?;
     let boards_by_device = scenario.list_initial_boards();
-    for (device, directory) in &directories[1..] {
+    let shared_archive = Mutex::new(&mut archive);
+    directories[1..].par_iter().try_for_each(|(device, directory)| {
         let mut tablet = ridgesync::open_replica(directory)?;
         initial.load_tablet(&scenario, &mut tablet, &boards_by_device[*device], &initial_view)?;
+        let mut archive = shared_archive.lock().unwrap_or_else(PoisonError::into_inner);
         run_meeting(&mut tablet, &mut archive, false, initial.convert_time(from_s))?;
+        drop(archive);
         commit_alone(&scenario, &initial, *device, &mut tablet, from_s..to_s)?;
-        close_replica(tablet)?;
-    }
+        close_replica(tablet)
+    })?;
     report_progress(format!("Prepared {} tablets", tablets.len()));
     commit_until(&mut archive, to_s, &tablets)?;
     close_replica(archive)
