@@ -1,6 +1,6 @@
 //! The SQLite file: its schema, its settings, and what its errors mean.
 
-use std::io;
+use std::io::{self, Read};
 use std::path::Path;
 
 use ridgesync_core::DecodeError;
@@ -14,6 +14,9 @@ pub const STORE_FORMAT_VERSION: u32 = 1;
 const APPLICATION_ID: u32 = 0x5264_6773;
 
 const PAGE_SIZE: u64 = 4096;
+
+/// A byte of the header of a SQLite file.
+const WRITE_VERSION_OFFSET: usize = 18;
 
 const SCHEMA: &str = "
     CREATE TABLE blocks(start BLOB PRIMARY KEY, block BLOB);
@@ -71,6 +74,10 @@ impl From<rusqlite::Error> for DiskError {
         Self(match failure.code {
             ErrorCode::DiskFull => StoreError::Full,
             _ if failure.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => StoreError::Full,
+            // The file ends inside a value.
+            _ if failure.extended_code.get() == ffi::SQLITE_IOERR_SHORT_READ => {
+                StoreError::Damaged("the database is truncated".into())
+            }
             // The statements are constant, so a generic error or a violated constraint means that the
             // stored schema or an index has changed.
             ErrorCode::DatabaseCorrupt
@@ -85,9 +92,12 @@ impl From<rusqlite::Error> for DiskError {
 
 /// Opens the connection that writes. Each commit syncs the write-ahead log.
 pub(super) fn connect_writer(path: &Path) -> DiskResult<Connection> {
-    // SQLite gives the write-ahead log the mode of this file.
-    if !path.exists() {
-        crate::files::open_private_file(path)?;
+    // Creates the file, whose mode SQLite also gives to the write-ahead log.
+    let mut header = Vec::new();
+    crate::files::open_private_file(path)?.take(WRITE_VERSION_OFFSET as u64 + 1).read_to_end(&mut header)?;
+    // SQLite would open the file read-only, which looks like a lack of permission.
+    if let Some(version @ 3..) = header.get(WRITE_VERSION_OFFSET) {
+        return Err(DiskError::damaged(format!("the header's write version {version} exceeds 2")));
     }
     let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
     connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;

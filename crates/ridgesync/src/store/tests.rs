@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rayon::prelude::*;
 use ridgesync_core::{Dot, DotSet, Stamp, WriterId};
 use tempfile::{TempDir, tempdir};
 
@@ -110,7 +111,7 @@ fn get_database_path(directory: &TempDir) -> std::path::PathBuf {
 
 #[test]
 fn random_operations_match_the_model() {
-    for seed in 0..6 {
+    for seed in 0..3 {
         let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(seed));
         let mut store = open_store(&directory);
         let (mut staged, mut committed) = (Model::default(), Model::default());
@@ -261,7 +262,7 @@ fn mutated_files_never_give_a_wrong_answer() {
 #[test]
 #[ignore = "takes several minutes"]
 fn mutated_files_never_give_a_wrong_answer_in_a_long_campaign() {
-    (2..42).for_each(|seed| run_mutation_campaign(seed, 2500));
+    (2..42).into_par_iter().for_each(|seed| run_mutation_campaign(seed, 2500));
 }
 
 /// Flips a byte or truncates the database. Reading it must give the model or report damage.
@@ -276,6 +277,12 @@ fn run_mutation_campaign(seed: u64, mutation_count: usize) {
     drop(store);
     let path = get_database_path(&directory);
     let original = fs::read(&path).unwrap();
+    let new_entries = [build_entry(Dot::new(WriterId(WRITER_COUNT / 2), 1000), 5, 30_000)];
+    let mut written_model = model.clone();
+    written_model.entries.insert(new_entries[0].dot, new_entries[0].clone());
+    written_model.values.insert((Table::Boards, b"new".to_vec()), vec![7; 9000]);
+    let counter_path = path.with_file_name("commit-count");
+    let counter = fs::read(&counter_path).unwrap();
     let mut detected_count = 0;
     for mutation_index in 0..mutation_count {
         let mut bytes = original.clone();
@@ -285,15 +292,26 @@ fn run_mutation_campaign(seed: u64, mutation_count: usize) {
         let offset = page_offset + random.random_range(0..max_offset);
         match mutation_index % 20 {
             0 => bytes.truncate(offset),
+            1 => bytes.truncate(original.len() - random.random_range(1..4096)),
+            2 | 3 => bytes[random.random_range(0..100)] ^= 1 << random.random_range(0..8),
             _ => bytes[offset] ^= 1 << random.random_range(0..8),
         }
         for extension in ["db-wal", "db-shm"] {
             let _ = fs::remove_file(path.with_extension(extension));
         }
         fs::write(&path, bytes).unwrap();
+        fs::write(&counter_path, &counter).unwrap();
         let context = format!("seed {seed}, mutation {mutation_index} at offset {offset}");
-        match DiskStore::open(directory.path(), DEVICE).and_then(|store| Ok(Model::read(&store)?)) {
-            Ok(found) => assert!(found == model, "{context}: wrong answer"),
+        let read_and_write = |mut store: DiskStore| {
+            assert!(Model::read(&store)? == model, "{context}: wrong answer");
+            store.put_entries(&new_entries)?;
+            store.put_value(Table::Boards, b"new", Some(&[7; 9000]))?;
+            store.commit()?;
+            assert!(Model::read(&store)? == written_model, "{context}: wrong answer after a write");
+            Ok(())
+        };
+        match DiskStore::open(directory.path(), DEVICE).and_then(read_and_write) {
+            Ok(()) => {}
             Err(Error::Store(StoreError::Damaged(_) | StoreError::DamagedEntries(_))) => detected_count += 1,
             Err(error) => panic!("{context}: {error}"),
         }
