@@ -66,6 +66,11 @@ unforwarded entries are then still on the disk and nowhere else. So they are als
 unsynced: one `write` per commit. With it the tests lose no acknowledged write to any single flip or
 truncation, nor to deleting the whole database.
 
+The mutation test flips a bit or truncates the file, then reads everything, writes and reads again. Its first
+400 cases passed. The long campaign found a file that ends inside a value: SQLite reports an I/O error for
+it, not corruption, so no recovery started and every meeting failed. After that fix, 100,000 mutations gave
+the right answer or reported damage.
+
 ## A full disk
 
 In write-ahead mode a delete needs free space, for its own frames and for the pending checkpoint. A reserve

@@ -400,7 +400,8 @@ impl StoreWriter {
 
     fn grow_reserve(&mut self) {
         if let Ok(database_length) = database::get_database_length(&self.connection) {
-            self.is_full = self.reserve.grow(database_length).is_err();
+            let allocate = if self.is_full { Reserve::restore } else { Reserve::grow };
+            self.is_full = allocate(&mut self.reserve, database_length).is_err();
         }
     }
 }

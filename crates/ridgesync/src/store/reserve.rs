@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::files::open_private_file;
 
@@ -13,6 +13,7 @@ const CHECKPOINT_LENGTH: u64 = 6 << 20;
 
 /// A file of allocated, unused blocks.
 pub(super) struct Reserve {
+    path: PathBuf,
     file: File,
     length: u64,
 }
@@ -20,13 +21,12 @@ pub(super) struct Reserve {
 impl Reserve {
     pub(super) fn open(path: &Path) -> io::Result<Self> {
         let file = open_private_file(path)?;
-        Ok(Self { length: file.metadata()?.len(), file })
+        Ok(Self { length: file.metadata()?.len(), file, path: path.to_owned() })
     }
 
     /// Grows to the space that deleting everything from a database of `database_length` bytes takes.
     pub(super) fn grow(&mut self, database_length: u64) -> io::Result<()> {
-        let needed = MIN_LENGTH + database_length.min(CHECKPOINT_LENGTH) + database_length / 8;
-        let needed = needed.min(MAX_LENGTH).next_multiple_of(MIN_LENGTH);
+        let needed = compute_length(database_length);
         if self.length < needed {
             match fs4::FileExt::allocate(&self.file, needed) {
                 // Without `fallocate` the store works, with no reserve.
@@ -38,8 +38,23 @@ impl Reserve {
         Ok(())
     }
 
+    /// Like [`Reserve::grow`], but leaves space for the write-ahead log, so that the next write does not
+    /// fail and release the reserve again.
+    pub(super) fn restore(&mut self, database_length: u64) -> io::Result<()> {
+        let missing_length = compute_length(database_length).saturating_sub(self.length);
+        if fs4::available_space(&self.path)? < missing_length + CHECKPOINT_LENGTH {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        self.grow(database_length)
+    }
+
     pub(super) fn release(&mut self) -> io::Result<()> {
         self.length = 0;
         self.file.set_len(0)
     }
+}
+
+fn compute_length(database_length: u64) -> u64 {
+    let length = MIN_LENGTH + database_length.min(CHECKPOINT_LENGTH) + database_length / 8;
+    length.min(MAX_LENGTH).next_multiple_of(MIN_LENGTH)
 }
