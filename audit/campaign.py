@@ -1,0 +1,232 @@
+"""A random run: clients write while devices meet over failing links and suffer faults."""
+
+import contextlib
+import dataclasses
+import itertools
+import random
+import subprocess
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from client import Client
+from faults import DAY_S, FaultInjector
+from fleet import ApiError, Fleet, Node, NodeUnavailable, require
+from history import Checker, History, Items, decode_ledger
+from proxy import Proxy
+
+TABLET_COUNT = 6
+TASKS_PER_BOARD = 12
+MAX_FINAL_ROUND_COUNT = 8
+LIVE_CONVERGENCE_TIMEOUT_S = 150
+COMMON_FAULTS = ("restart", "restart", "pause", "clock", "compact", "compact")
+
+
+@dataclasses.dataclass(frozen=True)
+class Profile:
+    archive_count: int = 1
+    disk_faults: tuple[str, ...] = ()
+    # The devices that disk faults hit. The other disks stay intact, as the guarantees require.
+    victims: tuple[str, ...] = ()
+    is_live: bool = False
+
+
+PROFILES = {
+    "compaction": Profile(),
+    "no-archive": Profile(archive_count=0),
+    "archive-loss": Profile(1, ("restore", "empty"), ("archive0",)),
+    "two-archives": Profile(2, ("restore", "empty"), ("archive0",)),
+    "tablet-loss": Profile(1, ("restore", "restore", "empty"), ("tablet0", "tablet1", "tablet2")),
+    "damage": Profile(2, ("damage", "damage"), ("archive0", "tablet0", "tablet1")),
+    "disk-full": Profile(1, ("fill", "fill"), ("archive0", "tablet0", "tablet1")),
+    "live-mesh": Profile(2, is_live=True),
+}
+
+
+class Campaign:
+    def __init__(self, fleet: Fleet, profile: Profile, seed: int) -> None:
+        self.fleet = fleet
+        self.profile = profile
+        self.generator = random.Random(seed)
+        self.history = History()
+        self.stop_event = threading.Event()
+        self.counts: Counter[str] = Counter()
+        self.archives = [self.add_node(f"archive{index}") for index in range(profile.archive_count)]
+        self.tablets = [self.add_node(f"tablet{index}") for index in range(TABLET_COUNT)]
+        self.boards = [tablet.create_board() for tablet in self.tablets]
+        self.initial_boards: dict[str, str] = {}
+        self.proxies: list[Proxy] = []
+        self.clients = {
+            node.name: Client(node, self.history, self.boards, self.generator.getrandbits(32))
+            for node in fleet.nodes
+        }
+        self.victims = [self.clients[name] for name in profile.victims]
+        self.injector = FaultInjector(fleet, self.history, list(self.clients.values()), seed)
+
+    def add_node(self, name: str) -> Node:
+        options = ["--retention-s", self.generator.choice(["1", "5", "604800"])]
+        options += ["--relay-budget", self.generator.choice(["0", "4000", "60000", "268435456"])]
+        parent = None
+        if "fill" in self.profile.disk_faults and name in self.profile.victims:
+            parent = self.fleet.directory / f"{name}.disk"
+            parent.mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", str(parent)], check=True)
+        return self.fleet.add_node(name, *options, is_archive=name.startswith("archive"), parent=parent)
+
+    def populate_boards(self) -> None:
+        for number, (tablet, board) in enumerate(zip(self.tablets, self.boards, strict=True)):
+            tasks = [f"task-{number}-{index}" for index in range(TASKS_PER_BOARD)]
+            self.initial_boards.update(dict.fromkeys(tasks, board))
+            ledger = {"op": "create", "board": board, "item": "ledger", "counters": {"0": 0}}
+            tablet.commit(ledger, *({"op": "create", "board": board, "item": task} for task in tasks))
+            client = self.clients[tablet.name]
+            client.pinned_boards = {board}
+            client.replica_set = {board, *self.generator.sample(self.boards, 2)}
+            tablet.join_boards(*client.replica_set)
+        self.run_meeting_round()
+        self.run_meeting_round()
+        if "fill" in self.profile.disk_faults:
+            for client in self.victims:
+                client.refusal_codes.add("storage_full")
+
+    def connect_mesh(self) -> None:
+        """Two camps on fast links. Most tablets also dial an archive over a slow link."""
+        links = [(self.archives[0], self.archives[1], 0.12)]
+        for camp, archive in ((self.tablets[:3], self.archives[0]), (self.tablets[3:], self.archives[1])):
+            links += [(first, second, 0.0) for first, second in itertools.combinations(camp, 2)]
+            links += [(tablet, archive, 0.2) for tablet in camp]
+        for node, peer, round_trip_s in links:
+            get_target = partial(getattr, peer, "listen_address")
+            self.proxies.append(Proxy(get_target, round_trip_s, 100_000 if round_trip_s else 1e9))
+            node.options += [
+                self.generator.choice(["--peer", "--peer", "--metered-peer"]),
+                self.proxies[-1].address,
+            ]
+        for node in self.fleet.nodes:
+            node.stop()
+            node.start()
+
+    def repeat_action(self, action: Callable[[], None], pause_s: float) -> None:
+        try:
+            while not self.stop_event.wait(pause_s):
+                with contextlib.suppress(NodeUnavailable):
+                    action()
+        finally:
+            self.stop_event.set()
+
+    def run_client_iteration(self, client: Client) -> None:
+        with client.node.client_lock:
+            client.run_iteration()
+
+    def run_random_meeting(self, generator: random.Random) -> None:
+        if self.profile.is_live:
+            time.sleep(2)
+            generator.choice(self.proxies).cut_connections()
+            return
+        node, peer = generator.sample(self.fleet.nodes, 2)
+        # The last tablet is rarely met, so it falls behind the retention period.
+        if self.tablets[-1] in (node, peer) and generator.random() < 0.8:
+            return
+        byte_limit = generator.choice([1 << 60, int(1_500 * 2 ** generator.uniform(0, 6))])
+        try:
+            result = node.meet(peer, generator.random() < 0.6, generator.choice([0, 0, 0, 0.11]), byte_limit)
+            self.counts["complete meetings" if result["complete"] else "cut meetings"] += 1
+        except ApiError as error:
+            if error.code != "peer_unreachable":
+                raise
+
+    def inject_random_fault(self) -> None:
+        self.injector.inject_fault(
+            self.generator.choice(COMMON_FAULTS + self.profile.disk_faults), self.victims
+        )
+
+    def run_load(self, duration_s: float) -> None:
+        actions = [(partial(self.run_client_iteration, client), 0.04) for client in self.clients.values()]
+        for _ in range(3):
+            actions.append((partial(self.run_random_meeting, random.Random(self.generator.random())), 0.03))
+        actions.append((partial(self.inject_random_fault), 0.25))
+        with ThreadPoolExecutor(len(actions)) as executor:
+            futures = [executor.submit(self.repeat_action, *action) for action in actions]
+            self.stop_event.wait(duration_s)
+            self.stop_event.set()
+        # A failure of the fault injector also fails the clients, so it is reported first.
+        for future in reversed(futures):
+            future.result()
+
+    def run_meeting_round(self) -> list[str]:
+        """Every tablet meets every archive, or every tablet if there is none. Returns the failures."""
+        pairs = [*itertools.product(self.tablets, self.archives), *itertools.combinations(self.archives, 2)]
+        results = [
+            (node, peer, node.meet(peer)) for node, peer in pairs or itertools.combinations(self.tablets, 2)
+        ]
+        return [
+            f"{node.name} with {peer.name}: {result}"
+            for node, peer, result in results
+            if not result["complete"]
+        ]
+
+    def compare_devices(self) -> tuple[dict[str, Items], list[str]]:
+        """Returns every board, and what is not yet final."""
+        boards: dict[str, Items] = {}
+        problems = []
+        for name, client in self.clients.items():
+            shown, status = client.read_boards(), client.node.get_status()
+            expected = set(self.boards) if client.node.is_archive else client.replica_set
+            problems += [f"{name} lacks {board}" for board in expected - set(shown)]
+            for board, items in shown.items():
+                reference = boards.setdefault(board, items)
+                if items != reference:
+                    differing = [key for key in items | reference if items.get(key) != reference.get(key)]
+                    behind = (decode_ledger(reference) & ~decode_ledger(items)).bit_count()
+                    problems.append(
+                        f"{name} differs on {board} in {differing[:4]}, {behind} transactions behind"
+                    )
+            keys = ["needs_snapshots", *["unarchived_count"] * bool(self.archives)]
+            # A transaction whose causal past was destroyed with a disk stays held back.
+            keys += ["held_back_count"] * ("restore" not in self.profile.disk_faults)
+            problems += [f"{name} has {key} {status[key]}" for key in keys if status[key]]
+        return boards, problems
+
+    def wait_for_convergence(self) -> dict[str, Items]:
+        for filler in self.fleet.directory.glob("*.disk/filler"):
+            filler.unlink()
+        deadline = time.monotonic() + LIVE_CONVERGENCE_TIMEOUT_S
+        previous = None
+        for round_index in itertools.count(1):
+            if self.profile.is_live:
+                time.sleep(2)
+            elif not self.archives:
+                # Without an archive, a holder that did not write a conflict repairs it after three days.
+                for node in self.tablets:
+                    node.set_clock((400 + 4 * round_index) * DAY_S)
+            failures = [] if self.profile.is_live else self.run_meeting_round()
+            boards, problems = self.compare_devices()
+            if not failures + problems and boards == previous:
+                break
+            previous = boards
+            has_time = (
+                time.monotonic() < deadline if self.profile.is_live else round_index < MAX_FINAL_ROUND_COUNT
+            )
+            require(has_time, f"convergent: after {round_index} rounds: {(failures + problems)[:6]}")
+        return boards
+
+    def run(self, duration_s: float) -> Counter[str]:
+        self.populate_boards()
+        if self.profile.is_live:
+            self.connect_mesh()
+        try:
+            self.run_load(duration_s)
+            Checker(self.history).check_records()
+            boards = self.wait_for_convergence()
+            checker = Checker(self.history)
+            checker.check_records()
+            checker.check_final_state(boards, self.initial_boards)
+        finally:
+            self.history.write(self.fleet.directory / "history.jsonl")
+        kinds = Counter(record["kind"] for record in self.history.records)
+        counts = {name: kinds[name] for name in ("acknowledge", "refuse", "read", "join", "leave")}
+        require(counts["acknowledge"], "available: no transaction was acknowledged")
+        return self.counts + self.injector.counts + Counter(counts)

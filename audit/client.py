@@ -1,0 +1,155 @@
+"""One sequential client per device: it reads, follows the change stream, writes, joins and leaves."""
+
+import random
+import time
+from typing import Any
+
+from fleet import ApiError, Node, NodeUnavailable, require
+from history import History, Items, decode_ledger
+
+STATES = ["saved", "forwarded", "archived"]
+# Another device's transaction can arrive between a client's read and its commit.
+RACE_CODES = {"item_not_found", "item_exists"}
+
+
+class Client:
+    def __init__(self, node: Node, history: History, boards: list[str], seed: int) -> None:
+        self.node = node
+        self.history = history
+        self.boards = boards
+        self.generator = random.Random(seed)
+        self.replica_set: set[str] = set()
+        # The boards that this device never leaves, so that each board keeps a holder.
+        self.pinned_boards: set[str] = set()
+        self.refusal_codes = set(RACE_CODES)
+        self.is_damaged = False
+        self.cursor: tuple[str, int] | None = None
+        # The transactions whose request ids the device must remember, with the last state of each.
+        self.states: dict[int, str] = {}
+
+    def run_iteration(self) -> None:
+        boards = self.read_boards()
+        choice = self.generator.random()
+        if choice < 0.06 and not self.node.is_archive:
+            self.change_replica_set()
+        elif choice < 0.16 and self.states:
+            self.check_earlier_transaction()
+        elif boards:
+            self.commit_transaction(self.generate_operations(boards))
+
+    def read_boards(self) -> dict[str, Items]:
+        stop_count = self.node.stop_count
+        response = self.node.call("POST", "/v1/read", {})
+        boards = {board: content["items"] for board, content in response["boards"].items()}
+        if self.node.is_archive or self.is_damaged:
+            # A device that is replaying its log can show a board from before its first transaction.
+            shown = {board: decode_ledger(items) if items else 0 for board, items in boards.items()}
+        else:
+            require(
+                set(boards) <= self.replica_set, f"{self.node.name} shows a board outside its replica set"
+            )
+            shown = {board: decode_ledger(items) for board, items in boards.items()}
+        events = self.list_events(response["cursor"])
+        self.history.append("read", self.node.name, shown=shown, events=events)
+        self.cursor = response["cursor"], stop_count
+        return {board: items for board, items in boards.items() if items}
+
+    def list_events(self, last_cursor: str) -> list[Any] | None:
+        """The events from the previous read to `last_cursor`, or `None` if they may have expired."""
+        if self.cursor is None:
+            return None
+        cursor, stop_count = self.cursor
+        if cursor == last_cursor:
+            return []
+        try:
+            events = self.node.list_changes(cursor)
+        except NodeUnavailable:
+            return None
+        except ApiError as error:
+            if error.code == "cursor_expired" and (self.is_damaged or self.node.stop_count != stop_count):
+                return None
+            raise
+        cursors = [event.get("cursor") for event in events]
+        if last_cursor in cursors:
+            return events[: cursors.index(last_cursor) + 1]
+        is_interrupted = self.is_damaged or self.node.stop_count != stop_count
+        require(is_interrupted, f"change stream: {self.node.name} lacks the cursor {last_cursor} of a read")
+        return None
+
+    def generate_operations(self, boards: dict[str, Items]) -> list[dict[str, Any]]:
+        generator, names = self.generator, sorted(boards)
+        operations: dict[str, dict[str, Any]] = {}
+        for _ in range(generator.randint(1, 3)):
+            board, choice = generator.choice(names), generator.random()
+            item = generator.choice(sorted(boards[board]))
+            operation: dict[str, Any] = {"op": "set", "board": board, "item": item, "fields": {}}
+            if choice < 0.08:
+                operation.update(op="create", item=f"reused-{generator.randrange(6)}")
+                operation["fields"]["author"] = self.node.name
+            elif item == "ledger" or choice < 0.1:
+                length = generator.choice([8] * 30 + [1_000] * 5 + [20_000])
+                operation["fields"]["text"] = generator.randbytes(length).hex()
+            elif choice < 0.35 and len(names) > 1:
+                destination = generator.choice([name for name in names if name != board])
+                operation = {"op": "move", "board": board, "item": item, "to": destination}
+            elif choice > (0.7 if item.startswith("reused") else 0.99):
+                operation = {"op": "delete", "board": board, "item": item}
+            operations[operation["item"]] = operation
+        return list(operations.values())
+
+    def call_until_answered(self, method: str, path: str, body: object) -> Any:
+        deadline = time.monotonic() + 120
+        while True:
+            try:
+                return self.node.call(method, path, body)
+            except NodeUnavailable:
+                require(time.monotonic() < deadline, f"{self.node.name} was not restarted within 120 s")
+                time.sleep(0.05)
+
+    def send_transaction(self, index: int) -> str:
+        body = {"ops": self.history.transactions[index].operations, "request_id": f"request-{index}"}
+        return str(self.call_until_answered("POST", "/v1/transactions", body)["id"])
+
+    def commit_transaction(self, operations: list[dict[str, Any]]) -> None:
+        index = self.history.begin_transaction(self.node.name, operations)
+        try:
+            transaction_id = self.send_transaction(index)
+        except ApiError as error:
+            if error.code not in self.refusal_codes:
+                raise
+            self.history.append("refuse", self.node.name, index=index, code=error.code)
+            return
+        self.history.transactions[index].id = transaction_id
+        self.history.append("acknowledge", self.node.name, index=index, id=transaction_id)
+        self.states[index] = "saved"
+
+    def check_earlier_transaction(self) -> None:
+        index = self.generator.choice(list(self.states)[-self.generator.choice([5, 5_000]) :])
+        expected, actual = self.history.transactions[index].id, self.send_transaction(index)
+        require(actual == expected, f"request_id: {self.node.name} returned {actual}, expected {expected}")
+        if not self.is_damaged:
+            previous, state = self.states[index], self.node.get_transaction_state(actual)
+            require(
+                STATES.index(state) >= STATES.index(previous),
+                f"transaction state: {actual} on {self.node.name} went from {previous} to {state}",
+            )
+            self.states[index] = state
+
+    def change_replica_set(self) -> None:
+        board = self.generator.choice([board for board in self.boards if board not in self.pinned_boards])
+        action = "leave" if board in self.replica_set else "join"
+        try:
+            self.call_until_answered("PATCH", "/v1/replica-set", {action: [board]})
+        except ApiError as error:
+            if error.code not in self.refusal_codes:
+                raise
+            return
+        self.replica_set ^= {board}
+        self.history.append(action, self.node.name, board=board)
+
+    def list_unarchived(self) -> list[int]:
+        """This device's transactions that the loss of its disk may destroy."""
+        indexes = [index for index, state in self.states.items() if state != "archived"]
+        for index in indexes:
+            self.states[index] = self.node.get_transaction_state(str(self.history.transactions[index].id))
+        return [index for index in indexes if self.states[index] != "archived"]

@@ -1,0 +1,204 @@
+"""Real `ridgesync node` processes on loopback, and their HTTP API."""
+
+import contextlib
+import http.client
+import json
+import shutil
+import signal
+import subprocess
+import threading
+from pathlib import Path
+from typing import Any
+
+from proxy import Address, Proxy
+
+REQUEST_TIMEOUT_S = 90
+
+
+class Violation(Exception):
+    """A promise does not hold."""
+
+
+class ApiError(Exception):
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+
+
+class NodeUnavailable(Exception):
+    """The request's outcome is unknown, because the audit stopped the node."""
+
+
+def require(condition: object, message: str) -> None:
+    if not condition:
+        raise Violation(message)
+
+
+def parse_address(text: str) -> Address:
+    host, port = text.rsplit(":", 1)
+    return host, int(port)
+
+
+class Node:
+    def __init__(self, binary: Path, directory: Path, is_archive: bool, options: list[str]) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.name = directory.name
+        self.is_archive = is_archive
+        self.options = options
+        self.log_path = directory.with_suffix(".log")
+        self.token = (directory / "api-token").read_text().strip()
+        self.process: subprocess.Popen[bytes] | None = None
+        self.listen_address: Address | None = None
+        self.api_address: Address | None = None
+        self.stop_count = 0
+        # Held for one iteration of the client, so that a disk is never replaced in the middle of it.
+        self.client_lock = threading.Lock()
+
+    def start(self) -> None:
+        command = [str(self.binary), "node", "--data-dir", str(self.directory), "--no-discovery"]
+        command += ["--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", *self.options]
+        with self.log_path.open("ab") as log:
+            self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
+        assert self.process.stdout
+        with self.process.stdout as output:
+            line = output.readline()
+        require(line, f"{self.name} did not start: {self.log_path.read_text()[-400:]}")
+        addresses = json.loads(line)
+        self.listen_address = parse_address(addresses["listen"])
+        self.api_address = parse_address(addresses["api"])
+
+    def stop(self, signal_number: int = signal.SIGKILL) -> None:
+        self.listen_address = self.api_address = None
+        self.stop_count += 1
+        process, self.process = self.process, None
+        if process:
+            require(process.poll() is None, f"{self.name} exited by itself with status {process.returncode}")
+            process.send_signal(signal_number)
+            try:
+                status = process.wait(REQUEST_TIMEOUT_S)
+            finally:
+                process.kill()
+            require(
+                signal_number == signal.SIGKILL or status == 0, f"{self.name} stopped with status {status}"
+            )
+
+    def replace_directory(self, backup: Path) -> None:
+        self.stop()
+        shutil.rmtree(self.directory)
+        shutil.copytree(backup, self.directory)
+        self.start()
+
+    def send_request(self, method: str, path: str, body: object = None) -> bytes:
+        stop_count, address = self.stop_count, self.api_address
+        if address is None:
+            raise NodeUnavailable
+        connection = http.client.HTTPConnection(*address, timeout=REQUEST_TIMEOUT_S)
+        try:
+            payload = None if body is None else json.dumps(body).encode()
+            connection.request(method, path, payload, {"Authorization": f"Bearer {self.token}"})
+            response = connection.getresponse()
+            data = response.read()
+        except (OSError, http.client.HTTPException) as error:
+            if self.stop_count != stop_count or self.api_address is None:
+                raise NodeUnavailable from error
+            status = self.process and self.process.poll()
+            message = f"{method} {path} on {self.name} failed with {error!r}, exit status {status}"
+            raise Violation(f"available: {message}") from error
+        finally:
+            connection.close()
+        if response.status >= 300:
+            detail = json.loads(data)["error"]
+            if detail["code"] == "shutting_down":
+                raise NodeUnavailable
+            raise ApiError(detail["code"], f"{method} {path} on {self.name}: {detail['message']}")
+        return data
+
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        return json.loads(self.send_request(method, path, body))
+
+    def get_status(self) -> Any:
+        return self.call("GET", "/v1/status")
+
+    def get_transaction_state(self, transaction_id: str) -> str:
+        return str(self.call("GET", f"/v1/transactions/{transaction_id}")["state"])
+
+    def create_board(self) -> str:
+        return str(self.call("POST", "/v1/boards", {"name": "board"})["id"])
+
+    def join_boards(self, *boards: str) -> None:
+        self.call("PATCH", "/v1/replica-set", {"join": boards})
+
+    def commit(self, *operations: object, request_id: str | None = None) -> str:
+        return str(self.call("POST", "/v1/transactions", {"ops": operations, "request_id": request_id})["id"])
+
+    def read_items(self, board: str) -> Any:
+        return self.call("POST", "/v1/read", {"boards": [board]})["boards"][board]["items"]
+
+    def list_changes(self, cursor: str) -> list[Any]:
+        lines = self.send_request("GET", f"/v1/changes?after={cursor}&follow=false").splitlines()
+        return [json.loads(line[5:]) for line in lines if line.startswith(b"data:")]
+
+    def compact(self) -> None:
+        self.call("POST", "/v1/compact")
+
+    def set_clock(self, offset_s: int) -> None:
+        self.call("PUT", "/v1/clock", {"offset_s": offset_s})
+
+    def meet(
+        self, peer: "Node", relay: bool = True, round_trip_s: float = 0, byte_limit: int = 1 << 60
+    ) -> Any:
+        proxy = Proxy(lambda: peer.listen_address, round_trip_s, byte_limit=byte_limit)
+        try:
+            return self.call("POST", "/v1/sync", {"address": proxy.address, "relay": relay})
+        finally:
+            proxy.close()
+
+    def sync(self, peer: "Node", relay: bool = True) -> None:
+        """A meeting that must complete."""
+        result = self.meet(peer, relay)
+        require(result["complete"], f"the meeting of {self.name} with {peer.name} is incomplete: {result}")
+
+
+class Fleet:
+    def __init__(self, binary: Path, directory: Path) -> None:
+        self.binary = binary
+        self.directory = directory
+        self.nodes: list[Node] = []
+        self.run_command("init")
+
+    def run_command(self, *arguments: str) -> None:
+        command = [str(self.binary), *arguments, "--fleet-dir", str(self.directory / "fleet")]
+        subprocess.run(command, check=True, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL)
+
+    def add_node(
+        self, name: str, *options: str, is_archive: bool = False, parent: Path | None = None
+    ) -> Node:
+        """Enrolls and starts a device. `NAME.empty` keeps its directory as enrolled."""
+        directory = (parent or self.directory) / name
+        self.run_command("enroll", "--data-dir", str(directory), "--name", name, *["--archive"] * is_archive)
+        shutil.copytree(directory, self.directory / f"{name}.empty")
+        node = Node(self.binary, directory, is_archive, list(options))
+        node.log_path = self.directory / f"{name}.log"
+        self.nodes.append(node)
+        node.start()
+        return node
+
+    def empty_disk(self, node: Node) -> None:
+        node.replace_directory(self.directory / f"{node.name}.empty")
+
+    def check_logs(self) -> None:
+        for node in self.nodes:
+            require("panicked" not in node.log_path.read_text(), f"{node.log_path} reports a panic")
+
+    def write_statuses(self) -> None:
+        for node in self.nodes:
+            with contextlib.suppress(Violation, ApiError, NodeUnavailable):
+                report = {"options": node.options, "status": node.get_status()}
+                (self.directory / f"{node.name}.json").write_text(json.dumps(report, indent=1))
+
+    def close(self) -> None:
+        for node in self.nodes:
+            if node.process:
+                node.process.kill()
+                node.process.wait()

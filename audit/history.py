@@ -1,0 +1,189 @@
+"""The record of what clients sent and received, and its checker.
+
+Transaction `index` adds bit `index` to the counters of the supply `ledger` on every board that it touches.
+So a read returns the exact set of transactions that each board shows, and a set is a Python integer.
+"""
+
+import dataclasses
+import json
+import threading
+from collections import defaultdict
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from fleet import require
+
+BITS_PER_COUNTER = 60
+Items = dict[str, Any]
+
+
+def create_marker(board: str, index: int) -> dict[str, Any]:
+    counter, bit = divmod(index, BITS_PER_COUNTER)
+    return {"op": "add", "board": board, "item": "ledger", "counter": str(counter), "delta": 1 << bit}
+
+
+def decode_ledger(items: Items) -> int:
+    require("ledger" in items, "saved: an active board lacks the item 'ledger'")
+    counters = items["ledger"]["counters"].items()
+    return sum(value << (BITS_PER_COUNTER * int(name)) for name, value in counters)
+
+
+def iterate_bits(mask: int) -> Iterator[int]:
+    while mask:
+        index = mask.bit_length() - 1
+        yield index
+        mask ^= 1 << index
+
+
+def format_bits(mask: int) -> str:
+    return f"{mask.bit_count()} transactions {sorted(iterate_bits(mask))[:8]}"
+
+
+@dataclasses.dataclass
+class Transaction:
+    device: str
+    operations: list[dict[str, Any]]
+    id: str | None = None
+    # A lower bound of the causal past, set by the checker.
+    past: int = 0
+
+
+class History:
+    def __init__(self) -> None:
+        self.lock = threading.Lock()
+        self.transactions: list[Transaction] = []
+        self.records: list[dict[str, Any]] = []
+
+    def append(self, kind: str, device: str, **values: Any) -> None:
+        self.records.append({"kind": kind, "device": device, **values})
+
+    def begin_transaction(self, device: str, operations: list[dict[str, Any]]) -> int:
+        """Adds the markers to `operations`, and the transaction's index to its `set` operations."""
+        boards = {operation[key] for operation in operations for key in ("board", "to") if key in operation}
+        with self.lock:
+            index = len(self.transactions)
+            for operation in operations:
+                if operation["op"] == "set":
+                    operation["fields"]["version"] = index
+            operations += [create_marker(board, index) for board in sorted(boards)]
+            self.transactions.append(Transaction(device, operations))
+            self.append("begin", device, index=index, operations=operations)
+        return index
+
+    def write(self, path: Path) -> None:
+        with path.open("w") as output:
+            for record in self.records:
+                masks = {board: hex(mask) for board, mask in record.get("shown", {}).items()}
+                print(json.dumps({**record, "shown": masks}), file=output)
+
+
+class Checker:
+    """Replays the records in order. Each device has one sequential client."""
+
+    def __init__(self, history: History) -> None:
+        self.history = history
+        self.transactions = history.transactions
+        self.indexes = {entry.id: index for index, entry in enumerate(self.transactions) if entry.id}
+        self.touching: dict[str, int] = defaultdict(int)
+        self.past: dict[str, int] = defaultdict(int)
+        self.backups: dict[str, int] = {}
+        self.previous_reads: dict[str, dict[str, int]] = {}
+        # Damage is found at any later time, and the device may then show an older state.
+        self.damaged: set[str] = set()
+        self.acknowledged = 0
+        self.refused = sum(1 << record["index"] for record in history.records if record["kind"] == "refuse")
+        self.losable = 0
+
+    def check_records(self) -> None:
+        id_count = sum(entry.id is not None for entry in self.transactions)
+        require(len(self.indexes) == id_count, "two transactions have the same id")
+        for position, record in enumerate(self.history.records):
+            device = record["device"]
+            if device in self.damaged:
+                self.past[device] = 0
+            match record["kind"]:
+                case "begin":
+                    self.transactions[record["index"]].past = self.past[device]
+                    for operation in record["operations"]:
+                        self.touching[operation["board"]] |= 1 << record["index"]
+                case "acknowledge":
+                    self.acknowledged |= 1 << record["index"]
+                    self.past[device] |= 1 << record["index"]
+                case "back_up":
+                    self.backups[device] = self.past[device]
+                case "restore":
+                    self.past[device] = 0 if record["is_empty"] else self.backups[device]
+                    self.losable |= sum(1 << index for index in record["unarchived"])
+                case "damage":
+                    self.damaged.add(device)
+                case "read":
+                    context = f"record {position}, {device}"
+                    self.check_read(context, device, record["shown"])
+                    if record["events"] is not None:
+                        self.check_events(context, self.previous_reads[device], record)
+                    self.previous_reads[device] = record["shown"]
+
+    def check_read(self, context: str, device: str, shown: dict[str, int]) -> None:
+        union = 0
+        for board, mask in shown.items():
+            unexpected = mask & (~self.touching[board] | self.refused)
+            require(not unexpected, f"{context}: {board} shows refused or unsent {format_bits(unexpected)}")
+            union |= mask
+        closure = union
+        for index in iterate_bits(union & ~self.past[device]):
+            closure |= self.transactions[index].past
+        for promise, expected in (("atomic", union), ("causal", closure), ("monotonic", self.past[device])):
+            for board, mask in shown.items():
+                missing = expected & self.touching[board] & ~mask
+                require(not missing, f"{promise}: {context}: {board} lacks {format_bits(missing)}")
+        self.past[device] |= closure
+
+    def check_events(self, context: str, before: dict[str, int], record: dict[str, Any]) -> None:
+        """The events between two reads explain exactly their difference."""
+        listed, replaced, active = 0, set(), set(before)
+        for event in record["events"]:
+            replaced |= {*event["replaced_boards"], *event["removed_boards"]}
+            active = (active | set(event["replaced_boards"])) - set(event["removed_boards"])
+            # Repairs have ids that no client knows.
+            for index in (self.indexes[name] for name in event["transactions"] if name in self.indexes):
+                require(not listed >> index & 1, f"change stream: {context}: transaction {index} is repeated")
+                listed |= 1 << index
+        require(active == set(record["shown"]), f"change stream: {context}: the active boards differ")
+        for board in active - replaced:
+            difference = (record["shown"][board] & ~before[board]) ^ (listed & self.touching[board])
+            require(not difference, f"change stream: {context}: {board} differs by {format_bits(difference)}")
+
+    def check_final_state(self, boards: dict[str, Items], initial_boards: dict[str, str]) -> None:
+        """`boards` is the state on which all devices agree. `initial_boards` has each task's first board."""
+        shown = 0
+        for items in boards.values():
+            shown |= decode_ledger(items)
+        self.check_read("final state", "", {board: decode_ledger(items) for board, items in boards.items()})
+        lost = self.acknowledged & ~self.losable & ~shown
+        require(not lost, f"saved: the final state lacks {format_bits(lost)}")
+        writes: dict[tuple[str, bool], dict[int, dict[str, Any]]] = defaultdict(dict)
+        for index in iterate_bits(shown):
+            for operation in self.transactions[index].operations:
+                writes[operation["item"], operation["op"] == "set"][index] = operation
+        for task, initial_board in initial_boards.items():
+            moves = writes[task, False]
+            expected = {moves[index].get("to") for index in self.select_maximal(moves)} or {initial_board}
+            actual: list[str | None] = [board for board, items in boards.items() if task in items]
+            require(
+                len(actual) <= 1 and (actual or [None])[0] in expected,
+                f"conflicts: {task} is on {actual}, expected one of {expected}",
+            )
+            for board in filter(None, actual):
+                version = boards[board][task]["fields"].get("version")
+                versions = self.select_maximal(writes[task, True])
+                require(
+                    version in versions if versions else version is None,
+                    f"conflicts: {task} has version {version}, expected one of {versions}",
+                )
+
+    def select_maximal(self, writes: dict[int, Any]) -> list[int]:
+        dominated = 0
+        for index in writes:
+            dominated |= self.transactions[index].past
+        return [index for index in writes if not dominated >> index & 1]

@@ -1,0 +1,103 @@
+#!/usr/bin/env python3
+"""Checks ridgesync's promises against real nodes that fail under load. See docs/audit.md."""
+
+import argparse
+import json
+import shutil
+import subprocess
+import sys
+import tempfile
+import traceback
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from campaign import PROFILES, Campaign
+from cases import CASES, SLOW_CASES
+from fleet import Fleet
+
+# A private mount namespace, in which an unprivileged user may mount a small file system.
+UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--binary", type=Path, required=True, help="the ridgesync executable")
+    parser.add_argument("--long", action="store_true", help="every case, and 4 seeds of 30 s per campaign")
+    parser.add_argument("--seed", type=int, default=1, help="the first seed")
+    parser.add_argument("--seed-count", type=int, help="the number of seeds per campaign")
+    parser.add_argument("--duration-s", type=float, help="the duration of each campaign's load")
+    parser.add_argument("--jobs", type=int, default=4, help="the number of fleets that run at once")
+    parser.add_argument("--only", nargs="+", choices=[*PROFILES, *CASES], help="the checks to run")
+    parser.add_argument("--worker-directory", type=Path, help=argparse.SUPPRESS)
+    arguments = parser.parse_args()
+    if not arguments.binary.is_file():
+        parser.error(f"--binary {arguments.binary} is not a file")
+    names = [name for name in (*PROFILES, *CASES) if arguments.long or name not in SLOW_CASES]
+    arguments.only = arguments.only or names
+    arguments.seed_count = arguments.seed_count or (4 if arguments.long else 1)
+    arguments.duration_s = arguments.duration_s or (30 if arguments.long else 8)
+    return arguments
+
+
+def run_worker(arguments: argparse.Namespace) -> int:
+    """Runs one campaign or case, and prints its counts as JSON."""
+    name, counts = arguments.only[0], Counter[str]()
+    fleet = Fleet(arguments.binary.resolve(), arguments.worker_directory)
+    try:
+        if name in PROFILES:
+            counts = Campaign(fleet, PROFILES[name], arguments.seed).run(arguments.duration_s)
+        else:
+            CASES[name](fleet)
+        fleet.check_logs()
+    except Exception as error:
+        (fleet.directory / "traceback.txt").write_text(traceback.format_exc())
+        fleet.write_statuses()
+        print(f"{type(error).__name__}: {error}")
+        return 1
+    finally:
+        fleet.close()
+    print(json.dumps(counts))
+    return 0
+
+
+def start_worker(arguments: argparse.Namespace, name: str, seed: int) -> Counter[str]:
+    prefix = UNSHARE if name == "disk-full" else []
+    if prefix and not (
+        shutil.which(prefix[0]) and subprocess.run([*prefix, "true"], check=False).returncode == 0
+    ):
+        print(f"skip {name}: `unshare` cannot create a mount namespace")
+        return Counter(skipped=1)
+    directory = tempfile.mkdtemp(prefix=f"ridgesync-audit-{name}-{seed}-")
+    command = [*prefix, sys.executable, __file__, "--binary", str(arguments.binary), "--only", name]
+    command += [
+        "--seed",
+        str(seed),
+        "--duration-s",
+        str(arguments.duration_s),
+        "--worker-directory",
+        directory,
+    ]
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    if result.returncode:
+        print(f"FAIL {name} seed {seed}: {result.stdout.strip()}\n     files: {directory}", flush=True)
+        return Counter(failed=1)
+    shutil.rmtree(directory)
+    print(f"pass {name} seed {seed}", flush=True)
+    return Counter(json.loads(result.stdout), passed=1)
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.worker_directory:
+        return run_worker(arguments)
+    seeds = range(arguments.seed, arguments.seed + arguments.seed_count)
+    runs = [(name, seed) for seed in seeds for name in arguments.only if name in PROFILES or seed == seeds[0]]
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        totals = sum(executor.map(lambda run: start_worker(arguments, *run), runs), Counter[str]())
+    print(json.dumps(totals, sort_keys=True))
+    return int(totals["failed"] > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
