@@ -15,9 +15,6 @@ pub const DEFAULT_PORT: u16 = 7420;
 /// The async threads only move bytes, so a few serve hundreds of sessions.
 const MAX_WORKER_THREAD_COUNT: usize = 4;
 
-/// Idle blocking threads take turns, so with the default of 10 s keep-alives would keep all of them alive.
-const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::from_secs(2);
-
 /// The settings of a [`Node`](crate::Node).
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -98,7 +95,7 @@ pub fn build_runtime() -> std::io::Result<Runtime> {
     if std::env::var_os("TOKIO_WORKER_THREADS").is_none() {
         builder.worker_threads(get_core_count().min(MAX_WORKER_THREAD_COUNT));
     }
-    builder.thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE).enable_all().build()
+    builder.enable_all().build()
 }
 
 pub(crate) fn get_core_count() -> usize {

@@ -80,13 +80,9 @@ impl Node {
         let is_revoked = Box::new(move |device| publisher.get_snapshot().view.is_revoked(device));
         let endpoint = Endpoint::new(&identity, is_revoked, config.silence_timeout)
             .map_err(|reason| Error::invalid_file(&config.data_directory, reason))?;
-        let host = Arc::new(SessionHost::new(
-            writer,
-            clock,
-            identity.trust,
-            config.silence_timeout,
-            info.is_archive,
-        ));
+        let host = SessionHost::new(writer, clock, identity.trust, config.silence_timeout, info.is_archive)
+            .map(Arc::new)
+            .map_err(|cause| Error::Io { action: "start the compute threads".into(), cause })?;
         let network =
             Arc::new(Network { host, endpoint, shutdown: shutdown.clone(), runtime: Handle::current() });
 

@@ -22,6 +22,11 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
 /// must be replaced soon to keep the camp connected.
 const NEIGHBOR_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 
+/// Each flush concerns every session, and each session causes flushes. So a session that has just reacted
+/// to one waits this long for each other session before it reacts again, which bounds such steps at about
+/// 500 a second on the whole node. The first write after a pause is still sent at once.
+const NEWS_INTERVAL_PER_SESSION: Duration = Duration::from_millis(2);
+
 /// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
 const MIN_OVERLAP_LENGTH: usize = 64 << 10;
 
@@ -57,7 +62,11 @@ struct Driver<'a> {
     generation: u64,
     /// Whether the session refuses relay data only because the disk was full when it began.
     is_relay_suspended: bool,
+    entries_sent: u64,
+    /// Whether it has sent entries since it last had nothing to send.
     is_streaming: bool,
+    /// The earliest time at which a change of the view or the hub causes a step.
+    news_time: Instant,
     /// The bytes of the stream, in both directions, when input was last taken.
     byte_count: u64,
 }
@@ -75,7 +84,9 @@ impl<'a> Driver<'a> {
             hub_versions: host.hub_version.subscribe(),
             generation,
             is_relay_suspended: is_disk_full && handle.options.relay,
+            entries_sent: 0,
             is_streaming: false,
+            news_time: Instant::now(),
             byte_count: 0,
         }
     }
@@ -89,14 +100,13 @@ impl<'a> Driver<'a> {
             relay && !self.is_relay_suspended,
         );
         let mut completion = Completion::Incomplete;
-        let mut entries_sent = 0;
         loop {
             let (step, has_delivered);
             (engine, step, has_delivered) = self.run_steps(engine).await?;
             self.handle.set_progress(step.progress, self.byte_count);
             let is_drained = step.result.map_err(|error| self.report_error(&error))?;
             let has_sent_entries =
-                std::mem::replace(&mut entries_sent, step.progress.entries_sent) < entries_sent;
+                std::mem::replace(&mut self.entries_sent, step.progress.entries_sent) < self.entries_sent;
             self.is_streaming = !is_drained && (self.is_streaming || has_sent_entries);
 
             if completion.update(step.progress.is_complete, is_drained && !has_delivered) {
@@ -115,13 +125,24 @@ impl<'a> Driver<'a> {
             if self.is_relay_suspended && live && !self.snapshots.borrow().is_disk_full {
                 return Err("the disk has space again, so a new session can download relay data".into());
             }
+            let news_time = self.news_time;
+            let wait_for_news = async {
+                tokio::select! {
+                    _ = self.hub_versions.changed(), if is_drained => {}
+                    _ = self.snapshots.changed() => {}
+                }
+                if news_time > Instant::now() {
+                    sleep_until(news_time).await;
+                }
+                let session_count = self.host.registry.count_sessions() as u32;
+                self.news_time = Instant::now() + NEWS_INTERVAL_PER_SESSION * session_count.saturating_sub(1);
+            };
             tokio::select! {
                 () = self.input.wait_for_bytes() => {}
                 () = self.output.wait_for_backlog_below(engine.backlog_limit), if !is_drained => {}
                 () = sleep(self.host.clock.get_duration_until(step.deadline_ms)), if is_drained => {}
                 () = completion.wait_for_deadline() => {}
-                _ = self.hub_versions.changed(), if is_drained => {}
-                _ = self.snapshots.changed() => {}
+                () = wait_for_news => {}
             }
         }
     }
@@ -153,11 +174,16 @@ impl<'a> Driver<'a> {
     }
 
     async fn run_step(&mut self, mut engine: Engine, may_transmit: bool) -> Result<(Engine, Step), String> {
-        let planning_permit = match self.is_streaming {
-            true => None,
-            false => self.host.planning_permits.clone().acquire_owned().await.ok(),
-        };
-        let permits = (planning_permit, self.host.compute_permits.clone().acquire_owned().await.ok());
+        let queues = [
+            (&self.host.admission_permits, self.entries_sent == 0),
+            (&self.host.planning_permits, !self.is_streaming),
+        ];
+        let mut permits = Vec::new();
+        for (semaphore, is_needed) in queues {
+            if is_needed {
+                permits.extend(semaphore.clone().acquire_owned().await);
+            }
+        }
         self.hub_versions.mark_unchanged();
         let snapshot = self.snapshots.borrow_and_update().clone();
         if snapshot.view.is_revoked(self.handle.peer.device) {
@@ -170,12 +196,12 @@ impl<'a> Driver<'a> {
         if !bytes.is_empty() {
             self.byte_count = self.handle.get_byte_count();
         }
-        let task = tokio::task::spawn_blocking(move || {
+        let task = self.host.compute_pool.run(move || {
             let _permits = permits;
             let step = engine.run_step(&bytes, &snapshot, may_transmit);
             (engine, step)
         });
-        task.await.map_err(|_| "the session panicked".into())
+        task.await.ok_or_else(|| "the session panicked".into())
     }
 
     fn report_error(&self, error: &SessionError) -> String {

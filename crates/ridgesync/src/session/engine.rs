@@ -1,4 +1,4 @@
-//! The calls into the protocol, which can take 100 ms or more and so run on blocking threads.
+//! The calls into the protocol, which can take 100 ms or more and so run on the compute pool.
 
 use std::net::IpAddr;
 use std::sync::Arc;

@@ -1,5 +1,6 @@
 //! Runs the protocol's sessions on authenticated connections.
 
+mod compute_pool;
 mod driver;
 mod engine;
 mod registry;
@@ -13,6 +14,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use self::compute_pool::ComputePool;
 pub(crate) use self::registry::{SessionHandle, SessionRegistry};
 use crate::clock::Clock;
 use crate::config::get_core_count;
@@ -21,8 +23,11 @@ use crate::net::Connection;
 use crate::writer::Writer;
 use crate::{SessionKind, SyncOptions};
 
-/// Each permit can keep a thread and its allocator arena alive, and a tablet has few busy sessions.
-const MAX_TABLET_PERMIT_COUNT: usize = 4;
+/// Each thread keeps an allocator arena, and a tablet has few busy sessions.
+const MAX_TABLET_PLANNER_COUNT: usize = 3;
+
+/// Planning a 48-hour catch-up takes about 100 MB, so this bounds an archive's memory on any machine.
+const MAX_ARCHIVE_PLANNER_COUNT: usize = 8;
 
 /// What the sessions of one node share.
 pub(crate) struct SessionHost {
@@ -34,11 +39,13 @@ pub(crate) struct SessionHost {
     pub silence_timeout: Duration,
     hub: Hub,
     hub_version: watch::Sender<u64>,
-    /// One permit a core. Each call into the protocol holds one.
-    compute_permits: Arc<Semaphore>,
-    /// A session that is not streaming entries takes one of these first. So when hundreds of sessions
-    /// begin at once, their planning does not queue ahead of the frames of those that have begun.
+    compute_pool: ComputePool,
+    /// A session that is not streaming entries holds one of these during a call. There is one fewer than
+    /// threads, so hundreds of sessions that begin at once do not delay the frames of those under way.
     planning_permits: Arc<Semaphore>,
+    /// A session that has sent no entries takes one of these first, so a session under way that has a
+    /// further request to plan does not queue behind all of them.
+    admission_permits: Arc<Semaphore>,
 }
 
 impl SessionHost {
@@ -48,10 +55,13 @@ impl SessionHost {
         trust: FleetTrust,
         silence_timeout: Duration,
         is_archive: bool,
-    ) -> Self {
-        let permit_count =
-            get_core_count().clamp(2, if is_archive { usize::MAX } else { MAX_TABLET_PERMIT_COUNT });
-        Self {
+    ) -> std::io::Result<Self> {
+        let planner_count = get_core_count().min(if is_archive {
+            MAX_ARCHIVE_PLANNER_COUNT
+        } else {
+            MAX_TABLET_PLANNER_COUNT
+        });
+        Ok(Self {
             writer,
             clock,
             trust,
@@ -60,9 +70,10 @@ impl SessionHost {
             silence_timeout,
             hub: Hub::default(),
             hub_version: watch::Sender::new(0),
-            compute_permits: Arc::new(Semaphore::new(permit_count)),
-            planning_permits: Arc::new(Semaphore::new(permit_count)),
-        }
+            compute_pool: ComputePool::start(planner_count + 1)?,
+            planning_permits: Arc::new(Semaphore::new(planner_count)),
+            admission_permits: Arc::new(Semaphore::new(planner_count)),
+        })
     }
 
     /// Runs a session on a task of its own, until it ends or `cancellation` is cancelled. `start` is when

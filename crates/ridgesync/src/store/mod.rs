@@ -351,6 +351,10 @@ impl Drop for DiskStore {
     /// Closes the readers first, so that the writer's connection is the last and checkpoints.
     fn drop(&mut self) {
         self.reader.close();
+        let writer = self.writer.get_mut();
+        if let Ok(database_length) = database::get_database_length(&writer.connection) {
+            let _ = writer.reserve.shrink(database_length);
+        }
     }
 }
 

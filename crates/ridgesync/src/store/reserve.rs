@@ -48,6 +48,12 @@ impl Reserve {
         self.grow(database_length)
     }
 
+    /// Gives up the part that only an open database needs, which keeps stopped directories small.
+    pub(super) fn shrink(&mut self, database_length: u64) -> io::Result<()> {
+        self.length = self.length.min(MIN_LENGTH + database_length / 8);
+        self.file.set_len(self.length)
+    }
+
     pub(super) fn release(&mut self) -> io::Result<()> {
         self.length = 0;
         self.file.set_len(0)
