@@ -4,6 +4,7 @@ import contextlib
 import random
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -143,6 +144,41 @@ def check_gateway_after_write_off(fleet: Fleet) -> None:
     for _ in range(3):
         gateway.sync(archive)
     require(not gateway.get_status()["needs_snapshots"], "a gateway without boards needs snapshots forever")
+
+
+@register_case
+def check_author_after_write_off(fleet: Fleet) -> None:
+    """The author of the written-off entry was only offline, and has written more."""
+    board, archive, first, _ = lose_transaction(fleet)
+    author = next(node for node in fleet.nodes if node.name == "author")
+    author.start()
+    author.commit(build_create(board, "later"))
+    for node, peer in [(author, first), (author, archive), (first, archive)] * 2:
+        node.sync(peer)
+    require("later" in archive.read_items(board), "saved: the author's later edit is lost")
+    require_equal_boards(board, archive, author, first)
+
+
+@register_case
+def check_mistyped_write_off(fleet: Fleet) -> None:
+    """A write-off of a sequence number that does not exist is refused, or else does no lasting harm."""
+    archive, holder, joiner = (
+        fleet.add_node("archive", is_archive=True),
+        fleet.add_node("holder"),
+        fleet.add_node("joiner"),
+    )
+    board = share_board(holder, archive)
+    mistyped_id = holder.commit(build_create(board, "item")) + "0"
+    with contextlib.suppress(subprocess.CalledProcessError):
+        fleet.run_command("write-off", mistyped_id, "--yes", "--data-dir", str(archive.directory))
+    for _ in range(3):
+        holder.sync(archive)
+    joiner.join_boards(board)
+    joiner.sync(holder)
+    problems = holder.get_status()["needs_snapshots"], joiner.get_status()["joining_board_count"]
+    require(
+        not any(problems), f"(the holder's needs_snapshots, the joiner's joining_board_count) is {problems}"
+    )
 
 
 @register_case
@@ -385,26 +421,42 @@ def check_rejoin_after_write_off(fleet: Fleet) -> None:
     require_equal_boards(board, archive, rebased, tablet)
 
 
-@register_case
-def check_merged_item_above_frame_limit(fleet: Fleet) -> None:
-    """Concurrent writes, each within the limits, take one task above the 17 MiB of a frame."""
+def move_merged_task(fleet: Fleet, write_count: int) -> tuple[Node, Node, str, str]:
+    """Concurrent writes of 500 KiB each merge into one task, and a concurrent move makes it need a repair."""
     archive, tablet = fleet.add_node("archive", is_archive=True), fleet.add_node("tablet")
     board, destination = share_board(tablet, archive), share_board(tablet, archive)
     tablet.commit(build_create(board, "wide"))
     tablet.sync(archive)
     backup = back_up_node(tablet)
     alphabet = [chr(code) for code in range(1, 128)]
-    for number in range(44):
+    for number in range(write_count):
         texts = ("".join(random.Random(number * 2 + n).choices(alphabet, k=250 * KIB)) for n in range(2))
         tablet.commit(build_set(board, "wide", **{f"f{number}-{n}": text for n, text in enumerate(texts)}))
         tablet.sync(archive, relay=False)
         tablet.replace_directory(backup)
     tablet.commit({"op": "move", "board": board, "item": "wide", "to": destination})
+    tablet.sync(archive)
+    archive.commit(build_create(destination, "later"))
+    tablet.sync(archive)
+    require_equal_boards(destination, archive, tablet)
+    return archive, tablet, board, destination
+
+
+@register_case
+def check_merged_item_within_limit(fleet: Fleet) -> None:
+    """Below 8 MiB over its two boards, the task is repaired, and its boards can be joined."""
+    archive, _, board, destination = move_merged_task(fleet, 8)
     joiner = fleet.add_node("joiner")
     joiner.join_boards(board, destination)
-    for node in (tablet, tablet, joiner):
-        node.sync(archive)
-    require_equal_boards(destination, archive, tablet, joiner)
+    joiner.sync(archive)
+    field_count = len(joiner.read_items(destination)["wide"]["fields"])
+    require(field_count == 16, f"the moved task has {field_count} fields, expected 16")
+
+
+@register_case
+def check_merged_item_above_frame_limit(fleet: Fleet) -> None:
+    """A task of 22 MB is not repaired, and must not stop the sync of its holders."""
+    move_merged_task(fleet, 44)
 
 
 @register_case

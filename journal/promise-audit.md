@@ -1,0 +1,79 @@
+# Promise audit
+
+## Problem
+
+The acceptance suite and the engine's own model tests passed. Neither ran real nodes with short retention,
+small relay budgets, replaced archives, write-offs, or snapshots that need several windows. A helper (a
+model) that wrote none of the engine listed the promises, wrote `audit/`, and read the core and the node's
+writer and recovery. [docs/audit.md](../docs/audit.md) describes the program.
+
+## Promises
+
+| promise | source | check |
+|---|---|---|
+| Saved across crashes, and delivered to every holder | requirements | All campaigns, final state |
+| Atomic; causal, also through boards that are left or never stored; what was shown stays shown | requirements, guarantees | All campaigns, every read |
+| Convergent, with the stated outcomes of moves, deletes, edits and reused ids | requirements, items | All campaigns, final state. Reused ids are checked only for equality. |
+| Local reads and writes are always available | requirements | Every request to a running node |
+| A joiner misses no transaction and sees no half | requirements | Joins and leaves in all campaigns; the `*join*` cases |
+| No promise depends on clocks; the later concurrent edit wins again after a sync | guarantees, field cases | Clock faults; `extreme-clock`, `order-after-clock-correction` |
+| A restored tablet reuses no id and catches up | guarantees | `tablet-loss` |
+| An archive refills from the other one, or from tablets | guarantees | `two-archives`, `archive-loss`, `empty-archive` |
+| A stale tablet is rebased in one step and stays writable | guarantees | Compaction in all campaigns; `rebase-in-windows` |
+| A fleet without an archive keeps every promise | guarantees | `no-archive` |
+| Status names a lost entry, and a write-off unblocks the fleet | guarantees | The `*write-off` cases |
+| Revocation ends and refuses sessions, and keeps earlier transactions | deployment | `revocation` |
+| One damaged file loses no acknowledged transaction | storage | `damage`, `states-after-rebuild` |
+| On a full disk reads continue, a refusal has no effect, and the node recovers | storage | `disk-full` |
+| A repeated `request_id` writes nothing, also across a crash | api | All campaigns; `concurrent-request-id` |
+| The change stream misses and repeats nothing; unknown cursors expire | api | Every pair of reads; `cursor-after-restore` |
+| Transaction states are true and only advance | api | All campaigns; `states-after-rebuild` |
+| A cut meeting keeps what arrived, also inside a large transaction | protocol | Cut meetings; the `large-*` and `*-in-windows` cases |
+| Waits on a shared link are bounded | protocol | `live-mesh`, `shared-slow-link`, `join-beside-leader` |
+| Limits on operations, boards, ids, fields and text | items | `limits`, the `merged-item-*` cases |
+
+Not checked here: power loss, silent links and the 70 s stall, memory bounds, discovery, `relay_bytes` against
+the budget, delivery along a chain of relays only (the final meetings are direct), and every speed figure.
+
+## Checker design
+
+One marker item per transaction would make reads grow with the run. One counter per author would hide a
+missing transaction behind a duplicate. One *bit* per transaction in a counter keeps a read small and
+exact, and makes each check a few operations on Python integers. The causal past of a transaction is what
+its client had read, which is a lower bound: the checker can miss a violation, but cannot invent one.
+
+## Findings
+
+The random campaigns found one of these (8). The rest came from reading the code and then scripting the
+suspicion. No campaign showed a lost transaction, or a read that broke atomicity or causal order.
+
+| | finding | cause | case | state |
+|--:|---|---|---|---|
+| 1 | A rebase over short windows never ended. | Pieces from different cuts needed unarchived entries, which were fetched only after the snapshots had been restarted. | `rebase-in-windows`, `stale-join-in-windows` | Fixed |
+| 2 | A joiner showed a written-off item for ever. | A holder served snapshots before its own rebase. | `join-after-write-off` | Fixed |
+| 3 | A gateway needed snapshots for ever after a write-off. | Only installing a board cleared the flag. | `gateway-after-write-off` | Fixed |
+| 4 | After a rebuild, an edit that no peer had was `forwarded`. | Recovered entries skipped the unforwarded list. | `states-after-rebuild` | Fixed |
+| 5 | A task that merged to 22 MB stopped its board's sync. | Its repair exceeded a frame. | `merged-item-*` | No stall; now a stated limit |
+| 6 | After a clock correction, an edit made 3 s later lost. | The clock stood still until the next stamp. | `order-after-clock-correction` | Fixed |
+| 7 | An item larger than a window blocked a join. | Chunks resume by a hash that included heads coded against the moving cut. | `large-item-join` | STATE7 |
+| 8 | Joins and rebases stalled in a live mesh. | A session replaced a blocked snapshot once per board, and a live session never ends. | `rejoin-on-live-session` | STATE8 |
+| 9 | A follower's join took 53 s at 20 kB/s. | It waits for the leader's 1 MiB relay response. | `join-beside-leader` | STATE9 |
+| 10 | A mistyped write-off stopped all joins between tablets, for ever. | A range that no archive can ever show is accepted. | `mistyped-write-off` | STATE10 |
+| 11 | After a write-off, one meeting sometimes failed. | Equal cuts no longer meant equal dictionaries. | `author-after-write-off` | STATE11 |
+
+Finding 8 appeared in 1 of 58 `live-mesh` runs. The first guess, a deadlock between leader and follower, was
+wrong. That a restart cured it pointed to session state, and the script then failed at its first run.
+
+The case for finding 5 first required that the 22 MB task's board can be joined. Since the guarantees state
+that limit, one case requires the repair and the join below it, and one that holders keep syncing above it.
+
+Suspicions that did not reproduce: a rejoin from a kept snapshot after a write-off, a cursor that survives a
+restore, stamps that saturate under an extreme clock offset, and a paused leader blocking its followers.
+
+One `no-archive` run failed because a paused node vanished without a log line, in the same second in which
+the shell that had started the audit in the background exited. The exit status was not recorded, so the
+cause is unconfirmed. The audit now reports that status, and later runs had a session of their own.
+
+## Result
+
+RESULT
