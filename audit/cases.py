@@ -537,3 +537,14 @@ def check_empty_archive(fleet: Fleet) -> None:
     for node in (author, joiner):
         node.sync(archive)
     require_equal_boards(board, holder, archive, joiner)
+
+
+@register_case
+def check_archive_lists_new_board(fleet: Fleet) -> None:
+    """A board that an archive learns of through its first entry is announced in the change stream."""
+    archive, tablet = fleet.add_node("archive", is_archive=True), fleet.add_node("tablet")
+    cursor = archive.call("POST", "/v1/read", {})["cursor"]
+    board = share_board(tablet)
+    tablet.sync(archive)
+    replaced = [name for event in archive.list_changes(cursor) for name in event["replaced_boards"]]
+    require(replaced == [board], f"change stream: replaced_boards are {replaced}, expected {[board]}")
