@@ -160,20 +160,6 @@ impl EntryModel {
                 }
             }
         }
-        let mut kinds = shape
-            .iter()
-            .flat_map(|&slice| self.shapes.get_slice(slice))
-            .map(|&s| self.shapes.signatures.get(s));
-        let f = std::env::var("F").unwrap_or_default();
-        if !is_whole
-            && !kinds.any(|s| {
-                (f.contains('o') && s.kind == super::shapes::Kind::MoveOut)
-                    || (f.contains('c') && s.kind == super::shapes::Kind::Create)
-                    || (f.contains('s') && s.kind == super::shapes::Kind::Update && !s.fields.is_empty())
-            })
-        {
-            knowledge.boards.record_stamp(group, stamp);
-        }
         Ok(())
     }
 }

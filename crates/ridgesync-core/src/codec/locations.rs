@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 use super::limits::check_count;
 use super::numbers::{BitModel, NumberModel};
 use super::range_coder::Coder;
-use super::stamps::{AgeModel, StoredStampModel, Timeline};
+use super::stamps::StoredStampModel;
 use crate::items::Location;
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -19,7 +19,6 @@ pub struct LocationModel {
     is_superseded: [BitModel; 2],
     /// By whether the key is the own board, and whether it is the only one.
     stamps: [[StoredStampModel; 2]; 2],
-    ages: AgeModel,
 }
 
 impl LocationModel {
@@ -48,12 +47,7 @@ impl LocationModel {
                 Some(code_board(coder, source.board.unwrap_or_default())?)
             };
             let model = &mut self.stamps[usize::from(is_own_board)][usize::from(count == 1)];
-            let stamp = model.code(
-                coder,
-                source.stamp,
-                &[created],
-                (&mut self.ages, Timeline { latest, suspects: &[] }),
-            );
+            let stamp = model.code(coder, source.stamp, &[created], latest);
             let is_superseded =
                 self.is_superseded[usize::from(is_own_board)].code(coder, source.is_superseded);
             result.push(Location { board, stamp, is_superseded });

@@ -15,7 +15,7 @@ use super::numbers::BitModel;
 use super::range_coder::Coder;
 use super::shapes::{Kind, SignatureModel, write_signature_key};
 use super::slots::{KnownField, KnownFields, SlotIndex};
-use super::stamps::{AgeModel, StoredStampModel, Timeline};
+use super::stamps::StoredStampModel;
 use super::values::ValueModel;
 use crate::items::{StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
@@ -102,10 +102,8 @@ impl PayloadModel {
             }
         }
         coder.set_column(Column::PayloadStamps);
-        let timeline = Timeline { latest: stamp, suspects: knowledge.boards.get_stamps(context.group) };
-        let created = created.unwrap_or_else(|| {
-            self.created_stamps.code(coder, payload.created, (id, context.group), timeline)
-        });
+        let created =
+            created.unwrap_or_else(|| self.created_stamps.code(coder, payload.created, id, context));
 
         coder.set_column(Column::PayloadValues);
         self.key.clear();
@@ -139,10 +137,7 @@ impl PayloadModel {
                     values.code_value(coder, name, source.map_or(ValueRef::Null, |field| field.value))?;
                 coder.set_column(Column::PayloadStamps);
                 let field = KnownField { name, value, stamp: source.map_or(stamp, |field| field.stamp) };
-                KnownField {
-                    stamp: self.field_stamps.code(coder, field, &fields, created, timeline),
-                    ..field
-                }
+                KnownField { stamp: self.field_stamps.code(coder, field, &fields, created, stamp), ..field }
             };
             length += values.get_field_length(name, field.value);
             check_length(length)?;
@@ -202,11 +197,11 @@ fn merge_fields(
 pub struct FieldStampModel {
     /// By name, and by whether an earlier field was edited.
     models: [[StoredStampModel; 2]; NAME_CLASS_COUNT],
-    ages: AgeModel,
 }
 
 impl FieldStampModel {
-    /// Codes the stamp of `field`: that of the create, of one of the `earlier` fields, the latest one, or any other.
+    /// Codes the stamp of `field`: that of the create, of one of the `earlier` fields, or `latest`, or else
+    /// relative to `latest`.
     #[inline]
     pub fn code<C: Coder>(
         &mut self,
@@ -214,17 +209,12 @@ impl FieldStampModel {
         field: KnownField,
         earlier: &[KnownField],
         created: Stamp,
-        timeline: Timeline<'_>,
+        latest: Stamp,
     ) -> Stamp {
         let edited = earlier.iter().rev().take(4).map(|field| field.stamp).filter(|&stamp| stamp != created);
         let (first, last) = edited.fold((None, created), |(first, _), stamp| (first.or(Some(stamp)), stamp));
         let model = &mut self.models[field.name as usize % NAME_CLASS_COUNT][usize::from(first.is_some())];
-        model.code(
-            coder,
-            field.stamp,
-            &[created, last, first.unwrap_or(created), timeline.latest],
-            (&mut self.ages, timeline),
-        )
+        model.code(coder, field.stamp, &[created, last, first.unwrap_or(created), latest], latest)
     }
 }
 
@@ -242,18 +232,12 @@ struct CreatedStampModel {
     frequencies: DenseCounts,
     groups: Vec<SparseCounts>,
     mixer: Mixer<1, 1>,
-    new_stamps: [AgeModel; 2],
+    new_stamps: [StoredStampModel; 8],
     memory_usage: usize,
 }
 
 impl CreatedStampModel {
-    fn code<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        stamp: Stamp,
-        (id, group): (&[u8], GroupIndex),
-        timeline: Timeline<'_>,
-    ) -> Stamp {
+    fn code<C: Coder>(&mut self, coder: &mut C, stamp: Stamp, id: &[u8], context: PayloadContext) -> Stamp {
         let key = u128::from_be_bytes(std::array::from_fn(|index| id.get(index).copied().unwrap_or(0)));
         let describe = |(&other, &index): (&u128, &u32)| {
             let shared_length = (key ^ other).leading_zeros() as usize / 8;
@@ -271,9 +255,9 @@ impl CreatedStampModel {
             }
         }
         let (distance, neighbor) =
-            neighbors[0].map_or((7, timeline.latest), |n| (n.0, self.stamps[n.2 as usize]));
-        self.groups.resize_with(self.groups.len().max(group as usize + 1), SparseCounts::default);
-        let (group, count) = (&mut self.groups[group as usize], self.stamps.len() as u32);
+            neighbors[0].map_or((7, context.stamp), |n| (n.0, self.stamps[n.2 as usize]));
+        self.groups.resize_with(self.groups.len().max(context.group as usize + 1), SparseCounts::default);
+        let (group, count) = (&mut self.groups[context.group as usize], self.stamps.len() as u32);
         let known = self.indices.get(&stamp).copied();
         if count > 0 && !self.is_new[distance].code_drifting(coder, known.is_none()) {
             let index =
@@ -282,7 +266,7 @@ impl CreatedStampModel {
         }
         self.frequencies.add(count, UNIT);
         group.observe(count);
-        let stamp = self.new_stamps[usize::from(distance > 3)].code(coder, stamp, neighbor, timeline);
+        let stamp = self.new_stamps[distance].code_near_either(coder, stamp, neighbor, context.stamp);
         if C::IS_ENCODER {
             self.indices.insert(stamp, count);
         }

@@ -277,14 +277,6 @@ impl SlotTable {
         }
     }
 
-    /// Gives `slot` the known fields of `source`, a slot of the same item. Later changes may show in both.
-    #[inline]
-    pub fn share_fields(&mut self, source: SlotIndex, slot: SlotIndex) {
-        let &SlotRecord { created, field_start, field_count, .. } = self.get(source);
-        let record = self.get_mut(slot);
-        (record.created, record.field_start, record.field_count) = (created, field_start, field_count);
-    }
-
     /// Forgets the fields of every slot.
     pub fn clear_fields(&mut self) {
         self.fields = Vec::new();

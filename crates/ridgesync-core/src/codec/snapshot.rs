@@ -16,7 +16,7 @@ use super::payloads::{FieldStampModel, resolve_field};
 use super::range_coder::{Coder, Decoder, Encoder};
 use super::shapes::{Kind, SignatureModel, write_signature_key};
 use super::slots::{KnownField, KnownFields};
-use super::stamps::{AgeModel, StoredStampModel, Timeline};
+use super::stamps::StoredStampModel;
 use super::values::{AmountKind, NameSymbol, ValueModel};
 use crate::items::{BoardState, Content, Counter, Slot, SlotData, Tallies, ValueRef};
 use crate::{BoardId, DecodeError, DeviceId, Stamp};
@@ -93,9 +93,7 @@ struct SlotModel {
     /// The last two distinct create stamps, the latest first.
     recent_created: [Stamp; 2],
     /// The greatest stamp so far. Other stamps are coded as ages.
-    timeline: Timeline<'static>,
-    /// For incarnations and creates, and for counters.
-    ages: [AgeModel; 2],
+    latest: Stamp,
     field_stamps: FieldStampModel,
     boards: BoardModel,
     /// By whether the item is a supply, has edited fields, or is expected to have moved.
@@ -161,12 +159,7 @@ impl SlotModel {
             return (!C::IS_ENCODER).then(|| Slot::from_bytes(&self.buffer)).transpose();
         }
         let is_successor = self.code_id(coder, source.id)?;
-        let incarnation = self.incarnations.code(
-            coder,
-            source.content.incarnation,
-            &[Stamp(0)],
-            (&mut self.ages[0], self.timeline),
-        );
+        let incarnation = self.incarnations.code(coder, source.content.incarnation, &[Stamp(0)], self.latest);
         let id_hash = xxh3_64(&self.id);
         let (created, fields, counter_names) = match self.moved_items.get(&id_hash) {
             Some((created, fields))
@@ -187,7 +180,7 @@ impl SlotModel {
         let model =
             &mut self.locations[if counter_names.is_empty() { 1 + usize::from(is_foreign) } else { 0 }];
         let locations =
-            model.code(coder, &source.locations, (board, created, self.timeline.latest), |coder, id| {
+            model.code(coder, &source.locations, (board, created, self.latest), |coder, id| {
                 let group = self.boards.find_group(0, DeviceId(0));
                 let board = self.boards.code(coder, id, group, BoardRole::Destination)?;
                 Ok(self.boards.get_id(board))
@@ -207,7 +200,7 @@ impl SlotModel {
         edits.retain(|stamp| *stamp != created);
         edits.sort_unstable();
         edits.dedup();
-        self.timeline.latest = self.timeline.latest.max(edits.last().copied().unwrap_or(created));
+        self.latest = self.latest.max(edits.last().copied().unwrap_or(created));
 
         let mut data = SlotData { id: &self.id, locations, ..SlotData::default() };
         let (is_shown, is_supply) = (data.is_shown(board), !counters.is_empty());
@@ -259,12 +252,7 @@ impl SlotModel {
         is_successor: bool,
     ) -> Result<(Stamp, KnownFields, SmallVec<[NameSymbol; 4]>), DecodeError> {
         let model = &mut self.created_stamps[usize::from(is_successor)];
-        let created = model.code(
-            coder,
-            source.content.created,
-            &self.recent_created,
-            (&mut self.ages[0], self.timeline),
-        );
+        let created = model.code(coder, source.content.created, &self.recent_created, self.latest);
         if created != self.recent_created[0] {
             self.recent_created = [created, self.recent_created[0]];
         }
@@ -286,7 +274,7 @@ impl SlotModel {
             check_length(length)?;
             let field = KnownField { name, value, stamp: source.map_or(created, |field| field.stamp) };
             fields.push(KnownField {
-                stamp: self.field_stamps.code(coder, field, &fields, created, self.timeline),
+                stamp: self.field_stamps.code(coder, field, &fields, created, self.latest),
                 ..field
             });
         }
@@ -301,19 +289,10 @@ impl SlotModel {
         source: Counter<'_>,
         created: Stamp,
     ) -> Counter<'static> {
-        let initial_stamp = self.counter_stamps[0].code(
-            coder,
-            source.initial_stamp,
-            &[created, Stamp(0)],
-            (&mut self.ages[0], self.timeline),
-        );
+        let initial_stamp =
+            self.counter_stamps[0].code(coder, source.initial_stamp, &[created, Stamp(0)], self.latest);
         let initial = self.values.code_amount(coder, name, AmountKind::Initial, source.initial);
-        let changed = self.counter_stamps[1].code(
-            coder,
-            source.changed,
-            &[initial_stamp],
-            (&mut self.ages[1], self.timeline),
-        );
+        let changed = self.counter_stamps[1].code(coder, source.changed, &[initial_stamp], self.latest);
         let kind = if changed == initial_stamp { AmountKind::Delta } else { AmountKind::Sum };
         let low = self.values.code_amount(coder, name, kind, source.sum as i64);
         let high = self.sum_overflows.code(coder, (source.sum.wrapping_sub(low.into()) >> 64) as i64);
