@@ -175,7 +175,9 @@ impl OperationModel {
             .code(coder, move_in.is_some())
         {
             let destination = self.find_twin::<C>(slot, board, knowledge);
-            return self.code_move_in(coder, move_in, (destination, Some(slot), 0), context, knowledge);
+            self.code_move_in(coder, move_in, (destination, Some(slot), 0), context, knowledge)?;
+            knowledge.slots.share_fields(destination, slot);
+            return Ok(());
         }
         if C::IS_ENCODER {
             knowledge.record_departure(slot);

@@ -277,6 +277,14 @@ impl SlotTable {
         }
     }
 
+    /// Gives `slot` the known fields of `source`, a slot of the same item. Later changes may show in both.
+    #[inline]
+    pub fn share_fields(&mut self, source: SlotIndex, slot: SlotIndex) {
+        let &SlotRecord { created, field_start, field_count, .. } = self.get(source);
+        let record = self.get_mut(slot);
+        (record.created, record.field_start, record.field_count) = (created, field_start, field_count);
+    }
+
     /// Forgets the fields of every slot.
     pub fn clear_fields(&mut self) {
         self.fields = Vec::new();
@@ -298,7 +306,13 @@ impl SlotTable {
     #[inline]
     fn find_rank(&self, board: BoardIndex, class: SlotClass, id: &[u8]) -> Result<usize, usize> {
         let (slots, key) = (&self.get_list(board, class).slots, get_sort_key(id));
-        let start = slots.partition_point(|&(other, _)| other < key);
+        let is_lower = |&(other, _): &(u64, SlotIndex)| other < key;
+        // The list is seldom in the cache. Unlike the probes of a binary search, these loads overlap.
+        let stride = slots.len().div_ceil(16).max(1);
+        let block_start =
+            slots.iter().skip(stride - 1).step_by(stride).filter(|slot| is_lower(slot)).count() * stride;
+        let start =
+            block_start + slots[block_start..slots.len().min(block_start + stride)].partition_point(is_lower);
         let tie_count = match slots.get(start + 1) {
             Some(&(other, _)) if other == key => slots[start..].partition_point(|&(other, _)| other == key),
             _ => usize::from(slots.get(start).is_some_and(|&(other, _)| other == key)),

@@ -12,6 +12,8 @@ use crate::DecodeError;
 /// The number of token positions with their own probability of ending the text.
 const POSITION_COUNT: usize = 32;
 
+const MAX_REPEAT_CREDIT: u32 = 4096;
+
 /// See [`TextStyle::novelty`].
 const MIN_NOVELTY: f32 = 2.0;
 
@@ -28,6 +30,8 @@ pub struct TextModel {
     /// Every coded token, and by a hash of three in a row, the index after their last occurrence.
     history: Vec<u32>,
     history_indices: Vec<u32>,
+    /// The tokens coded or observed so far.
+    token_count: usize,
     spelling: SpellingModel,
     memory_usage: usize,
 }
@@ -38,6 +42,8 @@ pub struct TextStyle {
     start: u32,
     /// The new tokens among about the last 500 observed.
     novelty: f32,
+    /// For how many more tokens to look for repeated phrases. Finding one earns more.
+    repeat_credit: u32,
     frequencies: DenseCounts,
     mixer: Mixer<2, 2>,
     is_end: [[BitModel; BitModel::CLASS_COUNT]; POSITION_COUNT],
@@ -57,7 +63,15 @@ impl TextModel {
     pub fn create_style(&mut self) -> Box<TextStyle> {
         self.memory_usage += 2500;
         let (frequencies, mixer, is_end, is_new) = Default::default();
-        Box::new(TextStyle { start: self.add_token(&[]), novelty: 10.0, frequencies, mixer, is_end, is_new })
+        Box::new(TextStyle {
+            start: self.add_token(&[]),
+            novelty: 10.0,
+            repeat_credit: MAX_REPEAT_CREDIT,
+            frequencies,
+            mixer,
+            is_end,
+            is_new,
+        })
     }
 
     /// Codes `text` and appends it to `output`.
@@ -104,7 +118,15 @@ impl TextModel {
                 style.mixer.code(coder, (known.unwrap_or(0), self.tokens.len()), dense, sparse, guess)
             };
             cursor.previous = [symbol, cursor.previous[0]];
-            self.find_repeat(&mut cursor, symbol);
+            if style.repeat_credit > 0 {
+                self.find_repeat(&mut cursor, symbol);
+                let is_long_repeat = cursor.repeat.is_some_and(|(_, length)| length >= 4);
+                style.repeat_credit =
+                    MAX_REPEAT_CREDIT.min(style.repeat_credit - 1 + u32::from(is_long_repeat) * 500);
+            } else if position == 0 && self.token_count.is_multiple_of(256) {
+                style.repeat_credit = MAX_REPEAT_CREDIT / 8;
+            }
+            self.token_count += 1;
             let token = self.tokens.get(symbol);
             let is_word = token.first().is_some_and(|&byte| is_word_byte(byte));
             if std::mem::replace(&mut follows_word, is_word) && is_word {
@@ -133,7 +155,7 @@ impl TextModel {
             self.count_token(style, &cursor, symbol);
             cursor.previous = [symbol, cursor.previous[0]];
             style.novelty = style.novelty * 0.998 + f32::from(u8::from(known.is_none()));
-            self.memory_usage += 16;
+            self.token_count += 1;
         }
         self.flags[cursor.previous[0] as usize][0].update(true);
         self.memory_usage += style.frequencies.get_memory_usage();
@@ -146,7 +168,7 @@ impl TextModel {
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.memory_usage + self.history.len() * 32 + self.spelling.get_memory_usage()
+        self.memory_usage + self.token_count * 12 + self.history.len() * 20 + self.spelling.get_memory_usage()
     }
 
     /// The caller adds the memory of `style` again when the text ends.
