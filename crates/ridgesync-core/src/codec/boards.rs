@@ -13,7 +13,7 @@ use super::mixer::Mixer;
 use super::numbers::{BitModel, SignedModel};
 use super::range_coder::Coder;
 use super::writers::WriterIndex;
-use crate::{BoardId, DecodeError, DeviceId};
+use crate::{BoardId, DecodeError, DeviceId, Stamp};
 
 /// Board ids that share all but this many low bits usually have one creator.
 const CLUSTER_BITS: u32 = 24;
@@ -27,6 +27,7 @@ const MERGE_ODDS: f32 = 300.0;
 /// A group that has used boards more often than this stops comparing. Others can still merge into it.
 const MAX_COMPARED_COUNT: u32 = 60;
 const PRIOR_COUNT: u32 = 3;
+const MAX_STAMP_COUNT: usize = 2048;
 
 /// The boards of the scope by their index in it, then the other boards in the order of first appearance.
 pub type BoardIndex = u32;
@@ -92,6 +93,7 @@ struct Group {
     /// Whether its entries have more than one slice.
     is_wide: BitModel,
     last_new_board: Option<BoardId>,
+    stamps: Vec<Stamp>,
 }
 
 impl BoardModel {
@@ -132,6 +134,26 @@ impl BoardModel {
     #[inline]
     pub fn get_width_history(&mut self, group: GroupIndex) -> &mut BitModel {
         &mut self.groups[group as usize].is_wide
+    }
+
+    /// The stamps that [`BoardModel::record_stamp`] has kept for `group`.
+    #[inline]
+    pub fn get_stamps(&self, group: GroupIndex) -> &[Stamp] {
+        &self.groups[group as usize].stamps
+    }
+
+    /// Notes that `group` wrote an entry with `stamp` that may have slices which the stream lacks.
+    #[inline]
+    pub fn record_stamp(&mut self, group: GroupIndex, stamp: Stamp) {
+        let stamps = &mut self.groups[group as usize].stamps;
+        if stamps.len() == MAX_STAMP_COUNT {
+            stamps.drain(..MAX_STAMP_COUNT / 4);
+            self.cell_count -= MAX_STAMP_COUNT / 4;
+        }
+        if stamps.last() < Some(&stamp) {
+            stamps.push(stamp);
+            self.cell_count += 1;
+        }
     }
 
     /// Codes the board `id`, which a writer of `group` names.

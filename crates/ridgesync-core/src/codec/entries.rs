@@ -160,6 +160,9 @@ impl EntryModel {
                 }
             }
         }
+        if !is_whole {
+            knowledge.boards.record_stamp(group, stamp);
+        }
         Ok(())
     }
 }

@@ -17,7 +17,8 @@ pub const ELEMENT_OVERHEAD: usize = 64;
 /// The most estimated memory for each group of models. Between two entries or slots, both sides replace a group
 /// that exceeds it.
 pub const MAX_MODEL_MEMORY: usize = 8 << 20;
-pub const MAX_MODEL_MEMORY_WITH_DICTIONARY: usize = 32 << 20;
+/// The same for a stream that ends: a catch-up with a dictionary, or snapshots.
+pub const MAX_LARGE_MODEL_MEMORY: usize = 32 << 20;
 
 /// No entry within the other limits takes the models of values and names beyond this.
 pub const MAX_PEAK_MEMORY: usize = 192 << 20;

@@ -14,6 +14,7 @@ use super::payloads::{Payload, PayloadContext, PayloadModel, resolve_field};
 use super::range_coder::Coder;
 use super::shapes::{Kind, Signature};
 use super::slots::{KnownField, KnownFields, SlotClass, SlotIndex};
+use super::stamps::Timeline;
 use super::targets::Target;
 use super::values::AmountKind;
 use super::versions::{Version, VersionModel};
@@ -236,12 +237,16 @@ impl OperationModel {
         let own_board = knowledge.slots.get(slot).board;
         let mut boards: SmallVec<[BoardIndex; 4]> = SmallVec::new();
         let own_id = knowledge.boards.get_id(own_board);
-        let locations =
-            self.locations.code(coder, locations, (own_id, created, context.stamp), |coder, id| {
+        let locations = self.locations.code(
+            coder,
+            (locations, &[]),
+            (own_id, created, Timeline { latest: context.stamp, likely_stamps: &[] }),
+            |coder, id| {
                 let board = knowledge.boards.code(coder, id, context.group, BoardRole::Destination)?;
                 boards.push(board);
                 Ok(knowledge.boards.get_id(board))
-            })?;
+            },
+        )?;
         let winner = locations.iter().max_by_key(|location| (location.stamp, location.board));
         let winner = winner.and_then(|location| location.board);
 

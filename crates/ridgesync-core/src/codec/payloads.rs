@@ -1,29 +1,23 @@
 //! The fields that a move or a repair carries, by reference to a *donor* slot where possible.
 
-use std::collections::BTreeMap;
-
 use smallvec::SmallVec;
 
 use super::boards::GroupIndex;
 use super::columns::Column;
-use super::counts::{DenseCounts, SparseCounts, UNIT};
 use super::dictionary::Base;
+use super::item_stamps::{CreatedStampModel, FieldStampModel};
 use super::knowledge::Knowledge;
 use super::limits::check_length;
-use super::mixer::Mixer;
 use super::numbers::BitModel;
 use super::range_coder::Coder;
 use super::shapes::{Kind, SignatureModel, write_signature_key};
 use super::slots::{KnownField, KnownFields, SlotIndex};
-use super::stamps::StoredStampModel;
-use super::values::ValueModel;
+use super::stamps::Timeline;
+use super::values::{NAME_CLASS_COUNT, ValueModel};
 use crate::items::{StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
 
 const MISSING_REFERENCE: DecodeError = DecodeError("a payload refers to data that the dictionary lacks");
-
-/// Names share this many sets of models.
-const NAME_CLASS_COUNT: usize = 16;
 
 /// A payload as an encoder has it. A decoder passes the default.
 #[derive(Clone, Copy, Default)]
@@ -102,8 +96,10 @@ impl PayloadModel {
             }
         }
         coder.set_column(Column::PayloadStamps);
-        let created =
-            created.unwrap_or_else(|| self.created_stamps.code(coder, payload.created, id, context));
+        let timeline = Timeline { latest: stamp, likely_stamps: knowledge.boards.get_stamps(context.group) };
+        let created = created.unwrap_or_else(|| {
+            self.created_stamps.code(coder, payload.created, (id, context.group), timeline)
+        });
 
         coder.set_column(Column::PayloadValues);
         self.key.clear();
@@ -137,7 +133,10 @@ impl PayloadModel {
                     values.code_value(coder, name, source.map_or(ValueRef::Null, |field| field.value))?;
                 coder.set_column(Column::PayloadStamps);
                 let field = KnownField { name, value, stamp: source.map_or(stamp, |field| field.stamp) };
-                KnownField { stamp: self.field_stamps.code(coder, field, &fields, created, stamp), ..field }
+                KnownField {
+                    stamp: self.field_stamps.code(coder, field, &fields, created, timeline),
+                    ..field
+                }
             };
             length += values.get_field_length(name, field.value);
             check_length(length)?;
@@ -148,7 +147,7 @@ impl PayloadModel {
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.name_lists.get_memory_usage() + self.created_stamps.memory_usage
+        self.name_lists.get_memory_usage() + self.created_stamps.get_memory_usage()
     }
 }
 
@@ -190,93 +189,4 @@ fn merge_fields(
     known.sort_unstable_by_key(|field| values.get_name(field.name));
     check_length(known.iter().map(|field| values.get_field_length(field.name, field.value)).sum())?;
     Ok(known)
-}
-
-/// The stamps of the fields of one item, in order.
-#[derive(Default)]
-pub struct FieldStampModel {
-    /// By name, and by whether an earlier field was edited.
-    models: [[StoredStampModel; 2]; NAME_CLASS_COUNT],
-}
-
-impl FieldStampModel {
-    /// Codes the stamp of `field`: that of the create, of one of the `earlier` fields, or `latest`, or else
-    /// relative to `latest`.
-    #[inline]
-    pub fn code<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        field: KnownField,
-        earlier: &[KnownField],
-        created: Stamp,
-        latest: Stamp,
-    ) -> Stamp {
-        let edited = earlier.iter().rev().take(4).map(|field| field.stamp).filter(|&stamp| stamp != created);
-        let (first, last) = edited.fold((None, created), |(first, _), stamp| (first.or(Some(stamp)), stamp));
-        let model = &mut self.models[field.name as usize % NAME_CLASS_COUNT][usize::from(first.is_some())];
-        model.code(coder, field.stamp, &[created, last, first.unwrap_or(created), latest], latest)
-    }
-}
-
-/// Create stamps. Items with adjacent ids were often created together, and a group moves items of few origins.
-#[derive(Default)]
-struct CreatedStampModel {
-    /// By the start of an item id, the index of its create stamp.
-    by_id: BTreeMap<u128, u32>,
-    stamps: Vec<Stamp>,
-    /// Only an encoder fills it.
-    indices: foldhash::HashMap<Stamp, u32>,
-    /// By the length of the prefix that the neighbor shares, counted from the end of the id.
-    is_neighbor: [[BitModel; 8]; 2],
-    is_new: [BitModel; 8],
-    frequencies: DenseCounts,
-    groups: Vec<SparseCounts>,
-    mixer: Mixer<1, 1>,
-    new_stamps: [StoredStampModel; 8],
-    memory_usage: usize,
-}
-
-impl CreatedStampModel {
-    fn code<C: Coder>(&mut self, coder: &mut C, stamp: Stamp, id: &[u8], context: PayloadContext) -> Stamp {
-        let key = u128::from_be_bytes(std::array::from_fn(|index| id.get(index).copied().unwrap_or(0)));
-        let describe = |(&other, &index): (&u128, &u32)| {
-            let shared_length = (key ^ other).leading_zeros() as usize / 8;
-            (id.len().min(16).saturating_sub(shared_length).min(7), key.abs_diff(other), index)
-        };
-        let mut neighbors =
-            [self.by_id.range(..key).next_back(), self.by_id.range(key..).next()].map(|n| n.map(describe));
-        neighbors.sort_unstable_by_key(|neighbor| (neighbor.is_none(), *neighbor));
-        let mut rejected = None;
-        for (models, &(distance, _, index)) in self.is_neighbor.iter_mut().zip(neighbors.iter().flatten()) {
-            if rejected.replace(index) != Some(index)
-                && models[distance].code(coder, self.stamps[index as usize] == stamp)
-            {
-                return self.record_item(key, index);
-            }
-        }
-        let (distance, neighbor) =
-            neighbors[0].map_or((7, context.stamp), |n| (n.0, self.stamps[n.2 as usize]));
-        self.groups.resize_with(self.groups.len().max(context.group as usize + 1), SparseCounts::default);
-        let (group, count) = (&mut self.groups[context.group as usize], self.stamps.len() as u32);
-        let known = self.indices.get(&stamp).copied();
-        if count > 0 && !self.is_new[distance].code_drifting(coder, known.is_none()) {
-            let index =
-                self.mixer.code(coder, (known.unwrap_or(0), count), [&mut self.frequencies], [group], None);
-            return self.record_item(key, index);
-        }
-        self.frequencies.add(count, UNIT);
-        group.observe(count);
-        let stamp = self.new_stamps[distance].code_near_either(coder, stamp, neighbor, context.stamp);
-        if C::IS_ENCODER {
-            self.indices.insert(stamp, count);
-        }
-        self.stamps.push(stamp);
-        self.record_item(key, count)
-    }
-
-    fn record_item(&mut self, key: u128, index: u32) -> Stamp {
-        self.memory_usage += 64;
-        self.by_id.insert(key, index);
-        self.stamps[index as usize]
-    }
 }

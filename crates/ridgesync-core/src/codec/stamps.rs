@@ -1,6 +1,6 @@
 //! Stamps of entries, and stamps stored with items.
 
-use super::numbers::{BitModel, NumberModel, SignedModel, get_half_octave};
+use super::numbers::{BitModel, NumberModel, SignedModel, code_tree, get_half_octave, get_width};
 use super::range_coder::Coder;
 use crate::Stamp;
 
@@ -57,45 +57,93 @@ const MAX_CANDIDATE_COUNT: usize = 4;
 #[derive(Default)]
 pub struct StoredStampModel {
     is_candidate: [BitModel; MAX_CANDIDATE_COUNT],
-    is_same_second: BitModel,
-    seconds: SignedModel,
-    counters: [SignedModel; 2],
 }
 
 impl StoredStampModel {
-    /// Codes `stamp` as one of `candidates`, or relative to `base`.
+    /// Codes `stamp` as one of `candidates`, or else with `ages`.
     #[inline]
     pub fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         stamp: Stamp,
         candidates: &[Stamp],
-        base: Stamp,
+        (ages, timeline): (&mut AgeModel, Timeline<'_>),
     ) -> Stamp {
         for (index, (model, &candidate)) in self.is_candidate.iter_mut().zip(candidates).enumerate() {
             if !candidates[..index].contains(&candidate) && model.code(coder, stamp == candidate) {
                 return candidate;
             }
         }
-        self.code_near_either(coder, stamp, candidates.first().copied().unwrap_or(base), base)
+        ages.code(coder, stamp, candidates.first().copied().unwrap_or(timeline.latest), timeline)
     }
+}
 
-    /// Codes `stamp` by its counter if it is in the second of `neighbor`, as in a bulk load, and otherwise
-    /// relative to `base`.
-    pub fn code_near_either<C: Coder>(
+/// What an age is measured against.
+#[derive(Clone, Copy, Default)]
+pub struct Timeline<'a> {
+    /// A stamp that is usually later.
+    pub latest: Stamp,
+    /// The stamps of entries that may also have made this write, ascending.
+    pub likely_stamps: &'a [Stamp],
+}
+
+/// A stamp that equals no candidate.
+#[derive(Default)]
+pub struct AgeModel {
+    is_likely: [BitModel; 12],
+    is_same_second: BitModel,
+    is_within_span: BitModel,
+    /// The earliest time so far. Ages are coded as parts of the span since then, which keeps their distribution
+    /// the same while a young fleet's history grows.
+    earliest_s: Option<u64>,
+    span_parts: [BitModel; 1 << SPAN_BITS],
+    seconds: SignedModel,
+    counters: [SignedModel; 2],
+}
+
+const SPAN_BITS: u32 = 5;
+/// In a longer span, equal parts are too coarse for recent writes.
+const SPAN_RANGE_S: std::ops::Range<u64> = 1 << 10..1 << 19;
+
+impl AgeModel {
+    /// Codes `stamp`. In a bulk load it is in the second of `neighbor`.
+    pub fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         stamp: Stamp,
         neighbor: Stamp,
-        base: Stamp,
+        timeline: Timeline<'_>,
     ) -> Stamp {
+        let Timeline { latest, likely_stamps } = timeline;
+        if !likely_stamps.is_empty() {
+            let index = if C::IS_ENCODER { likely_stamps.binary_search(&stamp).ok() } else { None };
+            if self.is_likely[get_width(likely_stamps.len() as u64, 11)].code(coder, index.is_some()) {
+                return likely_stamps
+                    [coder.code_uniform(index.unwrap_or(0) as u32, likely_stamps.len() as u32) as usize];
+            }
+        }
         let is_same_second = self.is_same_second.code(coder, stamp.seconds() == neighbor.seconds());
         let (seconds, base_counter) = match is_same_second {
             true => (neighbor.seconds(), neighbor.counter()),
-            false => (self.seconds.code_relative(coder, stamp.seconds(), base.seconds()), 0),
+            false => (self.code_seconds(coder, stamp.seconds(), latest.seconds()), 0),
         };
         let model = &mut self.counters[usize::from(is_same_second)];
         let counter = model.code_relative(coder, stamp.counter().into(), base_counter.into());
         Stamp(seconds << Stamp::COUNTER_BITS | counter & ((1 << Stamp::COUNTER_BITS) - 1))
+    }
+
+    fn code_seconds<C: Coder>(&mut self, coder: &mut C, seconds: u64, latest_s: u64) -> u64 {
+        let span = latest_s.saturating_sub(self.earliest_s.unwrap_or(latest_s));
+        let width = (span >> SPAN_BITS) + 1;
+        let age = latest_s.wrapping_sub(seconds);
+        if SPAN_RANGE_S.contains(&span) && self.is_within_span.code(coder, age < width << SPAN_BITS) {
+            let part = code_tree(coder, &mut self.span_parts, (age / width) as u32, SPAN_BITS);
+            return latest_s.wrapping_sub(
+                u64::from(part) * width + u64::from(coder.code_uniform((age % width) as u32, width as u32)),
+            );
+        }
+        let seconds = self.seconds.code_relative(coder, seconds, latest_s);
+        self.earliest_s = Some(self.earliest_s.unwrap_or(seconds).min(seconds));
+        seconds
     }
 }

@@ -8,9 +8,7 @@ use super::dictionary::Dictionary;
 use super::dot_sets::{decode_with_predictor, encode_with_predictor};
 use super::entries::EntryModel;
 use super::layout::SourceEntry;
-use super::limits::{
-    ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_MODEL_MEMORY, MAX_MODEL_MEMORY_WITH_DICTIONARY,
-};
+use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
 use super::numbers::BitModel;
 use super::range_coder::{Coder, Decoder, Encoder};
 use crate::items::BoardMap;
@@ -195,7 +193,7 @@ impl Stream {
             }
             let has_dictionary = self.model.knowledge.dictionary.is_some();
             if !self.model.limit_memory(if has_dictionary {
-                MAX_MODEL_MEMORY_WITH_DICTIONARY
+                MAX_LARGE_MODEL_MEMORY
             } else {
                 MAX_MODEL_MEMORY
             }) {

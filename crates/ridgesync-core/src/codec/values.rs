@@ -24,6 +24,9 @@ const STYLE_COUNT: usize = 32;
 
 const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
 
+/// Names share this many sets of the models that other modules keep by name.
+pub const NAME_CLASS_COUNT: usize = 16;
+
 /// A field name or a counter name.
 pub type NameSymbol = u32;
 /// A value of one field name.

@@ -7,7 +7,7 @@ use super::numbers::{BitModel, NumberModel, SignedModel};
 use super::range_coder::Coder;
 use super::shapes::Kind;
 use super::slots::{SlotIndex, SlotTable};
-use super::stamps::StoredStampModel;
+use super::stamps::{AgeModel, StoredStampModel, Timeline};
 use crate::Stamp;
 use crate::items::SliceOperation;
 
@@ -22,6 +22,7 @@ pub struct VersionModel {
     /// By kind, and by whether the slot's count is known.
     is_unexpected: [[BitModel; 2]; Kind::ALL.len()],
     incarnation_models: [StoredStampModel; 2],
+    ages: AgeModel,
     has_stated_count: [BitModel; Kind::ALL.len()],
     count_errors: [SignedModel; 2],
     unknown_counts: [NumberModel; 2],
@@ -52,7 +53,12 @@ impl VersionModel {
             .code(coder, version != expected)
         {
             let model = &mut self.incarnation_models[usize::from(kind == Kind::Create)];
-            let incarnation = model.code(coder, version.0, &[expected.0, Stamp(0), stamp], stamp);
+            let incarnation = model.code(
+                coder,
+                version.0,
+                &[expected.0, Stamp(0), stamp],
+                (&mut self.ages, Timeline { latest: stamp, likely_stamps: &[] }),
+            );
             let has_count = self.has_stated_count[kind as usize].code(coder, version.1.is_some());
             let (count, is_move_out) = (version.1.unwrap_or(0), usize::from(kind == Kind::MoveOut));
             let code_count = || match known_count {
