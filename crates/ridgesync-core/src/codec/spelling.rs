@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 
-use super::counts::{DenseCounts, SparseCounts};
+use super::counts::{DenseCounts, SparseCounts, UNIT};
 use super::limits::MAX_MODELLED_LENGTH;
 use super::mixer::Mixer;
 use super::numbers::BitModel;
@@ -13,14 +13,19 @@ use crate::DecodeError;
 /// Further contexts are not recorded.
 const MAX_CONTEXT_COUNT: usize = 1 << 16;
 
+/// Later positions share their probability of ending the string.
+const POSITION_COUNT: usize = 24;
+
 /// Predicts each byte from three contexts that the caller derives from the bytes before it.
 #[derive(Default)]
 pub struct SpellingModel {
-    /// Symbol 0 ends the string. Others are assigned in the order in which bytes first occur, which keeps
-    /// the alphabet, and so the search of a decoder, small.
+    /// The bytes in the order in which they first occur. A small alphabet keeps a decoder's search short.
     alphabet: Vec<u8>,
-    symbols: Vec<u16>,
+    /// By byte, its index in the alphabet.
+    symbols: Vec<Option<u8>>,
     is_new: BitModel,
+    /// By position, and by how often the string has ended in the middle context.
+    is_end: Vec<[BitModel; BitModel::CLASS_COUNT]>,
     frequencies: DenseCounts,
     contexts: [Contexts; 3],
     mixer: Mixer<1, 3>,
@@ -28,9 +33,15 @@ pub struct SpellingModel {
 
 #[derive(Default)]
 struct Contexts {
-    counts: HashMap<u32, SparseCounts>,
+    recorded: HashMap<u32, Context>,
     /// Stands in for a context that is not recorded.
-    scratch: SparseCounts,
+    scratch: Context,
+}
+
+#[derive(Default)]
+struct Context {
+    counts: SparseCounts,
+    ends: BitModel,
 }
 
 impl SpellingModel {
@@ -43,41 +54,46 @@ impl SpellingModel {
         output: &mut Vec<u8>,
         get_keys: impl Fn(&[u8]) -> [u32; 3],
     ) -> Result<(), DecodeError> {
-        self.symbols.resize(256, 0);
+        self.symbols.resize(256, None);
+        self.is_end.resize(POSITION_COUNT, Default::default());
         let start = output.len();
-        while output.len() - start <= max_length {
+        for position in 0..=max_length {
             coder.check_input()?;
-            let byte = string.get(output.len() - start).copied();
-            let mut symbol = byte.map_or(0, |byte| u32::from(self.symbols[usize::from(byte)]));
-            let keys = get_keys(&output[start..]);
+            let mut keys = get_keys(&output[start..]).into_iter();
             // A context is recorded only once the less specific one has occurred before.
             let mut may_insert = true;
-            let mut level = 0;
-            let contexts = self.contexts.each_mut().map(|Contexts { counts, scratch }| {
-                let key = keys[level];
-                level += 1;
-                if may_insert && counts.len() < MAX_CONTEXT_COUNT {
-                    let context = counts.entry(key).or_default();
-                    may_insert = context.total() > 0;
+            let contexts = self.contexts.each_mut().map(|Contexts { recorded, scratch }| {
+                let key = keys.next().unwrap_or(0);
+                if may_insert && recorded.len() < MAX_CONTEXT_COUNT {
+                    let context = recorded.entry(key).or_default();
+                    may_insert = context.counts.total() > 0;
                     return context;
                 }
-                *scratch = SparseCounts::default();
-                counts.get_mut(&key).unwrap_or(scratch)
+                *scratch = Context::default();
+                recorded.get_mut(&key).unwrap_or(scratch)
             });
-            let symbol_count = self.alphabet.len() as u32 + 1;
-            if symbol_count <= 256 && self.is_new.code_drifting(coder, byte.is_some() && symbol == 0) {
-                let byte = code_new_byte(coder, byte.unwrap_or(0));
-                self.alphabet.push(byte);
-                (self.symbols[usize::from(byte)], symbol) = (symbol_count as u16, symbol_count);
-                self.frequencies.add(symbol, 8);
-                contexts.into_iter().for_each(|context| context.observe(symbol));
-            } else {
-                symbol =
-                    self.mixer.code(coder, (symbol, symbol_count), [&mut self.frequencies], contexts, None);
+            let (byte, ends) = (string.get(position).copied(), &mut contexts[1].ends);
+            let is_end =
+                self.is_end[position.min(POSITION_COUNT - 1)][ends.get_class()].code(coder, byte.is_none());
+            ends.update(is_end);
+            if is_end {
+                return Ok(());
             }
-            match symbol.checked_sub(1) {
-                Some(index) => output.push(self.alphabet[index as usize]),
-                None => return Ok(()),
+            let (byte, contexts) = (byte.unwrap_or(0), contexts.map(|context| &mut context.counts));
+            let (known, count) = (self.symbols[usize::from(byte)], self.alphabet.len() as u32);
+            if count == 0 || (count < 256 && self.is_new.code_drifting(coder, known.is_none())) {
+                let byte = code_new_byte(coder, byte);
+                self.alphabet.push(byte);
+                self.symbols[usize::from(byte)] = Some(count as u8);
+                self.frequencies.add(count, UNIT / 2);
+                contexts.into_iter().for_each(|counts| counts.observe(count));
+                output.push(byte);
+            } else {
+                let symbol = (known.unwrap_or(0).into(), count);
+                output.push(
+                    self.alphabet
+                        [self.mixer.code(coder, symbol, [&mut self.frequencies], contexts, None) as usize],
+                );
             }
         }
         Err(DecodeError("a spelled string exceeds max_length"))
@@ -99,7 +115,7 @@ impl SpellingModel {
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.contexts.iter().map(|contexts| contexts.counts.len() * 80).sum()
+        self.contexts.iter().map(|contexts| contexts.recorded.len() * 80).sum()
     }
 }
 
