@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::range_coder::{Coder, Encoder};
 
-/// A kind of information in an entry stream.
+/// A kind of information in an entry stream. Snapshots use the columns that correspond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[non_exhaustive]
 pub enum Column {

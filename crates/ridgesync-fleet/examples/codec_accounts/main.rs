@@ -17,7 +17,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use history::{History, Tablet};
 use ridgesync_core::codec::*;
-use ridgesync_core::items::BoardMap;
+use ridgesync_core::items::{BoardMap, BoardState};
 use ridgesync_core::{DotSet, Entry};
 
 const FRAME_LENGTH: usize = 8192;
@@ -115,7 +115,8 @@ fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table:
     table.add_cell("as whole entries", as_whole.length);
     table.add_cell("  metadata per whole entry", count_metadata(&as_whole) / count);
     measure_whole_entries(history, tablet, &whole, table)?;
-    measure_snapshots(&tablet.boards, table)?;
+    let final_boards = apply_entries(&tablet.boards, &trimmed);
+    measure_snapshots(&final_boards, table)?;
 
     let measure = |entries: &[Entry]| {
         anyhow::Ok(measure_stream(&context, Some(&tablet.boards), entries, FRAME_LENGTH)?.length)
@@ -127,8 +128,7 @@ fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table:
     table.add_cell("  and deltas summed", measure(&savings::drop_overwritten_values(&trimmed, true))?);
     let coalesced = savings::remove_dots(&savings::drop_overwritten_values(&trimmed, true));
     table.add_cell("  and without dots", measure(&coalesced)?);
-    let difference =
-        savings::build_state_difference(&tablet.boards, &apply_entries(&tablet.boards, &trimmed));
+    let difference = savings::build_state_difference(&tablet.boards, &final_boards);
     table.add_cell("state difference, no stamps", measure(&difference)?);
     Ok(())
 }
@@ -243,7 +243,7 @@ fn measure_snapshots(boards: &BoardMap, table: &mut Table) -> Result<()> {
         (SnapshotEncoder::new(), SnapshotDecoder::new(), 0, Vec::new());
     let mut decode_s = 0.0;
     for (&board, state) in boards {
-        let (mut start, mut received) = (Some(String::new()), ridgesync_core::items::BoardState::default());
+        let (mut start, mut received) = (Some(String::new()), BoardState::default());
         while let Some(first_id) = start {
             let piece;
             (piece, start) = encoder.encode_piece(board, state, &first_id, FRAME_LENGTH);
@@ -257,7 +257,10 @@ fn measure_snapshots(boards: &BoardMap, table: &mut Table) -> Result<()> {
             state.items(board).map(|(id, item)| (id, (item.fields, item.counters))).collect();
         serde_json::to_writer(&mut json, &items)?;
     }
-    table.add_cell("snapshots", length as f64);
+    table.add_cell("snapshots at the last hour", length as f64);
+    let (mut encoder, mut bits) = (SnapshotEncoder::new(), ColumnBits::new());
+    boards.iter().for_each(|(&board, state)| encoder.add_to_accounts(board, state, &mut bits));
+    bits.iter().for_each(|(column, bits)| table.add_cell(format!("  {column:?} in snapshots"), bits / 8.0));
     table.add_cell("  ms to decode", decode_s * 1e3);
     table.add_cell("  shown items as JSON, zstd -19", zstd::bulk::compress(&json, 19)?.len() as f64);
     Ok(())

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use ridgesync_core::items::{Effect, SliceOperation, parse_slice};
+use ridgesync_core::items::{Amount, BoardMap, Effect, Field, SliceOperation, StampedField, parse_slice};
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
 /// Removes the fields of updates that a later update in `entries` overwrites, and the updates that are left
@@ -60,18 +60,14 @@ pub fn remove_dots(entries: &[Entry]) -> Vec<Entry> {
 
 /// One entry for each board with its net change: no writers, and stamps only where a move carries them. It
 /// is a lower bound, because such a difference cannot be merged with concurrent edits.
-pub fn build_state_difference(
-    before: &ridgesync_core::items::BoardMap,
-    after: &ridgesync_core::items::BoardMap,
-) -> Vec<Entry> {
-    use ridgesync_core::items::{Amount, Field};
+pub fn build_state_difference(before: &BoardMap, after: &BoardMap) -> Vec<Entry> {
     let mut entries = Vec::new();
     for (&board, state) in after {
         let mut bytes = Vec::new();
         for slot in state.slots() {
             let old = before[&board].get_slot(slot.id_bytes()).filter(|old| old.shown_kind().is_some());
             let (new, old) = (slot.parse(), old.map(|old| old.parse()));
-            let is_changed = |field: &&ridgesync_core::items::StampedField<'_>| {
+            let is_changed = |field: &&StampedField<'_>| {
                 !old.iter()
                     .flat_map(|old| &old.content.fields)
                     .any(|old| (old.name, old.value) == (field.name, field.value))
