@@ -164,11 +164,12 @@ impl DependencyGraph {
     }
 
     /// Drops each writer of the vector `heads` whose last dot is known to precede another head.
-    pub fn reduce_heads(mut self, heads: &DotSet) -> DotSet {
+    pub fn reduce_heads(&self, heads: &DotSet) -> DotSet {
+        let mut spans = self.spans.clone();
         let mut referenced: HashMap<WriterId, u32> = HashMap::default();
         let mut pending: Vec<Dot> = heads.last_dots().collect();
         while let Some(dot) = pending.pop() {
-            let Some(span) = self.spans.get_mut(&dot.writer) else { continue };
+            let Some(span) = spans.get_mut(&dot.writer) else { continue };
             for edge in self.edges[span.clone()].iter().take_while(|edge| edge.sequence <= dot.sequence) {
                 span.start += 1;
                 let length = referenced.entry(edge.dependency_writer).or_default();

@@ -113,7 +113,7 @@ impl LaterBoard {
         let mut tallies = Tallies::default();
         tallies.apply(effect);
         let later = self.slots.entry(id_hash).or_default();
-        later.slice_count += 1;
+        later.slice_count += tallies.slice_count as u32;
         later.task_balance += tallies.task_balance as i32;
         later.supply_balance += tallies.supply_balance as i32;
         // A new incarnation removes fields without writing any.

@@ -5,6 +5,7 @@
 //! items are a function of the set of applied slices. See `docs/items.md` for the semantics and layouts.
 
 mod board;
+mod coalesce;
 mod draft;
 mod encoding;
 mod item;
@@ -19,6 +20,7 @@ mod transaction;
 mod value;
 
 pub use board::{BoardMap, BoardState};
+pub(crate) use coalesce::coalesce_entries;
 pub use encoding::{Field, Location, StampedField};
 pub use item::{Conflict, Item, ItemKind};
 pub use operation::{Operation, OperationError};

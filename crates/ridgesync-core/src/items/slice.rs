@@ -211,3 +211,11 @@ pub fn validate_slice(slice: &[u8]) -> Result<(), DecodeError> {
     }
     if canonical == slice { Ok(()) } else { Err(DecodeError("slice is not in canonical form")) }
 }
+
+impl Effect<'_> {
+    /// Whether it only adds to counters.
+    #[inline]
+    pub fn is_addition(&self) -> bool {
+        matches!(self, Self::Update { fields, deltas } if fields.is_empty() && !deltas.is_empty())
+    }
+}

@@ -70,7 +70,7 @@ pub struct Counter<'a> {
 /// slices gives exactly the tallies that any device had at an earlier cut.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tallies {
-    /// The slices that named the item. The slot exists exactly if this is not 0.
+    /// The slices that named the item, except for mere additions, which a sender may sum. The slot exists exactly if this is not 0.
     pub slice_count: u64,
     /// Task creates and moves in, minus moves out and task deletes. Without conflicts, 1 for a shown task.
     pub task_balance: i64,
@@ -100,7 +100,7 @@ impl Tallies {
             Effect::Delete { is_supply: false } | Effect::MoveOut { .. } => (-sign, 0),
             Effect::Update { .. } | Effect::Repair { .. } => (0, 0),
         };
-        self.slice_count = self.slice_count.wrapping_add_signed(sign);
+        self.slice_count = self.slice_count.wrapping_add_signed(sign * i64::from(!effect.is_addition()));
         self.task_balance = self.task_balance.wrapping_add(task_delta);
         self.supply_balance = self.supply_balance.wrapping_add(supply_delta);
     }

@@ -29,11 +29,16 @@ pub struct ReplicaConfig {
     pub relay_budget_bytes: u64,
     /// How long archived history is kept and served.
     pub retention_s: u64,
+    /// From this many transactions on, a catch-up in a large fleet may arrive coalesced: in about a fifth
+    /// fewer bytes, but without transaction ids. `None` always downloads each transaction.
+    pub min_coalesced_count: Option<u32>,
 }
 
 impl ReplicaConfig {
     /// 256 MiB.
     pub const DEFAULT_RELAY_BUDGET_BYTES: u64 = 256 << 20;
+    /// About 30 kB of transactions.
+    pub const DEFAULT_MIN_COALESCED_COUNT: u32 = 4_096;
     /// Seven days.
     pub const DEFAULT_RETENTION_S: u64 = 7 * 86_400;
 
@@ -45,6 +50,7 @@ impl ReplicaConfig {
             seed,
             relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
             retention_s: Self::DEFAULT_RETENTION_S,
+            min_coalesced_count: Some(Self::DEFAULT_MIN_COALESCED_COUNT),
         }
     }
 }

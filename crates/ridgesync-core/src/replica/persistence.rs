@@ -86,6 +86,7 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
         )));
     }
     state.volatile.relay_budget_bytes = config.relay_budget_bytes;
+    state.volatile.min_coalesced_count = config.min_coalesced_count;
     state.volatile.removal_count = store.get_removal_count();
     state.set_active_boards(state.active.clone());
     load_boards(&mut state, store)?;

@@ -15,7 +15,7 @@ use super::wire::{Message, Purpose, Request, Response, decode_vector};
 use super::{Context, Session, SessionError};
 use crate::codec::decode_bulk;
 use crate::state::State;
-use crate::store::StoreError;
+use crate::store::{StoreError, StoreReader, Table};
 use crate::{BoardSet, Delivery, DotSet, View};
 
 /// After claiming a slow link, a device waits this long for the claims of its neighbors.
@@ -23,6 +23,8 @@ const CLAIM_DELAY_MS: u64 = 100;
 
 /// On a slow link, a round that is busy with relay data starts over for news at most this often.
 const SLOW_RESTART_INTERVAL_MS: u64 = 30_000;
+
+const LOST_DIFFERENCE_KEY: &[u8] = b"lost difference";
 
 #[derive(Default)]
 pub(super) struct Download {
@@ -35,6 +37,8 @@ pub(super) struct Download {
     ended: Option<(Outstanding, bool)>,
     pub is_restart_due: bool,
     pub has_finished_round: bool,
+    /// Whether the last coalesced response was interrupted or discarded. It is stored across sessions.
+    pub has_lost_difference: bool,
     /// The boards whose snapshots this session has asked for again, which it does once.
     pub refreshed_boards: BoardSet,
     /// The cut of the last response on the active boards.
@@ -60,6 +64,12 @@ enum Receiver {
 }
 
 impl Download {
+    pub fn new(store: &dyn StoreReader) -> Self {
+        let has_lost_difference =
+            matches!(store.get_value(Table::Baselines, LOST_DIFFERENCE_KEY), Ok(Some(_)));
+        Self { has_lost_difference, ..Self::default() }
+    }
+
     pub fn is_awaiting_urgent(&self) -> bool {
         self.outstanding
             .as_ref()
@@ -225,11 +235,16 @@ impl Session {
             if request.purpose >= Purpose::Mates {
                 self.download.round.served_boards = self.download.round.served_boards.union(&receiver.scope);
                 is_repeated = true;
+            } else if receiver.is_coalesced && !self.download.own_cut.is_subset(&state.visible) {
+                is_repeated = true;
             } else if state.volatile.removal_count != before.volatile.removal_count {
                 // The response may have skipped entries that have been evicted since.
                 is_repeated = true;
             } else if request.purpose == Purpose::Own {
                 self.finish_own_request();
+                if self.config.is_peer_archive && std::mem::take(&mut self.download.has_lost_difference) {
+                    self.deliveries.push(Delivery::Cache(LOST_DIFFERENCE_KEY.to_vec(), None));
+                }
                 if !state.needs_rebase() {
                     self.mark_current(context);
                 }
@@ -268,6 +283,10 @@ impl Session {
             (Response::Begin(begin), Request::CatchUp(request), receiver @ Receiver::None) => {
                 *receiver =
                     Receiver::Steps(Box::new(StepReceiver::new(&begin, request, &outstanding.view.0)?));
+                if begin.is_coalesced {
+                    self.download.has_lost_difference = true;
+                    self.deliveries.push(Delivery::Cache(LOST_DIFFERENCE_KEY.to_vec(), Some(Vec::new())));
+                }
                 if request.purpose == Purpose::Own {
                     self.progress.expected_entries =
                         self.progress.entries_received.saturating_add(begin.entry_count);
@@ -294,12 +313,14 @@ impl Session {
             (Response::Step(step), Request::CatchUp(request), Receiver::Steps(receiver)) => {
                 self.deliveries.push(Delivery::Streaming(true));
                 let cut = receiver.receive_step(&step, &mut self.deliveries)?;
-                let Some(last) = step.last else { return Ok(()) };
+                if !step.is_last {
+                    return Ok(());
+                }
                 if request.purpose == Purpose::Own {
                     self.registration.lock().is_dictionary_suspect = false;
                     self.download.own_cut = cut.clone();
                 }
-                if last.is_baseline {
+                if step.is_baseline {
                     let baseline = self.own_registers.create_baseline(&cut);
                     self.deliveries.push(store_baselines(Direction::Outgoing, self.config.peer, &[baseline]));
                 }

@@ -196,7 +196,7 @@ impl Session {
             last_received_ms: now_ms,
             last_sent_ms: now_ms,
             wake_ms: now_ms,
-            download: Download::default(),
+            download: Download::new(context.store),
             upload: Upload::default(),
             gossip: Gossip::default(),
             is_peer_synced: false,

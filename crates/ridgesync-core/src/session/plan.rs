@@ -5,13 +5,20 @@ use foldhash::HashSet;
 use super::wire::{CatchUp, Purpose};
 use crate::board_set::BoardFilter;
 use crate::causality::{DependencyGraph, Walker};
-use crate::items::BoardMap;
+use crate::items::{BoardMap, coalesce_entries};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Dot, DotSet, Entry, Stamp};
 
 /// The omitted boards are named up to this count, so that the receiver can vouch for all others.
 const MAX_OMITTED_BOARD_COUNT: usize = 64;
+
+/// A response is coalesced only if it has a writer for this many of the least number of entries.
+const ENTRIES_PER_WRITER: usize = 16;
+
+/// The uncompressed length of a coalesced step, for each of the least number of entries. By default that is
+/// about 130 kB on the wire, which a 10-second window carries.
+const COALESCED_STEP_LENGTH_PER_ENTRY: usize = 512;
 
 pub(super) struct Plan {
     pub base: DotSet,
@@ -24,7 +31,7 @@ pub(super) struct Plan {
     /// The stamp of each scanned entry, ascending by dot.
     pub stamps: Vec<(Dot, Stamp)>,
     pub archived: DotSet,
-    pub heads: Option<(DotSet, Stamp)>,
+    pub is_coalesced: bool,
     /// The boards of the scope, and the entries on them above `base` that are not sent.
     pub dictionary: Option<(BoardMap, Vec<Entry>)>,
     /// The history that this device no longer serves, if the receiver lacks some of it.
@@ -37,6 +44,8 @@ pub(super) struct Segment {
     pub end: usize,
     /// Whether the stamps of all its entries are known, so that a step can end anywhere in it.
     pub is_divisible: bool,
+    /// The maximal dots up to its end, and their latest stamp, if the receiver cannot find them itself.
+    pub heads: Option<(DotSet, Stamp)>,
 }
 
 impl Plan {
@@ -69,10 +78,14 @@ impl Plan {
                 let checked = if is_own { &base } else { &reachable };
                 state.select_needed_cut(store, checked, &base, &reachable, &filter, &request.required)?
             };
+        // A tablet that lacks the history of its own boards can still give snapshots of them.
+        let has_snapshots = is_own && !state.is_archive && scope.is_subset(&state.active);
+        let expired =
+            if has_snapshots { state.visible.intersection(&state.archived) } else { state.expired.clone() };
         let mut plan = Self {
-            expired: (!scope.is_empty()
-                && !state.expired.is_subset(if is_own { &target } else { &request.from }))
-            .then(|| state.expired.clone()),
+            expired: Some(expired).filter(|cut| {
+                !scope.is_empty() && !cut.is_subset(if is_own { &target } else { &request.from })
+            }),
             archived: state.archived.clone(),
             base,
             scope,
@@ -80,48 +93,70 @@ impl Plan {
             segments: Vec::new(),
             entries: Vec::new(),
             stamps: Vec::new(),
-            heads: None,
+            is_coalesced: false,
             dictionary: None,
         };
-        if target != plan.base {
-            let unsent = plan.collect_entries(state, store, request, &target, &have, peer_whole)?;
-            plan.divide_into_segments(state, &target);
-            let can_undo = target.is_subset(&state.visible)
-                && (state.is_archive || plan.scope.is_subset(&state.active))
-                && state.visible.difference(&plan.base).is_subset(&covered);
-            if is_own && request.allows_dictionary && can_undo && !plan.entries.is_empty() {
-                let boards = plan
-                    .scope
-                    .iter()
-                    .map(|board| (board, state.boards.get(&board).cloned().unwrap_or_default()));
-                plan.dictionary = Some((boards.collect(), unsent));
-            }
+        if target == plan.base {
+            return Ok(plan);
+        }
+        let added = target.difference(&plan.base);
+        let has_dictionary = is_own
+            && request.allows_dictionary
+            && target.is_subset(&state.visible)
+            && (state.is_archive || plan.scope.is_subset(&state.active))
+            && state.visible.difference(&plan.base).is_subset(&covered);
+        // Dots are cheap unless there are many writers.
+        let min_coalesced_count =
+            request.min_coalesced_count.map(|count| count.max(1) as usize).filter(|count| {
+                state.is_archive
+                    && has_dictionary
+                    && request.have == request.from
+                    && added.ranges().len() >= count / ENTRIES_PER_WRITER
+                    && added.is_subset(&state.whole)
+            });
+        let skipped =
+            if min_coalesced_count.is_some() { peer_whole.difference(&state.archived) } else { have };
+        let (unsent, graph) = plan.collect_entries(state, store, request, &added, &skipped, peer_whole)?;
+        plan.divide_into_segments(state, &target);
+        if let Some(count) = min_coalesced_count.filter(|count| plan.entries.len() >= *count) {
+            plan.divide_for_coalescing(count * COALESCED_STEP_LENGTH_PER_ENTRY);
+        }
+        if plan.is_coalesced || added.difference(&state.archived) != added {
+            plan.find_heads(state, &graph, &request.dependencies);
+        }
+        if plan.is_coalesced {
+            plan.coalesce_segments();
+        }
+        if has_dictionary && !plan.entries.is_empty() {
+            let boards =
+                plan.scope.iter().map(|board| (board, state.boards.get(&board).cloned().unwrap_or_default()));
+            plan.dictionary = Some((boards.collect(), unsent));
         }
         Ok(plan)
     }
 
-    /// Fills `entries`, `stamps`, `omitted` and `heads`. Returns the entries on the scope that the receiver has.
+    /// Fills `entries`, `stamps`, and `omitted`. Returns the entries on the scope that the receiver has, and
+    /// the dependencies of all.
     fn collect_entries(
         &mut self,
         state: &State,
         store: &dyn StoreReader,
         request: &CatchUp<DotSet>,
-        target: &DotSet,
+        added: &DotSet,
         have: &DotSet,
         peer_whole: &DotSet,
-    ) -> Result<Vec<Entry>, StoreError> {
-        let added = target.difference(&self.base);
+    ) -> Result<(Vec<Entry>, DependencyGraph), StoreError> {
         let unarchived = added.difference(&state.archived);
-        let (needed_whole, known) = (unarchived.difference(peer_whole), have.intersection(&added));
-        let is_scanned = !self.scope.is_empty() && (request.purpose == Purpose::Own || known != added);
+        let (needed_whole, known) = (unarchived.difference(peer_whole), have.intersection(added));
+        let is_scanned = !self.scope.is_empty() && (request.purpose == Purpose::Own || known != *added);
         let filter = BoardFilter::new(&self.scope);
         let mut omitted: Option<HashSet<BoardId>> = state
             .coverage
-            .find_gap_boards(&added, &state.whole)
+            .find_gap_boards(added, &state.whole)
             .filter(|_| is_scanned)
             .map(|boards| boards.difference(&self.scope).iter().collect());
         let (mut graph, mut unsent) = (DependencyGraph::default(), Vec::new());
-        store.scan_entries(if is_scanned { &added } else { &needed_whole }.ranges(), &mut |entry| {
+        store.scan_entries(if is_scanned { added } else { &needed_whole }.ranges(), &mut |entry| {
             graph.insert(entry);
             self.stamps.push((entry.dot, entry.stamp));
             if needed_whole.contains(entry.dot) {
@@ -142,15 +177,55 @@ impl Plan {
         if !is_scanned {
             self.stamps.clear();
         }
-        if unarchived != added && self.entries.is_empty() {
-            self.heads = Some(Default::default());
-        } else if unarchived != added {
-            let delivered = DotSet::from_prefixes(self.entries.iter().map(|entry| entry.dot));
-            let (heads, stamp) = state.summarize_heads(delivered.union(&request.dependencies), target);
-            let stamp = self.entries.iter().fold(stamp, |latest, entry| latest.max(entry.stamp));
-            self.heads = Some((graph.reduce_heads(&heads), stamp));
+        Ok((unsent, graph))
+    }
+
+    /// Sets the heads of the last segment, or of each if the receiver will not learn the dots.
+    fn find_heads(&mut self, state: &State, graph: &DependencyGraph, dependencies: &DotSet) {
+        let skipped_count = if self.is_coalesced { 0 } else { self.segments.len() - 1 };
+        for segment in &mut self.segments[skipped_count..] {
+            let entries = &self.entries[..segment.end];
+            let delivered = DotSet::from_prefixes(entries.iter().map(|entry| entry.dot));
+            let candidates = if entries.is_empty() { delivered } else { delivered.union(dependencies) };
+            let (heads, stamp) = state.summarize_heads(candidates, &segment.cut);
+            segment.heads = Some((
+                graph.reduce_heads(&heads),
+                entries.iter().fold(stamp, |latest, entry| latest.max(entry.stamp)),
+            ));
         }
-        Ok(unsent)
+    }
+
+    /// Divides the only segment into equal ones with at most about `max_length` bytes of entries.
+    fn divide_for_coalescing(&mut self, max_length: usize) {
+        let total_length: usize = self.entries.iter().map(|entry| entry.body.len()).sum();
+        let segment_length = total_length.div_ceil(total_length.div_ceil(max_length));
+        let (mut segments, mut length) = (Vec::new(), 0);
+        for (index, entry) in self.entries.iter().enumerate() {
+            if length >= segment_length {
+                segments.extend(self.find_cut_before(index).map(|cut| (cut, index)));
+                length = 0;
+            }
+            length += entry.body.len();
+        }
+        segments.push((self.get_target().clone(), self.entries.len()));
+        self.segments = segments
+            .into_iter()
+            .map(|(cut, end)| Segment { cut, end, is_divisible: false, heads: None })
+            .collect();
+        (self.is_coalesced, self.omitted) = (true, None);
+    }
+
+    /// Coalesces each segment, and numbers the trimmed entries consecutively, which costs no bytes.
+    fn coalesce_segments(&mut self) {
+        let (mut entries, mut start) = (Vec::new(), 0);
+        for segment in &mut self.segments {
+            entries.extend(coalesce_entries(&self.entries[start..segment.end]));
+            start = std::mem::replace(&mut segment.end, entries.len());
+        }
+        for (entry, sequence) in entries.iter_mut().filter(|entry| !entry.as_ref().is_whole()).zip(1..) {
+            entry.dot = Dot { sequence, ..Dot::default() };
+        }
+        self.entries = entries;
     }
 
     /// Where dependencies are missing here, a step can end only at a cut that a peer vouched for.
@@ -162,7 +237,7 @@ impl Plan {
             let cut = previous.union(&known.intersection(target));
             if cut != previous {
                 let is_divisible = !self.stamps.is_empty() && is_whole(&previous, &cut);
-                self.segments.push(Segment { cut: cut.clone(), end: 0, is_divisible });
+                self.segments.push(Segment { cut: cut.clone(), end: 0, is_divisible, heads: None });
                 previous = cut;
             }
         }

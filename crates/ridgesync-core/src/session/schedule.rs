@@ -183,6 +183,13 @@ impl Session {
     }
 
     fn request_own_steps(&self, state: &State) -> Request<DotSet> {
+        let (allows_dictionary, has_mates) = {
+            let hub = self.registration.lock();
+            (!hub.is_dictionary_suspect, self.is_slow && hub.has_fast_link())
+        };
+        // A coalesced response can neither be passed on nor resumed.
+        let prefers_coalesced =
+            (self.is_slow || !self.relay) && !has_mates && !self.download.has_lost_difference;
         // Without boards nothing is covered in particular, and `find_covered` would name every known cut.
         let covered = if state.active.is_empty() { DotSet::new() } else { state.find_covered(&state.active) };
         Request::CatchUp(CatchUp {
@@ -193,7 +200,8 @@ impl Session {
             have: state.visible.union(&covered.difference(&state.whole.difference(&state.archived))),
             required: state.find_required_dots(),
             dependencies: state.dependencies.clone(),
-            allows_dictionary: !self.registration.lock().is_dictionary_suspect,
+            allows_dictionary,
+            min_coalesced_count: state.volatile.min_coalesced_count.filter(|_| prefers_coalesced),
         })
     }
 
@@ -310,6 +318,7 @@ fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &Do
         required: DotSet::new(),
         dependencies: DotSet::new(),
         allows_dictionary: false,
+        min_coalesced_count: None,
     })
 }
 

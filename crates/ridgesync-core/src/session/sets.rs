@@ -128,6 +128,7 @@ impl<Set> Request<Set> {
                 required: convert(Register::Required, &request.required)?,
                 dependencies: convert(Register::Dependencies, &request.dependencies)?,
                 allows_dictionary: request.allows_dictionary,
+                min_coalesced_count: request.min_coalesced_count,
             }),
             Self::Snapshots { boards, active, from, resume_ids, limit } => Request::Snapshots {
                 boards: convert(Register::Boards, boards)?,

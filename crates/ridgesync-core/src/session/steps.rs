@@ -7,15 +7,14 @@ use super::Progress;
 use super::chunks::LARGE_ENTRY_LENGTH;
 use super::plan::Plan;
 use super::wire::{
-    Begin, CatchUp, LastStep, Purpose, Response, Step, check_vector, decode_heads, decode_vector,
-    encode_heads,
+    Begin, CatchUp, Purpose, Response, Step, check_vector, decode_heads, decode_vector, encode_heads,
 };
 use crate::board_set::Scope;
 use crate::codec::{
     EntryDecoder, EntryEncoder, SenderDictionary, StreamContext, decode_dot_set, encode_bulk, encode_dot_set,
 };
 use crate::items::BoardMap;
-use crate::state::{HeadSummary, KnownCut, State};
+use crate::state::{Difference, HeadSummary, KnownCut, State};
 use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
 
 const FIRST_FRAME_LENGTH: usize = 2 << 10;
@@ -52,6 +51,7 @@ impl StepSender {
             scope: encode_dot_set(plan.scope.as_dots(), &request.scope),
             omitted: plan.omitted.as_ref().map(|boards| encode_dot_set(boards.as_dots(), &DotSet::new())),
             uses_dictionary: dictionary.is_some(),
+            is_coalesced: plan.is_coalesced,
             entry_count: plan.entries.len() as u64,
         };
         let encoder = (!plan.entries.is_empty()).then(|| {
@@ -99,10 +99,11 @@ impl StepSender {
         let mut responses = vec![response];
         // A short remainder joins the current step.
         let has_remainder = plan.entries.len() - self.next_index > (self.next_index - self.previous.1) / 4;
-        if self.step_length >= self.min_step_length
-            && has_remainder
-            && let Some(cut) = plan.find_cut_before(self.next_index)
-        {
+        let is_due = match plan.is_coalesced {
+            true => self.next_index < plan.entries.len(),
+            false => self.step_length >= self.min_step_length && has_remainder,
+        };
+        if is_due && let Some(cut) = plan.find_cut_before(self.next_index) {
             responses.push(Response::Step(self.encode_step(cut)));
         }
         Some(responses)
@@ -111,14 +112,18 @@ impl StepSender {
     /// Returns the last step and its cut.
     pub fn finish(mut self) -> (Step, DotSet) {
         let cut = self.plan.get_target().clone();
-        let heads = self.plan.heads.as_ref().map(|(heads, stamp)| (encode_heads(heads, &cut), *stamp));
-        (Step { last: Some(LastStep { heads, is_baseline: false }), ..self.encode_step(cut.clone()) }, cut)
+        (Step { is_last: true, ..self.encode_step(cut.clone()) }, cut)
     }
 
     fn encode_step(&mut self, cut: DotSet) -> Step {
         let (previous_cut, start) = std::mem::replace(&mut self.previous, (cut.clone(), self.next_index));
-        let delivered =
-            DotSet::from_prefixes(self.plan.entries[start..self.next_index].iter().map(|entry| entry.dot));
+        let delivered = collect_dots(&self.plan.entries[start..self.next_index], self.plan.is_coalesced);
+        let heads = self
+            .plan
+            .segments
+            .iter()
+            .find(|segment| segment.cut == cut)
+            .and_then(|segment| segment.heads.as_ref());
         self.step_length = 0;
         self.min_step_length = self.min_step_length.max(STEP_LENGTH.min(self.min_step_length * 2));
         // With no new dot, the archived part would only repeat the inventory.
@@ -130,7 +135,9 @@ impl StepSender {
                 None => encode_dot_set(&cut, &reference),
             },
             archived: encode_dot_set(&archived, &cut),
-            last: None,
+            heads: heads.map(|(heads, stamp)| (encode_heads(heads, &cut), *stamp)),
+            is_last: false,
+            is_baseline: false,
         }
     }
 }
@@ -167,6 +174,12 @@ pub(super) fn is_large(entry: &Entry) -> bool {
     entry.body.len() > LARGE_ENTRY_LENGTH
 }
 
+/// The smallest vector that has those of `entries` whose dots are real.
+fn collect_dots(entries: &[Entry], is_coalesced: bool) -> DotSet {
+    let named = entries.iter().filter(|entry| !is_coalesced || entry.as_ref().is_whole());
+    DotSet::from_prefixes(named.map(|entry| entry.dot))
+}
+
 fn create_context(base: &DotSet, scope: &BoardSet) -> StreamContext {
     StreamContext { from: base.clone(), boards: scope.iter().collect() }
 }
@@ -174,6 +187,7 @@ fn create_context(base: &DotSet, scope: &BoardSet) -> StreamContext {
 pub(super) struct StepReceiver {
     pub scope: BoardSet,
     pub uses_dictionary: bool,
+    pub is_coalesced: bool,
     base: DotSet,
     covered_scope: Scope,
     /// The dots that need no coverage record.
@@ -203,6 +217,7 @@ impl StepReceiver {
         Ok(Self {
             scope,
             uses_dictionary: begin.uses_dictionary,
+            is_coalesced: begin.is_coalesced,
             previous_cut: base.clone(),
             base,
             covered_scope,
@@ -228,7 +243,7 @@ impl StepReceiver {
 
     /// Hands over the entries so far. Each writer's come in order, so they cover all its earlier dots.
     pub fn deliver_entries(&mut self, deliveries: &mut Vec<Delivery>) {
-        if self.take_entries(deliveries) {
+        if !self.is_coalesced && self.take_entries(deliveries) {
             self.deliver_coverage(&self.delivered.clone(), deliveries);
         }
     }
@@ -239,6 +254,8 @@ impl StepReceiver {
         step: &Step,
         deliveries: &mut Vec<Delivery>,
     ) -> Result<DotSet, DecodeError> {
+        let coalesced: Vec<Entry> =
+            self.entries.extract_if(.., |entry| self.is_coalesced && !entry.as_ref().is_whole()).collect();
         self.take_entries(deliveries);
         let reference = self.previous_cut.union(&self.delivered);
         let cut = check_vector(match &mut self.decoder {
@@ -253,26 +270,34 @@ impl StepReceiver {
             return Ok(cut);
         }
         let mut summary = None;
-        if let Some((heads, stamp)) = step.last.as_ref().and_then(|last| last.heads.as_ref()) {
-            let dominated = if self.delivered.is_empty() {
+        if let Some((heads, stamp)) = &step.heads {
+            let dominated = if self.delivered.is_empty() && !self.is_coalesced {
                 DotSet::new()
             } else {
                 self.delivered.union(&self.dependencies)
             };
             summary = Some(HeadSummary { dominated, heads: decode_heads(heads, &cut)?, stamp: *stamp });
         }
-        self.deliver_coverage(&cut, deliveries);
-        deliveries
-            .extend([Delivery::Archived(archived), Delivery::Cut(KnownCut { cut: cut.clone(), summary })]);
-        self.previous_cut = cut.clone();
+        let base = std::mem::replace(&mut self.previous_cut, cut.clone());
+        deliveries.push(Delivery::Archived(archived.clone()));
+        if self.is_coalesced {
+            let summary = summary.ok_or(DecodeError("coalesced step has no heads"))?;
+            self.dependencies = self.dependencies.union(&summary.heads);
+            let entries = coalesced.into_iter().map(|entry| (entry.stamp, entry.body)).collect();
+            let difference =
+                Difference { base, cut: cut.clone(), archived, scope: self.scope.clone(), summary, entries };
+            deliveries.push(Delivery::Difference(Box::new(difference)));
+        } else {
+            self.deliver_coverage(&cut, deliveries);
+            deliveries.push(Delivery::Cut(KnownCut { cut: cut.clone(), summary }));
+        }
         Ok(cut)
     }
 
     fn take_entries(&mut self, deliveries: &mut Vec<Delivery>) -> bool {
         let has_entries = !self.entries.is_empty();
         if has_entries {
-            self.delivered =
-                self.delivered.union(&DotSet::from_prefixes(self.entries.iter().map(|entry| entry.dot)));
+            self.delivered = self.delivered.union(&collect_dots(&self.entries, false));
             deliveries.push(Delivery::NeededEntries(std::mem::take(&mut self.entries)));
         }
         has_entries

@@ -252,15 +252,11 @@ impl Session {
     /// The last step changes the registers, so it is written in order with the other messages that do.
     fn send_last_step(&mut self, mut step: Step, cut: DotSet, context: &Context<'_>) {
         let now_ms = context.now.monotonic_ms;
-        if let Some(last) = step
-            .last
-            .as_mut()
-            .filter(|_| self.upload.is_serving_own && now_ms >= self.upload.next_baseline_ms)
-        {
+        if self.upload.is_serving_own && now_ms >= self.upload.next_baseline_ms {
             self.upload.next_baseline_ms = now_ms + BASELINE_INTERVAL_MS;
             let baseline = self.upload.own_registers.create_baseline(&cut);
-            last.is_baseline = self.peer_baseline.as_ref() != Some(&baseline);
-            if last.is_baseline {
+            step.is_baseline = self.peer_baseline.as_ref() != Some(&baseline);
+            if step.is_baseline {
                 // The older baseline stays, in case the link is cut before the peer receives this step.
                 let baselines: Vec<Baseline> =
                     [baseline].into_iter().chain(self.peer_baseline.clone()).collect();

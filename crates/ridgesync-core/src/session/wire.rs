@@ -103,6 +103,8 @@ pub(super) struct CatchUp<Set> {
     /// The requester's pending dependencies, to be reduced together with the delivered entries.
     pub dependencies: Set,
     pub allows_dictionary: bool,
+    /// Allows a response of at least this many entries to be coalesced.
+    pub min_coalesced_count: Option<u32>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -161,6 +163,8 @@ pub(super) struct Begin {
     /// If present, the response lacks slices on these boards only.
     pub omitted: Option<Vec<u8>>,
     pub uses_dictionary: bool,
+    /// Whether the trimmed entries have no dots, and are valid only as whole steps.
+    pub is_coalesced: bool,
     pub entry_count: u64,
 }
 
@@ -171,13 +175,9 @@ pub(super) struct Step {
     pub cut: Vec<u8>,
     /// The archived part of `cut`, coded against it.
     pub archived: Vec<u8>,
-    pub last: Option<LastStep>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct LastStep {
-    /// The maximal dots of the response's entries and the request's dependencies, and their latest stamp.
+    /// The maximal dots of the response's entries so far and the request's dependencies, and their latest stamp.
     pub heads: Option<(Vec<u8>, Stamp)>,
+    pub is_last: bool,
     /// Whether the sender has stored the cut and the requester's sets as the next session's baseline.
     pub is_baseline: bool,
 }

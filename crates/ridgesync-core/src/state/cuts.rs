@@ -35,6 +35,13 @@ pub(crate) struct HeadSummary {
     pub stamp: Stamp,
 }
 
+impl HeadSummary {
+    /// The vector `heads` with the summary's heads in place of the dots that they follow.
+    pub fn replace_dominated(&self, heads: &DotSet) -> DotSet {
+        heads.filter_ranges(|head| !self.dominated.contains(head.last_dot())).union(&self.heads)
+    }
+}
+
 impl State {
     pub(super) fn learn_cut(&mut self, known: KnownCut) {
         let limit = (KNOWN_RANGE_COUNT / (known.cut.ranges().len() + 1))
@@ -115,8 +122,7 @@ impl State {
         let mut stamp = Stamp::default();
         for summary in self.known_cuts.iter().filter_map(|known| known.summary.as_ref()) {
             if heads.ranges().len() > 1 && summary.heads.is_subset(cut) {
-                let kept = heads.filter_ranges(|head| !summary.dominated.contains(head.last_dot()));
-                let replaced = kept.union(&summary.heads);
+                let replaced = summary.replace_dominated(&heads);
                 if replaced.ranges().len() < heads.ranges().len() {
                     (heads, stamp) = (replaced, stamp.max(summary.stamp));
                 }

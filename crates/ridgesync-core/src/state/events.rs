@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{BoardsByDistance, JoinRequest, KnownCut, Origin, Piece, Snapshots, State};
+use super::{BoardsByDistance, Difference, JoinRequest, KnownCut, Origin, Piece, Snapshots, State};
 use crate::board_set::Scope;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Notice, SignedNotice};
@@ -64,6 +64,7 @@ pub(crate) enum Event {
     /// Entries of earlier runs, in commit order, that no other device is known to store.
     Recovered(Vec<Dot>),
     FloorRaised(DotSet),
+    DifferenceApplied(Difference),
 }
 
 impl State {
@@ -76,7 +77,12 @@ impl State {
         use Event::*;
         if matches!(
             event,
-            Covered(..) | BoardsNamed(_) | PieceStaged(..) | Installed { .. } | JoinRequested { .. }
+            Covered(..)
+                | BoardsNamed(_)
+                | PieceStaged(..)
+                | Installed { .. }
+                | DifferenceApplied(_)
+                | JoinRequested { .. }
         ) {
             self.volatile.news_count += 1;
         }
@@ -89,7 +95,7 @@ impl State {
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
-            Advanced(added) => return self.apply_entries(&added, store),
+            Advanced(added) => return self.apply_entries(&added, None, store),
             Installed { boards, added } => return self.install_snapshots(&boards, &added, store).map(Some),
             BoardsCreated(boards) => {
                 // No visible entry touches a new board, so the omitted ones are covered on it.
@@ -108,6 +114,7 @@ impl State {
             PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
             SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
             FloorRaised(cut) => self.relay_floor = self.relay_floor.union(&cut),
+            DifferenceApplied(difference) => return self.apply_difference(&difference, store).map(Some),
             FoundStale(cut) => self.stale_until = cut,
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {
@@ -173,7 +180,7 @@ impl State {
         let added: DotSet = [dot].into_iter().collect();
         self.whole = self.whole.union(&added);
         self.dependencies = DotSet::from_prefixes([dot]);
-        self.apply_entries(&added, store)
+        self.apply_entries(&added, None, store)
     }
 
     pub(super) fn activate_boards(&mut self, boards: &BoardSet) -> Change {

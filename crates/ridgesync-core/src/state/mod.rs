@@ -3,6 +3,7 @@
 
 mod apply;
 mod cuts;
+mod difference;
 mod events;
 mod neighborhood;
 mod snapshots;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
+pub use self::difference::Difference;
 pub(crate) use self::events::Event;
 pub use self::neighborhood::JoinRequest;
 pub(crate) use self::neighborhood::{BoardsByDistance, MAX_REQUEST_COUNT, Neighborhood};
@@ -102,6 +104,7 @@ pub(crate) struct Volatile {
     /// `active`, or every board on an archive.
     pub active_filter: Arc<BoardFilter>,
     pub relay_budget_bytes: u64,
+    pub min_coalesced_count: Option<u32>,
     /// The store's removal count when this state was flushed.
     pub removal_count: u64,
     /// Every dot that this run has removed from the log.

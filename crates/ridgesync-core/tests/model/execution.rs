@@ -44,6 +44,7 @@ impl Execution {
             let mut config = ReplicaConfig::new(DeviceId(index), index >= tablet_count, random.random());
             config.relay_budget_bytes = *[0, 2_000, 30_000, 1 << 30, 1 << 30].choose(&mut random).unwrap();
             config.retention_s = *[600, 86_400, 7 * 86_400].choose(&mut random).unwrap();
+            config.min_coalesced_count = *[None, Some(1), Some(4)].choose(&mut random).unwrap();
             let replica = Replica::open(config, MemoryStore::new()).unwrap();
             Device { config, replica, hub: Hub::default(), observed: Transactions::new(), clock_offset_s: 0 }
         };

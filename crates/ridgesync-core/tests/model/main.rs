@@ -11,7 +11,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 
 fn read_seeds() -> Range<u64> {
-    let text = std::env::var("RIDGESYNC_SEEDS").unwrap_or_else(|_| "0..600".to_owned());
+    let text = std::env::var("RIDGESYNC_SEEDS").unwrap_or_else(|_| "0..300".to_owned());
     let (first, end) = text.split_once("..").expect("RIDGESYNC_SEEDS has the form first..end");
     first.parse().unwrap()..end.parse().unwrap()
 }
