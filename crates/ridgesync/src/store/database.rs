@@ -8,7 +8,7 @@ use ridgesync_core::store::StoreError;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Row, ffi};
 
 /// The version of the schema and of the block, commit and mirror layouts.
-pub const STORE_FORMAT_VERSION: u32 = 1;
+pub const STORE_FORMAT_VERSION: u32 = 2;
 
 /// "Rdgs", which `file` and SQLite's tools show as the application id.
 const APPLICATION_ID: u32 = 0x5264_6773;
