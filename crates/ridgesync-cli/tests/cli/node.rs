@@ -65,7 +65,7 @@ fn write_off_takes_a_range_of_one_writer() {
     let device = fleet.start_tablet("office");
     assert_contains(&device.run_failing(&["write-off", "700000001-5", "700000002-6"]), &["LAST 700000002-6"]);
     assert_contains(
-        &device.run(&["write-off", "700000001-1", "700000001-6"]),
-        &["700000001-1 to 700000001-6"],
+        &device.run_failing(&["write-off", "700000001-1", "700000001-6"]),
+        &["700000001-1 to 700000001-6", "not an archive"],
     );
 }

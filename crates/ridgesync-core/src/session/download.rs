@@ -24,6 +24,9 @@ const CLAIM_DELAY_MS: u64 = 100;
 /// On a slow link, a round that is busy with relay data starts over for news at most this often.
 const SLOW_RESTART_INTERVAL_MS: u64 = 30_000;
 
+/// A live session replaces a blocked snapshot at most this often: from most peers, and from a tablet on a slow link.
+const REFRESH_INTERVAL_MS: [u64; 2] = [10_000, 300_000];
+
 const LOST_DIFFERENCE_KEY: &[u8] = b"lost difference";
 
 #[derive(Default)]
@@ -39,8 +42,9 @@ pub(super) struct Download {
     pub has_finished_round: bool,
     /// Whether the last coalesced response was interrupted or discarded. It is stored across sessions.
     pub has_lost_difference: bool,
-    /// The boards whose snapshots this session has asked for again, which it does once.
+    /// The boards whose snapshots this session has asked for again, and when they may be again.
     pub refreshed_boards: BoardSet,
+    refresh_again_ms: u64,
     /// The cut of the last response on the active boards.
     pub own_cut: DotSet,
     /// The active boards and the requested snapshots when the round started.
@@ -96,6 +100,15 @@ impl Session {
         }
         if let Some((ended, has_more)) = self.download.ended.take() {
             self.conclude_request(ended, has_more, context);
+        }
+        let blocked = self.download.refreshed_boards.intersection(&state.list_needed_snapshots());
+        if !blocked.is_empty()
+            && self
+                .wait_until(Some(self.download.refresh_again_ms).filter(|again_ms| now_ms < *again_ms))
+                .is_continue()
+        {
+            self.download.refreshed_boards = self.download.refreshed_boards.difference(&blocked);
+            self.download.is_restart_due = true;
         }
         if self.download.stage_index == stages.len()
             && (self.download.is_restart_due || self.download.demand != find_demand(state, self.relay))
@@ -166,7 +179,9 @@ impl Session {
             self.set_lead(None, now_ms);
             // Once the leader has served its neighbors, each checks for itself, and gets its joins.
             let may_proceed = !stage.is_relay()
-                && !(stage == Stage::Own && (phase < Phase::Relaying || self.progress.is_current));
+                && !(stage == Stage::Own
+                    && (phase < Phase::Relaying
+                        || (self.progress.is_current && state.list_needed_snapshots().is_empty())));
             return self.wait_until((!may_proceed).then_some(deadline_ms));
         }
         if self.relay && !is_leading && self.registration.lock().has_fast_link() {
@@ -205,8 +220,14 @@ impl Session {
             }
             Request::Snapshots { boards, from, .. } => {
                 let asked = BoardSet::from_dots(boards.clone()).unwrap_or_default();
-                let replaced = asked.iter().filter(|board| state.snapshots.get_staged(*board).is_some());
-                self.download.refreshed_boards = self.download.refreshed_boards.union(&replaced.collect());
+                let replaced: BoardSet =
+                    asked.iter().filter(|board| state.snapshots.get_staged(*board).is_some()).collect();
+                if stage == Stage::Refresh {
+                    let interval_ms =
+                        REFRESH_INTERVAL_MS[usize::from(self.is_slow && !self.config.is_peer_archive)];
+                    self.download.refresh_again_ms = context.now.monotonic_ms + interval_ms;
+                }
+                self.download.refreshed_boards = self.download.refreshed_boards.union(&replaced);
                 Receiver::Snapshots(Box::new(SnapshotReceiver::new(from.clone())))
             }
             _ => Receiver::None,

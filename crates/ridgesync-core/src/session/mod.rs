@@ -136,6 +136,8 @@ pub struct Session {
     baseline: Baseline,
     peer_baseline: Option<Baseline>,
     has_hello: bool,
+    /// Set if the peer's first request precedes its receipt of this side's notices.
+    has_other_notices: bool,
     /// Set from `UnknownBaseline` to `Restart`.
     is_ignoring_sets: bool,
     peer_partial_frame: Option<(u64, u32)>,
@@ -185,6 +187,7 @@ impl Session {
             baseline: baseline.clone().unwrap_or_default(),
             peer_baseline: None,
             has_hello: false,
+            has_other_notices: false,
             is_ignoring_sets: false,
             peer_partial_frame: None,
             reassembly: Reassembly::load(context.store, state.is_archive.then_some(config.peer)),
@@ -308,7 +311,13 @@ impl Session {
             Message::JoinRequests(requests) => self.receive_join_requests(requests)?,
             Message::Uplink(uplink) => self.receive_uplink(uplink),
             Message::Request(coded) => {
-                let request = coded.map_sets(|register, set| self.incoming.decode(register, set))?;
+                let mut request = coded.map_sets(|register, set| self.incoming.decode(register, set))?;
+                // The peer can show a written-off entry without knowing it.
+                if let wire::Request::CatchUp(request) = &mut request
+                    && std::mem::take(&mut self.has_other_notices)
+                {
+                    request.allows_dictionary = false;
+                }
                 self.receive_request(request)?;
             }
             Message::Response(response) => self.receive_response(response)?,
@@ -328,6 +337,9 @@ impl Session {
     fn receive_hello(&mut self, hello: &Hello, context: &Context<'_>) {
         self.gossip.is_peer_relaying = hello.relay;
         self.gossip.peer_notice_digest = Some(hello.notice_digest);
+        let state = &context.view.0;
+        self.has_other_notices =
+            hello.notice_digest != compute_notice_digest(state) && !state.collect_write_offs().is_empty();
         self.peer_partial_frame = hello.partial_frame;
         if let Some(id) = hello.baseline_id {
             let mut baselines =

@@ -102,6 +102,7 @@ impl Plan {
         let added = target.difference(&plan.base);
         let has_dictionary = is_own
             && request.allows_dictionary
+            && state.written_off.is_empty()
             && target.is_subset(&state.visible)
             && (state.is_archive || plan.scope.is_subset(&state.active))
             && state.visible.difference(&plan.base).is_subset(&covered);

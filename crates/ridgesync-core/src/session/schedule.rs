@@ -185,7 +185,7 @@ impl Session {
     fn request_own_steps(&self, state: &State) -> Request<DotSet> {
         let (allows_dictionary, has_mates) = {
             let hub = self.registration.lock();
-            (!hub.is_dictionary_suspect, self.is_slow && hub.has_fast_link())
+            (!hub.is_dictionary_suspect && state.written_off.is_empty(), self.is_slow && hub.has_fast_link())
         };
         // A coalesced response can neither be passed on nor resumed.
         let prefers_coalesced =

@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use super::chunks::LARGE_ENTRY_LENGTH;
 use super::wire::{Response, decode_heads, decode_vector, encode_heads};
 use crate::codec::{SnapshotDecoder, SnapshotEncoder, encode_dot_set};
+use crate::items::BoardState;
 use crate::state::{Origin, Piece, State};
 use crate::{BoardId, BoardSet, DecodeError, Delivery, DotSet, MAX_BOARD_NAME_LENGTH};
 
@@ -15,6 +17,7 @@ pub(super) struct SnapshotSender {
     encoder: Option<SnapshotEncoder>,
     /// The origin that was sent last; at first the request's `from`.
     previous: (Option<u64>, DotSet),
+    announced_board: Option<BoardId>,
     archived: DotSet,
     remaining_bytes: usize,
 }
@@ -67,6 +70,7 @@ impl SnapshotSender {
             pieces: pieces.into_iter().flatten().collect(),
             encoder: None,
             previous: (None, from),
+            announced_board: None,
             archived: state.archived.clone(),
             remaining_bytes: byte_limit as usize,
         }
@@ -86,14 +90,28 @@ impl SnapshotSender {
                 stamp: origin.stamp,
             });
         }
+        if self.announced_board.replace(*board) != Some(*board) || !responses.is_empty() {
+            responses.push(Response::Board {
+                board: *board,
+                name: name.take(),
+                heads: encode_heads(&piece.heads, &origin.cut),
+            });
+        }
         let encoder = self.encoder.get_or_insert_with(SnapshotEncoder::new);
-        let (slots, next_id) = encoder.encode_piece(*board, &piece.slots, &piece.start, PIECE_LENGTH);
+        let (slots, next_id) = match find_isolating_end(&piece.slots, &piece.start) {
+            Some(end) => {
+                let (slots, next_id) = encoder.encode_piece(
+                    *board,
+                    &piece.slots.select_range(&piece.start, Some(&end)),
+                    &piece.start,
+                    PIECE_LENGTH,
+                );
+                (slots, next_id.or(Some(end)).filter(|id| Some(id) != piece.end.as_ref()))
+            }
+            None => encoder.encode_piece(*board, &piece.slots, &piece.start, PIECE_LENGTH),
+        };
         self.remaining_bytes = self.remaining_bytes.saturating_sub(slots.len());
         responses.push(Response::Piece {
-            board: *board,
-            name: name.take(),
-            // Later pieces of the same origin are appended to the first, which has the heads.
-            heads: encode_heads(&std::mem::take(&mut piece.heads), &origin.cut),
             start: std::mem::replace(&mut piece.start, next_id.clone().unwrap_or_default()),
             end: next_id.clone().or_else(|| piece.end.clone()),
             slots,
@@ -109,11 +127,20 @@ impl SnapshotSender {
     }
 }
 
+/// A large slot gets a piece of its own, which other writes to the board do not change, so that its chunks
+/// resume. Returns the end of the piece from `start` if a large slot is near.
+fn find_isolating_end(slots: &BoardState, start: &str) -> Option<String> {
+    // No slot takes less than a byte, so no piece reaches further.
+    let mut near = slots.slots_from(start).take(PIECE_LENGTH).enumerate();
+    let (index, large) = near.find(|(_, slot)| slot.as_bytes().len() > LARGE_ENTRY_LENGTH)?;
+    Some(if index == 0 { format!("{}\0", large.id()) } else { large.id().to_owned() })
+}
+
 pub(super) struct SnapshotReceiver {
     origin: (u64, Origin),
     decoder: Option<SnapshotDecoder>,
-    /// The board and the heads of the last piece that had any.
-    heads: (BoardId, DotSet),
+    /// The board of the next piece, and its heads.
+    board: Option<(BoardId, DotSet)>,
     pieces: Vec<(BoardId, Piece)>,
     names: Vec<(BoardId, String)>,
 }
@@ -121,13 +148,7 @@ pub(super) struct SnapshotReceiver {
 impl SnapshotReceiver {
     pub fn new(from: DotSet) -> Self {
         let origin = Origin { cut: from, stamp: Default::default() };
-        Self {
-            origin: (0, origin),
-            decoder: None,
-            heads: Default::default(),
-            pieces: Vec::new(),
-            names: Vec::new(),
-        }
+        Self { origin: (0, origin), decoder: None, board: None, pieces: Vec::new(), names: Vec::new() }
     }
 
     pub fn receive(&mut self, response: Response, deliveries: &mut Vec<Delivery>) -> Result<(), DecodeError> {
@@ -136,25 +157,24 @@ impl SnapshotReceiver {
                 self.deliver_pieces(deliveries);
                 let origin = Origin { cut: decode_vector(&cut, &self.origin.1.cut)?, stamp };
                 deliveries.push(Delivery::Archived(decode_vector(&archived, &origin.cut)?));
-                (self.origin, self.heads) = ((origin.compute_id(), origin), Default::default());
+                (self.origin, self.board) = ((origin.compute_id(), origin), None);
                 self.decoder.get_or_insert_with(SnapshotDecoder::new);
             }
-            Response::Piece { board, name, heads, start, end, slots } => {
-                let decoder = self.decoder.as_mut().ok_or(DecodeError("piece precedes its origin"))?;
+            Response::Board { board, name, heads } => {
+                self.board = Some((board, decode_heads(&heads, &self.origin.1.cut)?));
+                self.names.extend(
+                    name.filter(|name| name.len() <= MAX_BOARD_NAME_LENGTH).map(|name| (board, name)),
+                );
+            }
+            Response::Piece { start, end, slots } => {
+                let (Some(decoder), Some((board, heads))) = (&mut self.decoder, self.board.clone()) else {
+                    return Err(DecodeError("piece precedes its origin or its board"));
+                };
                 if end.as_ref().is_some_and(|end| *end <= start) {
                     return Err(DecodeError("piece has an empty range of item ids"));
                 }
                 let slots = decoder.decode_piece(board, &slots)?.select_range(&start, end.as_deref());
-                if self.heads.0 != board || !heads.is_empty() {
-                    self.heads = (board, decode_heads(&heads, &self.origin.1.cut)?);
-                }
-                self.pieces.push((
-                    board,
-                    Piece { origin_id: self.origin.0, heads: self.heads.1.clone(), start, end, slots },
-                ));
-                self.names.extend(
-                    name.filter(|name| name.len() <= MAX_BOARD_NAME_LENGTH).map(|name| (board, name)),
-                );
+                self.pieces.push((board, Piece { origin_id: self.origin.0, heads, start, end, slots }));
             }
             _ => return Err(DecodeError("response does not belong to a snapshot request")),
         }

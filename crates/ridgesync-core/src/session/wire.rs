@@ -132,10 +132,13 @@ pub(super) enum Response {
         archived: Vec<u8>,
         stamp: Stamp,
     },
-    Piece {
+    /// The board of the following pieces. It is apart from them so that a long piece is the same every time.
+    Board {
         board: BoardId,
         name: Option<String>,
         heads: Vec<u8>,
+    },
+    Piece {
         start: String,
         end: Option<String>,
         slots: Vec<u8>,

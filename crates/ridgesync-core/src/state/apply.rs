@@ -57,9 +57,8 @@ impl State {
         }
         batch.sort();
         let boards: Vec<BoardId> = batch.list_boards().collect();
-        if self.is_archive {
-            self.activate_boards(&boards.iter().copied().collect::<BoardSet>().difference(&self.active));
-        }
+        let unseen = boards.iter().copied().collect::<BoardSet>().difference(&self.active);
+        let change = if unseen.is_empty() { Change::default() } else { self.activate_boards(&unseen) };
         for &board in &boards {
             let slots = self.boards.get_mut(&board).expect("the filter passes only active boards");
             batch.apply_to_board(board, slots, self.board_heads.entry(board).or_default());
@@ -69,7 +68,7 @@ impl State {
         self.shorten_board_heads(&boards, difference.is_some());
         batch.entries.sort_unstable();
         let transactions = batch.entries.iter().map(|(_, dot)| *dot).collect();
-        Ok(Some(Change { transactions, boards, ..Change::default() }))
+        Ok(Some(Change { transactions, boards, ..change }))
     }
 
     /// Shows each of `boards` from its snapshot plus the slices that the snapshot lacks of the new visible cut.

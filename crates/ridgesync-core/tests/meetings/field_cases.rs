@@ -160,3 +160,17 @@ fn a_session_outlasts_a_stall_and_ends_on_a_silent_link() {
     };
     assert_eq!((error, now_ms), (SessionError::Timeout, 100_000));
 }
+
+#[test]
+fn a_large_item_resumes_while_its_board_changes() {
+    let mut fleet = Fleet::new(&["X"]);
+    fleet.create_large_item(0, 'X', "task", 15, 32_000);
+    let joiner = fleet.add_device("X");
+    let window_count = (1..7).find(|window| {
+        fleet.create_large_item(0, 'X', &format!("task-{window}"), 1, 10);
+        fleet.add(0, "X");
+        fleet.meet_briefly(joiner, 0, WINDOW_BYTES)
+    });
+    assert!(window_count > Some(1), "{window_count:?}");
+    assert_eq!(fleet.hash_board(joiner, 'X'), fleet.hash_board(0, 'X'));
+}

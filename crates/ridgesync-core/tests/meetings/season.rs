@@ -2,7 +2,7 @@
 
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
-use ridgesync_core::{Delivery, MemoryStore, Notice, SignedNotice, TransactionState};
+use ridgesync_core::{Delivery, DotRange, MemoryStore, Notice, SignedNotice, TransactionState};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -59,6 +59,14 @@ fn a_write_off_unblocks_an_archive_that_lost_its_disk() {
     fleet.replicas[2] = fleet.open_replica(2, true, MemoryStore::new());
     fleet.meet(0, 2, false);
     assert_eq!(fleet.get_status(2).blocked[0].missing, lost);
+    let check = |device: usize, range| {
+        fleet.replicas[device].view().check_write_off(fleet.replicas[device].store(), range).is_ok()
+    };
+    let mistyped = [DotRange { last: 20, ..lost.into() }, DotRange { first: 20, last: 20, ..lost.into() }];
+    assert_eq!(
+        [check(2, lost.into()), check(0, lost.into()), check(2, mistyped[0]), check(2, mistyped[1])],
+        [true, false, false, false]
+    );
     let notice = SignedNotice { notice: Notice::WriteOff { range: lost.into() }, signature: Vec::new() };
     apply_deliveries(&mut fleet.replicas[2], vec![Delivery::Notices(vec![notice])], fleet.now).unwrap();
     fleet.meet(0, 2, false);

@@ -299,6 +299,10 @@ impl Node {
                 "signature is not from the authority of fleet {fleet}"
             )));
         }
+        if let ridgesync_core::Notice::WriteOff { range } = notice.notice {
+            self.read_store(move |snapshot| Ok(snapshot.view.check_write_off(&snapshot.reader, range)))
+                .await??;
+        }
         self.writer().ingest(vec![Delivery::Notices(vec![notice])], None).await
     }
 

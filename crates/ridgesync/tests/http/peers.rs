@@ -38,11 +38,15 @@ fn a_revocation_ends_a_live_meeting() {
 }
 
 #[test]
-fn a_write_off_keeps_its_range_and_signature() {
+fn a_signed_write_off_is_refused_where_no_archive_waits_for_it() {
     let fleet = Fleet::new();
     let (device, lost) = (fleet.start_device("device"), fleet.start_device("lost"));
     let range = DotRange { last: 9, ..lost.draw_hose(lost.create_sample_board(), 1).into() };
     let notice = ridgesync::sign_notice(&fleet.fleet_directory(), Notice::WriteOff { range }).unwrap();
-    device.client.submit_notice(&notice).unwrap();
-    assert_eq!(device.node.view().notices().collect::<Vec<_>>(), [&notice]);
+    let message = device.client.submit_notice(&notice).unwrap_err().to_string();
+    assert!(
+        message.contains(&format!("to {}: this device is not an archive", range.last_dot())),
+        "{message}"
+    );
+    assert_eq!(device.node.view().notices().count(), 0);
 }
