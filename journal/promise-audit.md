@@ -44,7 +44,7 @@ its client had read, which is a lower bound: the checker can miss a violation, b
 
 ## Findings
 
-The random campaigns found one of these (8). The rest came from reading the code and then scripting the
+The random campaigns found two of these (8 and 12). The rest came from reading the code and then scripting the
 suspicion. No campaign showed a lost transaction, or a read that broke atomicity or causal order.
 
 | | finding | cause | case | state |
@@ -55,13 +55,14 @@ suspicion. No campaign showed a lost transaction, or a read that broke atomicity
 | 4 | After a rebuild, an edit that no peer had was `forwarded`. | Recovered entries skipped the unforwarded list. | `states-after-rebuild` | Fixed |
 | 5 | A task that merged to 22 MB stopped its board's sync. | Its repair exceeded a frame. | `merged-item-*` | No stall; now a stated limit |
 | 6 | After a clock correction, an edit made 3 s later lost. | The clock stood still until the next stamp. | `order-after-clock-correction` | Fixed |
-| 7 | An item larger than a window blocked a join. | Chunks resume by a hash that included heads coded against the moving cut. | `large-item-join` | STATE7 |
-| 8 | Joins and rebases stalled in a live mesh. | A session replaced a blocked snapshot once per board, and a live session never ends. | `rejoin-on-live-session` | STATE8 |
-| 9 | A follower's join took 53 s at 20 kB/s. | It waits for the leader's 1 MiB relay response. | `join-beside-leader` | STATE9 |
-| 10 | A mistyped write-off stopped all joins between tablets, for ever. | A range that no archive can ever show is accepted. | `mistyped-write-off` | STATE10 |
-| 11 | After a write-off, one meeting sometimes failed. | Equal cuts no longer meant equal dictionaries. | `author-after-write-off` | STATE11 |
+| 7 | An item larger than a window blocked a join. | Chunks resume by a hash that included heads coded against the moving cut. | `large-item-join` | Fixed |
+| 8 | Joins and rebases stalled in a live mesh. | A session replaced a blocked snapshot once per board, and a live session never ends. | `rejoin-on-live-session` | Fixed |
+| 9 | A follower's join took 53 s at 20 kB/s. | It waits for the leader's 1 MiB relay response. | `join-beside-leader` | Breaks no promise; not measured again |
+| 10 | A mistyped write-off stopped all joins between tablets, for ever. | A range that no archive can ever show is accepted. | `mistyped-write-off` | Fixed |
+| 11 | After a write-off, one meeting sometimes failed. | Equal cuts no longer meant equal dictionaries. | `author-after-write-off` | Passes since the fix; it was intermittent |
+| 12 | An archive's change stream did not announce a new board. | The activation's change was discarded. | `archive-lists-new-board`, `damage` | Fixed |
 
-Finding 8 appeared in 1 of 58 `live-mesh` runs. The first guess, a deadlock between leader and follower, was
+Finding 8 appeared in 1 of the first 57 `live-mesh` runs. The first guess, a deadlock between leader and follower, was
 wrong. That a restart cured it pointed to session state, and the script then failed at its first run.
 
 The case for finding 5 first required that the 22 MB task's board can be joined. Since the guarantees state
@@ -76,4 +77,13 @@ cause is unconfirmed. The audit now reports that status, and later runs had a se
 
 ## Result
 
-RESULT
+`audit/run.py --long --seed-count 2 --duration-s 20 --jobs 7`, on a release build without LTO and a loaded machine:
+
+| commit | passed | failed | acknowledged transactions | reads | complete, cut meetings |
+|---|--:|--:|--:|--:|--:|
+| e5b1b3e | 36 | 5 (findings 7, 8, 10, and 12 twice) | 27,907 | 37,534 | 1,681, 776 |
+| f52ecf9 | 41 | 0 | 24,560 | 32,897 | 1,451, 614 |
+
+The 41 are 16 campaigns and 25 cases, and the counts cover the campaigns that passed. The last run had 868
+joins, 778 leaves, 155 restarts, 113 pauses, 141 clock jumps, 289 compactions, 56 backups or restores, 62
+emptied disks, 33 damaged files, and 31 disks filled or freed. The full `--long` mode has not been run yet.
