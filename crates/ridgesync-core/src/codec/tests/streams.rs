@@ -154,6 +154,54 @@ fn the_largest_values_round_trip() {
     CatchUp { sent: vec![entry, oversized], ..CatchUp::default() }.assert_round_trip(false, 8192);
 }
 
+/// Slots on adjacent boards with adjacent ids once had colliding hashes, which gave the sender wrong tallies.
+#[test]
+fn consecutive_boards_with_consecutive_ids_round_trip() {
+    create_regular_catch_up().assert_round_trip(true, 2048);
+}
+
+/// Peers must compute the same probabilities on every platform. A deliberate change needs a new
+/// `PROTOCOL_VERSION`.
+#[test]
+fn the_wire_format_is_unchanged() {
+    let frames = create_regular_catch_up().encode_frames(true, 2048);
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&frames.concat()), 15_186_431_263_203_196_071);
+}
+
+/// Edits and moves of 100 numbered tasks on each of 64 numbered boards, half of which the receiver has.
+fn create_regular_catch_up() -> CatchUp {
+    let get_board = |number: u64| BoardId(SOURCE.0 + number / 100 % 64);
+    let write_text =
+        |number: u64| Value::Text(format!("{} {} at {number}", &TITLE[number as usize % 9..], number % 7));
+    let mut boards = BoardMap::new();
+    for number in 1_000_000..1_006_400 {
+        let (item, fields) = (format!("t{number}"), [("title".to_owned(), write_text(number))].into());
+        commit(
+            &mut boards,
+            1,
+            &[Operation::Create { board: get_board(number), item, fields, counters: [].into() }],
+        );
+    }
+    let scope: Vec<BoardId> = boards.keys().copied().take(32).collect();
+    let (receiver_boards, mut sent) = (boards.clone(), Vec::new());
+    for index in 0..3000 {
+        let number = 1_000_000 + index * 2711 % 6400;
+        let (board, item) = (get_board(number), format!("t{number}"));
+        let operation = match index % 3 {
+            0 => {
+                Operation::Set { board, item, fields: [("note".to_owned(), Some(write_text(index)))].into() }
+            }
+            _ => Operation::Move { board, item, to: get_board(number + 100 + index) },
+        };
+        let mut entry =
+            commit(&mut boards, index + 2, &[operation]).as_ref().trim(|board| scope.contains(&board));
+        entry.dot.writer = WriterId::new(DeviceId((index * index % 11) as u32), 1);
+        sent.push(entry);
+    }
+    let context = crate::codec::StreamContext { from: DotSet::new(), boards: scope };
+    CatchUp { context, receiver_boards, sender_boards: boards, sent, unsent: Vec::new() }
+}
+
 fn create_task(item: &str, title: &str) -> Operation {
     let fields = [("title".to_owned(), Value::from(title))].into();
     Operation::Create { board: SOURCE, item: item.into(), fields, counters: Default::default() }
