@@ -18,8 +18,8 @@ use crate::{BoardId, DecodeError, DeviceId, Stamp};
 /// Board ids that share all but this many low bits usually have one creator.
 const CLUSTER_BITS: u32 = 24;
 
-/// Devices that were enrolled this close together are likelier to share a group.
-const NEIGHBOR_DISTANCE: u32 = 4;
+/// Devices that were enrolled, or boards that were created, this close together are likelier to share a group.
+const NEIGHBOR_DISTANCE: u64 = 4;
 /// The odds at which a comparison of such neighbors starts. Others start at 1.
 const NEIGHBOR_ODDS: f32 = 30.0;
 const REJECTION_ODDS: f32 = 0.3;
@@ -31,8 +31,17 @@ const MAX_STAMP_COUNT: usize = 2048;
 
 /// The boards of the scope by their index in it, then the other boards in the order of first appearance.
 pub type BoardIndex = u32;
-/// The index of the writer that represents a group.
+/// The index of a group in the order of creation.
 pub type GroupIndex = u32;
+
+/// What starts a group.
+#[derive(Clone, Copy)]
+pub enum Member {
+    /// An author, and its device.
+    Writer(WriterIndex, DeviceId),
+    /// A board, which stands in for an unknown author: its writers tend to use the same other boards.
+    Board(BoardIndex),
+}
 
 /// Why a board is named.
 #[derive(Clone, Copy)]
@@ -58,8 +67,11 @@ pub struct BoardModel {
     spaces: [Space; 2],
     source_mixers: [Mixer<1, 1>; 2],
     groups: Vec<Group>,
-    /// The last writer of each device.
-    devices: BTreeMap<DeviceId, WriterIndex>,
+    /// The group that each member started.
+    writer_groups: Vec<Option<GroupIndex>>,
+    board_groups: Vec<Option<GroupIndex>>,
+    /// The last group that started at each position.
+    positions: BTreeMap<u64, GroupIndex>,
     is_outside: [[BitModel; BitModel::CLASS_COUNT]; 4],
     is_new: [BitModel; 4],
     is_near_last: BitModel,
@@ -84,8 +96,8 @@ struct Space {
 struct Group {
     /// The group that this one merged into, or its own index.
     parent: GroupIndex,
-    /// The device of the writer with this index, once it has been an author.
-    device: Option<DeviceId>,
+    /// The device or the board index of its first member.
+    position: u64,
     counts: [SparseCounts; 2],
     /// The group under comparison, and the likelihood ratio in favor of merging with it.
     candidate: Option<(GroupIndex, f32)>,
@@ -113,21 +125,24 @@ impl BoardModel {
         self.ids[board as usize]
     }
 
-    /// The current group of `writer`, which runs on `device`.
+    /// The current group of `member`.
     #[inline]
-    pub fn find_group(&mut self, writer: WriterIndex, device: DeviceId) -> GroupIndex {
-        if self.groups.len() <= writer as usize {
-            let indices = self.groups.len() as u32..=writer;
-            self.groups.extend(indices.map(|parent| Group { parent, ..Group::default() }));
-        }
-        if self.groups[writer as usize].device.replace(device).is_none() {
-            let nearby = DeviceId(device.0.saturating_sub(NEIGHBOR_DISTANCE))
-                ..=DeviceId(device.0.saturating_add(NEIGHBOR_DISTANCE));
-            let neighbor = self.devices.range(nearby).min_by_key(|(other, _)| other.0.abs_diff(device.0));
-            self.groups[writer as usize].candidate = neighbor.map(|(_, &neighbor)| (neighbor, NEIGHBOR_ODDS));
-            self.devices.insert(device, writer);
-        }
-        self.find_root(writer)
+    pub fn find_group(&mut self, member: Member) -> GroupIndex {
+        let (groups, index, position) = match member {
+            Member::Writer(index, device) => (&mut self.writer_groups, index as usize, u64::from(device.0)),
+            Member::Board(index) => (&mut self.board_groups, index as usize, 1 << 40 | u64::from(index)),
+        };
+        groups.resize(groups.len().max(index + 1), None);
+        let group = *groups[index].get_or_insert_with(|| {
+            let nearby = position.saturating_sub(NEIGHBOR_DISTANCE)..=position + NEIGHBOR_DISTANCE;
+            let neighbor = self.positions.range(nearby).min_by_key(|(other, _)| other.abs_diff(position));
+            let (parent, candidate) =
+                (self.groups.len() as u32, neighbor.map(|(_, &group)| (group, NEIGHBOR_ODDS)));
+            self.groups.push(Group { parent, position, candidate, ..Group::default() });
+            self.positions.insert(position, parent);
+            parent
+        });
+        self.find_root(group)
     }
 
     /// The history of whether the entries of `group` have more than one slice.
@@ -253,8 +268,7 @@ impl BoardModel {
         }
         if candidate == group || ratio < REJECTION_ODDS {
             let last_user = self.find_root(last_user);
-            let [own, other] =
-                [group, last_user].map(|index| self.groups[index as usize].device.unwrap_or_default().0);
+            let [own, other] = [group, last_user].map(|index| self.groups[index as usize].position);
             let odds = if own.abs_diff(other) <= NEIGHBOR_DISTANCE { NEIGHBOR_ODDS } else { 1.0 };
             self.groups[group as usize].candidate = Some((last_user, odds));
         } else if ratio < MERGE_ODDS {

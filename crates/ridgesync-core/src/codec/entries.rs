@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::boards::{BoardIndex, BoardRole, GroupIndex};
+use super::boards::{BoardIndex, BoardRole, GroupIndex, Member};
 use super::columns::Column;
 use super::dictionary::Dictionary;
 use super::knowledge::Knowledge;
@@ -16,7 +16,7 @@ use super::stamps::EntryStampModel;
 use super::stream::StreamContext;
 use super::targets::TargetModel;
 use super::writers::WriterModel;
-use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
+use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp, WriterId};
 
 /// The entry that an operation belongs to.
 pub struct EntryContext<'a, 'source> {
@@ -92,8 +92,8 @@ impl EntryModel {
             self.writers.code_dependencies(coder, writer, &mut self.dependencies, MAX_MODELLED_LENGTH / 8)?;
         }
         self.header_bit_count += coder.get_bit_position().saturating_sub(start_position);
-        let group = self.knowledge.boards.find_group(writer, dot.writer.device());
-        self.code_slices(coder, source, (group, stamp, is_whole))?;
+        let group = self.knowledge.boards.find_group(Member::Writer(writer, dot.writer.device()));
+        self.code_slices(coder, source, (group, stamp, is_whole), dot.writer == WriterId::default())?;
         if !C::IS_ENCODER {
             self.operations.builder.write_body(is_whole.then_some(&self.dependencies), output);
         }
@@ -120,12 +120,14 @@ impl EntryModel {
         self.knowledge.boards.get_memory_usage() + self.writers.get_memory_usage() <= max_memory
     }
 
+    /// `is_anonymous` says that the writer is a placeholder, as in a coalesced step.
     #[inline]
     fn code_slices<C: Coder>(
         &mut self,
         coder: &mut C,
         source: &SourceEntry<'_>,
-        (group, stamp, is_whole): (GroupIndex, Stamp, bool),
+        (mut group, stamp, is_whole): (GroupIndex, Stamp, bool),
+        is_anonymous: bool,
     ) -> Result<(), DecodeError> {
         let knowledge = &mut self.knowledge;
         coder.set_column(Column::Shapes);
@@ -140,6 +142,9 @@ impl EntryModel {
             coder.check_input()?;
             let id = source.slices.get(index).map_or(BoardId(0), |slice| slice.board);
             boards.push(knowledge.boards.code(coder, id, group, role)?);
+            if is_anonymous && index == 0 {
+                group = knowledge.boards.find_group(Member::Board(boards[0]));
+            }
         }
 
         let context = EntryContext { source, boards: &boards, stamp, group, is_whole };

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::boards::{BoardModel, BoardRole, GroupIndex};
+use super::boards::{BoardModel, BoardRole, GroupIndex, Member};
 use super::columns::Column;
 use super::item_ids::ItemIdModel;
 use super::item_stamps::{CreatedStampModel, FieldStampModel};
@@ -17,7 +17,7 @@ use super::stamps::{AgeModel, StoredStampModel, Timeline};
 use super::values::{AmountKind, NameSymbol, ValueModel};
 use super::vocabulary::Interner;
 use crate::items::{Content, Counter, Location, Slot, SlotData, Tallies, ValueRef};
-use crate::{BoardId, DecodeError, DeviceId, Stamp};
+use crate::{BoardId, DecodeError, Stamp};
 
 /// The most stamps of one board, and location keys of one item, that later slots can refer to.
 const MAX_BOARD_STAMP_COUNT: usize = 512;
@@ -37,7 +37,7 @@ struct MovedItem {
 pub struct SlotModel {
     is_raw: BitModel,
     board: Option<BoardId>,
-    /// Each board counts as a writer, so that boards whose tasks go to the same boards share statistics.
+    /// The boards so far.
     board_count: u32,
     /// The greatest stamp so far, and the stamps on this board, ascending: one entry often writes several slots.
     latest: Stamp,
@@ -103,7 +103,7 @@ impl SlotModel {
             self.board_count += 1;
             self.board_stamps.clear();
         }
-        let group = self.boards.find_group(self.board_count - 1, DeviceId(self.board_count));
+        let group = self.boards.find_group(Member::Board(self.board_count));
         let is_successor = self.code_id(coder, source.id)?;
         let moved = self.moved_ids.find(&self.id).map(|index| index as usize);
 

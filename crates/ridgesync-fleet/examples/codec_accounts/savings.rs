@@ -1,4 +1,4 @@
-//! Lossy alternatives to sending every operation, for comparison. The engine does not use them.
+//! Lossy alternatives to sending every operation, one at a time. A coalesced step combines the first two.
 
 use std::collections::{BTreeMap, HashSet};
 
