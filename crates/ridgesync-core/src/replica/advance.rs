@@ -19,6 +19,8 @@ pub(super) struct Frontier {
     /// A cut that could become visible. Its entries outside the visible cut are unarchived relay data.
     reachable: DotSet,
     walker: Walker,
+    /// The step count at which every known cut was within `reachable`.
+    settled_step_count: Option<u64>,
 }
 
 impl<S: Store> Replica<S> {
@@ -39,12 +41,17 @@ impl<S: Store> Replica<S> {
     fn extend_visible_cut(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
         let previous = self.frontier.reachable.union(&state.visible);
-        let mut candidates = state
-            .known_cuts
+        let step_count = state.volatile.step_count;
+        let new_count =
+            self.frontier.settled_step_count.map_or(usize::MAX, |settled| (step_count - settled) as usize);
+        let mut candidates = state.known_cuts[state.known_cuts.len().saturating_sub(new_count)..]
             .iter()
             .map(|known| &known.cut)
             .filter(|cut| !cut.is_subset(&previous))
             .peekable();
+        if candidates.peek().is_none() {
+            self.frontier.settled_step_count = Some(step_count);
+        }
         let covered =
             candidates.peek().filter(|_| !state.is_archive).map(|_| state.find_covered(&state.active));
         let reachable = match covered

@@ -39,6 +39,8 @@ pub(super) struct Download {
     /// The request whose response has ended, until its deliveries are in the view.
     ended: Option<(Outstanding, bool)>,
     pub is_restart_due: bool,
+    /// Whether the peer has received steps since it was last asked for the neighborhood.
+    pub has_peer_steps: bool,
     pub has_finished_round: bool,
     /// Whether the last coalesced response was interrupted or discarded. It is stored across sessions.
     pub has_lost_difference: bool,
@@ -159,8 +161,19 @@ impl Session {
         }
         if is_round_start {
             let download = &mut self.download;
-            (download.round, download.round_start_ms) = (Round::default(), now_ms);
+            // On a fast link the last stage brings the whole entries, so only steps make the neighborhood
+            // worth asking for again.
+            let is_served = !self.is_slow && state.count_spare_relay_bytes() > 0;
+            let served_boards =
+                if is_served { download.round.served_boards.clone() } else { BoardSet::default() };
+            (download.round, download.round_start_ms) = (Round { served_boards, ..Round::default() }, now_ms);
             (download.is_restart_due, download.demand) = (false, find_demand(state, self.relay));
+        }
+        if stage == Stage::Near
+            && self.download.round.request_count == 0
+            && std::mem::take(&mut self.download.has_peer_steps)
+        {
+            self.download.round.served_boards = BoardSet::default();
         }
         let request = self.create_request(stage, state, &peer);
         if request.is_some() && !self.is_slow {

@@ -58,8 +58,10 @@ pub(super) struct Gossip {
     sent_inventory: Option<Inventory>,
     sent_requests: Option<u64>,
     sent_uplink: Option<Uplink>,
-    /// The whole entries, the visible cut and the news count that the peer has been told about.
-    announced: Option<(DotSet, DotSet, u64)>,
+    /// The whole entries, the visible cut, and the counts of news and steps that the peer has been told about.
+    announced: Option<(DotSet, DotSet, u64, u64)>,
+    /// The step count at the last inventory.
+    sent_step_count: u64,
     due_news: Option<Urgency>,
     last_announcement_ms: u64,
     checked_view: Option<View>,
@@ -79,7 +81,12 @@ impl Gossip {
 
     /// The peer is about to ask for everything in `state`, so only later changes are news.
     pub fn mark_announced(&mut self, state: &State) {
-        self.announced = Some((state.whole.clone(), state.visible.clone(), state.volatile.news_count));
+        self.announced = Some((
+            state.whole.clone(),
+            state.visible.clone(),
+            state.volatile.news_count,
+            state.volatile.step_count,
+        ));
         self.due_news = None;
     }
 
@@ -132,8 +139,12 @@ impl Session {
             self.send(Message::Notices(state.notices.values().cloned().collect()));
         }
         if let Some(urgency) = self.gossip.due_news.filter(|_| !self.upload.is_serving_own) {
-            let interval_ms =
-                if self.is_slow { SLOW_INTERVALS_MS } else { FAST_INTERVALS_MS }[urgency as usize];
+            // Every announcement starts a round, and relay data from a slow link arrives for minutes.
+            let is_slow = self.is_slow
+                || (urgency == Urgency::Low
+                    && !state.is_archive
+                    && self.registration.lock().is_relay_data_arriving());
+            let interval_ms = if is_slow { SLOW_INTERVALS_MS } else { FAST_INTERVALS_MS }[urgency as usize];
             let deadline_ms = self.gossip.last_announcement_ms + interval_ms;
             if self.wait_until(Some(deadline_ms).filter(|deadline_ms| now_ms < *deadline_ms)).is_continue() {
                 (self.gossip.due_news, self.gossip.last_announcement_ms) = (None, now_ms);
@@ -158,7 +169,9 @@ impl Session {
         if self.config.is_peer_archive && self.gossip.sent_inventory.is_none() {
             self.gossip.mark_announced(state);
         }
-        if has_news || self.gossip.sent_inventory.as_ref() != Some(&inventory) {
+        let has_steps = std::mem::replace(&mut self.gossip.sent_step_count, state.volatile.step_count)
+            != state.volatile.step_count;
+        if has_news || has_steps || self.gossip.sent_inventory.as_ref() != Some(&inventory) {
             let registers = &mut self.outgoing;
             let coded = CodedInventory {
                 visible: registers.encode(Register::Cut, &inventory.visible),
@@ -169,6 +182,7 @@ impl Session {
                     .as_ref()
                     .map(|boards| registers.encode(Register::Directory, boards.as_dots())),
                 has_news,
+                has_steps,
             };
             self.send(Message::Inventory(coded));
             self.gossip.sent_inventory = Some(inventory);
@@ -199,6 +213,7 @@ impl Session {
             self.deliveries.push(Delivery::PeerStores(stored));
         }
         self.download.is_restart_due |= coded.has_news || state.is_archive;
+        self.download.has_peer_steps |= coded.has_steps;
         self.gossip.peer_inventory = Some(inventory);
         Ok(())
     }
@@ -381,7 +396,9 @@ impl Session {
 
     fn push_new_entries(&mut self, context: &Context<'_>) -> Result<(), StoreError> {
         let state = &*context.view.0;
-        let Some((whole, visible, news_count)) = self.gossip.announced.clone() else { return Ok(()) };
+        let Some((whole, visible, news_count, step_count)) = self.gossip.announced.clone() else {
+            return Ok(());
+        };
         let mut due_news = self.gossip.due_news;
         let mut announce =
             |urgency: Urgency| due_news = Some(due_news.map_or(urgency, |due| due.min(urgency)));
@@ -392,12 +409,12 @@ impl Session {
         } else {
             new.difference(&peer.visible)
         };
+        let find_urgency = || match state.visible == visible || state.visible.is_subset(&peer.visible) {
+            true => Urgency::Low,
+            false => Urgency::High,
+        };
         if unseen.count_dots() > MAX_PUSH_COUNT {
-            announce(if state.visible != visible || self.config.is_peer_archive {
-                Urgency::High
-            } else {
-                Urgency::Low
-            });
+            announce(if self.config.is_peer_archive { Urgency::High } else { find_urgency() });
         } else if !unseen.is_empty() {
             let filter =
                 if self.gossip.is_peer_relaying { BoardFilter::All } else { self.gossip.peer_filter.clone() };
@@ -407,6 +424,8 @@ impl Session {
         }
         if state.volatile.news_count != news_count {
             announce(Urgency::High);
+        } else if state.volatile.step_count != step_count {
+            announce(find_urgency());
         }
         let has_new_archived = self
             .gossip

@@ -168,6 +168,13 @@ impl Shared {
         self.links.values().find_map(|link| Some(Uplink { peer: link.peer, phase: link.phase? }))
     }
 
+    /// Whether this device or a neighbor downloads relay data on a slow link.
+    pub fn is_relay_data_arriving(&self) -> bool {
+        let mut phases =
+            self.links.values().flat_map(|link| [link.phase, link.peer_uplink.map(|uplink| uplink.phase)]);
+        phases.any(|phase| phase == Some(Phase::Relaying))
+    }
+
     pub fn has_fast_link(&self) -> bool {
         self.links.values().any(|link| !link.is_slow)
     }

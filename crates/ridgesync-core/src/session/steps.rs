@@ -43,8 +43,12 @@ pub(super) struct StepSender {
 }
 
 impl StepSender {
-    /// Returns the sender and the first responses.
-    pub fn new(mut plan: Plan, request: &CatchUp<DotSet>) -> (Self, Vec<Response>) {
+    /// Returns the sender and the first responses. With `bulk_length`, entries go in bulk frames of that length.
+    pub fn new(
+        mut plan: Plan,
+        request: &CatchUp<DotSet>,
+        bulk_length: Option<usize>,
+    ) -> (Self, Vec<Response>) {
         let dictionary = plan.dictionary.take();
         let begin = Begin {
             base: encode_dot_set(&plan.base, &request.from),
@@ -54,7 +58,7 @@ impl StepSender {
             is_coalesced: plan.is_coalesced,
             entry_count: plan.entries.len() as u64,
         };
-        let encoder = (!plan.entries.is_empty()).then(|| {
+        let encoder = (!plan.entries.is_empty() && bulk_length.is_none()).then(|| {
             let context = create_context(&plan.base, &plan.scope);
             let Some((boards, mut unsent)) = dictionary else { return EntryEncoder::new(&context, None) };
             let (large, sent): (Vec<Entry>, Vec<Entry>) = plan.entries.iter().cloned().partition(is_large);
@@ -76,7 +80,7 @@ impl StepSender {
             step_length: 0,
             min_step_length: (writer_count * STEP_LENGTH_PER_WRITER)
                 .clamp(FIRST_STEP_LENGTH, max_step_length),
-            frame_length: FIRST_FRAME_LENGTH,
+            frame_length: bulk_length.unwrap_or(FIRST_FRAME_LENGTH),
         };
         (sender, [Response::Begin(begin)].into_iter().chain(stale).collect())
     }
@@ -85,14 +89,13 @@ impl StepSender {
     pub fn encode_next(&mut self, progress: &mut Progress) -> Option<Vec<Response>> {
         let (plan, start) = (&self.plan, self.next_index);
         let segment = plan.segments.iter().find(|segment| segment.end > start)?;
-        let (entry_count, response) = encode_entries(
-            self.encoder.as_mut()?,
-            &plan.entries[start..segment.end],
-            self.frame_length,
-            progress,
-        );
+        let entries = &plan.entries[start..segment.end];
+        let (entry_count, response) = match &mut self.encoder {
+            Some(encoder) => encode_entries(encoder, entries, self.frame_length, progress),
+            None => encode_bulk_frame(entries, self.frame_length, progress),
+        };
         self.next_index += entry_count;
-        self.frame_length = MAX_FRAME_LENGTH.min(self.frame_length * 2);
+        self.frame_length = self.frame_length.max(MAX_FRAME_LENGTH.min(self.frame_length * 2));
         if let Response::Entries(bytes) | Response::Bulk(bytes) = &response {
             self.step_length += bytes.len();
         }
@@ -160,8 +163,23 @@ pub(super) fn encode_entries(
     }
 }
 
-/// Encodes `entries` for a fast link. Operations count as their share of the uncompressed entries.
-pub(super) fn encode_bulk_response(entries: &[Entry], progress: &mut Progress) -> Response {
+/// Encodes a prefix of `entries`, which is not empty, for a fast link, and returns its length.
+pub(super) fn encode_bulk_frame(
+    entries: &[Entry],
+    frame_length: usize,
+    progress: &mut Progress,
+) -> (usize, Response) {
+    let mut length = 0;
+    let has_room = |entry: &&Entry| {
+        length += entry.body.len();
+        length - entry.body.len() < frame_length && !is_large(entry)
+    };
+    let entry_count = entries.iter().take_while(has_room).count().max(1);
+    (entry_count, encode_bulk_response(&entries[..entry_count], progress))
+}
+
+/// Operations count as their share of the uncompressed entries.
+fn encode_bulk_response(entries: &[Entry], progress: &mut Progress) -> Response {
     let bytes = encode_bulk(entries);
     let slices = entries.iter().flat_map(|entry| entry.as_ref().slices());
     let slice_length: u64 = slices.map(|(_, slice)| slice.len() as u64).sum();

@@ -2,13 +2,13 @@
 
 use std::collections::VecDeque;
 
-use super::chunks::split_response;
+use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
 use super::flow::ACK_INTERVAL_BYTES;
 use super::plan::Plan;
 use super::relay::{encode_names, select_entries};
 use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
 use super::snapshots::SnapshotSender;
-use super::steps::{StepSender, encode_bulk_response, encode_entries, is_large};
+use super::steps::{StepSender, encode_bulk_frame, encode_entries, is_large};
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Step, check_vector, write_frame};
 use super::{Context, Session, SessionError};
 use crate::{BoardSet, DecodeError, DotSet, Entry};
@@ -205,7 +205,11 @@ impl Session {
         if request.purpose == Purpose::Own {
             self.gossip.mark_announced(state);
         }
-        let (sender, responses) = StepSender::new(plan, request);
+        // The active boards always get the compact encoding, since a short round trip can hide a low rate.
+        let bulk_length =
+            self.flow.get_bulk_frame_length().filter(|_| request.purpose == Purpose::Neighborhood);
+        let (sender, responses) =
+            StepSender::new(plan, request, bulk_length.map(|length| length.min(LARGE_ENTRY_LENGTH)));
         self.queue_responses(responses);
         Ok(Some(self.encode_steps(Box::new(sender))))
     }
@@ -273,22 +277,13 @@ impl Session {
 
     /// Sends one frame with a prefix of `entries`, and returns the length of that prefix.
     fn send_whole_entries(&mut self, entries: &[Entry]) -> usize {
-        let (entry_count, response) =
-            match self.flow.get_bulk_frame_length().filter(|_| !is_large(&entries[0])) {
-                Some(frame_length) => {
-                    let mut length = 0;
-                    let has_room = |entry: &&Entry| {
-                        length += entry.body.len();
-                        length - entry.body.len() < frame_length && !is_large(entry)
-                    };
-                    let entry_count = entries.iter().take_while(has_room).count();
-                    (entry_count, encode_bulk_response(&entries[..entry_count], &mut self.progress))
-                }
-                None => {
-                    let (encoder, progress) = self.get_encoder();
-                    encode_entries(encoder, entries, RELAY_FRAME_LENGTH, progress)
-                }
-            };
+        let (entry_count, response) = match self.flow.get_bulk_frame_length() {
+            Some(frame_length) => encode_bulk_frame(entries, frame_length, &mut self.progress),
+            None => {
+                let (encoder, progress) = self.get_encoder();
+                encode_entries(encoder, entries, RELAY_FRAME_LENGTH, progress)
+            }
+        };
         // Pushes share the encoder, so its frames must not wait in the queue.
         if is_large(&entries[0]) {
             self.queue_responses(vec![response]);

@@ -63,6 +63,8 @@ pub(super) struct CodedInventory {
     pub directory: Option<CodedSet>,
     /// Whether the receiver should run its requests again.
     pub has_news: bool,
+    /// Whether the sender has received steps since its last inventory.
+    pub has_steps: bool,
 }
 
 /// Why a scope is requested. The order is the priority.

@@ -75,16 +75,14 @@ impl State {
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
         use Event::*;
-        if matches!(
-            event,
-            Covered(..)
-                | BoardsNamed(_)
-                | PieceStaged(..)
-                | Installed { .. }
-                | DifferenceApplied(_)
-                | JoinRequested { .. }
-        ) {
-            self.volatile.news_count += 1;
+        match event {
+            BoardsNamed(_)
+            | PieceStaged(..)
+            | Installed { .. }
+            | DifferenceApplied(_)
+            | JoinRequested { .. } => self.volatile.news_count += 1,
+            CutLearned(_) => self.volatile.step_count += 1,
+            _ => {}
         }
         match event {
             Stored(dots) => self.whole = self.whole.union(&dots),

@@ -109,8 +109,10 @@ pub(crate) struct Volatile {
     pub removal_count: u64,
     /// Every dot that this run has removed from the log.
     pub removed: DotSet,
-    /// Counts the changes, other than new whole entries, after which a peer can download more.
+    /// Counts the changes, other than new whole entries and steps, after which a peer can download more.
     pub news_count: u64,
+    /// Counts the steps received. Trimmed entries can be served only once a step has followed them.
+    pub step_count: u64,
     /// The boards that differ from the last save point.
     pub unsaved_boards: OrdSet<BoardId>,
     /// The entries that a restart would replay.

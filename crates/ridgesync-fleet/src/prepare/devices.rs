@@ -85,6 +85,8 @@ impl InitialBoards {
             [vec![self.list_names(scenario)], source.create_bootstrap(&boards)].concat(),
             now,
         )?;
+        tablet.compact(now)?;
+        tablet.flush()?;
         Ok(())
     }
 

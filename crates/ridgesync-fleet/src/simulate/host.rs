@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
-    BoardId, Change, Context, Delivery, DeviceId, Replica, ReplicaConfig, ReplicaError, Time, View,
+    BoardId, Change, Context, Delivery, DeviceId, DotSet, Replica, ReplicaConfig, ReplicaError, Time, View,
 };
 
 use super::contact::{Micros, SECOND, to_seconds};
@@ -200,6 +200,7 @@ impl<'a> Host<'a> {
     pub fn restore_disk(&mut self) {
         let (id, store, replica_set) =
             self.backup.clone().expect("a valid scenario has a backup before a restore");
+        store.faults.change_damaged(|_| DotSet::new());
         (self.id, self.next_disk, self.replica_set) = (id, Some((Disk::Restored, store)), replica_set);
     }
 
