@@ -10,8 +10,8 @@ use super::contact::{Contact, Micros, NEVER, SECOND, to_seconds};
 use super::host::Host;
 use crate::history::{CatchUp, Traffic};
 
-/// The bytes of each flight, the dialer's first: SYN, SYN-ACK, and the three flights of mutual TLS 1.3.
-const HANDSHAKE_LENGTHS: [u64; 5] = [0, 0, 200, 900, 700];
+/// The bytes of each flight: SYN, SYN-ACK, and the three flights of mutual TLS 1.3 (journal/tls.md).
+const HANDSHAKE_LENGTHS: [u64; 5] = [0, 0, 192, 534, 368];
 
 /// The header, content type and authentication tag of a TLS record.
 const RECORD_OVERHEAD: u64 = 22;

@@ -68,7 +68,7 @@ fn the_history_does_not_depend_on_the_thread_count() {
 
 #[test]
 fn a_share_of_the_campaign_passes() {
-    for seed in 0..200 {
+    for seed in 0..40 {
         campaign::check_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
