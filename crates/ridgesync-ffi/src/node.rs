@@ -30,6 +30,7 @@ impl Node {
             })?;
         }
         config.is_discovery_enabled = options.is_discovery_enabled;
+        config.min_coalesced_count = config.min_coalesced_count.filter(|_| options.is_coalescing_enabled);
         config.relay_budget_bytes = options.relay_budget_bytes.unwrap_or(config.relay_budget_bytes);
         let runtime = ridgesync::build_runtime().map_err(|error| RidgesyncError::new("internal", error))?;
         Ok(Self { node: runtime.block_on(ridgesync::Node::start(config))?, runtime })

@@ -155,6 +155,9 @@ pub struct NodeOptions {
     /// Whether to find peers on the local network by mDNS.
     #[uniffi(default = true)]
     pub is_discovery_enabled: bool,
+    /// Whether a large catch-up may arrive in fewer bytes, as a change that lists no transaction ids.
+    #[uniffi(default = true)]
+    pub is_coalescing_enabled: bool,
     /// The most bytes to store for other devices.
     #[uniffi(default = None)]
     pub relay_budget_bytes: Option<u64>,

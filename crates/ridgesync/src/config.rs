@@ -32,6 +32,9 @@ pub struct NodeConfig {
     pub relay_budget_bytes: u64,
     /// How long archived entries of other boards are kept, in seconds.
     pub retention_s: u64,
+    /// From this many transactions on, a catch-up from an archive may arrive coalesced: in fewer bytes, but
+    /// as a change that replaces boards and lists no transaction ids. `None` downloads each transaction.
+    pub min_coalesced_count: Option<u32>,
     /// Seconds added to the wall clock.
     pub clock_offset_s: i64,
     /// A handshake that takes this long, or a session that receives nothing for this long, is ended.
@@ -51,6 +54,7 @@ impl NodeConfig {
             relay_on_accept: true,
             relay_budget_bytes: replica_defaults.relay_budget_bytes,
             retention_s: replica_defaults.retention_s,
+            min_coalesced_count: replica_defaults.min_coalesced_count,
             clock_offset_s: 0,
             silence_timeout: Duration::from_secs(110),
         }

@@ -41,6 +41,9 @@ pub struct NodeArguments {
     /// On sessions that a peer opens, download only what this device's own boards need
     #[arg(long, env = "RIDGESYNC_NO_RELAY_ON_ACCEPT", value_parser = FalseyValueParser::new())]
     no_relay_on_accept: bool,
+    /// Download each transaction of a large catch-up, so that the change stream lists every id; costs bytes
+    #[arg(long, env = "RIDGESYNC_NO_COALESCING", value_parser = FalseyValueParser::new())]
+    no_coalescing: bool,
     /// The most that this device stores for other devices' boards, in bytes or as in 64MiB [default: 256MiB]
     #[arg(long, value_name = "BYTES", env = "RIDGESYNC_RELAY_BUDGET")]
     relay_budget: Option<bytesize::ByteSize>,
@@ -75,6 +78,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         .extend(arguments.metered_peers.into_iter().map(|address| PeerConfig { address, relay: false }));
     config.is_discovery_enabled = !arguments.no_discovery;
     config.relay_on_accept = !arguments.no_relay_on_accept;
+    config.min_coalesced_count = config.min_coalesced_count.filter(|_| !arguments.no_coalescing);
     config.relay_budget_bytes =
         arguments.relay_budget.map_or(config.relay_budget_bytes, |size| size.as_u64());
     config.retention_s = arguments.retention_s.unwrap_or(config.retention_s);

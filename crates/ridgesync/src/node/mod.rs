@@ -73,6 +73,7 @@ impl Node {
         let replica_config = ReplicaConfig {
             relay_budget_bytes: config.relay_budget_bytes,
             retention_s: config.retention_s,
+            min_coalesced_count: config.min_coalesced_count,
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
