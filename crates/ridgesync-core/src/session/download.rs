@@ -51,7 +51,7 @@ pub(super) struct Download {
     pub own_cut: DotSet,
     /// The active boards and the requested snapshots when the round started.
     demand: (BoardSet, BoardSet),
-    /// This device's download phase, if it leads its neighbors on this slow link, and since when.
+    /// This device's download phase on this slow link, and since when.
     lead: Option<(Phase, u64)>,
 }
 
@@ -145,7 +145,10 @@ impl Session {
         state: &State,
         now_ms: u64,
     ) -> ControlFlow<(), Option<Request<DotSet>>> {
-        if stage.is_relay() && !self.relay {
+        if stage.is_relay()
+            && !self.relay
+            && (stage != Stage::Mates || self.download.lead.is_none_or(|(phase, _)| phase < Phase::Urgent))
+        {
             return ControlFlow::Continue(None);
         }
         self.wait_for_leader(stage, state, now_ms)?;
@@ -189,7 +192,7 @@ impl Session {
             return ControlFlow::Continue(());
         }
         if let Some((phase, deadline_ms)) = self.registration.find_leader(state.device, now_ms) {
-            self.set_lead(None, now_ms);
+            self.set_lead(Some(Phase::Following), now_ms);
             // Once the leader has served its neighbors, each checks for itself, and gets its joins.
             let may_proceed = !stage.is_relay()
                 && !(stage == Stage::Own
@@ -197,15 +200,20 @@ impl Session {
                         || (self.progress.is_current && state.list_needed_snapshots().is_empty())));
             return self.wait_until((!may_proceed).then_some(deadline_ms));
         }
-        if self.relay && !is_leading && self.registration.lock().has_fast_link() {
-            let claimed_ms = self.download.lead.map_or(now_ms, |(_, since_ms)| since_ms);
+        let can_lead = state.count_free_relay_bytes() > 0;
+        if can_lead && !is_leading && self.registration.lock().has_fast_link() {
+            let claimed_ms = self
+                .download
+                .lead
+                .filter(|(phase, _)| *phase == Phase::Claimed)
+                .map_or(now_ms, |(_, since_ms)| since_ms);
             self.set_lead(Some(Phase::Claimed), claimed_ms);
             self.wait_until(Some(claimed_ms + CLAIM_DELAY_MS).filter(|deadline_ms| now_ms < *deadline_ms))?;
         }
         let is_urgent = !stage.is_relay() || matches!(stage, Stage::Unarchived | Stage::Mates);
         let phase = if is_urgent { Phase::Urgent } else { Phase::Relaying };
         self.set_lead(
-            self.relay.then_some(phase.max(self.download.lead.map_or(phase, |(phase, _)| phase))),
+            can_lead.then_some(phase.max(self.download.lead.map_or(phase, |(phase, _)| phase))),
             now_ms,
         );
         ControlFlow::Continue(())

@@ -250,9 +250,9 @@ impl Session {
         }
     }
 
-    pub(super) fn learn_peer_scope(&mut self, scope: BoardSet) {
+    pub(super) fn learn_peer_scope(&mut self, scope: BoardSet, cut: &DotSet) {
         self.gossip.peer_filter = BoardFilter::new(&scope);
-        self.registration.update_link(|link| link.peer_scope = scope.clone());
+        self.registration.update_link(|link| (link.peer_scope, link.peer_cut) = (scope.clone(), cut.clone()));
         if self.relay && !self.is_archive {
             self.deliveries.push(Delivery::Neighbors([scope, BoardSet::default(), BoardSet::default()]));
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BoardSet, DeviceId};
+use crate::{BoardSet, DeviceId, DotSet};
 
 /// A session waits for its turn to download while the one before it has received data this recently...
 const TURN_SILENCE_MS: u64 = 1_000;
@@ -25,6 +25,8 @@ pub(super) struct Uplink {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Phase {
+    /// Waiting for a neighbor that leads.
+    Following,
     /// About to start. Among claims, the lowest device wins.
     Claimed,
     /// Downloading its own boards, then its neighbors'.
@@ -54,7 +56,9 @@ pub(super) struct Link {
     pub is_slow: bool,
     pub group: u64,
     pub last_received_ms: u64,
+    /// The peer's active boards and its visible cut, as of its last request.
     pub peer_scope: BoardSet,
+    pub peer_cut: DotSet,
     pub peer_uplink: Option<Uplink>,
     /// This device's download on this link, if it is slow.
     pub phase: Option<Phase>,
@@ -149,11 +153,14 @@ impl Registration {
         let shared = self.lock();
         let own = &shared.links[&self.id];
         let leaders = shared.links.values().filter_map(|link| {
-            let phase = link.peer_uplink.filter(|uplink| uplink.peer == own.peer)?.phase;
+            let phase = link
+                .peer_uplink
+                .filter(|uplink| uplink.peer == own.peer && uplink.phase > Phase::Following)?
+                .phase;
             let is_ahead = match own.phase {
                 Some(Phase::Claimed) => phase > Phase::Claimed || link.peer < device,
+                Some(Phase::Following) | None => true,
                 Some(_) => phase > Phase::Claimed && link.peer < device,
-                None => true,
             };
             let deadline_ms = link.last_received_ms + LINK_SILENCE_MS;
             (is_ahead && now_ms < deadline_ms).then_some((phase, deadline_ms))
@@ -165,7 +172,9 @@ impl Registration {
 impl Shared {
     /// What this device announces on its fast links.
     pub fn find_uplink(&self) -> Option<Uplink> {
-        self.links.values().find_map(|link| Some(Uplink { peer: link.peer, phase: link.phase? }))
+        let uplinks =
+            self.links.values().filter_map(|link| Some(Uplink { peer: link.peer, phase: link.phase? }));
+        uplinks.max_by_key(|uplink| uplink.phase)
     }
 
     /// Whether this device or a neighbor downloads relay data on a slow link.
@@ -179,10 +188,18 @@ impl Shared {
         self.links.values().any(|link| !link.is_slow)
     }
 
-    /// The boards of the tablets on fast links.
-    pub fn collect_mate_boards(&self) -> BoardSet {
-        let mates = self.links.values().filter(|link| !link.is_slow);
-        mates.fold(BoardSet::default(), |boards, link| boards.union(&link.peer_scope))
+    /// The boards of the tablets on fast links: of all, or of those that wait to download from `peer`. Also
+    /// the cut that they all show.
+    pub fn collect_mate_boards(&self, peer: Option<DeviceId>) -> Option<(BoardSet, DotSet)> {
+        let following = peer.map(|peer| Uplink { peer, phase: Phase::Following });
+        let mates = self
+            .links
+            .values()
+            .filter(|link| !link.is_slow && (peer.is_none() || link.peer_uplink == following));
+        let needs = mates
+            .filter(|link| !link.peer_scope.is_empty())
+            .map(|link| (link.peer_scope.clone(), link.peer_cut.clone()));
+        needs.reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))
     }
 
     fn end_turn(&mut self, id: u64, now_ms: u64) {

@@ -40,7 +40,8 @@ pub(super) enum Stage {
     /// Other snapshots, where those are still blocked: their holder may have been lost with its entries.
     Refresh,
     Unarchived,
-    /// The boards of the tablets on this device's fast links.
+    /// The boards of the tablets on this device's fast links. Without `relay`, only of those that would
+    /// otherwise download them from the same peer themselves.
     Mates,
     /// The boards of the tablets met in the last days.
     Near,
@@ -137,21 +138,27 @@ impl Session {
                 });
                 self.request_entries(dots, Some(free_bytes))
             }
-            Mates if self.is_slow => self.request_neighborhood(
-                Purpose::Mates,
-                self.registration.lock().collect_mate_boards(),
-                state,
-                peer,
-            ),
+            Mates if self.is_slow => {
+                let (boards, cut) = self
+                    .registration
+                    .lock()
+                    .collect_mate_boards((!self.relay).then_some(self.config.peer))?;
+                self.request_neighborhood(
+                    Purpose::Mates,
+                    (boards, cut.intersection(&state.archived)),
+                    state,
+                    peer,
+                )
+            }
             Near => self.request_neighborhood(
                 Purpose::Neighborhood,
-                state.neighborhood.get_boards(0).union(&state.active),
+                (state.neighborhood.get_boards(0).union(&state.active), DotSet::new()),
                 state,
                 peer,
             ),
             Far => {
                 let boards = state.neighborhood.get_boards(1).union(&state.neighborhood.get_boards(2));
-                self.request_neighborhood(Purpose::Neighborhood, boards, state, peer)
+                self.request_neighborhood(Purpose::Neighborhood, (boards, DotSet::new()), state, peer)
             }
             Carried => self.request_snapshots(state, self.list_snapshots_to_carry(state), Some(spare_bytes)),
             Names => match &peer.directory {
@@ -205,11 +212,12 @@ impl Session {
         })
     }
 
-    /// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut.
+    /// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut. Nobody needs
+    /// the entries of the cut `floor`.
     fn request_neighborhood(
         &self,
         purpose: Purpose,
-        boards: BoardSet,
+        (boards, floor): (BoardSet, DotSet),
         state: &State,
         peer: &Inventory,
     ) -> Option<Request<DotSet>> {
@@ -227,7 +235,8 @@ impl Session {
         } else {
             peer.archived.clone()
         };
-        let goal = goal.difference(&state.relay_floor);
+        let floor = floor.union(&state.relay_floor);
+        let goal = goal.difference(&floor);
         let mut classes = state.coverage.partition(&boards, &state.whole);
         classes.retain(|(_, covered)| !goal.is_subset(covered));
         let is_last_request = round.request_count + 1 == MAX_NEIGHBORHOOD_REQUEST_COUNT;
@@ -237,8 +246,8 @@ impl Session {
                 .reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))?,
             false => classes.into_iter().max_by_key(|(boards, _)| boards.len())?,
         };
-        let covered = covered.union(&state.relay_floor);
-        let from = state.join_known_cuts(&state.relay_floor, &covered);
+        let covered = covered.union(&floor);
+        let from = state.join_known_cuts(&floor, &covered);
         Some(request_steps(purpose, &boards, from, &covered.intersection(&state.archived)))
     }
 

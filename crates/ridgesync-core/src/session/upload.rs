@@ -74,7 +74,7 @@ impl Session {
                 }
                 if request.purpose == Purpose::Own {
                     (self.upload.is_serving_own, self.upload.own_registers) = (true, self.incoming.clone());
-                    self.learn_peer_scope(BoardSet::from_dots(request.scope.clone())?);
+                    self.learn_peer_scope(BoardSet::from_dots(request.scope.clone())?, &request.from);
                 }
                 request.purpose <= Purpose::Mates
             }
