@@ -35,3 +35,15 @@ eight reference tablets, against the figures that the project started with:
 
 The workloads differ in one way. Yrs sees no concurrency: the tablet's own transactions are part of the one history that it downloads. A ridgesync
 tablet uploads its own as whole entries, and pays for the repairs that their conflicts cause.
+
+## A harness error
+
+The first version dropped the proxy as soon as the tablet reported a complete meeting. On the shaped link that lost the tablet's last
+acknowledgement, so the archive's repairs stayed unarchived, and every later tablet downloaded them whole: tablet 02800 took 173,774 B as the seventh
+and 143,938 B as the first (commit `b4a4492`). The proxy now stays until the reported bytes have arrived. The figures in baseline.md were taken before this fix.
+
+## 500 sessions at once
+
+At `99d2743` the median catch-up took 598 kB instead of about 200 kB. The archive repairs every uploader's conflicts under one writer, and its own entries
+are unarchived until a peer stores them, so each tablet that is planned later gets all of them whole. With 100 tablets, one of them stored 265 such
+entries, and 8% of their slices were on its boards. A tablet that arrived after the burst was not affected.

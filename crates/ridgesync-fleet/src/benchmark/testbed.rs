@@ -21,6 +21,8 @@ pub(super) const SATELLITE_ROUND_TRIP: Duration = Duration::from_millis(700);
 pub(super) const MEGABYTE: f64 = 1e6;
 /// The longest that one request, or one wait for a condition, may take.
 const TIMEOUT: Duration = Duration::from_secs(1800);
+/// The longest wait for the bytes that are in flight at the end of a meeting.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each meeting can leave repairs that the next must carry.
 const MAX_REPAIR_MEETING_COUNT: usize = 5;
 
@@ -124,8 +126,14 @@ impl Device {
         let (start, initial_bytes) = (Instant::now(), link.byte_count());
         let report = self.client.sync(&link.address().to_string(), relay)?;
         let duration_s = start.elapsed().as_secs_f64();
-        // The counters at the two ends differ by the bytes that were in flight when the meeting ended.
-        let bytes = (link.byte_count() - initial_bytes).max(report.bytes_sent + report.bytes_received);
+        if report.complete {
+            // The last acknowledgement is still in flight, and tells the archive that its repairs are stored.
+            let (reported_bytes, end) = (report.bytes_sent + report.bytes_received, Instant::now());
+            wait_until(Duration::from_millis(10), || {
+                Ok(link.byte_count() - initial_bytes >= reported_bytes || end.elapsed() > DRAIN_TIMEOUT)
+            })?;
+        }
+        let bytes = link.byte_count() - initial_bytes;
         Ok(Meeting { report, bytes: bytes as f64, duration_s })
     }
 
