@@ -115,7 +115,8 @@ impl Progress {
 /// The protocol state of one connection. It only reads the replica, so sessions run in parallel.
 ///
 /// After every [`Session::receive`] or [`Session::poll_transmit`], failed ones included, the host ingests
-/// [`Session::take_deliveries`], advances and flushes the replica, and only then calls the session again.
+/// [`Session::take_deliveries`], advances and flushes the replica, and only then polls the session again.
+/// It may call `receive` meanwhile, and must drop the session if an ingest fails.
 /// It polls until `None`, and again when bytes arrive, the view or [`Hub::version`] changes, or
 /// [`Session::next_deadline_ms`] passes. [`crate::local`] is the smallest such host.
 pub struct Session {

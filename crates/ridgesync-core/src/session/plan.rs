@@ -5,10 +5,10 @@ use foldhash::HashSet;
 use super::wire::{CatchUp, Purpose};
 use crate::board_set::BoardFilter;
 use crate::causality::{DependencyGraph, Walker};
-use crate::items::{BoardMap, coalesce_entries};
+use crate::items::{BoardMap, Effect, coalesce_entries, parse_slice};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Dot, DotSet, Entry, Stamp};
+use crate::{BoardId, BoardSet, Dot, DotRange, DotSet, Entry, Stamp};
 
 /// The omitted boards are named up to this count, so that the receiver can vouch for all others.
 const MAX_OMITTED_BOARD_COUNT: usize = 64;
@@ -19,6 +19,10 @@ const ENTRIES_PER_WRITER: usize = 16;
 /// The uncompressed length of a coalesced step, for each of the least number of entries. By default that is
 /// about 130 kB on the wire, which a 10-second window carries.
 const COALESCED_STEP_LENGTH_PER_ENTRY: usize = 512;
+
+/// One tablet's upload causes fewer repair entries than the first count. Of more, a response has the second.
+const MAX_REPAIR_COUNT: u32 = 48;
+const BURST_REPAIR_COUNT: usize = 4;
 
 pub(super) struct Plan {
     pub base: DotSet,
@@ -75,6 +79,7 @@ impl Plan {
                 let walkable =
                     if is_own { state.whole.clone() } else { state.whole.intersection(&state.archived) };
                 let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
+                let reachable = reachable.difference(&find_deferred_repairs(state, store)?.difference(&base));
                 let checked = if is_own { &base } else { &reachable };
                 state.select_needed_cut(store, checked, &base, &reachable, &filter, &request.required)?
             };
@@ -117,7 +122,8 @@ impl Plan {
             });
         let skipped =
             if min_coalesced_count.is_some() { peer_whole.difference(&state.archived) } else { have };
-        let (unsent, graph) = plan.collect_entries(state, store, request, &added, &skipped, peer_whole)?;
+        let (mut unsent, graph) =
+            plan.collect_entries(state, store, request, &added, &skipped, peer_whole)?;
         plan.divide_into_segments(state, &target);
         if let Some(count) = min_coalesced_count.filter(|count| plan.entries.len() >= *count) {
             plan.divide_for_coalescing(count * COALESCED_STEP_LENGTH_PER_ENTRY);
@@ -129,6 +135,10 @@ impl Plan {
             plan.coalesce_segments();
         }
         if has_dictionary && !plan.entries.is_empty() {
+            store.scan_entries(state.visible.difference(&target).ranges(), &mut |entry| {
+                unsent
+                    .extend(filter.is_touched_by(entry).then(|| entry.trim(|board| filter.contains(board))));
+            })?;
             let boards =
                 plan.scope.iter().map(|board| (board, state.boards.get(&board).cloned().unwrap_or_default()));
             plan.dictionary = Some((boards.collect(), unsent));
@@ -277,6 +287,28 @@ impl Plan {
         });
         Some(lower_cut.union(&DotSet::from_prefixes(last_dots)))
     }
+}
+
+/// The archive's latest repairs that a response leaves to a later one.
+///
+/// Until another device stores them, each must be sent whole with all before it. When hundreds of tablets
+/// return at once, every one of them would otherwise download the repairs for all the others.
+fn find_deferred_repairs(state: &State, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
+    let mut repairs = Vec::new();
+    let is_long = |range: &&DotRange| state.is_archive && range.last - range.first >= MAX_REPAIR_COUNT;
+    if let Some(&range) = state.unforwarded.last().filter(is_long) {
+        store.scan_entries(&[range], &mut |entry| {
+            let mut operations = entry.slices().flat_map(|(_, slice)| parse_slice(slice));
+            match operations.next().is_some_and(|operation| matches!(operation.effect, Effect::Repair { .. }))
+            {
+                true => repairs.push(entry.dot),
+                false => repairs.clear(),
+            }
+        })?;
+    }
+    let sent_count =
+        if repairs.len() > MAX_REPAIR_COUNT as usize { BURST_REPAIR_COUNT } else { repairs.len() };
+    Ok(repairs.into_iter().skip(sent_count).collect())
 }
 
 /// The class of `scope`, with its coverage, for which this device has the most that the receiver lacks.

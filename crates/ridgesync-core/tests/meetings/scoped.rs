@@ -1,5 +1,7 @@
 //! Scoped catch-up, omissions and joins.
 
+use serde_json::json;
+
 use crate::fleet::Fleet;
 
 #[test]
@@ -92,4 +94,29 @@ fn a_step_from_an_archive_is_shown_before_the_response_ends() {
     fleet.meet(0, 2, false);
     assert!(!fleet.meet_briefly(1, 2, 60_000));
     assert!((Some(1)..Some(100)).contains(&fleet.get_count(1, 'X')));
+}
+
+#[test]
+fn a_burst_of_repairs_is_deferred_and_still_arrives() {
+    let mut fleet = Fleet::new(&["ABC", "ABC", "B", "*"]);
+    let [source, first, second] = ['A', 'B', 'C'].map(|name| fleet.boards[&name]);
+    let items: Vec<String> = (0..4_000).map(|index| format!("task-{index}")).collect();
+    fleet
+        .commit(0, items.iter().map(|item| json!({"op": "create", "board": source, "item": item})).collect());
+    fleet.meet_all();
+    for (device, to) in [(0, first), (1, second)] {
+        fleet.now.wall_s += 10;
+        fleet.commit(
+            device,
+            items.iter().map(|item| json!({"op": "move", "board": source, "item": item, "to": to})).collect(),
+        );
+    }
+    for device in [0, 1, 2] {
+        fleet.meet(device, 3, false);
+    }
+    assert!(fleet.get_status(3).unforwarded_count > 0);
+    assert!((0..8).any(|_| {
+        fleet.meet(2, 3, false);
+        fleet.hash_board(2, 'B') == fleet.hash_board(3, 'B')
+    }));
 }
