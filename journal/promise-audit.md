@@ -3,8 +3,8 @@
 ## Problem
 
 The acceptance suite and the engine's own model tests passed. Neither ran real nodes with short retention,
-small relay budgets, replaced archives, write-offs, or snapshots that need several windows. A helper (a
-model) that wrote none of the engine listed the promises, wrote `audit/`, and read the core and the node's
+small relay budgets, replaced archives, write-offs, or snapshots that need several windows. A model
+that wrote none of the engine listed the promises, wrote `audit/`, and read the core and the node's
 writer and recovery. [docs/audit.md](../docs/audit.md) describes the program.
 
 ## Promises

@@ -1,0 +1,32 @@
+"""Request ids and the change stream."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+from fleet import Fleet, require
+
+from .support import register_case, share_board
+
+
+@register_case
+def check_concurrent_request_id(fleet: Fleet) -> None:
+    tablet = fleet.add_node("tablet")
+    board = tablet.create_board()
+    tablet.commit({"op": "create", "board": board, "item": "supply", "counters": {"count": 0}})
+    operation = {"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 1}
+    with ThreadPoolExecutor(16) as executor:
+        ids = set(
+            executor.map(lambda index: tablet.commit(operation, request_id=str(index // 16)), range(800))
+        )
+    count = tablet.read_items(board)["supply"]["counters"]["count"]
+    require(len(ids) == count == 50, f"50 request ids gave {len(ids)} transaction ids and the count {count}")
+
+
+@register_case
+def check_archive_lists_new_board(fleet: Fleet) -> None:
+    """A board that an archive learns of through its first entry is announced in the change stream."""
+    archive, tablet = fleet.add_node("archive", is_archive=True), fleet.add_node("tablet")
+    cursor = archive.call("POST", "/v1/read", {})["cursor"]
+    board = share_board(tablet)
+    tablet.sync(archive)
+    replaced = [name for event in archive.list_changes(cursor) for name in event["replaced_boards"]]
+    require(replaced == [board], f"change stream: replaced_boards are {replaced}, expected {[board]}")
