@@ -5,7 +5,7 @@ use std::io::{self, IsTerminal, Write};
 use anyhow::{Context, Result, bail, ensure};
 use ridgesync::DeviceRecord;
 use ridgesync::core::{Dot, DotRange, Notice};
-use ridgesync::http::client::Client;
+use ridgesync::http::client::{Client, ClientError};
 use serde_json::json;
 
 use super::enrollment::FleetDirectory;
@@ -81,7 +81,12 @@ impl NoticeOptions {
             );
         }
         let signed_notice = ridgesync::sign_notice(&self.fleet.path, notice)?;
-        client.submit_notice(&signed_notice).context("no device has the notice yet, so repeat the command")
+        match client.submit_notice(&signed_notice) {
+            result @ Err(ClientError::Transport { .. }) => {
+                result.context("the notice may not have reached any device, so repeat the command")
+            }
+            result => Ok(result?),
+        }
     }
 }
 

@@ -69,3 +69,17 @@ fn write_off_takes_a_range_of_one_writer() {
         &["700000001-1 to 700000001-6", "not an archive"],
     );
 }
+
+#[test]
+fn only_an_unreachable_node_prompts_a_repeat_of_a_notice() {
+    const ADVICE: &str = "repeat the command";
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("office");
+    let write_off = ["write-off", "700000001-1"];
+    let refusal = device.run_failing(&write_off);
+    assert!(refusal.contains("not an archive") && !refusal.contains(ADVICE), "{refusal}");
+
+    let mut command = device.create_command(&write_off);
+    device.process.kill();
+    assert_contains(&expect_failure(&mut command), &[ADVICE]);
+}
