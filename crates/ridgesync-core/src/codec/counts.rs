@@ -217,12 +217,12 @@ impl SparseCounts {
         }
         self.cells[position.index..].iter_mut().for_each(|cell| cell.0 += u64::from(amount));
         if self.total() > MAX_SPARSE_TOTAL {
-            self.halve();
+            self.halve_counts();
         }
     }
 
     #[cold]
-    fn halve(&mut self) {
+    fn halve_counts(&mut self) {
         let (mut old_end, mut new_end) = (0, 0);
         self.cells.retain(|cell| {
             let count = (cell.end() - old_end) / 2;

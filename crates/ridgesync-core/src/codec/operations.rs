@@ -10,7 +10,7 @@ use super::layout::EntryBuilder;
 use super::limits::check_length;
 use super::locations::LocationModel;
 use super::numbers::BitModel;
-use super::payloads::{Payload, PayloadContext, PayloadModel, resolve_field};
+use super::payloads::{Payload, PayloadContext, PayloadModel, PayloadUsage, resolve_field};
 use super::range_coder::Coder;
 use super::shapes::{Kind, Signature};
 use super::slots::{KnownField, KnownFields, SlotClass, SlotIndex};
@@ -53,7 +53,13 @@ impl OperationModel {
                 self.code_write(coder, source, (slot, signature), context, knowledge)
             }
             Kind::MoveOut => self.code_move_out(coder, target, context, knowledge),
-            Kind::MoveIn => self.code_move_in(coder, source, (slot, target.donor, 1), context, knowledge),
+            Kind::MoveIn => self.code_move_in(
+                coder,
+                source,
+                (slot, target.payload_slot, PayloadUsage::UnpairedMove),
+                context,
+                knowledge,
+            ),
             Kind::Repair => self.code_repair(coder, target, context, knowledge),
             Kind::DeleteTask | Kind::DeleteSupply => {
                 let version = self.versions.code(
@@ -175,8 +181,14 @@ impl OperationModel {
         if self.has_move_in[usize::from(context.may_have_slice(board, knowledge))]
             .code(coder, move_in.is_some())
         {
-            let destination = self.find_twin::<C>(slot, board, knowledge);
-            self.code_move_in(coder, move_in, (destination, Some(slot), 0), context, knowledge)?;
+            let destination = self.find_slot_on_board::<C>(slot, board, knowledge);
+            self.code_move_in(
+                coder,
+                move_in,
+                (destination, Some(slot), PayloadUsage::PairedMove),
+                context,
+                knowledge,
+            )?;
             knowledge.slots.share_fields(destination, slot);
             return Ok(());
         }
@@ -190,7 +202,7 @@ impl OperationModel {
         &mut self,
         coder: &mut C,
         source: Option<&SliceOperation<'_>>,
-        (slot, donor, usage): (SlotIndex, Option<SlotIndex>, usize),
+        (slot, payload_slot, usage): (SlotIndex, Option<SlotIndex>, PayloadUsage),
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
@@ -198,11 +210,11 @@ impl OperationModel {
             coder,
             source,
             (Kind::MoveIn, context.stamp),
-            (slot, donor),
+            (slot, payload_slot),
             &mut knowledge.slots,
         );
         let payload_context =
-            PayloadContext { slot, donor, usage, stamp: context.stamp, group: context.group };
+            PayloadContext { slot, payload_slot, usage, stamp: context.stamp, group: context.group };
         let (created, fields) = self.payloads.code(coder, get_payload(source), payload_context, knowledge)?;
         knowledge.slots.merge_fields(slot, &fields);
         knowledge.slots.get_mut(slot).created = created;
@@ -214,7 +226,7 @@ impl OperationModel {
     fn code_repair<C: Coder>(
         &mut self,
         coder: &mut C,
-        Target { source: index, slot, donor, .. }: Target,
+        Target { source: index, slot, payload_slot, .. }: Target,
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
@@ -223,11 +235,16 @@ impl OperationModel {
             coder,
             source,
             (Kind::Repair, context.stamp),
-            (slot, donor),
+            (slot, payload_slot),
             &mut knowledge.slots,
         );
-        let payload_context =
-            PayloadContext { slot, donor, usage: 2, stamp: context.stamp, group: context.group };
+        let payload_context = PayloadContext {
+            slot,
+            payload_slot,
+            usage: PayloadUsage::Repair,
+            stamp: context.stamp,
+            group: context.group,
+        };
         let (created, fields) = self.payloads.code(coder, get_payload(source), payload_context, knowledge)?;
         coder.set_column(Column::Destinations);
         let locations = match source.map(|source| &source.effect) {
@@ -259,7 +276,7 @@ impl OperationModel {
                 if !model.code(coder, context.source.find_implied(index, id).is_some()) {
                     continue;
                 }
-                slot = self.find_twin::<C>(slot, board, knowledge);
+                slot = self.find_slot_on_board::<C>(slot, board, knowledge);
                 knowledge.slots.count_slice(slot);
             }
             knowledge.slots.merge_fields(slot, &fields);
@@ -278,7 +295,7 @@ impl OperationModel {
     }
 
     /// The slot on `board` of the item of `slot`.
-    fn find_twin<C: Coder>(
+    fn find_slot_on_board<C: Coder>(
         &mut self,
         slot: SlotIndex,
         board: BoardIndex,

@@ -1,4 +1,4 @@
-//! The fields that a move or a repair carries, by reference to a *donor* slot where possible.
+//! The fields that a move or a repair carries, by reference to a *payload slot* where possible.
 
 use smallvec::SmallVec;
 
@@ -28,15 +28,25 @@ pub struct Payload<'a> {
     pub fields: &'a [StampedField<'a>],
 }
 
+/// The operation that carries a payload.
+#[derive(Clone, Copy)]
+pub enum PayloadUsage {
+    /// A move whose source slot is in the same entry.
+    PairedMove,
+    UnpairedMove,
+    Repair,
+}
+
+const USAGE_COUNT: usize = PayloadUsage::Repair as usize + 1;
+
 /// Where a payload occurs.
 #[derive(Clone, Copy)]
 pub struct PayloadContext {
     /// The slot that receives it.
     pub slot: SlotIndex,
     /// A slot of the same item, which may have its fields.
-    pub donor: Option<SlotIndex>,
-    /// 0 for a move whose source is the donor, 1 for another move, 2 for a repair.
-    pub usage: usize,
+    pub payload_slot: Option<SlotIndex>,
+    pub usage: PayloadUsage,
     /// The stamp of the entry.
     pub stamp: Stamp,
     /// The group of the entry's author.
@@ -46,8 +56,8 @@ pub struct PayloadContext {
 /// The models of payloads.
 #[derive(Default)]
 pub struct PayloadModel {
-    is_exact: [[BitModel; 2]; 3],
-    is_created_known: [[BitModel; 2]; 3],
+    is_exact: [[BitModel; 2]; USAGE_COUNT],
+    is_created_known: [[BitModel; 2]; USAGE_COUNT],
     is_field_known: [[BitModel; 2]; NAME_CLASS_COUNT],
     name_lists: SignatureModel,
     field_stamps: FieldStampModel,
@@ -66,12 +76,16 @@ impl PayloadModel {
     ) -> Result<(Stamp, KnownFields), DecodeError> {
         coder.set_column(Column::PayloadReferences);
         let PayloadContext { usage, stamp, .. } = context;
-        let donor = context.donor;
-        let known_created = donor.and_then(|donor| knowledge.slots.get(donor).get_created());
-        let known = KnownFields::from_slice(donor.map_or(&[], |donor| knowledge.slots.get_fields(donor)));
-        // Once the stream has carried all fields of the donor, the dictionary adds nothing.
-        let base_board =
-            donor.filter(|_| known_created.is_none()).map(|donor| knowledge.slots.get(donor).board);
+        let payload_slot = context.payload_slot;
+        let known_created =
+            payload_slot.and_then(|payload_slot| knowledge.slots.get(payload_slot).get_created());
+        let known = KnownFields::from_slice(
+            payload_slot.map_or(&[], |payload_slot| knowledge.slots.get_fields(payload_slot)),
+        );
+        // Once the stream has carried all fields of `payload_slot`, the dictionary adds nothing.
+        let base_board = payload_slot
+            .filter(|_| known_created.is_none())
+            .map(|payload_slot| knowledge.slots.get(payload_slot).board);
         let base_board = base_board.filter(|&board| knowledge.is_in_dictionary(board));
         let id = knowledge.slots.get_id(context.slot);
         let base = knowledge.dictionary.as_ref().zip(base_board);
@@ -86,10 +100,10 @@ impl PayloadModel {
             let is_exact = C::IS_ENCODER
                 && expected == Some(payload.created)
                 && is_merge(payload.fields, &known, &base, values);
-            if self.is_exact[usage][usize::from(has_base)].code(coder, is_exact) {
+            if self.is_exact[usage as usize][usize::from(has_base)].code(coder, is_exact) {
                 return Ok((expected.ok_or(MISSING_REFERENCE)?, merge_fields(known, &base, values)?));
             }
-            if self.is_created_known[usage][usize::from(has_base)]
+            if self.is_created_known[usage as usize][usize::from(has_base)]
                 .code(coder, expected == Some(payload.created))
             {
                 created = Some(expected.ok_or(MISSING_REFERENCE)?);

@@ -134,7 +134,7 @@ impl Encoder {
     }
 
     #[inline]
-    fn narrow(&mut self, offset: u64, range: u64) {
+    fn narrow_range(&mut self, offset: u64, range: u64) {
         self.raise_low(offset);
         self.range = range;
         if range >> 32 == 0 {
@@ -152,7 +152,7 @@ impl Coder for Encoder {
     fn code_bit(&mut self, bit: bool, probability: u32) -> bool {
         let bound = (self.range >> PROBABILITY_BITS) * u64::from(probability);
         let (offset, range) = std::hint::select_unpredictable(bit, (0, bound), (bound, self.range - bound));
-        self.narrow(offset, range);
+        self.narrow_range(offset, range);
         bit
     }
 
@@ -165,7 +165,7 @@ impl Coder for Encoder {
     #[inline]
     fn select_parts(&mut self, start: u32, count: u32) {
         debug_assert!(count > 0, "a symbol with count 0 cannot be encoded");
-        self.narrow(self.part_width * u64::from(start), self.part_width * u64::from(count));
+        self.narrow_range(self.part_width * u64::from(start), self.part_width * u64::from(count));
     }
 
     #[inline]
@@ -209,7 +209,7 @@ impl<'a> Decoder<'a> {
     }
 
     #[inline]
-    fn narrow(&mut self, offset: u64, range: u64) {
+    fn narrow_range(&mut self, offset: u64, range: u64) {
         self.offset -= offset;
         self.range = range;
         if range >> 32 == 0 {
@@ -227,7 +227,7 @@ impl Coder for Decoder<'_> {
         let bound = (self.range >> PROBABILITY_BITS) * u64::from(probability);
         let bit = self.offset < bound;
         let (offset, range) = std::hint::select_unpredictable(bit, (0, bound), (bound, self.range - bound));
-        self.narrow(offset, range);
+        self.narrow_range(offset, range);
         bit
     }
 
@@ -239,7 +239,7 @@ impl Coder for Decoder<'_> {
 
     #[inline]
     fn select_parts(&mut self, start: u32, count: u32) {
-        self.narrow(self.part_width * u64::from(start), self.part_width * u64::from(count));
+        self.narrow_range(self.part_width * u64::from(start), self.part_width * u64::from(count));
     }
 
     #[inline]

@@ -107,13 +107,13 @@ impl RankModel {
         if self.sample_count < INITIAL_SAMPLE_COUNT || self.sample_count.is_multiple_of(LEARNING_INTERVAL) {
             let counts =
                 [1, get_start(low + 1) - get_start(low), heats[low].into(), (low == last_rank).into()];
-            self.learn(low, std::array::from_fn(|index| scales[index] * f64::from(counts[index])));
+            self.update_shares(low, std::array::from_fn(|index| scales[index] * f64::from(counts[index])));
         }
         low
     }
 
     /// `masses` are what each prediction gave to `rank`.
-    fn learn(&mut self, rank: usize, masses: [f64; 4]) {
+    fn update_shares(&mut self, rank: usize, masses: [f64; 4]) {
         let rate = 1.0 / (16 + self.sample_count.min(2000) / 20) as f64;
         let scale = rate / masses.iter().sum::<f64>();
         for (share, mass) in self.shares.iter_mut().zip(masses) {

@@ -22,7 +22,7 @@ pub struct Target {
     /// The slot.
     pub slot: SlotIndex,
     /// A slot of the same item that was known before.
-    pub donor: Option<SlotIndex>,
+    pub payload_slot: Option<SlotIndex>,
     /// The class and the rank, if the slot is known.
     position: Option<(SlotClass, usize)>,
 }
@@ -36,7 +36,7 @@ pub struct TargetModel {
     /// By kind, likely class and what is known of the board: is the slot unknown, is it of the likely class,
     /// is it of the first other class.
     classes: [[[[BitModel; 3]; 8]; 2]; Kind::ALL.len()],
-    has_donor: [BitModel; 2],
+    has_payload_slot: [BitModel; 2],
     /// For creates, and for other operations.
     ids: [ItemIdModel; 2],
     last_created: Option<SlotIndex>,
@@ -108,10 +108,10 @@ impl TargetModel {
                         min_rank,
                         run_length - index,
                     )?;
-                    (target.slot, target.donor, min_rank) = (slot, Some(slot), rank + 1);
+                    (target.slot, target.payload_slot, min_rank) = (slot, Some(slot), rank + 1);
                 } else {
                     coder.set_column(Column::NewIds);
-                    target.donor =
+                    target.payload_slot =
                         self.code_id(coder, get_item(target.source), signature.kind, context, knowledge)?;
                     id_length += self.id.len();
                     check_length(id_length)?;
@@ -142,15 +142,16 @@ impl TargetModel {
     ) -> Result<Option<SlotIndex>, DecodeError> {
         if matches!(kind, Kind::MoveIn | Kind::Repair) {
             let departure = if C::IS_ENCODER { knowledge.find_departure(id) } else { None };
-            if self.has_donor[usize::from(kind == Kind::Repair)].code(coder, departure.is_some()) {
+            if self.has_payload_slot[usize::from(kind == Kind::Repair)].code(coder, departure.is_some()) {
                 let board_id = departure.map_or(BoardId(0), |(board, _)| knowledge.boards.get_id(board));
                 let board = knowledge.boards.code(coder, board_id, context.group, BoardRole::Source)?;
                 knowledge.open_board::<C>(board);
                 let rank = departure.map_or(0, |(_, rank)| rank);
-                let (donor, _) = knowledge.slots.code_rank(coder, (board, SlotClass::Hidden), rank, 0, 1)?;
+                let (payload_slot, _) =
+                    knowledge.slots.code_rank(coder, (board, SlotClass::Hidden), rank, 0, 1)?;
                 self.id.clear();
-                self.id.extend_from_slice(knowledge.slots.get_id(donor));
-                return Ok(Some(donor));
+                self.id.extend_from_slice(knowledge.slots.get_id(payload_slot));
+                return Ok(Some(payload_slot));
             }
         }
         let group = context.group;

@@ -30,21 +30,22 @@ pub struct VersionModel {
 
 impl VersionModel {
     /// Codes the version of `source`, an operation of `kind` with `stamp`, and counts its slice on `slot`.
-    /// `donor` is the slot that a payload comes from.
+    /// `payload_slot` is the slot that a payload comes from.
     #[inline]
     pub fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         source: Option<&SliceOperation<'_>>,
         (kind, stamp): (Kind, Stamp),
-        (slot, donor): (SlotIndex, Option<SlotIndex>),
+        (slot, payload_slot): (SlotIndex, Option<SlotIndex>),
         slots: &mut SlotTable,
     ) -> Version {
         coder.set_column(Column::SlotVersions);
         let mut version = source.map_or((Stamp(0), None), |source| (source.incarnation, source.stated_count));
         let known_count = slots.get(slot).slice_count.map(u64::from);
         let is_delete = matches!(kind, Kind::DeleteTask | Kind::DeleteSupply);
-        let known_incarnation = self.incarnations.get(&donor.unwrap_or(slot)).copied().unwrap_or_default();
+        let known_incarnation =
+            self.incarnations.get(&payload_slot.unwrap_or(slot)).copied().unwrap_or_default();
         let expected = (
             if is_delete || kind == Kind::MoveOut { Stamp(0) } else { known_incarnation },
             Some(known_count.unwrap_or(0)).filter(|_| !matches!(kind, Kind::Update | Kind::Repair)),
