@@ -8,7 +8,7 @@ use crate::scenario::Scenario;
 #[derive(Debug, clap::Subcommand)]
 #[allow(clippy::large_enum_variant)]
 pub enum FleetCommand {
-    /// Write a seeded scenario. The defaults are the mission's figures.
+    /// Write a seeded scenario. The default is a fleet of 4,000 tablets.
     Generate(crate::generate::GenerateArguments),
     /// Play a scenario on real processes, and check every promise.
     Run(crate::run::RunArguments),

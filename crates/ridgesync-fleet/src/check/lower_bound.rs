@@ -29,7 +29,7 @@ pub(super) fn compute_lower_bound(
         match occurrence {
             Occurrence::Commit { entry, .. } if entries.get(entry).is_repair() => {}
             Occurrence::Commit { device, entry } => {
-                flood.spread(at, device, &[(entries.get(entry).chain as usize, entry + 1)])
+                flood.propagate_updates(at, device, &[(entries.get(entry).chain as usize, entry + 1)])
             }
             Occurrence::Disk { device, event } => {
                 event.apply(&mut flood.knowledge[device], &mut backups[device], || {
@@ -66,19 +66,19 @@ impl Flood<'_> {
         devices[1..].iter().for_each(|&device| join_frontier(&mut union, &self.knowledge[device]));
         for &device in devices {
             let ends = union.iter().copied().enumerate().zip(&self.knowledge[device]);
-            let news: Vec<_> =
-                ends.filter(|((_, end), known_end)| end > known_end).map(|(news, _)| news).collect();
-            if !news.is_empty() {
-                self.spread(at, device, &news);
+            let updates: Vec<_> =
+                ends.filter(|((_, end), known_end)| end > known_end).map(|(update, _)| update).collect();
+            if !updates.is_empty() {
+                self.propagate_updates(at, device, &updates);
             }
         }
         devices.iter().for_each(|&device| self.open_contacts[device].push(contact));
     }
 
-    /// Gives `news`, each a chain and its new end, to `origin` and every device connected to it.
-    fn spread(&mut self, at: f64, origin: usize, news: &[(usize, u32)]) {
+    /// Gives `updates`, each a chain and its new end, to `origin` and every device connected to it.
+    fn propagate_updates(&mut self, at: f64, origin: usize, updates: &[(usize, u32)]) {
         for device in self.list_component(origin) {
-            for &(chain, end) in news {
+            for &(chain, end) in updates {
                 let known_end = &mut self.knowledge[device][chain];
                 if *known_end < end {
                     let add_delay = |entry| self.delays.add(at - self.entries.get(entry).at);

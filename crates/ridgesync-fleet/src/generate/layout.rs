@@ -45,15 +45,15 @@ impl Layout<'_> {
     }
 
     pub fn tablets(self) -> Range<usize> {
-        append_range(self.headquarters(), self.0.tablets)
+        allocate_range_after(self.headquarters(), self.0.tablets)
     }
 
     pub fn gateways(self) -> Range<usize> {
-        append_range(self.tablets(), if self.0.gateways { self.incident_count() } else { 0 })
+        allocate_range_after(self.tablets(), if self.0.gateways { self.incident_count() } else { 0 })
     }
 
     pub fn couriers(self) -> Range<usize> {
-        append_range(self.gateways(), self.0.couriers)
+        allocate_range_after(self.gateways(), self.0.couriers)
     }
 
     pub fn get_crew_tablets(self, crew: usize) -> Range<usize> {
@@ -156,6 +156,6 @@ impl Layout<'_> {
     }
 }
 
-fn append_range(previous: Range<usize>, length: usize) -> Range<usize> {
+fn allocate_range_after(previous: Range<usize>, length: usize) -> Range<usize> {
     previous.end..previous.end + length
 }

@@ -1,4 +1,4 @@
-//! `fleet generate`: seeded scenarios with uneven traffic, from three devices to ten times the mission.
+//! `fleet generate`: seeded scenarios with uneven traffic, from three devices to 100,000 tablets.
 
 mod content;
 mod faults;

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use super::random::Random;
 
-/// What to generate. The defaults are the mission's figures.
+/// What to generate. The default is a fleet of 4,000 tablets.
 #[derive(Clone, Debug, Args)]
 pub struct GenerateOptions {
     /// The same seed and options give the same scenario.

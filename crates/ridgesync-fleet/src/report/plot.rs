@@ -30,12 +30,12 @@ impl Axis {
         Self { step, step_count: (max / step).ceil() as usize }
     }
 
-    fn project(&self, value: f64, from: f64, to: f64) -> f64 {
+    fn project_value(&self, value: f64, from: f64, to: f64) -> f64 {
         from + (to - from) * value / (self.step * self.step_count as f64)
     }
 
     /// Each tick's value and text.
-    fn ticks(&self) -> impl Iterator<Item = (f64, String)> {
+    fn list_ticks(&self) -> impl Iterator<Item = (f64, String)> {
         let digit_count = (-self.step.log10().floor()).max(0.0) as usize;
         (0..=self.step_count)
             .map(|index| index as f64 * self.step)
@@ -50,19 +50,23 @@ pub(super) fn draw_lines(x_label: &str, y_label: &str, min_y_step: f64, series: 
     let y_axis = Axis::new(points.map(|point| point.1), min_y_step);
     let mut svg =
         format!(r#"<svg viewBox="0 0 {WIDTH} {HEIGHT}" role="img" aria-label="{y_label} by {x_label}">"#);
-    for (value, text) in y_axis.ticks() {
-        let y = y_axis.project(value, BOTTOM, TOP);
+    for (value, text) in y_axis.list_ticks() {
+        let y = y_axis.project_value(value, BOTTOM, TOP);
         svg += &format!(r#"<path class="grid" d="M{LEFT} {y:.1}H{RIGHT}"/>"#);
         svg += &draw_text(LEFT - 8.0, y + 4.0, "end", &text);
     }
-    for (value, text) in x_axis.ticks() {
-        svg += &draw_text(x_axis.project(value, LEFT, RIGHT), BOTTOM + 18.0, "middle", &text);
+    for (value, text) in x_axis.list_ticks() {
+        svg += &draw_text(x_axis.project_value(value, LEFT, RIGHT), BOTTOM + 18.0, "middle", &text);
     }
     svg += &draw_text((LEFT + RIGHT) / 2.0, HEIGHT - 6.0, "middle", x_label);
     svg += &draw_text(0.0, 12.0, "start", y_label);
     for (index, Series { label, class, points }) in series.iter().enumerate() {
         let format_point = |&(x, y): &(f64, f64)| {
-            format!("{:.1},{:.1} ", x_axis.project(x, LEFT, RIGHT), y_axis.project(y, BOTTOM, TOP))
+            format!(
+                "{:.1},{:.1} ",
+                x_axis.project_value(x, LEFT, RIGHT),
+                y_axis.project_value(y, BOTTOM, TOP)
+            )
         };
         svg += &format!(
             r#"<polyline class="{class}" points="{}"/>"#,

@@ -57,15 +57,6 @@ pub struct ResolvedOperation<'a> {
     pub item: Text,
 }
 
-impl ResolvedOperation<'_> {
-    /// The operation in the form of `POST /v1/transactions`. `get_board_id` maps a board's index to its id.
-    pub fn to_json(&self, get_board_id: impl Fn(usize) -> String) -> serde_json::Value {
-        let resolved = Operation { item: ItemSelector::Id(self.item.clone()), ..self.operation.clone() };
-        let line = super::line::OperationLine::new(&resolved, |board| get_board_id(board).into());
-        serde_json::to_value(line).expect("an operation has only string keys")
-    }
-}
-
 /// Gives each of a transaction's `operations` its item id.
 ///
 /// `list_task_ids` returns the ids of the tasks that the device shows on a board before the transaction,

@@ -1,3 +1,7 @@
+//! Tests of the scenario format and of item picks.
+
+use ridgesync_core::{BoardId, items};
+
 use super::*;
 
 const DECLARATIONS: &str = r#"{"type":"scenario","name":"two-camps","duration_s":10000}
@@ -62,6 +66,6 @@ fn picks_wrap_around_skip_named_tasks_and_drop_operations() {
     };
     let resolved = resolve_picks(operations, |board| if board == 0 { vec!["a", "b", "c"] } else { vec![] });
     assert_eq!(resolved.iter().map(|operation| &operation.item).collect::<Vec<_>>(), ["c", "a", "s1", "t2"]);
-    let expected = serde_json::json!({"op": "move", "board": "0", "item": "c", "to": "1"});
-    assert_eq!(resolved[0].to_json(|board| board.to_string()), expected);
+    let expected = items::Operation::Move { board: BoardId(0), item: "c".into(), to: BoardId(1) };
+    assert_eq!(resolved[0].to_core(&[BoardId(0), BoardId(1)]), expected);
 }

@@ -121,7 +121,7 @@ pub fn record_scenario(scenario: &Scenario, catalog: &Arc<Catalog>, defect: Defe
             _ => {}
         }
         meetings.retain(|&(end, link, _)| end > event.at && outage_ends[link] <= event.at);
-        while meetings.iter().filter(|(_, _, devices)| fleet.meet(devices)).count() > 0 {}
+        while meetings.iter().filter(|(_, _, devices)| fleet.run_meeting(devices)).count() > 0 {}
     }
     for device in 0..fleet.devices.len() {
         if fleet.is_up(device) {
@@ -185,7 +185,7 @@ impl<'a> ModelFleet<'a> {
     }
 
     /// Returns whether any device changed.
-    fn meet(&mut self, devices: &[usize]) -> bool {
+    fn run_meeting(&mut self, devices: &[usize]) -> bool {
         let present: Vec<usize> = devices.iter().copied().filter(|&device| self.is_up(device)).collect();
         let disks: Vec<ModelDisk> = present.iter().map(|&device| self.devices[device].disk.clone()).collect();
         let mut has_changed = false;
