@@ -304,7 +304,7 @@ pub struct ChangeEvent {
     /// The boards that changed.
     #[schema(value_type = Vec<String>)]
     pub boards: Vec<BoardId>,
-    /// The boards that became active or were replaced by a snapshot.
+    /// The boards that became active, or were changed by a snapshot or a coalesced catch-up.
     #[schema(value_type = Vec<String>)]
     pub replaced_boards: Vec<BoardId>,
     /// The boards that this device left.
