@@ -121,7 +121,7 @@ pub struct SessionStatus {
     pub bytes_received: u64,
     /// Whether this device's boards have caught up with the peer.
     pub is_current: bool,
-    /// Whether both sides have what they want of what the other had at the start.
+    /// Whether each side has received all that it requests of what the other had at the start.
     pub is_complete: bool,
     /// Transactions sent.
     pub entries_sent: u64,
@@ -136,7 +136,7 @@ pub struct SessionStatus {
 /// The outcome of a meeting. What it received is durable, also if it is not complete.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SyncReport {
-    /// Whether both sides have what they want of what the other had at the start.
+    /// Whether each side has received all that it requests of what the other had at the start.
     pub complete: bool,
     /// TCP payload bytes, TLS included.
     pub bytes_sent: u64,

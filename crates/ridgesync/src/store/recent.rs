@@ -23,7 +23,7 @@ const MERGE_WINDOW: u64 = 2 << 20;
 /// The replay cost of a row, counted as bytes.
 const ROW_OVERHEAD: u64 = 256;
 
-/// A place in the `commits` table.
+/// A position in the `commits` table.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct RowPosition {
     number: u64,

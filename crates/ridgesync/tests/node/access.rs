@@ -54,7 +54,7 @@ async fn a_revocation_spreads_ends_live_sessions_and_keeps_earlier_writes() {
 #[tokio::test]
 async fn a_notice_without_the_fleets_signature_has_no_effect() {
     let (fleet, other_fleet) = (Fleet::new(), Fleet::new());
-    let (victim, node) = (fleet.start("victim").await, fleet.start("node").await);
+    let (target, node) = (fleet.start("target").await, fleet.start("node").await);
     other_fleet.configure("same-index");
     let forged =
         sign_notice(&other_fleet.get_path("fleet"), Notice::Revocation { device: DeviceId(0) }).unwrap();
@@ -68,7 +68,7 @@ async fn a_notice_without_the_fleets_signature_has_no_effect() {
     drop(replica);
     sync_nodes(&node, &fleet.start("forwarder").await).await;
     assert_eq!(node.view().notices().count(), 0);
-    sync_nodes(&node, &victim).await;
+    sync_nodes(&node, &target).await;
 }
 
 #[tokio::test]

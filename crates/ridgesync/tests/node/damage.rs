@@ -97,28 +97,28 @@ async fn a_board_that_no_peer_has_survives_the_loss_of_the_database() {
 async fn no_single_damage_loses_an_acknowledged_write() {
     let mut random = StdRng::seed_from_u64(1);
     let mut detected_count = 0;
-    for victim_name in ["tablet", "archive"] {
+    for damaged_name in ["tablet", "archive"] {
         let fleet = Fleet::new();
-        let (peer, victim, board) = fleet.start_pair("peer", victim_name).await;
+        let (peer, damaged, board) = fleet.start_pair("peer", damaged_name).await;
         commit_increments(&peer, board, 100, 300).await;
-        sync_nodes(&victim, &peer).await;
+        sync_nodes(&damaged, &peer).await;
         for _ in 0..10 {
-            commit_increments(&victim, board, 5, 300).await;
+            commit_increments(&damaged, board, 5, 300).await;
         }
         peer.shutdown().await.unwrap();
-        victim.maintain().await.unwrap();
-        copy_directory(victim.data_directory(), &fleet.get_path("killed"));
-        victim.shutdown().await.unwrap();
+        damaged.maintain().await.unwrap();
+        copy_directory(damaged.data_directory(), &fleet.get_path("killed"));
+        damaged.shutdown().await.unwrap();
 
         for trial in 0..24 {
             let (source, file_name) =
-                [("killed", "store/store.db-wal"), (victim_name, "store/store.db")][trial % 2];
-            let [victim_copy, peer_copy] = [source, "peer"].map(|name| {
+                [("killed", "store/store.db-wal"), (damaged_name, "store/store.db")][trial % 2];
+            let [damaged_copy, peer_copy] = [source, "peer"].map(|name| {
                 let copy = format!("{name}-{trial}");
                 copy_directory(&fleet.get_path(name), &fleet.get_path(&copy));
                 copy
             });
-            let path = fleet.get_path(&victim_copy).join(file_name);
+            let path = fleet.get_path(&damaged_copy).join(file_name);
             let mut bytes = fs::read(&path).unwrap();
             let offset = if trial < 4 { 0 } else { random.random_range(0..bytes.len()) };
             if trial % 4 < 2 {
@@ -128,14 +128,15 @@ async fn no_single_damage_loses_an_acknowledged_write() {
             }
             fs::write(&path, bytes).unwrap();
 
-            let (victim, peer) = (fleet.start(&victim_copy).await, fleet.start(&peer_copy).await);
-            let description = format!("both show every write: {victim_name}, trial {trial}, offset {offset}");
+            let (damaged, peer) = (fleet.start(&damaged_copy).await, fleet.start(&peer_copy).await);
+            let description =
+                format!("both show every write: {damaged_name}, trial {trial}, offset {offset}");
             wait_until(&description, async || {
-                sync_until_complete(&victim, &peer).await;
-                (read_count(&victim, board), read_count(&peer, board)) == (Some(150), Some(150))
+                sync_until_complete(&damaged, &peer).await;
+                (read_count(&damaged, board), read_count(&peer, board)) == (Some(150), Some(150))
             })
             .await;
-            detected_count += count_damage(&victim).await.min(1);
+            detected_count += count_damage(&damaged).await.min(1);
         }
     }
     assert!(detected_count >= 24, "only {detected_count} trials hit live data");
