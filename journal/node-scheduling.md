@@ -35,7 +35,7 @@ The changes were not measured one by one, and the codec changed between the firs
 - **The blocking pool** starts a thread whenever none is idle at that instant, so bounding the calls did not
   bound the threads. 202 allocator arenas held 5.9 GB.
 - **Wake-ups.** Each session causes flushes, and each flush woke every session. Over 60% of the profile was
-  context switches. A session now reacts to news at most once in 2 ms times the number of other sessions.
+  context switches. A session now reacts to updates at most once in 2 ms times the number of other sessions.
 - **Three classes.** A session that is streaming frames goes straight to the pool, which has one more thread
   than there are planners. One with a further request waits for a planner. One that has sent nothing first
   waits for admission.

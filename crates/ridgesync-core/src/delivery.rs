@@ -1,7 +1,7 @@
 //! What sessions hand to the replica.
 
 use crate::board_set::Scope;
-use crate::state::{Difference, JoinRequest, KnownCut, Origin, Piece};
+use crate::state::{CoalescedStep, JoinRequest, KnownCut, Origin, Piece};
 use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Entry, SignedNotice};
 
 /// Validated data or knowledge from a peer. Deliveries of one session must be ingested in order.
@@ -26,7 +26,7 @@ pub enum Delivery {
     /// A version vector that is closed under dependencies.
     Cut(KnownCut),
     /// The coalesced slices between two cuts.
-    Difference(Box<Difference>),
+    CoalescedStep(Box<CoalescedStep>),
     /// A cut that archives store.
     Archived(DotSet),
     /// Entries that the peer, an archive, wrote itself. This device keeps the unarchived ones for good.

@@ -36,10 +36,12 @@ impl<S: Store> Replica<S> {
                     .for_each(|summary| summary.stamp = summary.stamp.max(state.counters.clock.latest));
                 self.record(Event::CutLearned(known))
             }
-            Delivery::Difference(difference) => match state.can_apply_difference(&difference, &self.store)? {
-                true => self.record(Event::DifferenceApplied(*difference)),
-                false => Ok(()),
-            },
+            Delivery::CoalescedStep(coalesced_step) => {
+                match state.can_apply_coalesced_step(&coalesced_step, &self.store)? {
+                    true => self.record(Event::CoalescedStepApplied(*coalesced_step)),
+                    false => Ok(()),
+                }
+            }
             Delivery::Archived(cut) => self.learn_archived(&cut),
             Delivery::Adopted(dots) if dots.is_subset(&state.archived) => Ok(()),
             Delivery::Adopted(dots) => self.record(Event::Adopted(dots.difference(&state.archived))),

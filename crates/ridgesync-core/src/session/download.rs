@@ -21,13 +21,13 @@ use crate::{BoardSet, Delivery, DotSet, View};
 /// After claiming a slow link, a device waits this long for the claims of its neighbors.
 const CLAIM_DELAY_MS: u64 = 100;
 
-/// On a slow link, a round that is busy with relay data starts over for news at most this often.
+/// On a slow link, a round that is busy with relay data restarts for updates at most this often.
 const SLOW_RESTART_INTERVAL_MS: u64 = 30_000;
 
 /// A live session replaces a blocked snapshot at most this often: from most peers, and from a tablet on a slow link.
 const REFRESH_INTERVAL_MS: [u64; 2] = [10_000, 300_000];
 
-const LOST_DIFFERENCE_KEY: &[u8] = b"lost difference";
+const LOST_COALESCED_STEP_KEY: &[u8] = b"lost difference";
 
 #[derive(Default)]
 pub(super) struct Download {
@@ -43,7 +43,7 @@ pub(super) struct Download {
     pub has_peer_steps: bool,
     pub has_finished_round: bool,
     /// Whether the last coalesced response was interrupted or discarded. It is stored across sessions.
-    pub has_lost_difference: bool,
+    pub has_lost_coalesced_step: bool,
     /// The boards whose snapshots this session has asked for again, and when they may be again.
     pub refreshed_boards: BoardSet,
     refresh_again_ms: u64,
@@ -71,15 +71,15 @@ enum Receiver {
 
 impl Download {
     pub fn new(store: &dyn StoreReader) -> Self {
-        let has_lost_difference =
-            matches!(store.get_value(Table::Baselines, LOST_DIFFERENCE_KEY), Ok(Some(_)));
-        Self { has_lost_difference, ..Self::default() }
+        let has_lost_coalesced_step =
+            matches!(store.get_value(Table::Baselines, LOST_COALESCED_STEP_KEY), Ok(Some(_)));
+        Self { has_lost_coalesced_step, ..Self::default() }
     }
 
     pub fn is_awaiting_urgent(&self) -> bool {
-        self.outstanding
-            .as_ref()
-            .is_some_and(|outstanding| !outstanding.stage.is_relay() || outstanding.stage == Stage::Mates)
+        self.outstanding.as_ref().is_some_and(|outstanding| {
+            !outstanding.stage.is_relay() || outstanding.stage == Stage::LocalPeers
+        })
     }
 
     pub fn get_ack_interval(&self) -> u64 {
@@ -147,7 +147,8 @@ impl Session {
     ) -> ControlFlow<(), Option<Request<DotSet>>> {
         if stage.is_relay()
             && !self.relay
-            && (stage != Stage::Mates || self.download.lead.is_none_or(|(phase, _)| phase < Phase::Urgent))
+            && (stage != Stage::LocalPeers
+                || self.download.lead.is_none_or(|(phase, _)| phase < Phase::Urgent))
         {
             return ControlFlow::Continue(None);
         }
@@ -160,7 +161,7 @@ impl Session {
         };
         let is_round_start = self.download.stage_index == 0 && self.download.round.request_count == 0;
         if stage == Stage::Own && !self.is_slow {
-            self.wait_until(self.registration.wait_for_turn(now_ms))?;
+            self.wait_until(self.registration.request_turn(now_ms))?;
         }
         if is_round_start {
             let download = &mut self.download;
@@ -180,7 +181,7 @@ impl Session {
         }
         let request = self.create_request(stage, state, &peer);
         if request.is_some() && !self.is_slow {
-            self.wait_until(self.registration.wait_for_turn(now_ms))?;
+            self.wait_until(self.registration.request_turn(now_ms))?;
         }
         ControlFlow::Continue(request)
     }
@@ -210,7 +211,7 @@ impl Session {
             self.set_lead(Some(Phase::Claimed), claimed_ms);
             self.wait_until(Some(claimed_ms + CLAIM_DELAY_MS).filter(|deadline_ms| now_ms < *deadline_ms))?;
         }
-        let is_urgent = !stage.is_relay() || matches!(stage, Stage::Unarchived | Stage::Mates);
+        let is_urgent = !stage.is_relay() || matches!(stage, Stage::Unarchived | Stage::LocalPeers);
         let phase = if is_urgent { Phase::Urgent } else { Phase::Relaying };
         self.set_lead(
             can_lead.then_some(phase.max(self.download.lead.map_or(phase, |(phase, _)| phase))),
@@ -272,9 +273,9 @@ impl Session {
         self.registration.end_turn(now_ms);
         let before = &ended.view.0;
         let mut is_repeated = has_more
-            && (state.whole != before.whole || state.volatile.news_count != before.volatile.news_count);
+            && (state.whole != before.whole || state.volatile.update_count != before.volatile.update_count);
         if let (Request::CatchUp(request), Receiver::Steps(receiver)) = (&ended.request, &ended.receiver) {
-            if request.purpose >= Purpose::Mates {
+            if request.purpose >= Purpose::LocalPeers {
                 self.download.round.served_boards = self.download.round.served_boards.union(&receiver.scope);
                 is_repeated = true;
             } else if receiver.is_coalesced && !self.download.own_cut.is_subset(&state.visible) {
@@ -284,20 +285,21 @@ impl Session {
                 is_repeated = true;
             } else if request.purpose == Purpose::Own {
                 self.finish_own_request();
-                if self.config.is_peer_archive && std::mem::take(&mut self.download.has_lost_difference) {
-                    self.deliveries.push(Delivery::Cache(LOST_DIFFERENCE_KEY.to_vec(), None));
+                if self.config.is_peer_archive && std::mem::take(&mut self.download.has_lost_coalesced_step) {
+                    self.deliveries.push(Delivery::Cache(LOST_COALESCED_STEP_KEY.to_vec(), None));
                 }
                 if !state.needs_rebase() {
                     self.mark_current(context);
                 }
             }
         }
-        let has_news = self.download.is_restart_due || self.download.demand != find_demand(state, self.relay);
+        let has_updates =
+            self.download.is_restart_due || self.download.demand != find_demand(state, self.relay);
         let may_restart = !self.is_slow || now_ms >= self.download.round_start_ms + SLOW_RESTART_INTERVAL_MS;
         let download = &mut self.download;
         if !is_repeated {
             (download.stage_index, download.round.request_count) = (download.stage_index + 1, 0);
-        } else if has_more && has_news && may_restart && ended.stage.is_relay() {
+        } else if has_more && has_updates && may_restart && ended.stage.is_relay() {
             (download.stage_index, download.round.request_count) = (0, 0);
         }
     }
@@ -326,8 +328,8 @@ impl Session {
                 *receiver =
                     Receiver::Steps(Box::new(StepReceiver::new(&begin, request, &outstanding.view.0)?));
                 if begin.is_coalesced {
-                    self.download.has_lost_difference = true;
-                    self.deliveries.push(Delivery::Cache(LOST_DIFFERENCE_KEY.to_vec(), Some(Vec::new())));
+                    self.download.has_lost_coalesced_step = true;
+                    self.deliveries.push(Delivery::Cache(LOST_COALESCED_STEP_KEY.to_vec(), Some(Vec::new())));
                 }
                 if request.purpose == Purpose::Own {
                     self.progress.expected_entries =

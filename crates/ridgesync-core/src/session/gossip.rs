@@ -20,7 +20,7 @@ const MAX_EARLY_UPLOAD_COUNT: u64 = 8_192;
 
 const PUSH_FRAME_LENGTH: usize = 8 << 10;
 
-/// The least time between two announcements: of news for the peer's boards, and of other relay data.
+/// The least time between two announcements: of updates for the peer's boards, and of other relay data.
 const FAST_INTERVALS_MS: [u64; 2] = [500, 5_000];
 const SLOW_INTERVALS_MS: [u64; 2] = [5_000, 30_000];
 
@@ -58,11 +58,11 @@ pub(super) struct Gossip {
     sent_inventory: Option<Inventory>,
     sent_requests: Option<u64>,
     sent_uplink: Option<Uplink>,
-    /// The whole entries, the visible cut, and the counts of news and steps that the peer has been told about.
+    /// The whole entries, the visible cut, and the counts of updates and steps that the peer has been told about.
     announced: Option<(DotSet, DotSet, u64, u64)>,
     /// The step count at the last inventory.
     sent_step_count: u64,
-    due_news: Option<Urgency>,
+    due_announcement: Option<Urgency>,
     last_announcement_ms: u64,
     checked_view: Option<View>,
     /// The whole entries from the peer since the last poll.
@@ -79,15 +79,15 @@ impl Gossip {
         self.peer_inventory.as_ref()
     }
 
-    /// The peer is about to ask for everything in `state`, so only later changes are news.
+    /// The peer is about to ask for everything in `state`, so only later changes are announced.
     pub fn mark_announced(&mut self, state: &State) {
         self.announced = Some((
             state.whole.clone(),
             state.visible.clone(),
-            state.volatile.news_count,
+            state.volatile.update_count,
             state.volatile.step_count,
         ));
-        self.due_news = None;
+        self.due_announcement = None;
     }
 
     /// The peer ignored the inventory.
@@ -138,7 +138,7 @@ impl Session {
             self.gossip.peer_notice_digest = Some(digest);
             self.send(Message::Notices(state.notices.values().cloned().collect()));
         }
-        if let Some(urgency) = self.gossip.due_news.filter(|_| !self.upload.is_serving_own) {
+        if let Some(urgency) = self.gossip.due_announcement.filter(|_| !self.upload.is_serving_own) {
             // Every announcement starts a round, and relay data from a slow link arrives for minutes.
             let is_slow = self.is_slow
                 || (urgency == Urgency::Low
@@ -147,7 +147,7 @@ impl Session {
             let interval_ms = if is_slow { SLOW_INTERVALS_MS } else { FAST_INTERVALS_MS }[urgency as usize];
             let deadline_ms = self.gossip.last_announcement_ms + interval_ms;
             if self.wait_until(Some(deadline_ms).filter(|deadline_ms| now_ms < *deadline_ms)).is_continue() {
-                (self.gossip.due_news, self.gossip.last_announcement_ms) = (None, now_ms);
+                (self.gossip.due_announcement, self.gossip.last_announcement_ms) = (None, now_ms);
                 self.send_inventory(state, true);
             }
         }
@@ -157,8 +157,8 @@ impl Session {
         Ok(())
     }
 
-    /// Sends the inventory if it has changed or there is news.
-    pub(super) fn send_inventory(&mut self, state: &State, has_news: bool) {
+    /// Sends the inventory if it has changed or there are updates.
+    pub(super) fn send_inventory(&mut self, state: &State, has_updates: bool) {
         let inventory = Inventory {
             visible: state.visible.clone(),
             archived: state.archived.clone(),
@@ -171,7 +171,7 @@ impl Session {
         }
         let has_steps = std::mem::replace(&mut self.gossip.sent_step_count, state.volatile.step_count)
             != state.volatile.step_count;
-        if has_news || has_steps || self.gossip.sent_inventory.as_ref() != Some(&inventory) {
+        if has_updates || has_steps || self.gossip.sent_inventory.as_ref() != Some(&inventory) {
             let registers = &mut self.outgoing;
             let coded = CodedInventory {
                 visible: registers.encode(Register::Cut, &inventory.visible),
@@ -181,7 +181,7 @@ impl Session {
                     .directory
                     .as_ref()
                     .map(|boards| registers.encode(Register::Directory, boards.as_dots())),
-                has_news,
+                has_updates,
                 has_steps,
             };
             self.send(Message::Inventory(coded));
@@ -212,7 +212,7 @@ impl Session {
         if state.find_forwarded(&stored).is_some() {
             self.deliveries.push(Delivery::PeerStores(stored));
         }
-        self.download.is_restart_due |= coded.has_news || state.is_archive;
+        self.download.is_restart_due |= coded.has_updates || state.is_archive;
         self.download.has_peer_steps |= coded.has_steps;
         self.gossip.peer_inventory = Some(inventory);
         Ok(())
@@ -396,12 +396,13 @@ impl Session {
 
     fn push_new_entries(&mut self, context: &Context<'_>) -> Result<(), StoreError> {
         let state = &*context.view.0;
-        let Some((whole, visible, news_count, step_count)) = self.gossip.announced.clone() else {
+        let Some((whole, visible, update_count, step_count)) = self.gossip.announced.clone() else {
             return Ok(());
         };
-        let mut due_news = self.gossip.due_news;
-        let mut announce =
-            |urgency: Urgency| due_news = Some(due_news.map_or(urgency, |due| due.min(urgency)));
+        let mut due_announcement = self.gossip.due_announcement;
+        let mut announce = |urgency: Urgency| {
+            due_announcement = Some(due_announcement.map_or(urgency, |due| due.min(urgency)))
+        };
         let peer = self.gossip.peer_inventory.clone().unwrap_or_default();
         let new = state.whole.difference(&whole).difference(&peer.unarchived);
         let unseen = if self.config.is_peer_archive {
@@ -422,7 +423,7 @@ impl Session {
                 announce(urgency);
             }
         }
-        if state.volatile.news_count != news_count {
+        if state.volatile.update_count != update_count {
             announce(Urgency::High);
         } else if state.volatile.step_count != step_count {
             announce(find_urgency());
@@ -436,7 +437,7 @@ impl Session {
             announce(Urgency::Low);
         }
         self.gossip.mark_announced(state);
-        self.gossip.due_news = due_news;
+        self.gossip.due_announcement = due_announcement;
         Ok(())
     }
 

@@ -114,7 +114,7 @@ impl Registration {
     }
 
     /// Queues for a turn to download. Returns the time to ask again, or `None` if the turn has come.
-    pub fn wait_for_turn(&self, now_ms: u64) -> Option<u64> {
+    pub fn request_turn(&self, now_ms: u64) -> Option<u64> {
         let mut shared = self.lock();
         if !shared.turns.iter().any(|(id, _)| *id == self.id) {
             shared.turns.push_back((self.id, now_ms));
@@ -135,7 +135,7 @@ impl Registration {
     }
 
     /// If another slow session of the same link group has urgent data in flight, the time to ask again.
-    pub fn wait_for_group(&self, now_ms: u64) -> Option<u64> {
+    pub fn get_group_deadline_ms(&self, now_ms: u64) -> Option<u64> {
         let shared = self.lock();
         let group = shared.links[&self.id].group;
         let rivals = shared
@@ -190,13 +190,13 @@ impl Shared {
 
     /// The boards of the tablets on fast links: of all, or of those that wait to download from `peer`. Also
     /// the cut that they all show.
-    pub fn collect_mate_boards(&self, peer: Option<DeviceId>) -> Option<(BoardSet, DotSet)> {
+    pub fn collect_local_peer_boards(&self, peer: Option<DeviceId>) -> Option<(BoardSet, DotSet)> {
         let following = peer.map(|peer| Uplink { peer, phase: Phase::Following });
-        let mates = self
+        let local_peers = self
             .links
             .values()
             .filter(|link| !link.is_slow && (peer.is_none() || link.peer_uplink == following));
-        let needs = mates
+        let needs = local_peers
             .filter(|link| !link.peer_scope.is_empty())
             .map(|link| (link.peer_scope.clone(), link.peer_cut.clone()));
         needs.reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))

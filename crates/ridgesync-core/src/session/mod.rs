@@ -93,7 +93,7 @@ pub enum SessionError {
 pub struct Progress {
     /// Whether this side's active boards have caught up with the peer.
     pub is_current: bool,
-    /// Whether each side has stored and applied what it wants of what the other had at the start.
+    /// Whether each side has stored and applied all that it requests of what the other had at the start.
     pub is_complete: bool,
     /// Entries sent, whole or trimmed.
     pub entries_sent: u64,

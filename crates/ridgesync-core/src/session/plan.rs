@@ -66,7 +66,7 @@ impl Plan {
         let have = request.have.union(&base).union(peer_whole);
         let (scope, covered) = match request.purpose {
             Purpose::Own | Purpose::Joining => (scope.clone(), state.find_covered(&scope)),
-            Purpose::Mates | Purpose::Neighborhood => narrow_scope(state, scope, &have),
+            Purpose::LocalPeers | Purpose::Neighborhood => narrow_scope(state, scope, &have),
         };
         let filter = BoardFilter::new(&scope);
         // An archive has all history, but past the retention period snapshots are smaller.

@@ -42,7 +42,7 @@ pub(super) enum Stage {
     Unarchived,
     /// The boards of the tablets on this device's fast links. Without `relay`, only of those that would
     /// otherwise download them from the same peer themselves.
-    Mates,
+    LocalPeers,
     /// The boards of the tablets met in the last days.
     Near,
     /// The boards of the tablets that those have met.
@@ -56,15 +56,15 @@ pub(super) enum Stage {
 use Stage::*;
 
 pub(super) const TABLET_STAGES: &[Stage] = &[
-    Own, Snapshots, Custody, Required, Gaps, Refresh, Custody, Required, Gaps, Unarchived, Mates, Near, Far,
-    Carried, Names, Archived,
+    Own, Snapshots, Custody, Required, Gaps, Refresh, Custody, Required, Gaps, Unarchived, LocalPeers, Near,
+    Far, Carried, Names, Archived,
 ];
 pub(super) const ARCHIVE_STAGES: &[Stage] = &[Uploads, Names, Unarchived, Archived];
 
 impl Stage {
     /// Whether the device's own boards can do without it.
     pub fn is_relay(self) -> bool {
-        matches!(self, Unarchived | Mates | Near | Far | Carried | Names | Archived)
+        matches!(self, Unarchived | LocalPeers | Near | Far | Carried | Names | Archived)
     }
 }
 
@@ -138,13 +138,13 @@ impl Session {
                 });
                 self.request_entries(dots, Some(free_bytes))
             }
-            Mates if self.is_slow => {
+            LocalPeers if self.is_slow => {
                 let (boards, cut) = self
                     .registration
                     .lock()
-                    .collect_mate_boards((!self.relay).then_some(self.config.peer))?;
+                    .collect_local_peer_boards((!self.relay).then_some(self.config.peer))?;
                 self.request_neighborhood(
-                    Purpose::Mates,
+                    Purpose::LocalPeers,
                     (boards, cut.intersection(&state.archived)),
                     state,
                     peer,
@@ -185,18 +185,18 @@ impl Session {
                     limit: self.create_limit(Some(spare_bytes))?,
                 })
             }
-            Custody | Mates => None,
+            Custody | LocalPeers => None,
         }
     }
 
     fn request_own_steps(&self, state: &State) -> Request<DotSet> {
-        let (allows_dictionary, has_mates) = {
+        let (allows_dictionary, has_local_peers) = {
             let hub = self.registration.lock();
             (!hub.is_dictionary_suspect && state.written_off.is_empty(), self.is_slow && hub.has_fast_link())
         };
         // A coalesced response can neither be passed on nor resumed.
         let prefers_coalesced =
-            (self.is_slow || !self.relay) && !has_mates && !self.download.has_lost_difference;
+            (self.is_slow || !self.relay) && !has_local_peers && !self.download.has_lost_coalesced_step;
         // Without boards nothing is covered in particular, and `find_covered` would name every known cut.
         let covered = if state.active.is_empty() { DotSet::new() } else { state.find_covered(&state.active) };
         Request::CatchUp(CatchUp {

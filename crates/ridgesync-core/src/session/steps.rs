@@ -14,7 +14,7 @@ use crate::codec::{
     EntryDecoder, EntryEncoder, SenderDictionary, StreamContext, decode_dot_set, encode_bulk, encode_dot_set,
 };
 use crate::items::BoardMap;
-use crate::state::{Difference, HeadSummary, KnownCut, State};
+use crate::state::{CoalescedStep, HeadSummary, KnownCut, State};
 use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
 
 const FIRST_FRAME_LENGTH: usize = 2 << 10;
@@ -302,9 +302,15 @@ impl StepReceiver {
             let summary = summary.ok_or(DecodeError("coalesced step has no heads"))?;
             self.dependencies = self.dependencies.union(&summary.heads);
             let entries = coalesced.into_iter().map(|entry| (entry.stamp, entry.body)).collect();
-            let difference =
-                Difference { base, cut: cut.clone(), archived, scope: self.scope.clone(), summary, entries };
-            deliveries.push(Delivery::Difference(Box::new(difference)));
+            let coalesced_step = CoalescedStep {
+                base,
+                cut: cut.clone(),
+                archived,
+                scope: self.scope.clone(),
+                summary,
+                entries,
+            };
+            deliveries.push(Delivery::CoalescedStep(Box::new(coalesced_step)));
         } else {
             self.deliver_coverage(&cut, deliveries);
             deliveries.push(Delivery::Cut(KnownCut { cut: cut.clone(), summary }));

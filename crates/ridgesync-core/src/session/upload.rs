@@ -76,7 +76,7 @@ impl Session {
                     (self.upload.is_serving_own, self.upload.own_registers) = (true, self.incoming.clone());
                     self.learn_peer_scope(BoardSet::from_dots(request.scope.clone())?, &request.from);
                 }
-                request.purpose <= Purpose::Mates
+                request.purpose <= Purpose::LocalPeers
             }
             Request::Snapshots { limit, .. } | Request::Entries { limit, .. } => limit.is_urgent,
             Request::Names { .. } => false,
@@ -123,7 +123,7 @@ impl Session {
             .download
             .is_awaiting_urgent()
             .then_some(trickle_ms)
-            .or_else(|| self.registration.wait_for_group(now_ms));
+            .or_else(|| self.registration.get_group_deadline_ms(now_ms));
         let deadline_ms = is_waiting
             .map(|deadline_ms| deadline_ms.min(trickle_ms))
             .filter(|deadline_ms| now_ms < *deadline_ms);

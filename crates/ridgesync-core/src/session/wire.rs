@@ -62,7 +62,7 @@ pub(super) struct CodedInventory {
     pub unarchived: CodedSet,
     pub directory: Option<CodedSet>,
     /// Whether the receiver should run its requests again.
-    pub has_news: bool,
+    pub has_updates: bool,
     /// Whether the sender has received steps since its last inventory.
     pub has_steps: bool,
 }
@@ -75,7 +75,7 @@ pub(super) enum Purpose {
     /// The gaps that keep snapshots from being shown.
     Joining,
     /// The boards of tablets that wait for this one. The sender may narrow the scope.
-    Mates,
+    LocalPeers,
     /// The boards of tablets met earlier. The sender may narrow the scope.
     Neighborhood,
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Range;
 
-use super::{Difference, Piece, State};
+use super::{CoalescedStep, Piece, State};
 use crate::board_set::BoardFilter;
 use crate::causality::DependencyGraph;
 use crate::items::BoardState;
@@ -14,19 +14,19 @@ use crate::{BoardId, BoardSet, Change, Dot, DotSet, EntryRef, Stamp};
 const MAX_BOARD_HEAD_COUNT: usize = 128;
 
 impl State {
-    /// Adds `added` to the visible cut, and applies its slices on the active boards: from `difference` for
+    /// Adds `added` to the visible cut, and applies its slices on the active boards: from `coalesced_step` for
     /// the entries that it stands for, and otherwise from the log.
     pub(super) fn apply_entries(
         &mut self,
         added: &DotSet,
-        difference: Option<&Difference>,
+        coalesced_step: Option<&CoalescedStep>,
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
         let (mut batch, mut graph) = (SliceBatch::default(), DependencyGraph::default());
         let (unarchived, unforwarded) = (added.difference(&self.archived), self.collect_unforwarded());
         let (mut custody_bytes, mut forwarded) = (0, Vec::new());
-        let scanned = match difference {
-            Some(difference) => &added.difference(&difference.archived),
+        let scanned = match coalesced_step {
+            Some(coalesced_step) => &added.difference(&coalesced_step.archived),
             None if self.active.is_empty() && !self.is_archive => &unarchived,
             None => added,
         };
@@ -47,9 +47,9 @@ impl State {
         forwarded.into_iter().for_each(|dot| self.mark_forwarded(dot));
         self.archive_visible_entries();
         let logged_count = batch.entries.len();
-        difference
+        coalesced_step
             .into_iter()
-            .flat_map(Difference::list_entries)
+            .flat_map(CoalescedStep::list_entries)
             .for_each(|entry| _ = batch.insert(entry, &self.volatile.active_filter));
         self.volatile.unsaved_entry_count += batch.entries.drain(logged_count..).len() as u64;
         if batch.slices.is_empty() {
@@ -65,7 +65,7 @@ impl State {
             self.volatile.unsaved_boards.insert(board);
         }
         self.add_dependencies(&batch, &DotSet::new(), graph);
-        self.shorten_board_heads(&boards, difference.is_some());
+        self.shorten_board_heads(&boards, coalesced_step.is_some());
         batch.entries.sort_unstable();
         let transactions = batch.entries.iter().map(|(_, dot)| *dot).collect();
         Ok(Some(Change { transactions, boards, ..change }))
@@ -125,7 +125,7 @@ impl State {
     }
 
     /// A board gains a head with each writer. The pending dependencies follow them all, so they can stand in.
-    /// After a difference they must, since its entries have no dots.
+    /// After a coalesced step they must, since its entries have no dots.
     fn shorten_board_heads(&mut self, boards: &[BoardId], is_required: bool) {
         let limit = MAX_BOARD_HEAD_COUNT.max(4 * self.dependencies.ranges().len());
         for board in boards {

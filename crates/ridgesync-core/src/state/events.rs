@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{BoardsByDistance, Difference, JoinRequest, KnownCut, Origin, Piece, Snapshots, State};
+use super::{BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, Origin, Piece, Snapshots, State};
 use crate::board_set::Scope;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Notice, SignedNotice};
@@ -64,7 +64,7 @@ pub(crate) enum Event {
     /// Entries of earlier runs, in commit order, that no other device is known to store.
     Recovered(Vec<Dot>),
     FloorRaised(DotSet),
-    DifferenceApplied(Difference),
+    CoalescedStepApplied(CoalescedStep),
 }
 
 impl State {
@@ -79,8 +79,8 @@ impl State {
             BoardsNamed(_)
             | PieceStaged(..)
             | Installed { .. }
-            | DifferenceApplied(_)
-            | JoinRequested { .. } => self.volatile.news_count += 1,
+            | CoalescedStepApplied(_)
+            | JoinRequested { .. } => self.volatile.update_count += 1,
             CutLearned(_) => self.volatile.step_count += 1,
             _ => {}
         }
@@ -112,7 +112,9 @@ impl State {
             PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
             SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
             FloorRaised(cut) => self.relay_floor = self.relay_floor.union(&cut),
-            DifferenceApplied(difference) => return self.apply_difference(&difference, store).map(Some),
+            CoalescedStepApplied(coalesced_step) => {
+                return self.apply_coalesced_step(&coalesced_step, store).map(Some);
+            }
             FoundStale(cut) => self.stale_until = cut,
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {

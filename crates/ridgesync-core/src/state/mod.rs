@@ -2,8 +2,8 @@
 //! it is cheap to clone, so a clone serves as a reader's snapshot and as the roll-back point.
 
 mod apply;
+mod coalesced_step;
 mod cuts;
-mod difference;
 mod events;
 mod neighborhood;
 mod snapshots;
@@ -13,9 +13,9 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+pub use self::coalesced_step::CoalescedStep;
 pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
-pub use self::difference::Difference;
 pub(crate) use self::events::Event;
 pub use self::neighborhood::JoinRequest;
 pub(crate) use self::neighborhood::{BoardsByDistance, MAX_REQUEST_COUNT, Neighborhood};
@@ -110,7 +110,7 @@ pub(crate) struct Volatile {
     /// Every dot that this run has removed from the log.
     pub removed: DotSet,
     /// Counts the changes, other than new whole entries and steps, after which a peer can download more.
-    pub news_count: u64,
+    pub update_count: u64,
     /// Counts the steps received. Trimmed entries can be served only once a step has followed them.
     pub step_count: u64,
     /// The boards that differ from the last save point.

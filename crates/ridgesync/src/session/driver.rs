@@ -25,7 +25,7 @@ const NEIGHBOR_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 /// Each flush concerns every session, and each session causes flushes. So a session that has just reacted
 /// to one waits this long for each other session before it reacts again, which bounds such steps at about
 /// 500 a second on the whole node. The first write after a pause is still sent at once.
-const NEWS_INTERVAL_PER_SESSION: Duration = Duration::from_millis(2);
+const UPDATE_INTERVAL_PER_SESSION: Duration = Duration::from_millis(2);
 
 /// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
 const MIN_OVERLAP_LENGTH: usize = 64 << 10;
@@ -66,7 +66,7 @@ struct Driver<'a> {
     /// Whether it has sent entries since it last had nothing to send.
     is_streaming: bool,
     /// The earliest time at which a change of the view or the hub causes a step.
-    news_time: Instant,
+    next_update_time: Instant,
     /// The bytes of the stream, in both directions, when input was last taken.
     byte_count: u64,
 }
@@ -86,7 +86,7 @@ impl<'a> Driver<'a> {
             is_relay_suspended: is_disk_full && handle.options.relay,
             entries_sent: 0,
             is_streaming: false,
-            news_time: Instant::now(),
+            next_update_time: Instant::now(),
             byte_count: 0,
         }
     }
@@ -125,24 +125,25 @@ impl<'a> Driver<'a> {
             if self.is_relay_suspended && live && !self.snapshots.borrow().is_disk_full {
                 return Err("the disk has space again, so a new session can download relay data".into());
             }
-            let news_time = self.news_time;
-            let wait_for_news = async {
+            let next_update_time = self.next_update_time;
+            let wait_for_update = async {
                 tokio::select! {
                     _ = self.hub_versions.changed(), if is_drained => {}
                     _ = self.snapshots.changed() => {}
                 }
-                if news_time > Instant::now() {
-                    sleep_until(news_time).await;
+                if next_update_time > Instant::now() {
+                    sleep_until(next_update_time).await;
                 }
                 let session_count = self.host.registry.count_sessions() as u32;
-                self.news_time = Instant::now() + NEWS_INTERVAL_PER_SESSION * session_count.saturating_sub(1);
+                self.next_update_time =
+                    Instant::now() + UPDATE_INTERVAL_PER_SESSION * session_count.saturating_sub(1);
             };
             tokio::select! {
                 () = self.input.wait_for_bytes() => {}
                 () = self.output.wait_for_backlog_below(engine.backlog_limit), if !is_drained => {}
                 () = sleep(self.host.clock.get_duration_until(step.deadline_ms)), if is_drained => {}
                 () = completion.wait_for_deadline() => {}
-                () = wait_for_news => {}
+                () = wait_for_update => {}
             }
         }
     }

@@ -12,7 +12,7 @@ use crate::{BoardSet, Change, Dot, DotSet, EntryRef, Stamp};
 
 /// The net effect on `scope` of the archived entries between two cuts. The unarchived ones are in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Difference {
+pub struct CoalescedStep {
     pub(crate) base: DotSet,
     pub(crate) cut: DotSet,
     /// The archived part of `cut`.
@@ -24,7 +24,7 @@ pub struct Difference {
     pub(crate) entries: Vec<(Stamp, Bytes)>,
 }
 
-impl Difference {
+impl CoalescedStep {
     /// The entries, with dots that only keep their order.
     pub(super) fn list_entries(&self) -> impl Iterator<Item = EntryRef<'_>> {
         let numbered = self.entries.iter().zip(1..);
@@ -37,17 +37,17 @@ impl Difference {
 }
 
 impl State {
-    /// Whether applying `difference` would apply each slice exactly once. Other sessions, or a change of the
+    /// Whether applying `step` would apply each slice exactly once. Other sessions, or a change of the
     /// active boards, can have overtaken it.
-    pub fn can_apply_difference(
+    pub fn can_apply_coalesced_step(
         &self,
-        difference: &Difference,
+        step: &CoalescedStep,
         store: &dyn StoreReader,
     ) -> Result<bool, StoreError> {
-        let overtaken = difference.archived.difference(&difference.base).intersection(&self.visible);
-        let unarchived = difference.cut.difference(&difference.archived).difference(&self.visible);
-        let mut is_applicable = difference.base.is_subset(&self.visible)
-            && self.active.is_subset(&difference.scope)
+        let overtaken = step.archived.difference(&step.base).intersection(&self.visible);
+        let unarchived = step.cut.difference(&step.archived).difference(&self.visible);
+        let mut is_applicable = step.base.is_subset(&self.visible)
+            && self.active.is_subset(&step.scope)
             && overtaken.union(&unarchived).is_subset(&self.whole);
         if is_applicable {
             store.scan_entries(overtaken.ranges(), &mut |entry| {
@@ -57,14 +57,14 @@ impl State {
         Ok(is_applicable)
     }
 
-    pub(super) fn apply_difference(
+    pub(super) fn apply_coalesced_step(
         &mut self,
-        difference: &Difference,
+        step: &CoalescedStep,
         store: &dyn StoreReader,
     ) -> Result<Change, StoreError> {
-        self.dependencies = difference.summary.replace_dominated(&self.dependencies);
-        self.counters.clock.observe(difference.summary.stamp);
-        self.apply_entries(&difference.cut.difference(&self.visible), Some(difference), store)?;
+        self.dependencies = step.summary.replace_dominated(&self.dependencies);
+        self.counters.clock.observe(step.summary.stamp);
+        self.apply_entries(&step.cut.difference(&self.visible), Some(step), store)?;
         Ok(Change { replaced_boards: self.active.iter().collect(), ..Change::default() })
     }
 }
