@@ -98,7 +98,7 @@ impl Node {
 
     /// Lists the superseded moves and the counts below zero on `board`.
     pub fn list_conflicts(&self, board: BoardId) -> Result<Vec<Conflict>, RidgesyncError> {
-        Ok(self.node.view().get_board(board)?.conflicts(board))
+        Ok(self.node.view().get_board(board)?.list_conflicts(board))
     }
 
     /// Subscribes to the changes after a snapshot's or a change's cursor, by default from now.

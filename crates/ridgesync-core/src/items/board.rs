@@ -10,10 +10,17 @@ use super::slot_list::SlotList;
 use super::value::to_str;
 use super::{Amount, Conflict, Field, Item, ItemKind, SliceOperation, Slot, SlotData, ValueRef, parse_slice};
 use crate::varint::{Reader, write_prefixed};
-use crate::{BoardId, DecodeError, Stamp};
+use crate::{BoardId, DecodeError, Entry, Stamp};
 
 /// The states of several boards. Cloning takes constant time.
 pub type BoardMap = imbl::OrdMap<BoardId, BoardState>;
+
+/// Applies every slice of `entry`, and adds the boards that `boards` lacks. Call it once per entry, in causal order.
+pub fn apply_entry(boards: &mut BoardMap, entry: &Entry) {
+    for (board, slice) in entry.as_ref().slices() {
+        boards.entry(board).or_default().apply_slice(board, entry.stamp, slice);
+    }
+}
 
 /// One slot for each item id that an applied slice has named. Slots are never removed.
 ///
@@ -102,7 +109,7 @@ impl BoardState {
     }
 
     /// The superseded moves and the counts below zero, ascending by item id.
-    pub fn conflicts(&self, board: BoardId) -> Vec<Conflict> {
+    pub fn list_conflicts(&self, board: BoardId) -> Vec<Conflict> {
         let mut conflicts = Vec::new();
         self.slots
             .iter()
@@ -114,11 +121,6 @@ impl BoardState {
     /// The ids of the slots that need a repair, ascending.
     pub fn due_items(&self) -> impl Iterator<Item = &str> {
         self.due_ids.iter().map(AsRef::as_ref)
-    }
-
-    /// Whether any slot needs a repair.
-    pub fn has_due_items(&self) -> bool {
-        !self.due_ids.is_empty()
     }
 
     /// The number of slots, shown or not.

@@ -19,7 +19,7 @@ mod slot_list;
 mod transaction;
 mod value;
 
-pub use board::{BoardMap, BoardState};
+pub use board::{BoardMap, BoardState, apply_entry};
 pub(crate) use coalesce::coalesce_entries;
 pub use encoding::{Field, Location, StampedField};
 pub use item::{Conflict, Item, ItemKind};

@@ -27,8 +27,8 @@ fn later_move_wins_and_both_draws_count() {
     assert_count(&network, -3);
     let superseded = Conflict::SupersededMove { item: "t".into(), to: Y, stamp, winner: Some(Z) };
     let negative = Conflict::NegativeCount { item: "s".into(), counter: "count".into(), value: -3 };
-    assert_eq!(network.devices[2].boards[&X].conflicts(X), [negative, superseded.clone()]);
-    assert_eq!(network.devices[3].boards[&Y].conflicts(Y), [superseded]);
+    assert_eq!(network.devices[2].boards[&X].list_conflicts(X), [negative, superseded.clone()]);
+    assert_eq!(network.devices[3].boards[&Y].list_conflicts(Y), [superseded]);
 }
 
 #[test]

@@ -42,10 +42,10 @@ fn create_backlog(min_coalesced_count: u32) -> Fleet {
             fleet.now,
         );
         if fleet.random.random_bool(0.02) {
-            fleet.meet(writer, ARCHIVE, false);
+            fleet.run_meeting(writer, ARCHIVE, false);
         }
     }
-    (0..6).for_each(|round| _ = fleet.meet(round % 3, ARCHIVE, false));
+    (0..6).for_each(|round| _ = fleet.run_meeting(round % 3, ARCHIVE, false));
     fleet
 }
 
@@ -58,10 +58,11 @@ fn assert_current(fleet: &Fleet, device: usize) {
 #[test]
 fn a_coalesced_catch_up_is_smaller_and_reaches_a_crew_mate() {
     let mut fleet = create_backlog(40);
-    let (coalesced_bytes, complete_bytes) = (fleet.meet(3, ARCHIVE, false), fleet.meet(4, ARCHIVE, false));
+    let (coalesced_bytes, complete_bytes) =
+        (fleet.run_meeting(3, ARCHIVE, false), fleet.run_meeting(4, ARCHIVE, false));
     assert!(coalesced_bytes < complete_bytes * 9 / 10, "{coalesced_bytes} of {complete_bytes}");
     fleet.restart(3);
-    fleet.meet(5, 3, false);
+    fleet.run_meeting(5, 3, false);
     (3..6).for_each(|device| assert_current(&fleet, device));
     for board in ['A', 'B'].map(|name| fleet.boards[&name]) {
         let [coalesced, complete] =

@@ -22,7 +22,7 @@ fn causal_order_wins_over_wrong_clocks() {
     };
     let assert_status = |fleet: &mut Fleet, status: &str| {
         fleet.now.wall_s = true_s;
-        fleet.meet(1, 0, true);
+        fleet.run_meeting(1, 0, true);
         for replica in &fleet.replicas {
             let item = replica.view().boards()[&board].get_item(board, "supply").unwrap();
             assert_eq!(item.fields["status"], Value::Text(status.to_owned()));
@@ -40,7 +40,7 @@ fn causal_order_wins_over_wrong_clocks() {
         let start_s = true_s + 600 * (earlier as u64 + 1);
         set_status(&mut fleet, earlier, start_s, "the earlier");
         set_status(&mut fleet, later, start_s + 60, "later");
-        fleet.meet(1, 0, true);
+        fleet.run_meeting(1, 0, true);
         let item = fleet.replicas[0].view().boards()[&board].get_item(board, "supply").unwrap();
         assert_eq!(item.fields["status"], Value::Text("later".to_owned()));
     }
@@ -57,7 +57,7 @@ fn every_short_window_shows_more_of_a_backlog_from_any_peer() {
             }
         }
         for peer in (2..replica_sets.len()).rev() {
-            fleet.meet(peer, 1, false);
+            fleet.run_meeting(peer, 1, false);
         }
         let mut counts = vec![Some(0)];
         while !fleet.meet_briefly(0, 1 + counts.len() % (replica_sets.len() - 1), WINDOW_BYTES) {
@@ -76,7 +76,7 @@ fn the_largest_transaction_resumes_inside_itself() {
     let items = ["first", "second", "third"].map(|item| fleet.describe_large_item('X', item, 11, 31_500));
     fleet.commit(1, json!(items));
     fleet.add(1, "X");
-    fleet.meet(2, 1, false);
+    fleet.run_meeting(2, 1, false);
     let window_count = (1..8).find(|window| {
         fleet.restart(0);
         fleet.meet_briefly(0, 1 + window % 2, WINDOW_BYTES)
@@ -89,12 +89,12 @@ fn the_largest_transaction_resumes_inside_itself() {
 fn a_snapshot_resumes_while_its_board_changes() {
     let mut fleet = Fleet::new(&["X", "*"]);
     (0..1_000).for_each(|index| fleet.create_large_item(0, 'X', &format!("task-{index}"), 1, 1_000));
-    fleet.meet(0, 1, false);
+    fleet.run_meeting(0, 1, false);
     let joiner = fleet.add_device("X");
     let window_count = (1..9).find(|window| {
         fleet.create_large_item(0, 'X', &format!("task-{window}-added"), 1, 10);
         fleet.add(0, "X");
-        fleet.meet(0, 1, false);
+        fleet.run_meeting(0, 1, false);
         fleet.restart(joiner);
         fleet.meet_briefly(joiner, window % 2, WINDOW_BYTES)
     });
@@ -112,7 +112,7 @@ fn a_write_survives_a_leave_and_a_crash_during_the_rejoin() {
         fleet.change_replica_set(1, "X", "");
         fleet.meet_briefly(1, 0, byte_limit);
         fleet.restart(1);
-        fleet.meet(1, 0, false);
+        fleet.run_meeting(1, 0, false);
         assert_eq!([fleet.get_count(0, 'X'), fleet.get_count(1, 'X')], [Some(1); 2]);
         assert_eq!(fleet.hash_board(0, 'X'), fleet.hash_board(1, 'X'));
     }
@@ -130,7 +130,7 @@ fn an_overdrawn_supply_is_reported_on_both_devices() {
     fleet.meet_all();
     for replica in &fleet.replicas {
         assert!(matches!(
-            replica.view().boards()[&board].conflicts(board)[..],
+            replica.view().boards()[&board].list_conflicts(board)[..],
             [Conflict::NegativeCount { value: -3, .. }]
         ));
     }

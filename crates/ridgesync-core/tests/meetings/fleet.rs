@@ -99,7 +99,7 @@ impl Fleet {
     }
 
     /// Returns the bytes of the meeting.
-    pub fn meet(&mut self, dialer: usize, listener: usize, relay: bool) -> u64 {
+    pub fn run_meeting(&mut self, dialer: usize, listener: usize, relay: bool) -> u64 {
         let [dialer, listener] = self.replicas.get_disjoint_mut([dialer, listener]).unwrap();
         run_meeting(dialer, listener, relay, self.now).unwrap()
     }
@@ -147,7 +147,7 @@ impl Fleet {
     pub fn meet_all(&mut self) {
         for _ in 0..2 {
             for listener in 0..self.replicas.len() {
-                (0..listener).for_each(|dialer| _ = self.meet(dialer, listener, true));
+                (0..listener).for_each(|dialer| _ = self.run_meeting(dialer, listener, true));
             }
         }
     }

@@ -14,7 +14,7 @@ fn changed_bytes_end_a_meeting_cleanly() {
     fleet.create_large_item(0, 'A', "task", 2, 30);
     for device in [0, 1, 0, 2] {
         fleet.add(device, ["AB", "AD", "BD"][device]);
-        fleet.meet(device, 3, false);
+        fleet.run_meeting(device, 3, false);
     }
     fleet.commit(
         0,

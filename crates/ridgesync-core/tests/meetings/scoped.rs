@@ -8,8 +8,8 @@ use crate::fleet::Fleet;
 fn a_relay_delivers_boards_that_it_does_not_store() {
     let mut fleet = Fleet::new(&["AB", "C", "AB"]);
     fleet.add(0, "AB");
-    fleet.meet(1, 0, true);
-    fleet.meet(2, 1, true);
+    fleet.run_meeting(1, 0, true);
+    fleet.run_meeting(2, 1, true);
     assert_eq!(
         [fleet.get_count(2, 'A'), fleet.get_count(2, 'B'), fleet.get_count(1, 'A')],
         [Some(1), Some(1), None]
@@ -21,15 +21,15 @@ fn an_omitted_dependency_holds_back_only_holders_of_its_board() {
     let mut fleet = Fleet::new(&["XY", "YZ", "XZ", "ZQ", "*"]);
     let x = fleet.add(0, "X");
     fleet.add(0, "Y");
-    fleet.meet(0, 4, false);
-    fleet.meet(1, 4, false);
+    fleet.run_meeting(0, 4, false);
+    fleet.run_meeting(1, 4, false);
     let z = fleet.add(1, "Z");
-    fleet.meet(3, 1, false);
-    fleet.meet(2, 1, true);
+    fleet.run_meeting(3, 1, false);
+    fleet.run_meeting(2, 1, true);
     assert_eq!([fleet.get_count(3, 'Z'), fleet.get_count(2, 'Z')], [Some(1), Some(0)]);
     let blocked = fleet.get_status(2).blocked;
     assert_eq!((blocked.len(), blocked[0].waiting, blocked[0].missing), (1, z, x));
-    fleet.meet(2, 4, false);
+    fleet.run_meeting(2, 4, false);
     assert_eq!([fleet.get_count(2, 'X'), fleet.get_count(2, 'Z')], [Some(1), Some(1)]);
 }
 
@@ -38,8 +38,8 @@ fn a_meeting_does_not_grow_with_foreign_transactions() {
     let mut fleet = Fleet::new(&["XY", "X", "*"]);
     (0..3_000).for_each(|_| _ = fleet.add(0, "Y"));
     fleet.add(0, "X");
-    fleet.meet(0, 2, false);
-    let byte_counts = [fleet.meet(1, 2, false), fleet.meet(1, 2, false)];
+    fleet.run_meeting(0, 2, false);
+    let byte_counts = [fleet.run_meeting(1, 2, false), fleet.run_meeting(1, 2, false)];
     assert_eq!(fleet.get_count(1, 'X'), Some(1));
     assert!(byte_counts[0] < 500 && byte_counts[1] < 200, "{byte_counts:?}");
 }
@@ -48,13 +48,13 @@ fn a_meeting_does_not_grow_with_foreign_transactions() {
 fn a_join_waits_for_the_slices_that_a_stale_snapshot_lacks() {
     let mut fleet = Fleet::new(&["AB", "B", "A", "*"]);
     fleet.add(0, "AB");
-    fleet.meet(0, 3, false);
-    fleet.meet(2, 3, false);
+    fleet.run_meeting(0, 3, false);
+    fleet.run_meeting(2, 3, false);
     fleet.change_replica_set(2, "B", "");
-    fleet.meet(2, 1, false);
+    fleet.run_meeting(2, 1, false);
     assert_eq!([fleet.get_count(2, 'A'), fleet.get_count(2, 'B')], [Some(1), None]);
     fleet.restart(2);
-    fleet.meet(2, 3, false);
+    fleet.run_meeting(2, 3, false);
     assert_eq!(fleet.get_count(2, 'B'), Some(1));
 }
 
@@ -66,7 +66,7 @@ fn a_join_completes_through_three_relays() {
         fleet.add_device(replica_set);
     }
     for device in [3, 2, 1, 0, 1, 2, 3] {
-        fleet.meet(device, device + 1, true);
+        fleet.run_meeting(device, device + 1, true);
     }
     assert_eq!(fleet.get_count(4, 'A'), Some(1));
 }
@@ -77,10 +77,10 @@ fn a_peer_that_lost_its_baseline_still_meets() {
     let backup = fleet.replicas[1].store().clone();
     for _ in 0..3 {
         fleet.add(0, "A");
-        fleet.meet(0, 1, true);
+        fleet.run_meeting(0, 1, true);
     }
     fleet.replicas[1] = fleet.open_replica(1, false, backup);
-    fleet.meet(0, 1, true);
+    fleet.run_meeting(0, 1, true);
     assert_eq!(fleet.get_count(1, 'A'), Some(3));
 }
 
@@ -91,7 +91,7 @@ fn a_step_from_an_archive_is_shown_before_the_response_ends() {
         fleet.add(0, "XY");
         fleet.create_large_item(0, 'X', &index.to_string(), 1, 2_000);
     }
-    fleet.meet(0, 2, false);
+    fleet.run_meeting(0, 2, false);
     assert!(!fleet.meet_briefly(1, 2, 60_000));
     assert!((Some(1)..Some(100)).contains(&fleet.get_count(1, 'X')));
 }
@@ -112,11 +112,11 @@ fn a_burst_of_repairs_is_deferred_and_still_arrives() {
         );
     }
     for device in [0, 1, 2] {
-        fleet.meet(device, 3, false);
+        fleet.run_meeting(device, 3, false);
     }
     assert!(fleet.get_status(3).unforwarded_count > 0);
     assert!((0..8).any(|_| {
-        fleet.meet(2, 3, false);
+        fleet.run_meeting(2, 3, false);
         fleet.hash_board(2, 'B') == fleet.hash_board(3, 'B')
     }));
 }

@@ -14,10 +14,10 @@ fn an_offline_edit_survives_compaction() {
         fleet.add(1, "XY");
         (0..500).for_each(|_| _ = fleet.add(0, "X"));
         for device in [0, 2] {
-            fleet.meet(device, 3, true);
+            fleet.run_meeting(device, 3, true);
         }
         [0, 2, 3].into_iter().for_each(|device| fleet.compact(device));
-        fleet.meet(1, source, false);
+        fleet.run_meeting(1, source, false);
         fleet.restart(1);
         for device in [1, source] {
             assert_eq!([fleet.get_count(device, 'X'), fleet.get_count(device, 'Y')], [Some(501), Some(1)]);
@@ -34,7 +34,7 @@ fn a_deleted_item_stays_deleted_after_60_days() {
     fleet.meet_all();
     fleet.commit(0, json!([{"op": "delete", "board": board, "item": "task"}]));
     for _ in 0..60 {
-        fleet.meet(0, 2, true);
+        fleet.run_meeting(0, 2, true);
         fleet.now.wall_s += 86_400;
         for device in [0, 2] {
             fleet.replicas[device].maintain(fleet.now).unwrap();
@@ -53,11 +53,11 @@ fn a_deleted_item_stays_deleted_after_60_days() {
 fn a_write_off_unblocks_an_archive_that_lost_its_disk() {
     let mut fleet = Fleet::new(&["XY", "X", "*"]);
     let lost = fleet.add(1, "X");
-    fleet.meet(1, 2, false);
-    fleet.meet(0, 2, false);
+    fleet.run_meeting(1, 2, false);
+    fleet.run_meeting(0, 2, false);
     fleet.add(0, "XY");
     fleet.replicas[2] = fleet.open_replica(2, true, MemoryStore::new());
-    fleet.meet(0, 2, false);
+    fleet.run_meeting(0, 2, false);
     assert_eq!(fleet.get_status(2).blocked[0].missing, lost);
     let check = |device: usize, range| {
         fleet.replicas[device].view().check_write_off(fleet.replicas[device].store(), range).is_ok()
@@ -69,7 +69,7 @@ fn a_write_off_unblocks_an_archive_that_lost_its_disk() {
     );
     let notice = SignedNotice { notice: Notice::WriteOff { range: lost.into() }, signature: Vec::new() };
     apply_deliveries(&mut fleet.replicas[2], vec![Delivery::Notices(vec![notice])], fleet.now).unwrap();
-    fleet.meet(0, 2, false);
+    fleet.run_meeting(0, 2, false);
     for device in [0, 2] {
         assert_eq!([fleet.get_count(device, 'X'), fleet.get_count(device, 'Y')], [Some(1), Some(1)]);
         assert_eq!(fleet.get_status(device).held_back_count, 0);
@@ -85,9 +85,9 @@ fn a_join_does_not_grow_with_the_restarts_of_the_holders() {
         fleet.restart(0);
         fleet.add(0, "X");
     }
-    fleet.meet(0, 1, false);
+    fleet.run_meeting(0, 1, false);
     let joiner = fleet.add_device("X");
-    fleet.meet(joiner, 0, false);
+    fleet.run_meeting(joiner, 0, false);
     let dot = fleet.add(joiner, "X");
     let mut dependency_count = 0;
     let store = fleet.replicas[joiner].store();
@@ -109,7 +109,7 @@ fn a_recovered_transaction_is_only_saved_until_a_peer_has_it() {
     fleet.replicas[0] = fleet.open_replica(0, false, backup);
     apply_deliveries(&mut fleet.replicas[0], vec![Delivery::Recovered(entries)], fleet.now).unwrap();
     assert_eq!(fleet.replicas[0].view().get_transaction_state(dot), Some(TransactionState::Saved));
-    fleet.meet(0, 1, false);
+    fleet.run_meeting(0, 1, false);
     assert_eq!(fleet.replicas[0].view().get_transaction_state(dot), Some(TransactionState::Forwarded));
 }
 
@@ -119,31 +119,31 @@ fn a_tablet_enrolled_after_expiry_relays_its_neighborhood() {
     fleet.meet_all();
     (0..3).for_each(|device| fleet.compact(device));
     let courier = fleet.add_device("Y");
-    fleet.meet(courier, 1, true);
-    fleet.meet(courier, 2, true);
+    fleet.run_meeting(courier, 1, true);
+    fleet.run_meeting(courier, 2, true);
     fleet.add(0, "XZ");
-    fleet.meet(0, 2, false);
-    fleet.meet(courier, 2, true);
-    let byte_count = fleet.meet(courier, 2, true);
-    fleet.meet(1, courier, false);
+    fleet.run_meeting(0, 2, false);
+    fleet.run_meeting(courier, 2, true);
+    let byte_count = fleet.run_meeting(courier, 2, true);
+    fleet.run_meeting(1, courier, false);
     assert_eq!(fleet.get_count(1, 'X'), Some(1));
-    assert!(byte_count <= fleet.meet(0, 2, true), "{byte_count}");
+    assert!(byte_count <= fleet.run_meeting(0, 2, true), "{byte_count}");
 }
 
 #[test]
 fn no_board_is_joined_from_a_holder_that_shows_a_written_off_entry() {
     let mut fleet = Fleet::new(&["X", "X", "Y", "", "*"]);
     let lost = fleet.add(1, "X");
-    fleet.meet(0, 1, false);
+    fleet.run_meeting(0, 1, false);
     let notice = SignedNotice { notice: Notice::WriteOff { range: lost.into() }, signature: Vec::new() };
     apply_deliveries(&mut fleet.replicas[4], vec![Delivery::Notices(vec![notice])], fleet.now).unwrap();
     for device in [2, 3] {
-        fleet.meet(device, 4, false);
+        fleet.run_meeting(device, 4, false);
         assert!(!fleet.get_status(device).needs_snapshots);
     }
     fleet.change_replica_set(2, "X", "");
     for (dialer, listener) in [(2, 0), (2, 4), (0, 4)] {
-        fleet.meet(dialer, listener, true);
+        fleet.run_meeting(dialer, listener, true);
     }
     assert_eq!([0, 2, 4].map(|device| fleet.get_count(device, 'X')), [Some(0); 3]);
 }
@@ -152,8 +152,8 @@ fn no_board_is_joined_from_a_holder_that_shows_a_written_off_entry() {
 fn a_stale_tablet_finishes_its_snapshots_in_short_windows_while_the_source_writes() {
     let mut fleet = Fleet::new(&["X", "X", "X", "*"]);
     (0..1_000).for_each(|index| fleet.create_large_item(0, 'X', &format!("task-{index}"), 1, 1_000));
-    fleet.meet(0, 3, false);
-    fleet.meet(1, 3, false);
+    fleet.run_meeting(0, 3, false);
+    fleet.run_meeting(1, 3, false);
     fleet.compact(1);
     let window_count = (1..9).find(|_| {
         fleet.add(1, "X");

@@ -17,7 +17,7 @@ pub(super) fn measure_catch_ups(testbed: &Testbed, tablet_names: &[String], rela
         let meeting = if relay {
             tablet.meet_until_current(&archive, link)?
         } else {
-            tablet.meet(&archive, link, false)?
+            tablet.run_meeting(&archive, link, false)?
         };
         let after = read_usage();
         let repair_meeting_count = tablet.check_boards(&archive)?;

@@ -42,13 +42,13 @@ fn measure_catch_up(testbed: &Testbed, name: &str, relay_name: Option<&str>) -> 
     );
     let meeting = thread::scope(|scope| {
         if let Some(relay) = &relay {
-            relay.meet(&archive, LinkConditions::default(), false)?;
+            relay.run_meeting(&archive, LinkConditions::default(), false)?;
             let download = scope.spawn(|| relay.try_meet(&relay_link, true));
             wait_until(POLL_INTERVAL, || {
                 Ok(download.is_finished() || relay_link.byte_count() > RELAY_START_BYTES)
             })?;
         }
-        let meeting = tablet.meet(&archive, conditions, false);
+        let meeting = tablet.run_meeting(&archive, conditions, false);
         relay_link.cut();
         meeting
     })?;

@@ -18,7 +18,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(2);
 pub(super) fn measure_small_syncs(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
     let mut table = Table::new(format!("Small syncs over {}", testbed.describe_satellite_link()));
     let (archive, mut tablet) = (testbed.start_archive()?, testbed.start_device(&tablet_names[0])?);
-    tablet.meet(&archive, LinkConditions::default(), false)?;
+    tablet.run_meeting(&archive, LinkConditions::default(), false)?;
     tablet.check_boards(&archive)?;
     for (label, restarts) in
         [("first reconnect", false), ("second reconnect", false), ("reconnect after a restart", true)]
@@ -28,7 +28,7 @@ pub(super) fn measure_small_syncs(testbed: &Testbed, tablet_names: &[String]) ->
             tablet.process.stop()?;
             tablet = Device::start(&command)?;
         }
-        let meeting = tablet.meet(&archive, testbed.create_satellite_link(0), false)?;
+        let meeting = tablet.run_meeting(&archive, testbed.create_satellite_link(0), false)?;
         table.add_row(label, &[("bytes", meeting.bytes), ("ms", meeting.duration_s * 1e3)]);
     }
 

@@ -31,7 +31,8 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
         let mut time_commit =
             || measure_latency(|| tasks.next().map_or(Ok(()), |task| tablet.commit_edit(task)));
         let busy_ms = thread::scope(|scope| {
-            let meeting = scope.spawn(|| tablet.meet(&archive, testbed.create_satellite_link(index), false));
+            let meeting =
+                scope.spawn(|| tablet.run_meeting(&archive, testbed.create_satellite_link(index), false));
             let mut latencies_ms = Vec::new();
             while !meeting.is_finished() {
                 latencies_ms.push(time_commit()?);

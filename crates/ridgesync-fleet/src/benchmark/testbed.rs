@@ -138,7 +138,7 @@ impl Device {
     }
 
     /// Holds a complete meeting with `peer`.
-    pub fn meet(&self, peer: &Self, conditions: LinkConditions, relay: bool) -> Result<Meeting> {
+    pub fn run_meeting(&self, peer: &Self, conditions: LinkConditions, relay: bool) -> Result<Meeting> {
         let meeting = self.try_meet(&peer.open_link(conditions)?, relay)?;
         ensure!(meeting.report.complete, "the meeting ended incomplete: {:?}", meeting.report.error);
         Ok(meeting)
@@ -173,7 +173,7 @@ impl Device {
             if archive.client.read(&request)?.boards == actual {
                 return Ok(meeting_count);
             }
-            self.meet(archive, LinkConditions::default(), false)?;
+            self.run_meeting(archive, LinkConditions::default(), false)?;
         }
         bail!("{} does not show the archive's values", self.process.command().data_directory.display())
     }

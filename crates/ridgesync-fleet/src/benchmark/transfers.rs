@@ -18,14 +18,14 @@ const WIFI_ROUND_TRIP: Duration = Duration::from_millis(5);
 /// The first of `tablet_names` joins the first boards that it does not hold.
 pub(super) fn measure_joins(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
     let (archive, tablet) = (testbed.start_archive()?, testbed.start_device(&tablet_names[0])?);
-    tablet.meet(&archive, LinkConditions::default(), false)?;
+    tablet.run_meeting(&archive, LinkConditions::default(), false)?;
     tablet.check_boards(&archive)?;
     let absent_boards =
         tablet.client.list_boards()?.into_iter().filter(|board| board.state == BoardStatus::Absent);
     let boards: Vec<_> = absent_boards.map(|board| board.id).take(JOINED_BOARD_COUNT).collect();
     ensure!(!boards.is_empty(), "tablet {:?} holds every board", tablet_names[0]);
     tablet.client.change_replica_set(&boards, &[])?;
-    let meeting = tablet.meet(&archive, testbed.create_satellite_link(0), false)?;
+    let meeting = tablet.run_meeting(&archive, testbed.create_satellite_link(0), false)?;
     let joined = tablet.client.read(&ReadRequest { boards: Some(boards), ..Default::default() })?.boards;
     tablet.check_boards(&archive)?;
     let items: Vec<_> = joined.values().map(|content| &content.items).collect();
@@ -48,8 +48,8 @@ pub(super) fn measure_relay_downloads(testbed: &Testbed, tablet_name: &str) -> R
     let wifi = LinkConditions::shaped(WIFI_BYTES_PER_S, WIFI_ROUND_TRIP);
     for (label, conditions) in [("Wi-Fi, 2.5 MB/s", wifi), ("loopback", LinkConditions::default())] {
         let (archive, tablet) = (testbed.start_archive()?, testbed.start_device(tablet_name)?);
-        tablet.meet(&archive, LinkConditions::default(), false)?;
-        let meeting = tablet.meet(&archive, conditions, true)?;
+        tablet.run_meeting(&archive, LinkConditions::default(), false)?;
+        let meeting = tablet.run_meeting(&archive, conditions, true)?;
         let (usage, entry_count) = (tablet.process.read_usage(), meeting.report.entries_received as f64);
         tablet.check_boards(&archive)?;
         let cells = [

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use ridgesync_core::items::{self, BoardMap, build_slices};
+use ridgesync_core::items::{self, BoardMap, apply_entry, build_slices};
 use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp, WriterId};
 
 use super::InitialBoards;
-use super::initial::{apply_entry, derive_nonce};
+use super::initial::derive_nonce;
 use crate::scenario::{Event, EventKind, Operation, Scenario, resolve_picks_on_boards};
 
 /// A fleet in which every device shows each entry on its own boards at once.

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use ridgesync_core::items::{BoardMap, build_slices, limits};
+use ridgesync_core::items::{BoardMap, apply_entry, build_slices, limits};
 use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp, WriterId};
 
 use crate::scenario::{Item, Scalar, Scenario};
@@ -69,12 +69,6 @@ impl InitialBoards {
         let mut boards = BoardMap::new();
         self.entries.iter().for_each(|entry| apply_entry(&mut boards, entry));
         boards
-    }
-}
-
-pub(super) fn apply_entry(boards: &mut BoardMap, entry: &Entry) {
-    for (board, slice) in entry.as_ref().slices() {
-        boards.entry(board).or_default().apply_slice(board, entry.stamp, slice);
     }
 }
 

@@ -132,7 +132,7 @@ pub(super) async fn list_conflicts(
         let mut list = ConflictList { conflicts: Vec::new(), total_count: 0 };
         let mut listed_moves = HashSet::new();
         for (board, state) in select_boards(&view, query.board.map(|board| vec![board]))? {
-            for conflict in state.conflicts(board) {
+            for conflict in state.list_conflicts(board) {
                 // Each board that was involved records a superseded move, and keeps it when the task moves on.
                 if let items::Conflict::SupersededMove { item, to, stamp, winner } = &conflict {
                     let has_left = |winner| {

@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
-use crate::items::{BoardMap, Operation, Value, build_repair, build_slices};
+use crate::items::{BoardMap, Operation, Value, apply_entry, build_repair, build_slices};
 use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
 
 const START_S: u64 = 1_800_000_000;
@@ -177,12 +177,6 @@ fn draw_value(rng: &mut ChaCha8Rng) -> Value {
             let words: Vec<&str> = (0..rng.random_range(0..8)).map(|_| *WORDS.choose(rng).unwrap()).collect();
             Value::Text(words.join(" "))
         }
-    }
-}
-
-pub fn apply_entry(boards: &mut BoardMap, entry: &Entry) {
-    for (board, slice) in entry.as_ref().slices() {
-        boards.entry(board).or_default().apply_slice(board, entry.stamp, slice);
     }
 }
 

@@ -5,10 +5,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng as _, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::history::{CatchUp, History, apply_entry, get_case_count};
+use super::history::{CatchUp, History, get_case_count};
 use super::stateless::generate_arbitrary_entries;
 use crate::codec::{Column, ColumnBits, encode_dot_set};
-use crate::items::{BoardMap, Operation, Value, build_slices};
+use crate::items::{BoardMap, Operation, Value, apply_entry, build_slices};
 use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
 
 const SOURCE: BoardId = BoardId(0x0000_0512_3456_7890);
