@@ -5,7 +5,7 @@ use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use ridgesync::http::client::Client;
 
 use super::LinkConditions;
@@ -23,6 +23,8 @@ const ROUND_TRIPS_BEFORE_DATA: f64 = 3.0;
 /// The part of a contact's bytes that its first session leaves for later ones, as a live session would
 /// put new writes before relay data.
 const RESERVED_SHARE: f64 = 0.1;
+/// An overloaded machine can make a session time out although its link is up.
+const MAX_DIAL_COUNT: usize = 5;
 const SESSION_END_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Plays all steps of the running `device`, whose index is `index`.
@@ -134,20 +136,28 @@ impl Player<'_, '_> {
         let handshake_delay = if is_slow { SLOW_ROUND_TRIP + HANDSHAKE_DELAY_MARGIN } else { Duration::ZERO };
 
         signals.wait_for((session, Stage::AcceptorReady))?;
-        let conditions =
-            LinkConditions { byte_limit: Some(byte_limit), handshake_delay, ..LinkConditions::default() };
-        let proxy = self.fleet.start_proxy(contact, conditions)?;
-        let result = client.sync(&proxy.address().to_string(), true);
-        let (byte_count, is_limit_reached) = (proxy.byte_count(), proxy.is_cut());
-        drop(proxy);
-        let peer_name = &self.fleet.scenario.devices[contact.devices[1]].name;
-        let current_point = match result {
-            Ok(report) if report.complete || is_limit_reached => find_current_point(&report),
-            Ok(report) => {
-                bail!("the session with {peer_name:?} failed on a working link: {:?}", report.error)
-            }
-            Err(error) if is_limit_reached && error.code().is_some() => None,
-            Err(error) => return Err(error).context(format!("cannot sync with {peer_name:?}")),
+        let (mut byte_count, mut attempt) = (0, 1);
+        let current_point = loop {
+            let byte_limit = Some(byte_limit - byte_count);
+            let conditions = LinkConditions { byte_limit, handshake_delay, ..LinkConditions::default() };
+            let proxy = self.fleet.start_proxy(contact, conditions)?;
+            let result = client.sync(&proxy.address().to_string(), true);
+            let earlier_bytes = byte_count;
+            byte_count += proxy.byte_count();
+            let reason = match result {
+                Ok(report) if report.complete || proxy.is_cut() => {
+                    break find_current_point(&report).map(|(_, bytes)| earlier_bytes + bytes);
+                }
+                Err(error) if error.code().is_some() && proxy.is_cut() => break None,
+                Ok(report) => report.error.unwrap_or_default(),
+                Err(error) => error.to_string(),
+            };
+            let [dialer, acceptor] = contact.devices.map(|device| &self.fleet.scenario.devices[device].name);
+            let failure =
+                format!("attempt {attempt} of {dialer:?} to sync with {acceptor:?} failed: {reason}");
+            ensure!(attempt < MAX_DIAL_COUNT, failure);
+            eprintln!("warning: {failure}");
+            attempt += 1;
         };
         signals.raise((session, Stage::LinkCut), shards.find_remote_shard(contact.devices[1]))?;
 
@@ -155,7 +165,7 @@ impl Player<'_, '_> {
         let mut device = lock_device(self.device);
         device.record_link_bytes(contact.link, byte_count);
         if planned.is_first {
-            let bytes = current_point.map_or(byte_count, |(_, bytes)| bytes);
+            let bytes = current_point.unwrap_or(byte_count);
             let duration_s = (setup_s + bytes as f64 / bytes_per_s).min(duration_s);
             device.record_catch_up(CatchUp {
                 link: contact.link,
