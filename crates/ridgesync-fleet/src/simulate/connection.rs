@@ -20,7 +20,8 @@ const MAX_RECORD_LENGTH: usize = 16 << 10;
 /// The node's `TCP_NOTSENT_LOWAT`: a socket accepts writes while less than this is unsent.
 const MAX_UNSENT_LENGTH: f64 = 8192.0;
 
-const REDIAL_DELAY: Micros = SECOND;
+/// The dialer waits 1 s after its first attempt, and twice as long after each later one, up to this.
+const MAX_REDIAL_DELAY: Micros = 32 * SECOND;
 
 pub struct Connection {
     /// The outgoing direction.
@@ -244,8 +245,10 @@ impl Connection {
     fn drop_session(&mut self, host: &Host) {
         let contact = self.get_contact(host);
         (self.session, self.is_blocked) = (None, false);
-        if is_dialer(self.flow, contact) && host.now + REDIAL_DELAY < contact.interval.end {
-            self.dial_at = host.now + REDIAL_DELAY;
+        let delay = 2u64.saturating_pow(self.attempt.saturating_sub(1)).saturating_mul(SECOND);
+        let dial_at = host.now + delay.min(MAX_REDIAL_DELAY);
+        if is_dialer(self.flow, contact) && dial_at < contact.interval.end {
+            self.dial_at = dial_at;
         }
     }
 
