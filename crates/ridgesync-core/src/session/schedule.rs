@@ -120,6 +120,7 @@ impl Session {
                     state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead)
                 };
                 let blocked: BoardSet = find_blocked_boards(state).iter().filter(is_replaceable).collect();
+                let blocked = blocked.union(&find_boards_without_custody(state));
                 let boards = blocked.difference(&self.download.refreshed_boards);
                 self.request_snapshots(state, boards.intersection(&self.list_snapshots_to_ask(state)), None)
             }
@@ -343,4 +344,17 @@ fn find_blocked_boards(state: &State) -> BoardSet {
     }
     find_blocked(staged.intersection(&state.joining), state.visible.clone())
         .union(&find_blocked(staged.intersection(&state.active), state.find_rebase_cut()))
+}
+
+/// The active boards whose staged snapshot includes unarchived entries that the log lacks. `Stage::Custody`
+/// has asked for those, and they may have been lost with the snapshot's holder.
+fn find_boards_without_custody(state: &State) -> BoardSet {
+    if !state.needs_rebase() {
+        return BoardSet::default();
+    }
+    let held = state.visible.union(&state.archived).union(&state.whole);
+    let lacks_entries = |piece: &Piece| !state.snapshots.get_cut(piece).is_subset(&held);
+    let is_blocked =
+        |board: &_| state.snapshots.get_staged(*board).is_some_and(|pieces| pieces.iter().any(lacks_entries));
+    state.active.iter().filter(is_blocked).collect()
 }
