@@ -87,6 +87,7 @@ struct Offer {
 struct AssuredFlood<'a> {
     run: &'a Run<'a>,
     contacts: &'a [Contact],
+    has_dropped_relay_data: &'a [bool],
     /// Each contact's share of its link.
     rates: Vec<f64>,
     /// The size of all entries below each index.
@@ -106,6 +107,7 @@ impl<'a> AssuredFlood<'a> {
         Self {
             run,
             contacts: &schedule.contacts,
+            has_dropped_relay_data: &schedule.has_dropped_relay_data,
             rates: compute_rates(run, &schedule.contacts),
             cumulative_bytes,
             knowledge: vec![Knowledge::new(run); run.scenario.devices.len()],
@@ -180,6 +182,9 @@ impl<'a> AssuredFlood<'a> {
 
     /// Whether `device` keeps all that it receives. Any other passes on only what it wrote.
     fn is_relay(&self, device: usize) -> bool {
+        if self.has_dropped_relay_data[device] {
+            return false;
+        }
         let (device, total_bytes) =
             (&self.run.scenario.devices[device], self.cumulative_bytes[self.cumulative_bytes.len() - 1]);
         device.archive || device.relay_budget_bytes.is_none_or(|budget| budget > 4 * total_bytes as u64)

@@ -74,6 +74,7 @@ impl<'a> Timeline<'a> {
             | RecordKind::StopObserving
             | RecordKind::Identity(_)
             | RecordKind::Downtime { .. }
+            | RecordKind::RelayDataDropped
             | RecordKind::HeldBack { .. } => Ok(()),
         }
     }

@@ -52,6 +52,8 @@ pub(crate) enum RecordKind {
     CatchUp(CatchUp),
     /// From here on, the history has no changes, cuts or reads.
     StopObserving,
+    /// A full disk made the device drop unarchived relay data.
+    RelayDataDropped,
 }
 
 /// A scripted transaction as it was sent, and the answer.

@@ -124,6 +124,11 @@ impl Recorder {
         self.push_kind(at, RecordKind::Identity(id));
     }
 
+    /// A full disk made the device drop unarchived relay data, so no chain of meetings relies on it.
+    pub fn record_dropped_relay_data(&mut self, at: f64) {
+        self.push_kind(at, RecordKind::RelayDataDropped);
+    }
+
     /// The device cannot work for `duration_s` from `at`, for a reason that the scenario does not script.
     pub fn record_downtime(&mut self, at: f64, duration_s: f64) {
         self.push_kind(at, RecordKind::Downtime { duration_s });

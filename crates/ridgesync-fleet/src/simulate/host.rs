@@ -258,6 +258,10 @@ impl<'a> Host<'a> {
                     Err(error) => error,
                 };
             assert!(self.environment.options.disk_faults > 0, "device {} failed: {error}", self.index);
+            let list_unarchived = |replica: &SimulatedReplica| {
+                replica.store().list_dots().difference(replica.view().archived_cut())
+            };
+            let (unarchived, is_full) = (list_unarchived(replica), error == StoreError::Full);
             let recovery = match error {
                 StoreError::Full => replica.release_space(),
                 StoreError::DamagedEntries(range) => replica.ingest(Delivery::Damaged(range), now),
@@ -265,6 +269,9 @@ impl<'a> Host<'a> {
             };
             let changes = recovery.and_then(|()| replica.flush()).ok()?;
             assert!(changes.is_empty(), "removing entries shows nothing");
+            if is_full && list_unarchived(replica) != unarchived {
+                self.recorder.record_dropped_relay_data(to_seconds(self.now));
+            }
         }
         None
     }
