@@ -225,8 +225,7 @@ impl<'a> Host<'a> {
                 self.replica_set.iter().map(|&board| self.environment.board_ids[board]).collect();
             change_boards(&mut self.replica, &boards, &[], now)?;
         }
-        let changes = settle_replica(&mut self.replica, now)?;
-        self.record_changes(changes);
+        self.ingest_deliveries(Vec::new());
         self.record_read();
         Ok(())
     }
