@@ -1,0 +1,60 @@
+# The simulator
+
+All timings are from a 32-core AMD EPYC at a load average of 40 to 200, so they rank options and no more.
+
+## Problem
+
+Play 4,000 tablets for 96 hours on the real core and wire bytes in 30 minutes and 64 GB, with a result that does not
+depend on the thread count. The determinism holds, and a test compares whole histories. The time is missed by far.
+
+## Scheduling
+
+| Option | Verdict |
+|---|---|
+| One event queue | Deterministic, on one core. It is what `--threads 1` amounts to. |
+| Global windows of the smallest latency | 2.5 ms windows hold about one event. Not built. |
+| Tasks: one connected component between two changes of its meetings | Chosen. Known from the scenario alone, so crews that are apart run hours ahead of each other. |
+| Nested windows inside a task | Chosen. 350 ms windows separate the archive from crews, and 2.5 ms windows separate a crew's tablets. |
+| Passes that read a frozen copy of the archive after their first seconds | Not built. See below. |
+
+Sessions on one `Hub` depend on the order of their calls, so they cannot run in parallel deterministically. Only an
+archive's sessions in a crowd, which get their own hubs, do.
+
+## Why the full size does not fit
+
+My first guess was that barriers would be the limit, and the second that empty rounds were. Both mattered less than this:
+a pass can upload something that the next pass must see, so all 2,700 passes run in time order, and on average only
+1.9 of them overlap. The satellite link is busy with relay data for the whole window, and the modelling codec handles
+about 1 MB/s. At 400 tablets a run uses 2.2 cores and 17 minutes. At full size the passes alone hold up to 13 GB, so
+an estimate is several hours. Before the modelling codec, `--window-s 60` at full size reached hour 4 in 23 s with
+12 GB, and had not reached hour 8 after 100 s.
+
+The next step is a bounded reordering at the archive, as `fleet run --reorder-window-s` has: after its uploads a pass
+continues against a frozen view and store, and what it delivers later is ingested at a fixed later time. That makes a
+delay wrong by up to the window. Even then, 4.8 billion entry transfers and the codec are an estimated 30,000 s of CPU.
+
+## What it found in the engine
+
+| Finding | Change | Effect |
+|---|---|---|
+| A tablet that started after history had expired asked for its neighborhood in every round, and no tablet could serve it. One pass made 6,000 messages among five mates. | Tablets are compacted at set-up, and a new tablet skips expired history. Fast links ask again only after steps. | 50 tablets, 48 h: 24,373 neighborhood requests between tablets fell to 2,150. The changes were not measured separately. |
+| `advance` compared up to 128 known cuts with the visible cut on every call. | It skips those that it has settled. | `advance` spent 9% of all CPU time in itself before, and under 1.5% after. |
+| Neighborhood steps used the modelling codec on Wi-Fi, where it is slower than the link. | Bulk frames on fast links. | Not measured by itself. |
+| A stale tablet kept snapshots whose unarchived entries were lost, and never asked for others (seed 11946). | It refreshes them. | The seed passes, and is a test. |
+
+Open:
+
+- **Hold-back reaches 6,644** at 400 tablets (7,334 with 60 s windows), against a limit of 5,000. It is one crew, for eight hours, whose visible cut
+  is 10,000 entries behind the archived cut that it knows. The likely cause is relay data on most but not all of its boards.
+  The entries are on disk. At full size it is probably higher.
+- On Wi-Fi, neighborhood steps are 2.0 of 5.5 GB, and the same entries then arrive whole.
+- Entries grow with age: over 60 days the archive's log grows by 220 B per entry in the first week and 590 B in the last
+  nine days. Repairs that repeat long location maps are the suspect.
+- With a nearly full relay budget, a tablet asked the archive 104 times for 69 B on average, one satellite round trip each.
+
+## Mistakes in the simulator
+
+- A restored backup inherited damage that was injected later, and six seeds "could not start".
+- Dialing again after a fixed second made a device with a full disk download the same response 900 times a meeting.
+  With a backoff, the campaign went from about 7 to 70 seeds a second, though also from 9 to 20 threads.
+- The checker counted on relays that a full disk had emptied, which the design allows. The history now records that.
