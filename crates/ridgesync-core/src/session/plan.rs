@@ -24,6 +24,9 @@ const COALESCED_STEP_LENGTH_PER_ENTRY: usize = 512;
 const MAX_REPAIR_COUNT: u32 = 48;
 const BURST_REPAIR_COUNT: usize = 4;
 
+/// A response that spans fewer archived entries has all repairs, so a second meeting brings them.
+const MIN_DEFERRING_COUNT: u64 = 2_048;
+
 pub(super) struct Plan {
     pub base: DotSet,
     pub scope: BoardSet,
@@ -79,7 +82,10 @@ impl Plan {
                 let walkable =
                     if is_own { state.whole.clone() } else { state.whole.intersection(&state.archived) };
                 let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
-                let reachable = reachable.difference(&find_deferred_repairs(state, store)?.difference(&base));
+                let is_catch_up = reachable.intersection(&state.archived).difference(&base).count_dots()
+                    >= MIN_DEFERRING_COUNT;
+                let deferred = if is_catch_up { find_deferred_repairs(state, store)? } else { DotSet::new() };
+                let reachable = reachable.difference(&deferred.difference(&base));
                 let checked = if is_own { &base } else { &reachable };
                 state.select_needed_cut(store, checked, &base, &reachable, &filter, &request.required)?
             };
