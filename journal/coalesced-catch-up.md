@@ -73,6 +73,10 @@ With 500 tablets returning at once, the median catch-up was 598 kB: an archive's
 another device stores them, and each repair follows all earlier ones. A response now leaves a backlog of more than 48
 repair entries to later meetings, except for the first four. A second, connected archive stores them at once.
 
+My first version deferred in every response. The backlog then drained by four entries a meeting, and the load
+benchmark's check of the values failed. Only a response that spans 2,048 archived entries or more defers now, so a
+second meeting brings all repairs.
+
 ## Left
 
 On hot boards with long text, every entry took 2.0 to 2.2 times Yrs's bytes, and coalescing removes a third at best.

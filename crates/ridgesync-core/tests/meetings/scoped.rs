@@ -111,12 +111,11 @@ fn a_burst_of_repairs_is_deferred_and_still_arrives() {
             items.iter().map(|item| json!({"op": "move", "board": source, "item": item, "to": to})).collect(),
         );
     }
+    (0..2_100).for_each(|_| _ = fleet.add(0, "C"));
     for device in [0, 1, 2] {
         fleet.run_meeting(device, 3, false);
     }
-    assert!(fleet.get_status(3).unforwarded_count > 0);
-    assert!((0..8).any(|_| {
-        fleet.run_meeting(2, 3, false);
-        fleet.hash_board(2, 'B') == fleet.hash_board(3, 'B')
-    }));
+    assert_ne!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
+    fleet.run_meeting(2, 3, false);
+    assert_eq!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
 }
