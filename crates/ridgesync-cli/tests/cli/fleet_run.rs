@@ -1,8 +1,9 @@
 //! The demo and `fleet run`, on real processes.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::UNIX_EPOCH;
 
@@ -151,4 +152,23 @@ fn run_refuses_a_work_directory_that_has_files() {
     let directory = create_directory(RELAY_SCENARIO);
     let error = expect_failure(&mut parse_command(directory.path(), "fleet run scenario.jsonl --work-dir ."));
     assert!(error.contains("--work-dir . is not empty"), "{error}");
+}
+
+#[test]
+fn sigterm_ends_a_run_with_its_history_and_without_temporary_files() {
+    let directory = create_directory(&RELAY_SCENARIO.replace(":100}", ":100000}"));
+    let directory = directory.path();
+    let mut command =
+        parse_command(directory, "fleet run scenario.jsonl --real-time --history-dir histories");
+    let mut runner = command.stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(runner.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(lines.any(|line| line.starts_with("Set up")));
+    expect_success(Command::new("sh").args(["-c", &format!("kill {}", runner.id())]));
+    assert!(lines.any(|line| line.contains("the run was interrupted")));
+    assert_eq!(runner.wait().unwrap().code(), Some(1));
+    assert_eq!(count_temporary_files(directory), 0);
+    expect_success(&mut parse_command(
+        directory,
+        "fleet check scenario.jsonl histories --report report.json",
+    ));
 }

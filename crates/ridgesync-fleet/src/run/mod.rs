@@ -46,6 +46,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<()> {
     eprintln!("{scenario}");
     let (fleet, history_path) = set_up::create_fleet(arguments, scenario, temporary_directory.path())?;
     let outcome = play_devices(&fleet);
+    work_directory::replace_interrupted_run(None);
     fleet.progress.finish();
     publish_usage(&outcome?, fleet.arguments.usage.as_deref())?;
     if fleet.arguments.shard.hosts.is_some() {

@@ -59,6 +59,7 @@ pub(super) fn create_fleet(
     let history_directory = arguments.history_directory.as_deref().unwrap_or(temporary_directory);
     let history_path = create_history_path(history_directory, shards.own_index())?;
     let step_times = own_devices.iter().flat_map(|&device| &plan.steps[device]).map(|step| step.0).collect();
+    super::work_directory::replace_interrupted_run(Some(signals.clone()));
     eprintln!("Set up {} devices in {:.1?}", own_devices.len(), start.elapsed());
     let fleet = Fleet {
         history: Mutex::new(HistoryWriter::create(&history_path, &catalog)?),

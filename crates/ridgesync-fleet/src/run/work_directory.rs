@@ -3,10 +3,13 @@
 use std::fs;
 use std::io;
 use std::path::Path;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::{Context, Result};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
+
+use super::signals::Signals;
 
 /// A node that is still running can create a file while its directory is being removed.
 const REMOVAL_ATTEMPT_COUNT: usize = 10;
@@ -19,14 +22,25 @@ pub(crate) fn create_temporary_directory() -> Result<TempDir> {
     let _context = super::proxy::RUNTIME.enter();
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     tokio::spawn(async move {
-        tokio::select! {
-            _ = interrupt.recv() => {}
-            _ = terminate.recv() => {}
+        loop {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            let Some(signals) = replace_interrupted_run(None) else { break };
+            signals.abort_on_error(Err(anyhow::anyhow!("the run was interrupted")));
         }
         let _ = (0..REMOVAL_ATTEMPT_COUNT).find(|_| fs::remove_dir_all(&path).is_ok());
         std::process::exit(INTERRUPTED_EXIT_CODE);
     });
     Ok(directory)
+}
+
+/// Makes the next SIGINT or SIGTERM abort the run of `signals`, which then writes its history, instead of
+/// ending the process. Returns the previous run.
+pub(super) fn replace_interrupted_run(signals: Option<Arc<Signals>>) -> Option<Arc<Signals>> {
+    static RUN: Mutex<Option<Arc<Signals>>> = Mutex::new(None);
+    std::mem::replace(&mut RUN.lock().unwrap_or_else(PoisonError::into_inner), signals)
 }
 
 /// Removes `directory` with its contents, if it exists.

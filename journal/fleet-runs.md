@@ -1,0 +1,70 @@
+# Playing a scenario on real processes
+
+## Problem
+
+The reference scenario has 72 to 96 hours, 4,000 devices and about 45,000 meetings, and a run on 1,000 machines may
+last 25 minutes. Idle time has to go, yet each meeting must get the bytes that its duration and rate allow, data must
+cross overlapping meetings as it would live, and there is no coordinator.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Scale the wall clock | Not built. At 288 times real speed a 240 s window lasts 0.8 s, less than the CPU time of a large catch-up, so results would depend on the machine. |
+| Live sessions, and advance when the link is quiet | Not built. Silence on a loaded machine does not mean that a node has finished, and the protocol has no barrier inside a session. |
+| Sessions that run to completion, planned from the schedule | Chosen. Every shard computes the same plan, and two shards exchange two messages per session. |
+| Real time | Kept as `--real-time`, for measured catch-up times and for faults inside sessions. |
+
+The plan marks which end of each open contact can have new data. Before a contact closes, it syncs the marked contacts
+of a breadth-first tree towards it. With the exact order, 400 tablets had a mean delay of 27.88 h against a lower bound
+of 27.87 h. The first version removed the closing contact before that search, so the last hop was skipped. A unit test
+caught it; a generated scenario had not, because its closing meetings deliver everything anyway.
+
+Slow links are not paced. A node picks its slow-link encoding by the TLS handshake's round trip, so the proxy holds back
+only the first reply, for 110 ms.
+
+The costs:
+- A contact's share of a rate is fixed in advance, so bytes that one pair does not use are lost to the others.
+- The two directions race for a byte limit, and uploads of relay data count towards a catch-up. `catch_up_s` in
+  compressed time is a pessimistic model, and only real time measures it.
+- Bytes do not agree with the simulator within 5%. On `fleet generate --tablets 40 --hours 24`, at 7fd6b1d, the runner
+  counted 9.8 MB and the simulator 12.9 MB: 0.98 against 0.32 MB by satellite, 8.8 against 12.6 MB on Wi-Fi. Delays and
+  join times were equal. The likely cause, not verified, is that live sessions let crew mates share one satellite
+  download and send more on Wi-Fi, while the runner's sessions never overlap on a tablet.
+
+## The archive orders the whole fleet
+
+Every crew waits for the archive, and the archive for every crew, so a large run is bound by its critical path and not
+by CPU. Archives therefore overlap sessions whose order cannot matter, and `--reorder-window-s` overlaps more.
+
+| Run | Window, sessions | Time |
+|---|---|---|
+| 400 tablets, 12 machines, 84a4306 | 3,600 s, 64 | 195 s |
+| The same, 7fd6b1d (with the context-model codec, so two changes) | 900 s, 64 | 310 s |
+| 4,000 tablets, 102 machines, first 12 hours | 3,600 s, 128 | 210 s, archives at a quarter of their cores |
+| 4,000 tablets, 1,000 machines, a quarter of the camp passes, first 12 hours | 43,200 s, 400 | 75 s |
+
+With a window, data can arrive before its time: both rehearsals had a mean delay 0.1 to 0.3% *below* the lower bound.
+Such a run checks the promises, but its delay is not evidence.
+
+The first rehearsal spent its closing hour on one machine at a time: tablets visit headquarters in order of declaration,
+which is also the order of the shards. The later runs shuffle these visits and split them between the two archives.
+
+## Power loss
+
+The runner dies with its machine, so it records each commit as unknown before sending it, and `--resume` continues with
+the same disks. Twelve tablets and an archive on four machines each committed 25 transactions a second. After 59 power
+losses (12 of the archive, 47 of a machine with four tablets), none of 131,008 transactions was lost. As a control, the
+same test with `fsync` replaced by a no-op gave 16,147 violations after one power loss.
+
+## Lessons of the large runs
+
+- The first run on 102 machines, with every camp pass, was stopped at scenario hour 61 after 21 minutes. On about five
+  machines, tablets used 60 to 150 s of CPU where others used 8, and the archives waited for them. About two thirds of
+  the profile was set operations, mostly under `State::join_known_cuts`, on tablets with thousands of held-back
+  transactions. The 400-tablet rehearsals had not shown it.
+- That run's history was only in memory, and was lost. An interrupt now ends the run in order and writes the history.
+- A session that failed on a working link used to end the run. It is now dialed again, with a warning. That was needed
+  at once: one pair of tablets saw its connection closed twice while the cluster was being enlarged.
+- Copying the scenario is cheap enough: a shard reads 71 MB of zstd and sets up four tablets in 17 s and 1.3 GB, on one
+  core.
