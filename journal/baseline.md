@@ -24,3 +24,35 @@ archive started in 2.2 s. Every tablet showed the archive's values at the end of
 Yrs's bytes are the given figures in benchmark-workload.md.
 
 Before the context models (commit `48e1bf9`), the first seven tablets took 837, 1,139, 704, 1,580, 1,004, 1,173 and 906 kB: 2.7 to 2.9 times Yrs.
+
+## Alternating runs
+
+`99d2743` and `8ceb9b5` in turn, three runs each, on a 32-core AMD EPYC virtual machine that was otherwise idle. Each commit prepared its own directories.
+A run is `fleet benchmark catch-up`. Beside it ran `small-syncs` and `wifi`, and after those `tablet` on the first four tablets. Cells list runs 1, 2 and 3.
+
+| tablet | baseline, kB | `8ceb9b5`, kB | baseline, s | `8ceb9b5`, s | baseline CPU, ms | `8ceb9b5` CPU, ms |
+|---|--:|--:|---|---|---|---|
+| 00000 | 166.5 | 138.4 | 10.27, 10.22, 10.17 | 8.76, 8.84, 8.83 | 300, 280, 270 | 210, 260, 260 |
+| 00338 | 209.4 | 181.9 | 12.47, 12.39, 12.33 | 11.00, 11.03, 11.07 | 450, 440, 370 | 310, 300, 330 |
+| 00800 | 144.5 | 119.3 | 9.22, 9.13, 9.01 | 7.85, 7.83, 7.83 | 300, 290, 250 | 200, 160, 200 |
+| 01379 | 279.3 | 242.6 | 15.91, 16.03, 15.93 | 14.16, 14.16, 14.25 | 530, 570, 470 | 450, 420, 420 |
+| 01800 | 198.5 | 171.5 | 11.84, 11.85, 11.86 | 10.51, 10.51, 10.54 | 340, 410, 370 | 260, 290, 280 |
+| 02312 | 217.7 | 201.4 | 12.72, 12.77, 12.81 | 12.01, 12.04, 12.01 | 410, 490, 470 | 340, 370, 350 |
+| 02800 | 182.1 | 172.9 | 10.95, 11.03, 10.93 | 10.51, 10.68, 10.49 | 320, 390, 300 | 270, 250, 280 |
+| 03328 | 323.5 | 302.3 | 18.10, 18.45, 18.14 | 17.13, 17.12, 17.18 | 600, 810, 720 | 550, 510, 530 |
+
+Bytes differ by at most 24 between runs. Both commits precede the fix of the harness in `2ef051c` (benchmark-workload.md), so tablets after the first also
+download the archive's unacknowledged repairs. With that error, `8ceb9b5` exceeds 0.5 of Yrs on 01800 (0.502) and 02800 (0.53).
+
+| | baseline | `8ceb9b5` | |
+|---|---|---|---|
+| Relay data on loopback, 1,000 entries/s | 362, 378, 376 | 267, 289, 272 | worse |
+| Relay data on Wi-Fi, MB/s | 2.45, 2.45, 2.45 | 2.37, 2.37, 2.36 | worse |
+| Archive's peak memory after eight catch-ups, MB | 637, 661, 635 | 792, 899, 869 | worse |
+| Largest peak memory of a tablet, MB | 62, 61, 62 | 64, 64, 66 | worse |
+| Commit p99 in a catch-up, worst of four tablets, ms | 7.5, 9.8, 9.9 | 11.3, 17.8, 26.2 | worse |
+| Commit p99 when idle, worst of four tablets, ms | 1.4, 3.3, 3.4 | 1.4, 1.5, 2.0 | ranges overlap |
+| Ready, worst of four tablets, ms | 48, 68, 47 | 68, 59, 47 | ranges overlap |
+| Reconnect after a restart, B | 1,259 | 1,265 | |
+
+The regressions were not profiled. The relay download has 936,948 entries instead of 908,096, which agrees with a coalesced tablet fetching its own history afterwards.
