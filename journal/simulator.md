@@ -58,3 +58,32 @@ Open:
 - Dialing again after a fixed second made a device with a full disk download the same response 900 times a meeting.
   With a backoff, the campaign went from about 7 to 70 seeds a second, though also from 9 to 20 threads.
 - The checker counted on relays that a full disk had emptied, which the design allows. The history now records that.
+
+## Independent review of the full-disk exemption and four seeds
+
+**The exemption (34f512b) is less strict than promise 1.** This is from reading the code; no defect was injected. The
+capacity condition excuses the dropped entries, until they are received again. The checker sets one flag per device, so:
+
+- The device is no relay for the whole run: before the drop, after recovery, and for custody entries, which it must keep.
+  A `release_space` that wrongly dropped custody entries would set the flag that excuses their non-delivery.
+- Two flagged devices owe each other nothing, even when the author meets a holder directly.
+- A flagged device forwards no `archive_times`, so fewer devices may get the final convergence check.
+
+It is also incomplete: a flagged device is still credited with what it dropped. Still to do: record the time and the dots
+of each drop, require that they are foreign and not visible, and remove only those from the device's knowledge at that time.
+
+**In all four seeds no surviving disk held the entry, and the report is a checker false positive.** They still fail.
+The evidence is message traces with entry counts (not dots), and a breakpoint on `record_dropped_relay_data`. Each seed
+passes without the author's fault (18362: the courier's), and without disk faults (18362: with tablet 2's default budget).
+
+| Seed | The second copy | The author |
+|---|---|---|
+| 33660 | Tablet 1 had left b1, took the entry as relay data at 288,601 s, dropped it for a local write on a full disk at 348,523 s, and rejoined at 862,064 s. | Restored at 387,131 s |
+| 9428 | Tablet 0 took it at 86,545 s, dropped it at 94,757 s, and joined b1 at 95,777 s. Its later meeting with the author stored nothing. | Wiped at 107,780 s |
+| 20900 | Tablet 2 took it at 15,155 s, requested b1 at 94,608 s, and dropped it at 120,496 s while joining. | Destroyed at 20,203 s |
+| 18362 | The courier held it until its wipe at 1,382 s. The wiped author (budget 0, joining b3 and b4) met it and took nothing. The checker assumes that a device relays the chain of its previous identity. | Wiped at 1,167 s |
+
+**Two of the losses look avoidable** (20900, 18362). `count_foreign_bytes` exempts only active boards, so an unarchived entry on a
+*joining* board is relay data, which a full disk drops and a budget of 0 refuses. Keeping such entries is untested.
+Also, `release_space` drops all unarchived relay data at once, even after a receipt, so `forwarded` does not mean that a
+second copy still exists. The design's eviction paragraph names only archived data.
