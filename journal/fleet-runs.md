@@ -68,3 +68,25 @@ same test with `fsync` replaced by a no-op gave 16,147 violations after one powe
   at once: one pair of tablets saw its connection closed twice while the cluster was being enlarged.
 - Copying the scenario is cheap enough: a shard reads 71 MB of zstd and sets up four tablets in 17 s and 1.3 GB, on one
   core.
+
+## What ran at full size
+
+The full schedule did not finish. On 1,000 machines the closing visits to headquarters kept both archives CPU-bound: with
+400 Wi-Fi sessions each, and 6 GB of memory, fewer than 60 had ended after 140 s. The runs that were checked have 4,000
+tablets, 909,000 transactions, 72 hours and a 48-hour outage, but only a quarter of the crews use the satellite, the
+relay budget is 8 MiB, and there are no closing visits. So they show safety, and delivery along the chains that exist,
+but not convergence: 80 of 137 million (transaction, holder) pairs had no sufficient chain.
+
+| | 102 machines, e4d09dc | 1,000 machines, f52ecf9 |
+|---|---|---|
+| Shards that completed | 102 | 998 |
+| Violations, undelivered | 0, 0 | 0, 0 |
+| Peak hold-back | 6,149 | 10,162 |
+| Metadata per transaction | 13.9 B | 17.3 B |
+
+**Open defect.** A Wi-Fi session between crew mates sometimes ends with "the connection was closed": 3 of 373,000
+sessions on 102 machines, and at least 9 on 1,000. The logs of the one pair that was inspected had no warning. The crew of
+`tablet-00140` was hit in both runs, which points at the data and not at the network, but the cause is unknown. Start
+with `RIDGESYNC_LOG=debug`, which logs why the acceptor ends a session. On 1,000 machines one pair failed five times in
+a row at hour 70.5, and that ended its shard. The shards that waited for it were released by sending their signals by
+hand; one more ended early, and all 1,000 histories were checked.
