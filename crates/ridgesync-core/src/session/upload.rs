@@ -22,6 +22,10 @@ const RELAY_FRAME_LENGTH: usize = 4 << 10;
 /// Steps are encoded this far ahead. A 48-hour catch-up fits, so its session holds no entries or models.
 const ENCODE_AHEAD_LENGTH: usize = 1 << 20;
 
+/// On a slow link, relay data that compresses badly ends after this many bytes, so that the peer's more
+/// urgent requests wait about 10 seconds at most.
+const MAX_SLOW_RELAY_LENGTH: u64 = 192 << 10;
+
 /// The most bytes of entries that one request makes this device read.
 const MAX_BYTE_LIMIT: u32 = 32 << 20;
 
@@ -41,6 +45,8 @@ pub(super) struct Upload {
     is_urgent: bool,
     /// Whether the request or its response is for the peer's active boards.
     pub is_serving_own: bool,
+    /// The offset at which the current response began.
+    response_start: u64,
     /// The offset of the end of the last urgent data.
     urgent_end: u64,
     last_relay_write_ms: u64,
@@ -179,6 +185,7 @@ impl Session {
             }
         };
         (self.upload.request, self.upload.source) = (None, Some(source));
+        self.upload.response_start = self.flow.sent_bytes;
         Ok(())
     }
 
@@ -216,6 +223,8 @@ impl Session {
 
     /// Refills `frames`, or ends the response.
     fn encode_frames(&mut self, context: &Context<'_>) {
+        let response_length = self.flow.sent_bytes - self.upload.response_start;
+        let is_overlong = self.is_slow && !self.upload.is_urgent && response_length > MAX_SLOW_RELAY_LENGTH;
         self.upload.source = match self.upload.source.take().expect("the caller checked the source") {
             Source::Steps(sender) => Some(self.encode_steps(sender)),
             Source::LastStep(step, cut) => {
@@ -229,6 +238,9 @@ impl Session {
                 }
                 None => Source::End { has_more: sender.has_more() },
             }),
+            Source::Entries { entries, next_index, .. } if next_index < entries.len() && is_overlong => {
+                Some(Source::End { has_more: true })
+            }
             Source::Entries { entries, next_index, has_more } if next_index < entries.len() => {
                 let next_index = next_index + self.send_whole_entries(&entries[next_index..]);
                 Some(Source::Entries { entries, next_index, has_more })

@@ -323,7 +323,7 @@ impl Node {
         &self,
         read: impl Fn(&Snapshot) -> Result<T, StoreError> + Clone + Send + 'static,
     ) -> Result<T> {
-        let mut remaining_attempt_count = 3;
+        let (mut remaining_attempt_count, mut last_error) = (3, None);
         loop {
             if self.0.network.shutdown.is_cancelled() {
                 return Err(Error::ShutDown);
@@ -339,11 +339,15 @@ impl Node {
                 .map_err(|_| Error::Panicked)?
             {
                 Err(error) if remaining_attempt_count > 1 => {
-                    self.writer().report_read_error(&error, generation)
+                    self.writer().report_read_error(&error, generation);
+                    // Each damaged block is found, and dropped, by one attempt.
+                    let is_new_damage =
+                        matches!(error, StoreError::DamagedEntries(_)) && last_error.as_ref() != Some(&error);
+                    remaining_attempt_count -= i32::from(!is_new_damage);
+                    last_error = Some(error);
                 }
                 result => return Ok(result?),
             }
-            remaining_attempt_count -= 1;
             self.writer().ingest(Vec::new(), None).await?;
         }
     }
