@@ -426,7 +426,8 @@ impl Session {
         if state.volatile.update_count != update_count {
             announce(Urgency::High);
         } else if state.volatile.step_count != step_count {
-            announce(find_urgency());
+            // A step on other boards leaves the visible cut as it was, and can be what the peer waits for.
+            announce(if state.visible.is_subset(&peer.visible) { Urgency::Low } else { Urgency::High });
         }
         let has_new_archived = self
             .gossip
