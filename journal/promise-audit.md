@@ -87,3 +87,15 @@ cause is unconfirmed. The audit now reports that status, and later runs had a se
 The 41 are 16 campaigns and 25 cases, and the counts cover the campaigns that passed. The last run had 868
 joins, 778 leaves, 155 restarts, 113 pauses, 141 clock jumps, 289 compactions, 56 backups or restores, 62
 emptied disks, 33 damaged files, and 31 disks filled or freed. The full `--long` mode has not been run yet.
+
+## Repeat after the last fixes
+
+The full `--long` mode failed 2 of 57 checks on 8404004, and 2 of 57 after the first fixes.
+
+| failure | cause | state |
+|---|---|---|
+| `damage` seed 3: a status request failed | A read gave up at its third damaged block. | Fixed: it continues while the damage is new. |
+| `shared-slow-link`: a follower's edit took over 60 s | The leader announced a step on the follower's boards only after 30 s, since its own visible cut had not changed. | Fixed. My first guess, the leader's 1 MiB relay responses, did not fix it; they now end at 192 KiB all the same. |
+| `damage` seed 1, in one of two long runs: four transactions held back for good | An acknowledged entry was on no disk. Its author and one archive had each been damaged several times. I suspect that the author emptied its mirror because the entry was archived, and that both logs then lost it before the second archive had it. | **Open, not confirmed.** If so, it is the loss of every copy, and trimming the mirror later would avoid it. |
+
+The last commit passes all 41 checks of `--long --seed-count 2 --duration-s 20`. Thread timing differs between runs, so that does not clear the open failure.
