@@ -1,6 +1,5 @@
 //! The task of one session: decides when to step the protocol, and when the session is over.
 
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::engine::{Engine, Step};
-use super::transport::{Input, Output, build_transport};
+use super::transport::{CONNECTION_CLOSED, Input, Output, build_transport};
 use super::{SessionHandle, SessionHost};
 use crate::changes::Snapshot;
 use crate::net::{Connection, close_stream};
@@ -40,7 +39,10 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     };
     let (input, output, pump) = build_transport(&mut reader, &mut writer, silence_timeout);
     let end_reason = tokio::select! {
-        Err(end_reason) = Driver::new(&host, &handle, input, output).run() => end_reason,
+        result = Driver::new(&host, &handle, input, output).run() => result.unwrap_or_else(|error| {
+            tracing::warn!(peer, %address, error, "session failed");
+            error
+        }),
         () = handle.cancellation.cancelled() => "this device ended the session".to_owned(),
         never = pump => match never {},
     };
@@ -50,7 +52,7 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     tokio::spawn(close_stream(reader, writer));
 }
 
-/// An `Err` holds the reason why the session ends.
+/// An `Err` holds the failure that ends the session.
 struct Driver<'a> {
     host: &'a Arc<SessionHost>,
     handle: &'a SessionHandle,
@@ -91,7 +93,8 @@ impl<'a> Driver<'a> {
         }
     }
 
-    async fn run(mut self) -> Result<Infallible, String> {
+    /// Returns the reason of an orderly end.
+    async fn run(mut self) -> Result<String, String> {
         let SyncOptions { relay, live } = self.handle.options;
         let mut engine = Engine::new(
             self.host.clone(),
@@ -113,17 +116,17 @@ impl<'a> Driver<'a> {
                 let _ = timeout(COMPLETION_TIMEOUT, self.output.wait_for_backlog_below(1)).await;
                 self.handle.mark_completed();
                 if !live {
-                    return Err("the meeting is complete".into());
+                    return Ok("the meeting is complete".into());
                 }
             }
             if has_delivered {
                 continue;
             }
             if let Some(end_reason) = self.input.end_reason.take() {
-                return Err(end_reason);
+                return if end_reason == CONNECTION_CLOSED { Ok(end_reason) } else { Err(end_reason) };
             }
             if self.is_relay_suspended && live && !self.snapshots.borrow().is_disk_full {
-                return Err("the disk has space again, so a new session can download relay data".into());
+                return Ok("the disk has space again, so a new session can download relay data".into());
             }
             let next_update_time = self.next_update_time;
             let wait_for_update = async {
@@ -208,9 +211,6 @@ impl<'a> Driver<'a> {
     fn report_error(&self, error: &SessionError) -> String {
         if let SessionError::Store(error) = error {
             self.host.writer.report_read_error(error, self.generation);
-        }
-        if *error != SessionError::Timeout {
-            tracing::warn!(peer = self.handle.peer.name, %error, "session failed");
         }
         error.to_string()
     }

@@ -13,6 +13,9 @@ use tokio::time::timeout;
 
 use crate::net::{Stream, describe_error};
 
+/// The end reason after end-of-file, which is how a peer ends a session.
+pub(super) const CONNECTION_CLOSED: &str = "the connection was closed";
+
 /// The plaintext of one TLS record.
 const READ_LENGTH: usize = 16 << 10;
 
@@ -127,7 +130,7 @@ async fn read_once(
     match timeout(silence_timeout, reader.read_buf(buffer)).await {
         Ok(Ok(1..)) => Ok(buffer.clone()),
         Ok(Err(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(describe_error(&error)),
-        Ok(_) => Err("the connection was closed".into()),
+        Ok(_) => Err(CONNECTION_CLOSED.into()),
         Err(_) => Err(format!("nothing arrived for {silence_timeout:?}")),
     }
 }
