@@ -5,6 +5,7 @@ mod damage;
 mod identity;
 mod lifecycle;
 mod links;
+mod released_formats;
 #[cfg(target_os = "linux")]
 mod resources;
 mod support;

@@ -17,7 +17,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::{JoinHandle, JoinSet};
 
-pub struct Fleet(TempDir);
+pub struct Fleet(pub TempDir);
 
 impl Fleet {
     pub fn new() -> Self {

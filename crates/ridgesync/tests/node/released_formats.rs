@@ -1,0 +1,212 @@
+//! Data directories that released binaries wrote. `fixtures/README.md` describes them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::UNIX_EPOCH;
+
+use ridgesync::core::{BoardId, BoardInfo, Dot};
+use ridgesync::http::ApiServer;
+use ridgesync::http::client::Client;
+use ridgesync::http::types::{BoardContent, Conflict, ReadRequest};
+use ridgesync::{Node, NodeConfig};
+use serde::Deserialize;
+
+use crate::support::*;
+
+const FIXTURES: [&[u8]; 1] = [include_bytes!("fixtures/store-format-2.tar.zst")];
+const YEAR_S: i64 = 365 * 86_400;
+
+type Items = BTreeMap<BoardId, BoardContent>;
+
+/// The answers of the released binary.
+#[derive(Deserialize)]
+struct Expected {
+    recorded_at_s: i64,
+    devices: BTreeMap<String, ExpectedDevice>,
+    /// The transaction of each of the dispatcher's request ids.
+    request_ids: BTreeMap<String, Dot>,
+    meetings: Vec<ExpectedMeeting>,
+    converged: Items,
+}
+
+#[derive(Deserialize)]
+struct ExpectedDevice {
+    boards: Vec<BoardInfo>,
+    items: Items,
+    conflicts: Vec<Conflict>,
+    status: BTreeMap<String, serde_json::Value>,
+}
+
+#[derive(Deserialize)]
+struct ExpectedMeeting {
+    dialer: String,
+    listener: String,
+    /// What the dialer shows afterwards.
+    items: Items,
+}
+
+struct ReleasedFleet {
+    fleet: Fleet,
+    expected: Expected,
+    nodes: BTreeMap<String, Node>,
+    /// The wall time between the recording and this run.
+    elapsed_s: i64,
+}
+
+impl ReleasedFleet {
+    /// Unpacks each fixture as it was after SIGKILL and after SIGTERM.
+    fn unpack_all() -> impl Iterator<Item = Self> {
+        let variants = FIXTURES.into_iter().flat_map(|bytes| [(bytes, "killed"), (bytes, "stopped")]);
+        variants.map(|(bytes, variant)| {
+            println!("opening the {variant} directories");
+            let fleet = Fleet(tempfile::tempdir().unwrap());
+            tar::Archive::new(zstd::Decoder::new(bytes).unwrap()).unpack(&fleet.0).unwrap();
+            for entry in fs::read_dir(fleet.get_path(variant)).unwrap().map(Result::unwrap) {
+                fs::rename(entry.path(), fleet.0.path().join(entry.file_name())).unwrap();
+            }
+            let expected = serde_json::from_slice(&fs::read(fleet.get_path("expected.json")).unwrap());
+            Self { fleet, expected: expected.unwrap(), nodes: BTreeMap::new(), elapsed_s: 0 }
+        })
+    }
+
+    async fn start_node(&self, name: &str) -> Node {
+        let now_s = UNIX_EPOCH.elapsed().unwrap().as_secs() as i64;
+        let clock_offset_s = self.expected.recorded_at_s + self.elapsed_s - now_s;
+        Node::start(NodeConfig { clock_offset_s, ..self.fleet.configure(name) }).await.unwrap()
+    }
+
+    async fn start_all(&mut self) {
+        for name in self.expected.devices.keys() {
+            let node = self.start_node(name).await;
+            self.nodes.insert(name.clone(), node);
+        }
+    }
+
+    /// A store that cannot be decoded is rebuilt, and peers then hide the loss, so damage is a failure.
+    async fn stop_all_undamaged(&mut self) {
+        for (name, node) in std::mem::take(&mut self.nodes) {
+            assert_eq!(node.get_status().await.unwrap().totals.damage_count, 0, "damage_count of {name}");
+            node.shutdown().await.unwrap();
+        }
+    }
+
+    async fn sync_all(&self) {
+        for _ in 0..3 {
+            for node in self.nodes.values().filter(|node| !node.info().is_archive) {
+                sync_nodes(node, &self.nodes["archive"]).await;
+            }
+        }
+    }
+
+    async fn assert_converged(&self, expected: &Items) {
+        assert_eq!(&read_items(&self.nodes["archive"]).await, expected);
+        for (name, node) in &self.nodes {
+            assert_eq!(node.get_status().await.unwrap().replica.joining_board_count, 0, "{name}");
+            for (board, content) in read_items(node).await {
+                assert_eq!(content, expected[&board], "board {board} on {name}");
+            }
+        }
+    }
+}
+
+async fn call_api<T>(node: &Node, call: impl FnOnce(&Client) -> T) -> T {
+    let server = ApiServer::start(node.clone(), ([127, 0, 0, 1], 0).into()).await.unwrap();
+    let result =
+        tokio::task::block_in_place(|| call(&Client::from_data_directory(node.data_directory()).unwrap()));
+    server.stop().await;
+    result
+}
+
+async fn read_items(node: &Node) -> Items {
+    call_api(node, |client| client.read(&ReadRequest::default()).unwrap().boards).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_device_shows_what_the_released_binary_showed() {
+    for mut released in ReleasedFleet::unpack_all() {
+        for _ in 0..2 {
+            released.start_all().await;
+            for (name, expected) in &released.expected.devices {
+                let node = &released.nodes[name];
+                assert_eq!(node.view().list_boards(), expected.boards, "{name}");
+                assert_eq!(read_items(node).await, expected.items, "{name}");
+                let conflicts = call_api(node, |client| client.list_conflicts(None).unwrap()).await;
+                assert_eq!(conflicts, expected.conflicts, "{name}");
+                let status = serde_json::to_value(node.get_status().await.unwrap()).unwrap();
+                for (key, value) in &expected.status {
+                    assert_eq!(&status[key], value, "{key} of {name}");
+                }
+            }
+            let dispatcher = &released.nodes["dispatcher"];
+            let board = *dispatcher.view().boards().keys().next().unwrap();
+            for (request_id, expected) in &released.expected.request_ids {
+                let id = dispatcher.commit(build_increment(board, 0), Some(request_id.clone())).await;
+                assert_eq!(id.unwrap(), *expected);
+            }
+            released.stop_all_undamaged().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stored_history_is_served_and_the_fleet_converges() {
+    for mut released in ReleasedFleet::unpack_all() {
+        released.start_all().await;
+        for ExpectedMeeting { dialer, listener, items } in &released.expected.meetings {
+            sync_nodes(&released.nodes[dialer], &released.nodes[listener]).await;
+            assert_eq!(
+                &read_items(&released.nodes[dialer]).await,
+                items,
+                "{dialer} after meeting {listener}"
+            );
+        }
+        let newcomer = released.start_node("newcomer").await;
+        let boards = released.expected.converged.keys().copied().collect();
+        newcomer.change_replica_set(boards, vec![]).await.unwrap();
+        released.nodes.insert("newcomer".into(), newcomer);
+        released.sync_all().await;
+        released.assert_converged(&released.expected.converged).await;
+
+        // A new archive computes the boards from the whole log.
+        let new_archive = released.start_node("archive-2").await;
+        sync_nodes(&new_archive, &released.nodes["archive"]).await;
+        assert_eq!(read_items(&new_archive).await, released.expected.converged);
+        assert_eq!(new_archive.view().notices().count(), 2);
+        released.stop_all_undamaged().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn commits_a_year_later_survive_a_restart_and_spread() {
+    for mut released in ReleasedFleet::unpack_all() {
+        released.elapsed_s = YEAR_S;
+        released.start_all().await;
+        let mut expected = released.expected.converged.clone();
+        for (name, node) in &released.nodes {
+            node.maintain().await.unwrap();
+            for board in node.view().boards().keys() {
+                let item = format!("{name}-{board}");
+                let create = serde_json::json!([{"op": "create", "board": board, "item": item}]);
+                node.commit(serde_json::from_value(create).unwrap(), None).await.unwrap();
+                expected.get_mut(board).unwrap().items.insert(item, Default::default());
+            }
+        }
+        released.stop_all_undamaged().await;
+        released.start_all().await;
+        released.sync_all().await;
+        released.assert_converged(&expected).await;
+        released.stop_all_undamaged().await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_released_mirror_restores_the_unarchived_transactions() {
+    for mut released in ReleasedFleet::unpack_all() {
+        for name in ["dispatcher", "crew"] {
+            fs::remove_dir_all(released.fleet.get_path(name).join("store")).unwrap();
+        }
+        released.start_all().await;
+        released.sync_all().await;
+        released.assert_converged(&released.expected.converged).await;
+    }
+}
