@@ -83,7 +83,7 @@ impl View {
             relay_bytes: state.count_relay_bytes(),
             custody_bytes: state.counters.custody_bytes,
             unforwarded_count: state.collect_unforwarded().count_dots(),
-            unarchived_count: state.select_own_dots(&state.visible).difference(&state.archived).count_dots(),
+            unarchived_count: self.find_unarchived_own_dots().count_dots(),
             repair_count: state.counters.repair_count,
             peers,
         })

@@ -90,6 +90,11 @@ impl View {
         &self.0.archived
     }
 
+    /// The entries of this device in its log, visible or not, that no archive is known to store.
+    pub fn find_unarchived_own_dots(&self) -> DotSet {
+        self.0.select_own_dots(&self.0.whole).difference(&self.0.archived)
+    }
+
     /// Whether both are the same flushed state.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

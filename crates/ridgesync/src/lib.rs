@@ -12,6 +12,7 @@ mod error;
 mod files;
 pub mod http;
 mod identity;
+mod mirroring;
 mod net;
 mod node;
 mod recovery;

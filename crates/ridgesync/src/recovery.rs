@@ -3,19 +3,17 @@
 //! A store with damage outside log entries is renamed to `salvage`, a new one is filled from it and from
 //! the mirror, and it is then renamed to `quarantine`. A crash in between repeats the rebuild.
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use ridgesync_core::store::{Store, StoreError, Table};
-use ridgesync_core::{BoardId, BoardStatus, Delivery, Entry, EntryRef, Replica, ReplicaConfig, Time, View};
+use ridgesync_core::{Delivery, Entry, Replica, ReplicaConfig, Time};
 
 use crate::clock::Clock;
 use crate::files::{create_private_directory, sync_parent_directory};
-use crate::store::{
-    DamagedStore, DirectoryLock, MirrorRecord, STORE_DIRECTORY_NAME, decode_mirror, read_mirror,
-};
+use crate::mirroring::MirrorContents;
+use crate::store::{DamagedStore, DirectoryLock, STORE_DIRECTORY_NAME, read_mirror};
 use crate::{DiskStore, Error, Result, read_device_info};
 
 const SALVAGE_DIRECTORY_NAME: &str = "salvage";
@@ -106,19 +104,7 @@ pub(crate) fn restore_own_entries(replica: &mut Replica<DiskStore>, now: Time) -
         return Ok(());
     }
     let mirror = read_mirror(&replica.store().directory_lock().path);
-    replica.ingest(Delivery::Recovered(MirrorContents::decode(&mirror).entries), now)
-}
-
-/// Encodes the replica set of `view` for the mirror.
-pub(crate) fn encode_replica_set(view: &View, config: &ReplicaConfig) -> Vec<u8> {
-    let mut records = Vec::new();
-    for board in view.list_boards().iter().filter(|board| board.state != BoardStatus::Absent) {
-        let name = board.name.as_deref().filter(|_| board.id.0 >> 40 == u64::from(config.device.0));
-        if name.is_some() || !config.is_archive {
-            MirrorRecord::Joined { board: board.id, name }.encode(&mut records);
-        }
-    }
-    records
+    replica.ingest(Delivery::Recovered(MirrorContents::decode(&mirror).copy_entries()), now)
 }
 
 fn open_intact(
@@ -148,7 +134,7 @@ fn open_with_mirror(
 ) -> Result<Replica<DiskStore>> {
     let bytes = read_mirror(&store.directory_lock().path);
     let mirror = MirrorContents::decode(&bytes);
-    for (key, value) in mirror.requests {
+    for (key, value) in &mirror.requests {
         store.put_value(Table::Requests, key, Some(value))?;
     }
     let mut replica = Replica::open(reseed(config), store)?;
@@ -166,7 +152,7 @@ fn open_with_mirror(
     if is_store_empty && !config.is_archive {
         replica.restore_boards(&boards)?;
     }
-    replica.ingest(Delivery::Recovered(mirror.entries), now)?;
+    replica.ingest(Delivery::Recovered(mirror.copy_entries()), now)?;
     while replica.advance(now)? {}
     replica.flush()?;
     Ok(replica)
@@ -193,36 +179,6 @@ fn salvage_entries(
 /// Each replica that is opened must get a writer id of its own.
 fn reseed(config: &ReplicaConfig) -> ReplicaConfig {
     ReplicaConfig { seed: config.seed ^ rand::random::<u64>(), ..*config }
-}
-
-/// The records of the mirror, by kind.
-#[derive(Default)]
-struct MirrorContents<'a> {
-    entries: Vec<Entry>,
-    requests: Vec<(&'a [u8], &'a [u8])>,
-    /// Whether each board is in the replica set.
-    memberships: BTreeMap<BoardId, bool>,
-    created_boards: BTreeMap<BoardId, &'a str>,
-}
-
-impl<'a> MirrorContents<'a> {
-    fn decode(bytes: &'a [u8]) -> Self {
-        let mut contents = Self::default();
-        for record in decode_mirror(bytes) {
-            match record {
-                MirrorRecord::Entry { dot, stamp, body } => {
-                    contents.entries.push(EntryRef { dot, stamp, body }.to_entry())
-                }
-                MirrorRecord::Request { key, value } => contents.requests.push((key, value)),
-                MirrorRecord::Joined { board, name } => {
-                    contents.memberships.insert(board, true);
-                    contents.created_boards.extend(name.map(|name| (board, name)));
-                }
-                MirrorRecord::Left { board } => drop(contents.memberships.insert(board, false)),
-            }
-        }
-        contents
-    }
 }
 
 fn remove_directory(path: &Path) -> io::Result<()> {

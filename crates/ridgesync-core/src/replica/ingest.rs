@@ -76,7 +76,7 @@ impl<S: Store> Replica<S> {
         }
     }
 
-    /// Keeps the new whole entries that touch an active board or fit in the relay budget.
+    /// Keeps the new whole entries that touch the replica set or fit in the relay budget.
     fn admit_entries(&mut self, mut entries: Vec<Entry>) -> Result<Vec<Entry>, StoreError> {
         entries.retain(|entry| entry.as_ref().is_whole() && !self.state.whole.contains(entry.dot));
         let foreign_bytes = entries.iter().map(|entry| self.state.count_foreign_bytes(entry.as_ref())).sum();

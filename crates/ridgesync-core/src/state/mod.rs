@@ -91,7 +91,7 @@ pub(crate) struct State {
 pub(crate) struct Counters {
     pub clock: Clock,
     pub cursor: Cursor,
-    /// The stored entries of other devices that touch no active board.
+    /// The stored entries of other devices that touch no board of the replica set.
     pub foreign_bytes: u64,
     /// The share of `foreign_bytes` that is visible and not archived, and so cannot be evicted.
     pub custody_bytes: u64,
@@ -156,7 +156,9 @@ impl State {
         let is_foreign = !self.is_archive
             && entry.dot.writer.device() != self.device
             && !self.adopted.contains(entry.dot)
-            && !self.volatile.active_filter.is_touched_by(entry);
+            && !entry.slices().any(|(board, _)| {
+                self.volatile.active_filter.contains(board) || self.joining.contains(board)
+            });
         if is_foreign { entry.body.len() as u64 + ENTRY_OVERHEAD_BYTES } else { 0 }
     }
 

@@ -162,3 +162,16 @@ fn a_stale_tablet_finishes_its_snapshots_in_short_windows_while_the_source_write
     assert!(window_count > Some(3), "{window_count:?}");
     assert_eq!(fleet.hash_board(2, 'X'), fleet.hash_board(1, 'X'));
 }
+
+#[test]
+fn a_full_disk_keeps_the_entries_on_joining_boards() {
+    let (author, holder, joiner) = (0, 1, 2);
+    let mut fleet = Fleet::new(&["a", "a", "b"]);
+    fleet.add(author, "a");
+    fleet.run_meeting(joiner, author, true);
+    fleet.change_replica_set(joiner, "a", "");
+    fleet.replicas[joiner].release_space().unwrap();
+    fleet.flush(joiner);
+    fleet.run_meeting(joiner, holder, true);
+    assert_eq!((fleet.get_count(joiner, 'a'), fleet.get_count(holder, 'a')), (Some(1), Some(1)));
+}

@@ -1,7 +1,7 @@
 //! A second copy of what no peer may have: this device's unarchived entries, and its replica set.
 //!
-//! The mirror is read only after the database is found damaged. It is appended to after the database
-//! commit and is not synced with it, so it adds no latency, and a torn record is skipped.
+//! It is appended to after the database commit and is not synced with it, so it adds no latency. A torn
+//! record is skipped, and the next start appends what is missing.
 
 use std::fs::{self, File};
 use std::io::{self, Seek, SeekFrom, Write};
@@ -60,10 +60,13 @@ pub(crate) fn read_mirror(data_directory: &Path) -> Vec<u8> {
 }
 
 /// The mirror, open for appending.
-pub(super) struct Mirror {
+pub(crate) struct Mirror {
     path: PathBuf,
     file: File,
-    pub length: u64,
+    /// The file's length, less that of its last replacement in this run.
+    pub appended_length: u64,
+    /// Whether it was compared with the database in this run, and no append has failed since.
+    pub is_complete: bool,
 }
 
 impl Mirror {
@@ -72,22 +75,25 @@ impl Mirror {
     }
 
     /// Appends encoded records. A failure loses only the redundancy, so it is logged and not returned.
-    pub(super) fn append(&mut self, records: &[u8]) {
+    pub(crate) fn append(&mut self, records: &[u8]) {
         match self.file.write_all(records) {
-            Ok(()) => self.length += records.len() as u64,
-            Err(error) => tracing::debug!(%error, "cannot append to the mirror"),
+            Ok(()) => self.appended_length += records.len() as u64,
+            Err(error) => {
+                tracing::debug!(%error, "cannot append to the mirror");
+                self.is_complete = false;
+            }
         }
     }
 
     /// Replaces the content with encoded records.
     pub(super) fn replace(&mut self, records: &[u8]) -> io::Result<()> {
         let result = replace_file(&self.path, records);
-        *self = Self::open_path(self.path.clone())?;
-        result
+        *self = Self { is_complete: self.is_complete, ..Self::open_path(self.path.clone())? };
+        result.inspect(|()| self.appended_length = 0)
     }
 
     fn open_path(path: PathBuf) -> io::Result<Self> {
         let mut file = open_private_file(&path)?;
-        Ok(Self { length: file.seek(SeekFrom::End(0))?, file, path })
+        Ok(Self { appended_length: file.seek(SeekFrom::End(0))?, is_complete: false, file, path })
     }
 }

@@ -15,7 +15,7 @@ mod salvage;
 #[cfg(test)]
 mod tests;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::path::Path;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
@@ -223,18 +223,13 @@ impl DiskStore {
         self.writer.borrow_mut().grow_reserve();
     }
 
-    /// Appends encoded [`MirrorRecord`]s.
-    pub(crate) fn append_to_mirror(&self, records: &[u8]) {
-        self.writer.borrow_mut().mirror.append(records);
+    pub(crate) fn borrow_mirror(&self) -> RefMut<'_, Mirror> {
+        RefMut::map(self.writer.borrow_mut(), |writer| &mut writer.mirror)
     }
 
     /// Replaces the mirror with encoded [`MirrorRecord`]s.
     pub(crate) fn replace_mirror(&self, records: &[u8]) -> Result<(), StoreError> {
         Ok(self.writer.borrow_mut().mirror.replace(records).map_err(DiskError::from)?)
-    }
-
-    pub(crate) fn get_mirror_length(&self) -> u64 {
-        self.writer.borrow().mirror.length
     }
 
     /// The stored names of the peers met.

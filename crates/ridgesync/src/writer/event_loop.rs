@@ -16,7 +16,8 @@ use super::WriterCounts;
 use super::request::{IngestJob, LocalWrite, Reply, Request, WriteContext};
 use crate::changes::{Publisher, Snapshot};
 use crate::clock::Clock;
-use crate::recovery::{encode_replica_set, open_or_recover, rebuild_replica, restore_own_entries};
+use crate::mirroring::{complete_mirror, trim_mirror};
+use crate::recovery::{open_or_recover, rebuild_replica, restore_own_entries};
 use crate::store::DirectoryLock;
 use crate::{DiskStore, Error, Result};
 
@@ -31,8 +32,6 @@ const MAX_GROUP_LENGTH: usize = 256;
 const MAX_ATTEMPT_COUNT: usize = 4;
 /// Maintenance moves recent entries to their blocks if the next start would replay more than this.
 const IDLE_REPLAY_LENGTH: u64 = 256 << 10;
-/// Maintenance empties a mirror that has grown by this much, once its entries are archived.
-const MIRROR_TRIM_LENGTH: u64 = 64 << 10;
 
 pub(super) struct EventLoop {
     /// `None` only while the store is rebuilt, or after that has failed.
@@ -58,7 +57,6 @@ pub(super) struct EventLoop {
     needs_merge: bool,
     is_stopping: bool,
     next_maintenance: Instant,
-    trimmed_mirror_length: u64,
 }
 
 impl EventLoop {
@@ -85,7 +83,6 @@ impl EventLoop {
             needs_merge: false,
             is_stopping: false,
             next_maintenance: Instant::now() + FIRST_MAINTENANCE_DELAY,
-            trimmed_mirror_length: 0,
         })
     }
 
@@ -96,9 +93,10 @@ impl EventLoop {
 
     /// Runs until it is told to stop, or a damaged store cannot be rebuilt.
     pub(super) fn run(mut self, requests: Receiver<Request>) -> Result<()> {
-        // The mirror lacks changes that were made offline, or just before a power loss.
-        let records = encode_replica_set(&self.replica().view(), &self.config);
-        self.store().append_to_mirror(&records);
+        let view = self.replica().view();
+        if let Err(error) = complete_mirror(self.store(), &view, &self.config) {
+            self.handle_failure(&error)?;
+        }
         while !self.is_stopping || !self.local_writes.is_empty() {
             if !self.is_stopping {
                 self.receive_requests(&requests);
@@ -195,7 +193,7 @@ impl EventLoop {
         self.flush()?;
         // Only a change of the replica set has mirror records of its own, and can make a snapshot usable.
         self.needs_advance |= !mirror_records.is_empty();
-        self.store().append_to_mirror(&mirror_records);
+        self.store().borrow_mirror().append(&mirror_records);
         Ok(())
     }
 
@@ -246,7 +244,9 @@ impl EventLoop {
         self.store().reader().release_memory();
         if !self.store().is_full() {
             self.save_peer_names()?;
-            self.trim_mirror()?;
+            let view = self.replica().view();
+            complete_mirror(self.store(), &view, &self.config)?;
+            trim_mirror(self.store(), &view, &self.config)?;
             self.needs_merge = self.store().get_replay_length() > IDLE_REPLAY_LENGTH;
         }
         self.needs_advance = true;
@@ -257,17 +257,6 @@ impl EventLoop {
     fn save_peer_names(&mut self) -> Result<(), StoreError> {
         let names = std::mem::take(&mut self.unsaved_peer_names);
         if names.is_empty() { Ok(()) } else { self.store().save_peer_names(&names) }
-    }
-
-    fn trim_mirror(&mut self) -> Result<(), StoreError> {
-        let (view, device) = (self.replica().view(), self.config.device);
-        let own_dots = view.visible_cut().filter_ranges(|range| range.writer.device() == device);
-        let has_grown = self.store().get_mirror_length() > self.trimmed_mirror_length + MIRROR_TRIM_LENGTH;
-        if has_grown && own_dots.is_subset(view.archived_cut()) {
-            self.store().replace_mirror(&encode_replica_set(&view, &self.config))?;
-            self.trimmed_mirror_length = self.store().get_mirror_length();
-        }
-        Ok(())
     }
 
     fn ingest(&mut self, delivery: Delivery) -> Result<(), StoreError> {

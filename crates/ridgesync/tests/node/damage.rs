@@ -92,6 +92,70 @@ async fn a_board_that_no_peer_has_survives_the_loss_of_the_database() {
     assert_eq!(node.view().get_board_info(board).name.as_deref(), Some("board"));
 }
 
+async fn restart_without_database(fleet: &Fleet, node: Node, name: &str) -> Node {
+    node.shutdown().await.unwrap();
+    fs::remove_dir_all(fleet.get_path(name).join("store")).unwrap();
+    fleet.start(name).await
+}
+
+#[tokio::test]
+async fn a_commit_that_a_kill_kept_out_of_the_mirror_survives_later_damage() {
+    let fleet = Fleet::new();
+    let node = fleet.start("a").await;
+    let board = create_board(&node).await;
+    let earlier_mirror = fs::read(fleet.get_path("a/mirror")).unwrap();
+    let commit = async |node: &Node| node.commit(build_increment(board, 10), Some("once".into())).await;
+    let first_id = commit(&node).await.unwrap();
+    node.shutdown().await.unwrap();
+    fs::write(fleet.get_path("a/mirror"), earlier_mirror).unwrap();
+
+    let node = fleet.start("a").await;
+    commit_increments(&node, board, 4, 10).await;
+    let node = restart_without_database(&fleet, node, "a").await;
+    assert_eq!(read_count(&node, board), Some(5));
+    assert_eq!(commit(&node).await.unwrap(), first_id);
+}
+
+#[tokio::test]
+async fn own_entries_that_are_not_visible_again_yet_survive_a_second_damage() {
+    let fleet = Fleet::new();
+    let (reader, mut writer, board) = fleet.start_pair("reader", "writer").await;
+    // Enough to make a trim of the mirror due.
+    commit_increments(&writer, board, 300, 60_000).await;
+    for _ in 0..2 {
+        writer = restart_without_database(&fleet, writer, "writer").await;
+        writer.maintain().await.unwrap();
+    }
+    sync_nodes(&writer, &reader).await;
+    assert_eq!(read_count(&reader, board), Some(300));
+}
+
+#[tokio::test]
+async fn recent_entries_survive_damage_of_both_their_author_and_the_archive() {
+    let fleet = Fleet::new();
+    let (writer, archive, board) = fleet.start_pair("writer", "archive").await;
+    commit_increments(&writer, board, 20, 20_000).await;
+    sync_nodes(&writer, &archive).await;
+    writer.maintain().await.unwrap();
+    let writer = restart_without_database(&fleet, writer, "writer").await;
+    let archive = restart_without_database(&fleet, archive, "archive").await;
+    sync_nodes(&writer, &archive).await;
+    assert_eq!(read_count(&archive, board), Some(20));
+}
+
+#[tokio::test]
+async fn a_long_mirror_is_trimmed_once_its_entries_are_archived() {
+    let fleet = Fleet::new();
+    let (writer, archive, board) = fleet.start_pair("writer", "archive").await;
+    commit_increments(&writer, board, 300, 60_000).await;
+    sync_nodes(&writer, &archive).await;
+    writer.maintain().await.unwrap();
+    assert_eq!(fs::metadata(fleet.get_path("writer/mirror")).unwrap().len() >> 20, 4);
+    let writer = restart_without_database(&fleet, writer, "writer").await;
+    sync_nodes(&writer, &archive).await;
+    assert_eq!(read_count(&writer, board), Some(300));
+}
+
 /// Damages one file of a killed or stopped device. Every acknowledged write must still reach every holder.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn no_single_damage_loses_an_acknowledged_write() {
