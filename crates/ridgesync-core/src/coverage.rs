@@ -6,13 +6,10 @@
 use serde::{Deserialize, Serialize};
 
 use crate::board_set::Scope;
-use crate::{BoardSet, DotSet};
+use crate::{BoardSet, Dot, DotSet};
 
-/// Above this count, records are merged into weaker ones. At most the width of `RecordMask`.
+/// Above this count, records are merged into weaker ones.
 const MAX_RECORD_COUNT: usize = 32;
-
-/// One bit per record.
-type RecordMask = u64;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Coverage {
@@ -52,27 +49,41 @@ impl Coverage {
 
     /// The dots of which the log may hold a trimmed entry.
     pub fn collect_dots(&self) -> DotSet {
-        self.unite_records(RecordMask::MAX, &DotSet::new())
+        self.records.iter().rev().fold(DotSet::new(), |union, (_, dots)| union.union(dots))
+    }
+
+    /// The members of `candidates` that are in `collect_dots`, in time that follows their number.
+    pub fn select_dots(&self, candidates: &DotSet) -> DotSet {
+        let uncovered = self.records.iter().fold(candidates.clone(), |rest, (_, dots)| rest.difference(dots));
+        candidates.difference(&uncovered)
     }
 
     /// The dots that are covered on every one of `boards`, which must not be empty.
     pub fn find_covered(&self, boards: &BoardSet, whole: &DotSet) -> DotSet {
-        let masks: Vec<RecordMask> = self.classify(boards).into_iter().map(|(mask, _)| mask).collect();
-        // A class whose records include another class's cannot shrink the intersection.
-        let is_minimal =
-            |mask: &&RecordMask| !masks.iter().any(|other| other != *mask && other & **mask == *other);
-        let classes = masks.iter().filter(is_minimal).map(|&mask| self.unite_records(mask, whole));
+        let classes = self.partition(boards, whole).into_iter().map(|(_, covered)| covered);
         classes.reduce(|left, right| left.intersection(&right)).unwrap_or_else(|| whole.clone())
     }
 
+    /// Whether the records cover `dot` on every one of `boards`.
+    pub fn covers_dot(&self, boards: &BoardSet, dot: Dot) -> bool {
+        let scopes = self.records.iter().filter(|(_, dots)| dots.contains(dot));
+        scopes.fold(boards.clone(), |rest, (scope, _)| rest.difference(&scope.select(&rest))).is_empty()
+    }
+
     /// Splits `boards` into classes of equal coverage, each with its covered dots.
+    ///
+    /// Overlapping scopes can give each board its own combination of records, so classes of equal coverage
+    /// are merged after each record. The latest records, which often include the others, go first.
     pub fn partition(&self, boards: &BoardSet, whole: &DotSet) -> Vec<(BoardSet, DotSet)> {
-        let mut classes: Vec<(BoardSet, DotSet)> = Vec::new();
-        for (mask, members) in self.classify(boards) {
-            let covered = self.unite_records(mask, whole);
-            match classes.iter_mut().find(|(_, existing)| *existing == covered) {
-                Some((existing_members, _)) => *existing_members = existing_members.union(&members),
-                None => classes.push((members, covered)),
+        let mut classes = Vec::new();
+        insert_class(&mut classes, boards.clone(), whole.clone());
+        for (scope, dots) in self.records.iter().rev().filter(|(_, dots)| !dots.is_subset(whole)) {
+            for (members, covered) in std::mem::take(&mut classes) {
+                let included = scope.select(&members);
+                insert_class(&mut classes, members.difference(&included), covered.clone());
+                if !included.is_empty() {
+                    insert_class(&mut classes, included, covered.union(dots));
+                }
             }
         }
         classes
@@ -93,28 +104,6 @@ impl Coverage {
         remaining.is_empty().then_some(gap_boards)
     }
 
-    /// Groups `boards` by the records whose scope includes them.
-    fn classify(&self, boards: &BoardSet) -> Vec<(RecordMask, BoardSet)> {
-        let mut classes = vec![(0, boards.clone())];
-        for (index, (scope, _)) in self.records.iter().enumerate() {
-            let split_class = |(mask, members): (RecordMask, BoardSet)| {
-                let included = scope.select(&members);
-                [(mask, members.difference(&included)), (mask | 1 << index, included)]
-            };
-            classes = classes
-                .into_iter()
-                .flat_map(split_class)
-                .filter(|(_, members)| !members.is_empty())
-                .collect();
-        }
-        classes
-    }
-
-    fn unite_records(&self, mask: RecordMask, whole: &DotSet) -> DotSet {
-        let records = self.records.iter().enumerate().rev().filter(|(index, _)| mask >> index & 1 == 1);
-        records.fold(whole.clone(), |covered, (_, (_, dots))| covered.union(dots))
-    }
-
     /// Merges the oldest record into the one with which it shares the most boards.
     fn merge_oldest_record(&mut self) {
         let (scope, dots) = self.records.remove(0);
@@ -122,5 +111,15 @@ impl Coverage {
         if let Some(target) = older_half.max_by_key(|(other, _)| other.intersection(&scope).count_boards()) {
             *target = (target.0.intersection(&scope), target.1.union(&dots));
         }
+    }
+}
+
+fn insert_class(classes: &mut Vec<(BoardSet, DotSet)>, members: BoardSet, covered: DotSet) {
+    if members.is_empty() {
+        return;
+    }
+    match classes.iter_mut().find(|(_, existing)| *existing == covered) {
+        Some((existing_members, _)) => *existing_members = existing_members.union(&members),
+        None => classes.push((members, covered)),
     }
 }

@@ -1,10 +1,12 @@
 //! Decides how far the visible cut can grow, and which snapshots can be shown.
 
+use std::cell::LazyCell;
+
 use super::Replica;
 use crate::causality::Walker;
-use crate::state::{Event, JoinRequest};
+use crate::state::{Event, JoinRequest, KnownCut, State};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, DotSet, Time};
+use crate::{BoardId, BoardSet, Dot, DotSet, Time};
 
 /// The most entries that one call walks, so that a local commit does not wait long.
 const WALK_LIMIT: u64 = 8_192;
@@ -21,6 +23,36 @@ pub(super) struct Frontier {
     walker: Walker,
     /// The step count at which every known cut was within `reachable`.
     settled_step_count: Option<u64>,
+    /// Dots that are not covered on the active boards: one of each known cut that could not be joined.
+    blocking_dots: Vec<Dot>,
+}
+
+impl Frontier {
+    /// The first known cut that adds to the cut `from`, and only entries that the active boards can show.
+    fn find_joinable_cut<'a>(&mut self, state: &'a State, from: &DotSet) -> Option<&'a DotSet> {
+        let step_count = state.volatile.step_count;
+        let new_count = self.settled_step_count.map_or(usize::MAX, |settled| (step_count - settled) as usize);
+        self.blocking_dots.retain(|&dot| {
+            !(from.contains(dot)
+                || state.whole.contains(dot)
+                || state.coverage.covers_dot(&state.active, dot))
+        });
+        let joinable = LazyCell::new(|| state.find_joinable_dots(from, &state.find_covered(&state.active)));
+        let mut is_settled = true;
+        for KnownCut { cut, .. } in &state.known_cuts[state.known_cuts.len().saturating_sub(new_count)..] {
+            if state.is_archive || self.blocking_dots.iter().any(|&dot| cut.contains(dot)) {
+                is_settled = false;
+            } else if !cut.is_subset(from) {
+                let Some(dot) = cut.difference(&joinable).last_dots().next() else { return Some(cut) };
+                self.blocking_dots.push(dot);
+                is_settled = false;
+            }
+        }
+        if is_settled {
+            self.settled_step_count = Some(step_count);
+        }
+        None
+    }
 }
 
 impl<S: Store> Replica<S> {
@@ -41,22 +73,7 @@ impl<S: Store> Replica<S> {
     fn extend_visible_cut(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
         let previous = self.frontier.reachable.union(&state.visible);
-        let step_count = state.volatile.step_count;
-        let new_count =
-            self.frontier.settled_step_count.map_or(usize::MAX, |settled| (step_count - settled) as usize);
-        let mut candidates = state.known_cuts[state.known_cuts.len().saturating_sub(new_count)..]
-            .iter()
-            .map(|known| &known.cut)
-            .filter(|cut| !cut.is_subset(&previous))
-            .peekable();
-        if candidates.peek().is_none() {
-            self.frontier.settled_step_count = Some(step_count);
-        }
-        let covered =
-            candidates.peek().filter(|_| !state.is_archive).map(|_| state.find_covered(&state.active));
-        let reachable = match covered
-            .and_then(|covered| candidates.find(|cut| state.can_join_cut(&previous, cut, &covered)))
-        {
+        let reachable = match self.frontier.find_joinable_cut(state, &previous) {
             Some(cut) => previous.union(cut),
             None => self.frontier.walker.walk(&self.store, &previous, &state.whole, WALK_LIMIT)?,
         };

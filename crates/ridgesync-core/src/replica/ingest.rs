@@ -115,15 +115,12 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         let mut replaced_bytes = 0;
-        self.store.scan_entries(
-            new_dots.intersection(&state.coverage.collect_dots()).ranges(),
-            &mut |stored| {
-                if let Ok(index) = entries.binary_search_by_key(&stored.dot, |entry| entry.dot) {
-                    replaced_bytes += state.count_foreign_bytes(stored);
-                    merge_slices(&mut entries[index], stored);
-                }
-            },
-        )?;
+        self.store.scan_entries(state.coverage.select_dots(&new_dots).ranges(), &mut |stored| {
+            if let Ok(index) = entries.binary_search_by_key(&stored.dot, |entry| entry.dot) {
+                replaced_bytes += state.count_foreign_bytes(stored);
+                merge_slices(&mut entries[index], stored);
+            }
+        })?;
         let added_bytes: u64 = entries.iter().map(|entry| state.count_foreign_bytes(entry.as_ref())).sum();
         self.store.put_entries(&entries)?;
         let counters = &mut self.state.counters;

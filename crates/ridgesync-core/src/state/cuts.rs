@@ -59,7 +59,7 @@ impl State {
     }
 
     /// Every cut that this device knows, roughly ascending.
-    pub fn list_cuts(&self) -> impl Iterator<Item = &DotSet> {
+    pub fn list_cuts(&self) -> impl DoubleEndedIterator<Item = &DotSet> {
         let milestones = self.milestones.iter().map(|(_, cut)| cut);
         milestones.chain(self.known_cuts.iter().map(|known| &known.cut)).chain([&self.visible])
     }
@@ -72,25 +72,17 @@ impl State {
         self.coverage.find_covered(boards, &self.whole)
     }
 
-    /// Whether the cut `from` can be joined with `cut`: each added dot is `covered`, and, for custody,
-    /// is archived or held whole.
-    pub fn can_join_cut(&self, from: &DotSet, cut: &DotSet, covered: &DotSet) -> bool {
-        let added = cut.difference(from);
-        !added.is_empty()
-            && added.is_subset(covered)
-            && added.difference(&self.archived).is_subset(&self.whole)
+    /// A cut can be joined with the cut `from` if it is within these dots: each added one must be `covered`,
+    /// and, for custody, archived or held whole.
+    pub fn find_joinable_dots(&self, from: &DotSet, covered: &DotSet) -> DotSet {
+        from.union(&covered.intersection(&self.archived.union(&self.whole)))
     }
 
     /// `from` joined with each known cut that it can be joined with.
     pub fn join_known_cuts(&self, from: &DotSet, covered: &DotSet) -> DotSet {
-        let cuts: Vec<&DotSet> = self.list_cuts().collect();
-        cuts.into_iter().rev().fold(from.clone(), |joined, cut| {
-            if !cut.is_subset(&joined) && self.can_join_cut(&joined, cut, covered) {
-                joined.union(cut)
-            } else {
-                joined
-            }
-        })
+        let joinable = self.find_joinable_dots(from, covered);
+        let cuts = self.list_cuts().rev().filter(|cut| cut.is_subset(&joinable));
+        cuts.fold(from.clone(), |joined, cut| joined.union(cut))
     }
 
     /// The cut between `from` and `reachable` that has every archived entry, and of the unarchived ones
