@@ -49,7 +49,7 @@ fn check_origin(headers: &HeaderMap) -> ApiResult<()> {
     Err(ApiError::new("forbidden_origin", format!("header Origin {origin:?} differs from header Host")))
 }
 
-fn check_token(headers: &HeaderMap, token: &str) -> ApiResult<()> {
+pub(super) fn check_token(headers: &HeaderMap, token: &str) -> ApiResult<()> {
     let credentials =
         headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
     let problem = match credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) {

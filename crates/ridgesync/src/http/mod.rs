@@ -6,6 +6,7 @@ mod access;
 mod boards;
 mod changes;
 pub mod client;
+mod connections;
 mod console;
 mod error;
 mod extract;
@@ -20,6 +21,8 @@ mod server;
 mod transactions;
 pub mod types;
 
+use std::time::Duration;
+
 pub use router::build_openapi;
 pub use server::ApiServer;
 
@@ -31,3 +34,9 @@ pub const MAX_REQUEST_LENGTH: usize = 16 << 20;
 
 /// The most items in one page of `GET /v1/boards/{board}/items`.
 pub const MAX_PAGE_SIZE: usize = 10_000;
+
+/// A connection is closed once it has waited this long for the headers of its next request.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Beyond this many connections that have not shown the token, a new one closes the oldest.
+pub const MAX_UNAUTHENTICATED_CONNECTION_COUNT: usize = 256;

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::time::Duration;
 use std::{fs, io};
 
-use axum::serve::ListenerExt;
 use tokio::net::TcpListener;
-use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
+use tokio_util::task::TaskTracker;
 
 use super::ADDRESS_FILE_NAME;
+use super::connections::Connections;
 use super::router::{ApiState, build_router};
 use crate::{Node, read_api_token};
 
@@ -22,7 +22,7 @@ pub struct ApiServer {
     address: SocketAddr,
     address_path: PathBuf,
     stop_guard: DropGuard,
-    task: JoinHandle<io::Result<()>>,
+    tasks: TaskTracker,
 }
 
 impl ApiServer {
@@ -43,16 +43,13 @@ impl ApiServer {
             tracing::warn!("cannot write {}: {error}", address_path.display());
         }
 
-        let stop = CancellationToken::new();
+        let (stop, tasks) = (CancellationToken::new(), TaskTracker::new());
         let router = build_router(ApiState { node, stop: stop.clone() }, &token);
-        let listener = listener.tap_io(|stream| drop(stream.set_nodelay(true)));
-        let server = axum::serve(listener, router).with_graceful_shutdown(stop.clone().cancelled_owned());
-        Ok(Self {
-            address,
-            address_path,
-            stop_guard: stop.drop_guard(),
-            task: tokio::spawn(server.into_future()),
-        })
+        let connections =
+            Connections { router, token: token.into(), stop: stop.clone(), tasks: tasks.clone() };
+        tasks.spawn(connections.accept_connections(listener));
+        tasks.close();
+        Ok(Self { address, address_path, stop_guard: stop.drop_guard(), tasks })
     }
 
     /// The bound address.
@@ -65,7 +62,7 @@ impl ApiServer {
     pub async fn stop(self) {
         fs::remove_file(&self.address_path).ok();
         drop(self.stop_guard);
-        tokio::time::timeout(STOP_TIMEOUT, self.task).await.ok();
+        tokio::time::timeout(STOP_TIMEOUT, self.tasks.wait()).await.ok();
     }
 }
 

@@ -1,11 +1,13 @@
 //! Authenticated connections between devices, and finding devices on the local network.
 
+mod bounded_listener;
 mod connection;
 mod discovery;
 mod metered_stream;
 mod tls;
 mod topology;
 
+pub(crate) use bounded_listener::BoundedListener;
 pub(crate) use connection::{Connection, Endpoint, Stream, bind_listener, close_stream, validate_address};
 pub(crate) use discovery::{Discovery, DiscoveryEvent};
 pub(crate) use metered_stream::ByteCounts;

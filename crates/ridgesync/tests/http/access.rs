@@ -1,9 +1,13 @@
-//! The token, other origins and the address file.
+//! The token, other origins, idle connections and the address file.
 
+use std::io::Read;
+use std::net::TcpStream;
+
+use ridgesync::http::MAX_UNAUTHENTICATED_CONNECTION_COUNT;
 use ridgesync::http::client::{Client, ClientError};
 
 use crate::openapi::list_operations;
-use crate::support::Fleet;
+use crate::support::{Fleet, WAIT_TIMEOUT};
 
 #[test]
 fn every_endpoint_requires_the_token() {
@@ -78,4 +82,17 @@ fn stopping_ends_change_streams_and_removes_the_address_file() {
         Client::from_data_directory(device.node.data_directory()),
         Err(ClientError::DataDirectory { .. })
     ));
+}
+
+#[test]
+fn idle_connections_displace_only_each_other() {
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let mut changes = device.client.open_changes(&Default::default()).unwrap();
+    let connect = |_| TcpStream::connect(device.client.address()).unwrap();
+    let mut idle_sockets: Vec<_> = (0..=MAX_UNAUTHENTICATED_CONNECTION_COUNT).map(connect).collect();
+    idle_sockets[0].set_read_timeout(Some(WAIT_TIMEOUT)).unwrap();
+    assert_eq!(idle_sockets[0].read(&mut [0]).unwrap(), 0);
+    device.create_sample_board();
+    changes.next().unwrap().unwrap();
 }

@@ -1,0 +1,104 @@
+//! Accepts connections, and bounds those that are idle or have not shown the token.
+
+use std::sync::Arc;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use super::access::check_token;
+use super::{IDLE_TIMEOUT, MAX_UNAUTHENTICATED_CONNECTION_COUNT};
+use crate::net::BoundedListener;
+
+/// What the connections of one server share.
+#[derive(Clone)]
+pub(super) struct Connections {
+    pub router: Router,
+    pub token: Arc<str>,
+    pub stop: CancellationToken,
+    pub tasks: TaskTracker,
+}
+
+impl Connections {
+    /// Runs until `stop` is cancelled.
+    pub(super) async fn accept_connections(self, listener: TcpListener) {
+        let mut listener = BoundedListener::new(listener, MAX_UNAUTHENTICATED_CONNECTION_COUNT);
+        while let Some((socket, _)) = self.stop.run_until_cancelled(listener.accept(|| ())).await {
+            let _ = socket.set_nodelay(true);
+            listener.track_authentication(self.tasks.spawn(self.clone().serve_until_authenticated(socket)));
+        }
+    }
+
+    /// Hands the connection to a new task at its first request with the token.
+    async fn serve_until_authenticated(self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
+        let Self { router, token, stop, tasks } = self;
+        let (router, authentication) = (TowerToHyperService::new(router), CancellationToken::new());
+        let authenticated = authentication.clone().cancelled_owned();
+        let service = service_fn(move |request| {
+            if check_token(request.headers(), &token).is_ok() {
+                authentication.cancel();
+            }
+            router.call(request)
+        });
+        let mut serving = Box::pin(async move {
+            let mut builder = http1::Builder::new();
+            builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+            let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
+            if stop.run_until_cancelled(&mut connection).await.is_none() {
+                connection.as_mut().graceful_shutdown();
+                let _ = connection.await;
+            }
+        });
+        tokio::select! {
+            () = &mut serving => {}
+            () = authenticated => drop(tasks.spawn(serving)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::time::{Instant, sleep};
+
+    use super::*;
+
+    /// Returns what the server sends, and the virtual time until it closes the connection.
+    async fn send_and_idle(request: &str) -> (String, Duration) {
+        let connections = Connections {
+            router: Router::new().fallback(async || sleep(2 * IDLE_TIMEOUT).await),
+            token: "secret".into(),
+            stop: CancellationToken::new(),
+            tasks: TaskTracker::new(),
+        };
+        let ((mut client, server), start, mut response) =
+            (tokio::io::duplex(1024), Instant::now(), String::new());
+        tokio::spawn(connections.serve_until_authenticated(server));
+        client.write_all(request.as_bytes()).await.unwrap();
+        client.read_to_string(&mut response).await.unwrap();
+        (response, start.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_without_a_whole_request_is_closed() {
+        for request in ["", "GET / HTTP/1.1\r\nHost:"] {
+            assert_eq!(send_and_idle(request).await, (String::new(), IDLE_TIMEOUT));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_idle_timeout_starts_after_a_slow_response() {
+        let (response, duration) =
+            send_and_idle("GET / HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n").await;
+        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+        assert_eq!(duration, 3 * IDLE_TIMEOUT);
+    }
+}
