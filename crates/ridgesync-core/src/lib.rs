@@ -40,7 +40,10 @@ pub use notice::{Notice, SignedNotice};
 pub use replica::{
     MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Replica, ReplicaConfig, ReplicaError,
 };
-pub use session::{Context, Hub, PROTOCOL_VERSION, Progress, Session, SessionConfig, SessionError};
+pub use session::{
+    Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, Progress, Session, SessionConfig,
+    SessionError, WireCodec,
+};
 pub use status::{BlockedTransaction, PeerMeeting, ReplicaStatus};
 pub use varint::DecodeError;
 pub use view::{BoardInfo, BoardStatus, TransactionState, View};

@@ -13,7 +13,6 @@ use super::snapshots::SnapshotReceiver;
 use super::steps::StepReceiver;
 use super::wire::{Message, Purpose, Request, Response, decode_vector};
 use super::{Context, Session, SessionError};
-use crate::codec::decode_bulk;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader, Table};
 use crate::{BoardSet, Delivery, DotSet, View};
@@ -345,14 +344,15 @@ impl Session {
                 }
             }
             (Response::Entries(bytes), _, Receiver::Steps(receiver)) => {
-                let entries = receiver.decode_frame(&bytes);
+                let entries = receiver.decode_frame(&*self.codec, &bytes);
                 self.registration.lock().is_dictionary_suspect |=
                     entries.is_err() && receiver.uses_dictionary;
-                receiver.insert_entries(self.gossip.accept_entries(entries?, &mut self.progress)?);
+                receiver.insert_entries(self.gossip.accept_entries(entries?, &mut self.progress));
             }
             (Response::Bulk(bytes), _, Receiver::Steps(receiver)) => {
-                receiver
-                    .insert_entries(self.gossip.accept_entries(decode_bulk(&bytes)?, &mut self.progress)?);
+                receiver.insert_entries(
+                    self.gossip.accept_entries(self.codec.decode_bulk(&bytes)?, &mut self.progress),
+                );
             }
             (Response::Step(step), Request::CatchUp(request), Receiver::Steps(receiver)) => {
                 self.deliveries.push(Delivery::Streaming(true));
@@ -375,7 +375,7 @@ impl Session {
             (response @ (Response::Entries(_) | Response::Bulk(_)), Request::Entries { limit, .. }, _) => {
                 let is_urgent = limit.is_urgent;
                 let entries = match response {
-                    Response::Bulk(bytes) => decode_bulk(&bytes)?,
+                    Response::Bulk(bytes) => self.codec.decode_bulk(&bytes)?,
                     Response::Entries(bytes) => self.get_decoder().decode_frame(&bytes)?,
                     _ => return Err(unexpected),
                 };

@@ -7,7 +7,6 @@ use super::wire::{CodedInventory, Message, check_vector};
 use super::{Context, Progress, Session, SessionError};
 use crate::board_set::BoardFilter;
 use crate::codec::{decode_dot_set, encode_dot_set};
-use crate::items::validate_slice;
 use crate::state::{JoinRequest, MAX_REQUEST_COUNT, State, compute_hash};
 use crate::store::StoreError;
 use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry, View};
@@ -95,17 +94,12 @@ impl Gossip {
         self.sent_inventory = None;
     }
 
-    /// Validates and counts `entries` from the peer.
-    pub fn accept_entries(
-        &mut self,
-        entries: Vec<Entry>,
-        progress: &mut Progress,
-    ) -> Result<Vec<Entry>, DecodeError> {
-        entries.iter().try_for_each(|entry| entry.as_ref().validate(validate_slice))?;
+    /// Counts `entries` from the peer.
+    pub fn accept_entries(&mut self, entries: Vec<Entry>, progress: &mut Progress) -> Vec<Entry> {
         let whole = entries.iter().filter(|entry| entry.as_ref().is_whole());
         self.received = self.received.union(&whole.map(|entry| entry.dot).collect());
         progress.entries_received += entries.len() as u64;
-        Ok(entries)
+        entries
     }
 }
 
@@ -341,7 +335,7 @@ impl Session {
         if !is_streaming {
             self.gossip.pushed = self.gossip.pushed.union(&entries.iter().map(|entry| entry.dot).collect());
         }
-        let entries = self.gossip.accept_entries(entries, &mut self.progress)?;
+        let entries = self.gossip.accept_entries(entries, &mut self.progress);
         match (self.deliveries.last_mut(), is_needed) {
             (Some(Delivery::NeededEntries(batch)), true) | (Some(Delivery::Entries(batch)), false) => {
                 batch.extend(entries)

@@ -5,6 +5,7 @@
 
 mod chunks;
 mod download;
+mod entry_codec;
 mod flow;
 mod gossip;
 mod hub;
@@ -18,9 +19,11 @@ mod upload;
 mod wire;
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use self::chunks::Reassembly;
 use self::download::Download;
+pub use self::entry_codec::{EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
 use self::flow::Flow;
 use self::gossip::{Gossip, compute_notice_digest};
 pub use self::hub::Hub;
@@ -29,7 +32,7 @@ use self::sets::{Baseline, Direction, Register, Registers, load_baselines};
 use self::upload::Upload;
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Hello, Message, read_frame, write_frame};
-use crate::codec::{EntryDecoder, EntryEncoder, decode_dot_set};
+use crate::codec::decode_dot_set;
 use crate::store::{StoreError, StoreReader};
 use crate::{DecodeError, Delivery, DeviceId, DotSet, Time, View};
 
@@ -143,9 +146,10 @@ pub struct Session {
     is_ignoring_sets: bool,
     peer_partial_frame: Option<(u64, u32)>,
     reassembly: Reassembly,
+    codec: Arc<dyn EntryCodec>,
     /// For whole entries outside steps.
-    encoder: Option<EntryEncoder>,
-    decoder: Option<EntryDecoder>,
+    encoder: Option<Box<dyn FrameEncoder>>,
+    decoder: Option<Box<dyn FrameDecoder>>,
     flow: Flow,
     received_bytes: u64,
     reported_bytes: u64,
@@ -192,6 +196,7 @@ impl Session {
             is_ignoring_sets: false,
             peer_partial_frame: None,
             reassembly: Reassembly::load(context.store, state.is_archive.then_some(config.peer)),
+            codec: Arc::new(WireCodec),
             encoder: None,
             decoder: None,
             flow: Flow::new(config.round_trip_ms, is_slow),
@@ -213,6 +218,11 @@ impl Session {
             partial_frame: session.reassembly.describe_partial_frame(),
         }));
         session
+    }
+
+    /// Replaces the [`WireCodec`] of a new session. The peer needs a matching `codec`.
+    pub fn with_codec(self, codec: Arc<dyn EntryCodec>) -> Self {
+        Self { codec, ..self }
     }
 
     /// Processes the next bytes of the stream, in any chunking.
@@ -378,14 +388,15 @@ impl Session {
     }
 
     /// The encoder of whole entries, and the totals that its frames count towards.
-    fn get_encoder(&mut self) -> (&mut EntryEncoder, &mut Progress) {
-        let create_encoder = || EntryEncoder::new(&self.baseline.create_context(), None);
-        (self.encoder.get_or_insert_with(create_encoder), &mut self.progress)
+    fn get_encoder(&mut self) -> (&mut dyn FrameEncoder, &mut Progress) {
+        let create_encoder = || self.codec.create_encoder(&self.baseline.create_context(), None);
+        (self.encoder.get_or_insert_with(create_encoder).as_mut(), &mut self.progress)
     }
 
-    fn get_decoder(&mut self) -> &mut EntryDecoder {
-        self.decoder.get_or_insert_with(|| {
-            EntryDecoder::new(&self.peer_baseline.clone().unwrap_or_default().create_context(), None)
-        })
+    fn get_decoder(&mut self) -> &mut dyn FrameDecoder {
+        let create_decoder = || {
+            self.codec.create_decoder(&self.peer_baseline.clone().unwrap_or_default().create_context(), None)
+        };
+        self.decoder.get_or_insert_with(create_decoder).as_mut()
     }
 }

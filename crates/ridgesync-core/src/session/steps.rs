@@ -3,16 +3,16 @@
 //! Entries are stored as they arrive and count as coverage, so an interrupted step resumes where it
 //! stopped, from any peer. Only a step makes them visible.
 
-use super::Progress;
+use std::sync::Arc;
+
 use super::chunks::LARGE_ENTRY_LENGTH;
 use super::plan::Plan;
 use super::wire::{
     Begin, CatchUp, Purpose, Response, Step, check_vector, decode_heads, decode_vector, encode_heads,
 };
+use super::{EntryCodec, FrameDecoder, FrameEncoder, Progress};
 use crate::board_set::Scope;
-use crate::codec::{
-    EntryDecoder, EntryEncoder, SenderDictionary, StreamContext, decode_dot_set, encode_bulk, encode_dot_set,
-};
+use crate::codec::{SenderDictionary, StreamContext, decode_dot_set, encode_dot_set};
 use crate::items::BoardMap;
 use crate::state::{CoalescedStep, HeadSummary, KnownCut, State};
 use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
@@ -33,7 +33,8 @@ const STEP_LENGTH_PER_WRITER: usize = 32;
 
 pub(super) struct StepSender {
     plan: Plan,
-    encoder: Option<EntryEncoder>,
+    codec: Arc<dyn EntryCodec>,
+    encoder: Option<Box<dyn FrameEncoder>>,
     next_index: usize,
     /// The last step's cut, and the index of the first entry after it.
     previous: (DotSet, usize),
@@ -48,6 +49,7 @@ impl StepSender {
         mut plan: Plan,
         request: &CatchUp<DotSet>,
         bulk_length: Option<usize>,
+        codec: Arc<dyn EntryCodec>,
     ) -> (Self, Vec<Response>) {
         let dictionary = plan.dictionary.take();
         let begin = Begin {
@@ -60,10 +62,10 @@ impl StepSender {
         };
         let encoder = (!plan.entries.is_empty() && bulk_length.is_none()).then(|| {
             let context = create_context(&plan.base, &plan.scope);
-            let Some((boards, mut unsent)) = dictionary else { return EntryEncoder::new(&context, None) };
+            let Some((boards, mut unsent)) = dictionary else { return codec.create_encoder(&context, None) };
             let (large, sent): (Vec<Entry>, Vec<Entry>) = plan.entries.iter().cloned().partition(is_large);
             unsent.extend(large);
-            EntryEncoder::new(
+            codec.create_encoder(
                 &context,
                 Some(SenderDictionary { boards: &boards, sent: &sent, unsent: &unsent }),
             )
@@ -75,6 +77,7 @@ impl StepSender {
         let sender = Self {
             previous: (plan.base.clone(), 0),
             plan,
+            codec,
             encoder,
             next_index: 0,
             step_length: 0,
@@ -91,8 +94,10 @@ impl StepSender {
         let segment = plan.segments.iter().find(|segment| segment.end > start)?;
         let entries = &plan.entries[start..segment.end];
         let (entry_count, response) = match &mut self.encoder {
-            Some(encoder) => encode_entries(encoder, entries, self.frame_length, progress),
-            None => encode_bulk_frame(entries, self.frame_length, progress),
+            Some(encoder) => {
+                encode_entries(&*self.codec, encoder.as_mut(), entries, self.frame_length, progress)
+            }
+            None => encode_bulk_frame(&*self.codec, entries, self.frame_length, progress),
         };
         self.next_index += entry_count;
         self.frame_length = self.frame_length.max(MAX_FRAME_LENGTH.min(self.frame_length * 2));
@@ -147,14 +152,15 @@ impl StepSender {
 
 /// Encodes a prefix of `entries`, which is not empty, and returns its length.
 pub(super) fn encode_entries(
-    encoder: &mut EntryEncoder,
+    codec: &dyn EntryCodec,
+    encoder: &mut dyn FrameEncoder,
     entries: &[Entry],
     frame_length: usize,
     progress: &mut Progress,
 ) -> (usize, Response) {
     // No entry takes less than a byte, so looking further ahead would be wasted.
     match entries.iter().take(frame_length).take_while(|entry| !is_large(entry)).count() {
-        0 => (1, encode_bulk_response(&entries[..1], progress)),
+        0 => (1, encode_bulk_response(codec, &entries[..1], progress)),
         small_count => {
             let (entry_count, bytes) = encoder.encode_frame(&entries[..small_count], frame_length);
             progress.count_sent(entry_count, encoder.take_operation_length());
@@ -165,6 +171,7 @@ pub(super) fn encode_entries(
 
 /// Encodes a prefix of `entries`, which is not empty, for a fast link, and returns its length.
 pub(super) fn encode_bulk_frame(
+    codec: &dyn EntryCodec,
     entries: &[Entry],
     frame_length: usize,
     progress: &mut Progress,
@@ -175,12 +182,12 @@ pub(super) fn encode_bulk_frame(
         length - entry.body.len() < frame_length && !is_large(entry)
     };
     let entry_count = entries.iter().take_while(has_room).count().max(1);
-    (entry_count, encode_bulk_response(&entries[..entry_count], progress))
+    (entry_count, encode_bulk_response(codec, &entries[..entry_count], progress))
 }
 
 /// Operations count as their share of the uncompressed entries.
-fn encode_bulk_response(entries: &[Entry], progress: &mut Progress) -> Response {
-    let bytes = encode_bulk(entries);
+fn encode_bulk_response(codec: &dyn EntryCodec, entries: &[Entry], progress: &mut Progress) -> Response {
+    let bytes = codec.encode_bulk(entries);
     let slices = entries.iter().flat_map(|entry| entry.as_ref().slices());
     let slice_length: u64 = slices.map(|(_, slice)| slice.len() as u64).sum();
     let plain_length: u64 = entries.iter().map(|entry| entry.body.len() as u64 + BULK_HEADER_LENGTH).sum();
@@ -213,7 +220,7 @@ pub(super) struct StepReceiver {
     removal_count: u64,
     dependencies: DotSet,
     dictionary: Option<BoardMap>,
-    decoder: Option<EntryDecoder>,
+    decoder: Option<Box<dyn FrameDecoder>>,
     previous_cut: DotSet,
     /// The smallest vector that has every entry of the response so far.
     delivered: DotSet,
@@ -249,9 +256,9 @@ impl StepReceiver {
         })
     }
 
-    pub fn decode_frame(&mut self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+    pub fn decode_frame(&mut self, codec: &dyn EntryCodec, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         let create_decoder =
-            || EntryDecoder::new(&create_context(&self.base, &self.scope), self.dictionary.take());
+            || codec.create_decoder(&create_context(&self.base, &self.scope), self.dictionary.take());
         self.decoder.get_or_insert_with(create_decoder).decode_frame(bytes)
     }
 

@@ -215,8 +215,12 @@ impl Session {
         // The active boards always get the compact encoding, since a short round trip can hide a low rate.
         let bulk_length =
             self.flow.get_bulk_frame_length().filter(|_| request.purpose == Purpose::Neighborhood);
-        let (sender, responses) =
-            StepSender::new(plan, request, bulk_length.map(|length| length.min(LARGE_ENTRY_LENGTH)));
+        let (sender, responses) = StepSender::new(
+            plan,
+            request,
+            bulk_length.map(|length| length.min(LARGE_ENTRY_LENGTH)),
+            self.codec.clone(),
+        );
         self.queue_responses(responses);
         Ok(Some(self.encode_steps(Box::new(sender))))
     }
@@ -289,11 +293,12 @@ impl Session {
 
     /// Sends one frame with a prefix of `entries`, and returns the length of that prefix.
     fn send_whole_entries(&mut self, entries: &[Entry]) -> usize {
+        let codec = &*self.codec.clone();
         let (entry_count, response) = match self.flow.get_bulk_frame_length() {
-            Some(frame_length) => encode_bulk_frame(entries, frame_length, &mut self.progress),
+            Some(frame_length) => encode_bulk_frame(codec, entries, frame_length, &mut self.progress),
             None => {
                 let (encoder, progress) = self.get_encoder();
-                encode_entries(encoder, entries, RELAY_FRAME_LENGTH, progress)
+                encode_entries(codec, encoder, entries, RELAY_FRAME_LENGTH, progress)
             }
         };
         // Pushes share the encoder, so its frames must not wait in the queue.
