@@ -72,7 +72,6 @@ pub(super) struct Authorship<'a> {
     pub disk_events: Vec<(f64, DiskEvent)>,
     /// Unscripted intervals in which the device could not work.
     pub downtimes: Vec<(f64, f64)>,
-    pub has_dropped_relay_data: bool,
 }
 
 /// Reads and validates every record of `timeline`.
@@ -145,7 +144,6 @@ impl<'a> Scan<'a> {
         }
         match &record.kind {
             RecordKind::Identity(id) => self.identity = Some(*id),
-            RecordKind::RelayDataDropped => self.authorship.has_dropped_relay_data = true,
             RecordKind::Downtime { duration_s } => {
                 self.authorship.downtimes.push((record.at, record.at + duration_s))
             }

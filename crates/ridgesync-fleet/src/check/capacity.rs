@@ -10,9 +10,10 @@ use foldhash::HashMap;
 use super::Run;
 use super::authorship::OwnEntry;
 use super::contacts::{Contact, Occurrence, Schedule};
-use super::entries::Frontier;
-use super::lower_bound::join_frontier;
-use crate::scenario::{Action, Fields, Scalar};
+use super::device::DeviceResult;
+use super::entry_set::EntrySet;
+use super::holdings::{Holdings, HoldingsEvent};
+use crate::scenario::{Action, Device, Fields, Scalar};
 
 /// What an exchange costs before any entry: time, round trips, and bytes for each device and chain.
 const SETUP_S: f64 = 2.0;
@@ -29,9 +30,9 @@ const MAX_EXCHANGE_COUNT: f64 = 6.0;
 const MIN_EXCHANGE_PERIOD_S: f64 = 100.0;
 
 /// What has surely reached one device.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Knowledge {
-    pub entries: Frontier,
+    pub holdings: Holdings,
     /// For each archive, the time at which it had the state that has reached this device.
     pub archive_times: HashMap<usize, f64>,
     /// For each archive, the start of the last exchange with it.
@@ -40,19 +41,27 @@ pub(super) struct Knowledge {
     pub last_exchange_at: f64,
 }
 
-/// The knowledge of each device at the end.
-pub(super) fn compute_assured_knowledge(run: &Run, schedule: &Schedule) -> Vec<Knowledge> {
-    let mut flood = AssuredFlood::new(run, schedule);
-    let mut backups = vec![None; run.scenario.devices.len()];
+/// What has surely reached each device at the end.
+pub(super) struct FinalKnowledge {
+    pub by_device: Vec<Knowledge>,
+    /// By device: whether its relay budget holds the whole run.
+    pub is_relay: Vec<bool>,
+}
+
+pub(super) fn compute_assured_knowledge(
+    run: &Run,
+    schedule: &Schedule,
+    devices: &[DeviceResult],
+) -> FinalKnowledge {
+    let mut flood = AssuredFlood::new(run, schedule, devices);
+    let mut backups = vec![None; devices.len()];
     for &(at, occurrence) in &schedule.occurrences {
         flood.advance(at);
         match occurrence {
-            Occurrence::Commit { device, entry } => {
-                let end = &mut flood.knowledge[device].entries[run.entries.get(entry).chain as usize];
-                *end = (*end).max(entry + 1);
-            }
+            Occurrence::Commit { device, entry } => flood.knowledge[device].holdings.add_written(entry),
             Occurrence::Disk { device, event } => {
-                event.apply(&mut flood.knowledge[device], &mut backups[device], || Knowledge::new(run))
+                flood.apply_events(device, at);
+                event.apply(&mut flood.knowledge[device], &mut backups[device], Knowledge::default)
             }
             Occurrence::ContactStart(contact) if schedule.contacts[contact].is_assured => {
                 flood.start_exchange(at, contact)
@@ -60,60 +69,68 @@ pub(super) fn compute_assured_knowledge(run: &Run, schedule: &Schedule) -> Vec<K
             Occurrence::ContactStart(_) | Occurrence::ContactEnd(_) => {}
         }
     }
-    flood.knowledge
-}
-
-impl Knowledge {
-    fn new(run: &Run) -> Self {
-        let (archive_times, direct_archive_times) = Default::default();
-        Self {
-            entries: run.entries.create_empty_frontier(),
-            archive_times,
-            direct_archive_times,
-            last_exchange_at: 0.0,
-        }
-    }
+    (0..devices.len()).for_each(|device| flood.apply_events(device, f64::INFINITY));
+    FinalKnowledge { by_device: flood.knowledge, is_relay: flood.is_relay }
 }
 
 /// What the devices of a contact offered when an exchange started.
 struct Offer {
     start: f64,
-    /// By devices that relay everything, and by all.
-    relayed: Frontier,
-    all: Frontier,
+    entries: EntrySet,
     archive_times: HashMap<usize, f64>,
 }
+
+type TimedEvents<'a> = &'a [(f64, HoldingsEvent)];
 
 struct AssuredFlood<'a> {
     run: &'a Run<'a>,
     contacts: &'a [Contact],
-    has_dropped_relay_data: &'a [bool],
     /// Each contact's share of its link.
     rates: Vec<f64>,
     /// The size of all entries below each index.
     cumulative_bytes: Vec<usize>,
+    is_relay: Vec<bool>,
     knowledge: Vec<Knowledge>,
+    /// The events of each device that its `knowledge` does not reflect yet.
+    device_events: Vec<TimedEvents<'a>>,
+    /// All that any archive has shown, and the archives' events that it does not reflect yet.
+    archived: Holdings,
+    archive_events: Vec<TimedEvents<'a>>,
     offers: HashMap<usize, Offer>,
     /// The contacts whose exchange ends, or whose next one starts, by the bits of that time.
     timers: BinaryHeap<Reverse<(u64, usize)>>,
 }
 
 impl<'a> AssuredFlood<'a> {
-    fn new(run: &'a Run<'a>, schedule: &'a Schedule) -> Self {
-        let mut cumulative_bytes = vec![0];
+    fn new(run: &'a Run<'a>, schedule: &'a Schedule, results: &'a [DeviceResult]) -> Self {
+        let (mut cumulative_bytes, mut total_bytes) = (vec![0], 0);
         for own in &run.entries.details {
-            cumulative_bytes.push(cumulative_bytes[cumulative_bytes.len() - 1] + estimate_bytes(run, own));
+            total_bytes += estimate_bytes(run, own);
+            cumulative_bytes.push(total_bytes);
         }
+        let devices = &run.scenario.devices;
+        let is_relay = |device: &Device| {
+            device.archive || device.relay_budget_bytes.is_none_or(|budget| budget > 4 * total_bytes as u64)
+        };
+        let device_events: Vec<_> = results.iter().map(|result| &result.holdings_events[..]).collect();
+        let archives = (0..devices.len()).filter(|&device| devices[device].archive);
         Self {
             run,
             contacts: &schedule.contacts,
-            has_dropped_relay_data: &schedule.has_dropped_relay_data,
             rates: compute_rates(run, &schedule.contacts),
             cumulative_bytes,
-            knowledge: vec![Knowledge::new(run); run.scenario.devices.len()],
+            is_relay: devices.iter().map(is_relay).collect(),
+            knowledge: vec![Knowledge::default(); devices.len()],
+            archived: Holdings::default(),
+            archive_events: archives.map(|device| device_events[device]).collect(),
+            device_events,
             offers: HashMap::default(),
             timers: BinaryHeap::new(),
         }
+    }
+
+    fn apply_events(&mut self, device: usize, now: f64) {
+        self.knowledge[device].holdings.apply_events(take_events(&mut self.device_events[device], now));
     }
 
     fn advance(&mut self, now: f64) {
@@ -130,45 +147,42 @@ impl<'a> AssuredFlood<'a> {
 
     fn start_exchange(&mut self, at: f64, index: usize) {
         let (run, contact) = (self.run, &self.contacts[index]);
-        let (mut relayed, mut archive_times) = (run.entries.create_empty_frontier(), HashMap::default());
-        for &device in contact.devices.iter().filter(|&&device| self.is_relay(device)) {
-            join_frontier(&mut relayed, &self.knowledge[device].entries);
-            join_times(&mut archive_times, &self.knowledge[device].archive_times);
-            archive_times.extend(run.scenario.devices[device].archive.then_some((device, at)));
-        }
-        let mut all = relayed.clone();
-        for &device in contact.devices.iter().filter(|&&device| !self.is_relay(device)) {
-            for (chain, _) in
-                run.entries.chains.iter().enumerate().filter(|(_, chain)| chain.device == device)
-            {
-                all[chain] = all[chain].max(self.knowledge[device].entries[chain]);
+        self.archived.apply_events(self.archive_events.iter_mut().flat_map(|events| take_events(events, at)));
+        let archived = self.archived.collect_received();
+        let mut offer = Offer { start: at, entries: EntrySet::default(), archive_times: HashMap::default() };
+        for &device in &contact.devices {
+            self.apply_events(device, at);
+            let (knowledge, is_relay) = (&self.knowledge[device], self.is_relay[device]);
+            offer.entries = offer.entries.union(&knowledge.holdings.collect_retained(is_relay, &archived));
+            if is_relay {
+                join_times(&mut offer.archive_times, &knowledge.archive_times);
+                offer.archive_times.extend(run.scenario.devices[device].archive.then_some((device, at)));
             }
         }
         let count_bytes = |&device: &usize| {
-            let lacking =
-                all.iter().zip(&self.knowledge[device].entries).filter(|(end, known_end)| end > known_end);
-            let sizes = lacking.map(|(&end, &known_end)| {
-                self.cumulative_bytes[end as usize] - self.cumulative_bytes[known_end as usize]
+            let lacking = offer.entries.difference(&self.knowledge[device].holdings.collect_received());
+            let sizes = lacking.ranges().map(|range| {
+                self.cumulative_bytes[range.end as usize] - self.cumulative_bytes[range.start as usize]
             });
-            sizes.sum::<usize>() + SETUP_BYTES_PER_DEVICE + SETUP_BYTES_PER_CHAIN * all.len()
+            sizes.sum::<usize>() + SETUP_BYTES_PER_DEVICE + SETUP_BYTES_PER_CHAIN * run.entries.chains.len()
         };
         // In a group, every peer may send a device the same entries.
         let bytes = contact.devices.iter().map(count_bytes).sum::<usize>() * (contact.devices.len() - 1);
         let round_trips_s = SETUP_ROUND_TRIP_COUNT * run.scenario.links[contact.link].rtt_ms / 1000.0;
         let end = at + SETUP_S + round_trips_s + bytes as f64 / self.rates[index];
         if end < contact.end {
-            self.offers.insert(index, Offer { start: at, relayed, all, archive_times });
+            self.offers.insert(index, offer);
             self.timers.push(Reverse((end.to_bits(), index)));
         }
     }
 
     fn finish_exchange(&mut self, at: f64, index: usize, offer: &Offer) {
-        let contact = &self.contacts[index];
-        let archives = contact.devices.iter().filter(|&&device| self.run.scenario.devices[device].archive);
+        let (run, contact) = (self.run, &self.contacts[index]);
+        let archives = contact.devices.iter().filter(|&&device| run.scenario.devices[device].archive);
         for &device in &contact.devices {
-            let offered = if self.is_relay(device) { &offer.all } else { &offer.relayed };
+            self.apply_events(device, at);
             let knowledge = &mut self.knowledge[device];
-            join_frontier(&mut knowledge.entries, offered);
+            knowledge.holdings.accept_offer(run, self.is_relay[device], &offer.entries);
             join_times(&mut knowledge.archive_times, &offer.archive_times);
             knowledge.direct_archive_times.extend(archives.clone().map(|&archive| (archive, offer.start)));
             knowledge.last_exchange_at = knowledge.last_exchange_at.max(offer.start);
@@ -179,16 +193,16 @@ impl<'a> AssuredFlood<'a> {
             self.timers.push(Reverse((next_start.to_bits(), index)));
         }
     }
+}
 
-    /// Whether `device` keeps all that it receives. Any other passes on only what it wrote.
-    fn is_relay(&self, device: usize) -> bool {
-        if self.has_dropped_relay_data[device] {
-            return false;
-        }
-        let (device, total_bytes) =
-            (&self.run.scenario.devices[device], self.cumulative_bytes[self.cumulative_bytes.len() - 1]);
-        device.archive || device.relay_budget_bytes.is_none_or(|budget| budget > 4 * total_bytes as u64)
-    }
+/// Splits off the leading `events` up to the time `now`.
+fn take_events<'a>(
+    events: &mut TimedEvents<'a>,
+    now: f64,
+) -> impl Iterator<Item = &'a HoldingsEvent> + use<'a> {
+    let due;
+    (due, *events) = events.split_at(events.iter().take_while(|(at, _)| *at <= now).count());
+    due.iter().map(|(_, event)| event)
 }
 
 fn join_times(times: &mut HashMap<usize, f64>, other: &HashMap<usize, f64>) {

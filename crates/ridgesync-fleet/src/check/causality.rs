@@ -64,9 +64,8 @@ impl Causality {
         }
     }
 
-    /// Shrinks `frontier` to its largest subset that is closed under happens-before.
-    pub fn shrink_to_closed(&self, entries: &Entries, frontier: &mut Frontier) {
-        let mut closed = entries.create_empty_frontier();
+    /// Extends `closed`, which is closed under happens-before, as far as it stays so within `frontier`.
+    pub fn find_closed_frontier(&self, mut closed: Frontier, frontier: &Frontier) -> Frontier {
         let mut has_grown = true;
         while std::mem::take(&mut has_grown) {
             for chain in 0..closed.len() {
@@ -80,7 +79,7 @@ impl Causality {
                 }
             }
         }
-        *frontier = closed;
+        closed
     }
 
     fn get_predecessors(&self, range: Range<u32>) -> &[Prefix] {

@@ -31,8 +31,6 @@ pub(super) enum Occurrence {
 pub(super) struct Schedule {
     pub contacts: Vec<Contact>,
     pub occurrences: Vec<(f64, Occurrence)>,
-    /// By device: whether a full disk has made it drop relay data.
-    pub has_dropped_relay_data: Vec<bool>,
 }
 
 type Intervals = Vec<(f64, f64)>;
@@ -64,9 +62,7 @@ impl Schedule {
                 .map(|(index, contact)| (contact.start, Occurrence::ContactStart(index))),
         );
         occurrences.sort_by(|left, right| left.0.total_cmp(&right.0));
-        let has_dropped_relay_data =
-            authorships.iter().map(|authorship| authorship.has_dropped_relay_data).collect();
-        Self { contacts, occurrences, has_dropped_relay_data }
+        Self { contacts, occurrences }
     }
 }
 

@@ -6,10 +6,14 @@ use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashSet};
+use ridgesync_core::DeviceId;
 
 use super::Run;
 use super::authorship::{DiskEvent, SentOperation, resolve_commit};
+use super::drops::check_drop;
+use super::entries::Frontier;
 use super::findings::{Findings, Promise};
+use super::holdings::HoldingsEvent;
 use super::item_logs::{ItemLogs, OperationPast};
 use super::step::Step;
 use super::timeline::Timeline;
@@ -17,6 +21,10 @@ use super::visibility::Visibility;
 use crate::history::{BoardRead, Commit, CommitResult, Disk, ItemChanges, Record, RecordKind};
 use crate::report::Measurements;
 use crate::scenario::{Action, ItemSelector};
+
+/// Above this many devices, only archives have [`HoldingsEvent::Shown`], which takes memory for each pair of
+/// a transaction and a holder.
+const MAX_TRACED_DEVICE_COUNT: usize = 512;
 
 /// One board in one read.
 #[derive(Clone)]
@@ -50,6 +58,8 @@ pub(super) struct DeviceResult {
     pub detailed_observations: Vec<(Observation, Vec<u32>)>,
     /// The other devices' transactions that reached a board while it was active here. Delay is over these.
     pub delivered: FixedBitSet,
+    /// In the order of the records.
+    pub holdings_events: Vec<(f64, HoldingsEvent)>,
     /// The last time that the device restarted, wrote, or showed a new transaction or board.
     pub last_progress_at: f64,
     /// The last time that its visible state changed, by another device's repair too.
@@ -70,6 +80,7 @@ pub(super) fn check_device(
         run,
         logs,
         device,
+        identity: DeviceId(device as u32),
         measurements,
         state: Visibility::new(run, &run.initial_boards[device]),
         backup: None,
@@ -79,6 +90,7 @@ pub(super) fn check_device(
         observed: HashSet::default(),
         result: DeviceResult { delivered: run.entries.create_empty_set(), ..DeviceResult::default() },
     };
+    checker.trace_active_boards(0.0);
     let (mut held_back, mut observed_findings) = (Vec::new(), None);
     for (position, record) in timeline.records().enumerate() {
         match &record.kind {
@@ -86,6 +98,7 @@ pub(super) fn check_device(
             RecordKind::Traffic(traffic) => checker.measurements.add_traffic(traffic),
             RecordKind::CatchUp(catch_up) => checker.measurements.add_catch_up(run.scenario, catch_up),
             RecordKind::StopObserving => {
+                checker.trace_event(record.at, HoldingsEvent::ActiveBoardsChanged(Box::default()));
                 observed_findings.get_or_insert(std::mem::take(&mut checker.result.findings));
             }
             _ => checker.check_record(position, &record),
@@ -102,6 +115,7 @@ struct DeviceChecker<'a> {
     run: &'a Run<'a>,
     logs: &'a ItemLogs<'a>,
     device: usize,
+    identity: DeviceId,
     measurements: &'a mut Measurements,
     state: Visibility,
     backup: Option<Visibility>,
@@ -129,6 +143,13 @@ impl DeviceChecker<'_> {
                 self.join_times.insert(*board, record.at);
             }
             RecordKind::Leave { board } => self.state.requested_boards.remove(*board),
+            RecordKind::Identity(identity) => self.identity = *identity,
+            RecordKind::EntriesDropped { boards } => {
+                match check_drop(self.run, &self.state, self.identity, record, boards) {
+                    Ok(dropped) => self.trace_event(record.at, HoldingsEvent::Dropped(dropped)),
+                    Err(message) => self.report(Promise::Saved, record.at, || message),
+                }
+            }
             RecordKind::Backup => self.backup = Some(self.state.clone()),
             RecordKind::Restart { disk, .. } => self.check_restart(record, *disk),
             RecordKind::Read { boards, is_final } => self.check_read(position, record.at, boards, *is_final),
@@ -157,6 +178,9 @@ impl DeviceChecker<'_> {
         state.extend_closure(run, entry, |_| {});
         self.logs.collect_pasts(run.entries, entry, &state.closure, &mut self.result.pasts);
         self.result.last_progress_at = record.at;
+        if self.is_traced() {
+            self.trace_event(record.at, HoldingsEvent::Shown(entry..entry + 1));
+        }
     }
 
     fn check_restart(&mut self, record: &Record, disk: Disk) {
@@ -174,7 +198,9 @@ impl DeviceChecker<'_> {
     fn check_step(&mut self, record: &Record, is_delay_measured: bool) {
         let (run, at) = (self.run, record.at);
         let step = Step::new(run.entries, record, &mut self.state.active_boards);
+        let previous_closure = if self.is_traced() { self.state.closure.clone() } else { Frontier::new() };
         let new_entries = self.state.apply_step(run, self.device, record, &step, &mut self.result.findings);
+        self.trace_step(at, &step, &previous_closure);
         for &board in &step.removed_boards {
             if self.state.requested_boards.contains(board) {
                 self.report(Promise::Available, at, || {
@@ -347,6 +373,29 @@ impl DeviceChecker<'_> {
                 format!("the counters of {name} are not the sums of the shown additions")
             }),
         }
+    }
+
+    fn is_traced(&self) -> bool {
+        let devices = &self.run.scenario.devices;
+        devices[self.device].archive || devices.len() <= MAX_TRACED_DEVICE_COUNT
+    }
+
+    fn trace_step(&mut self, at: f64, step: &Step, previous_closure: &Frontier) {
+        let chains = self.run.entries.chains.iter().zip(&self.state.closure).zip(previous_closure);
+        for ((chain, &end), _) in chains.filter(|((_, end), previous_end)| end > previous_end) {
+            self.result.holdings_events.push((at, HoldingsEvent::Shown(chain.entries.start..end)));
+        }
+        if !(step.activated_boards.is_empty() && step.removed_boards.is_empty()) {
+            self.trace_active_boards(at);
+        }
+    }
+
+    fn trace_active_boards(&mut self, at: f64) {
+        self.trace_event(at, HoldingsEvent::ActiveBoardsChanged(Box::new(self.state.active_boards.clone())));
+    }
+
+    fn trace_event(&mut self, at: f64, event: HoldingsEvent) {
+        self.result.holdings_events.push((at, event));
     }
 
     fn report(&mut self, promise: Promise, at: f64, describe: impl FnOnce() -> String) {

@@ -4,8 +4,9 @@ use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 
 use super::Run;
-use super::capacity::Knowledge;
+use super::capacity::{FinalKnowledge, Knowledge};
 use super::device::{DeviceResult, FinalState};
+use super::entry_set::EntrySet;
 use super::findings::{Findings, Promise};
 use super::values::ValueChecker;
 use crate::report::Ending;
@@ -20,17 +21,30 @@ struct Survivor<'a> {
     result: &'a DeviceResult,
     state: &'a FinalState,
     knowledge: &'a Knowledge,
+    is_relay: bool,
+}
+
+impl Survivor<'_> {
+    fn collect_accepted(&self) -> EntrySet {
+        self.knowledge.holdings.collect_accepted(self.is_relay)
+    }
 }
 
 pub(super) fn check_ending(
     values: &ValueChecker,
     devices: &[DeviceResult],
-    knowledge: &[Knowledge],
+    knowledge: &FinalKnowledge,
 ) -> (Ending, Findings) {
     let run = values.run;
     let to_survivor = |device: usize| {
         let result = &devices[device];
-        Some(Survivor { device, result, state: result.final_state.as_ref()?, knowledge: &knowledge[device] })
+        Some(Survivor {
+            device,
+            result,
+            state: result.final_state.as_ref()?,
+            knowledge: &knowledge.by_device[device],
+            is_relay: knowledge.is_relay[device],
+        })
     };
     let survivors: Vec<Survivor> = (0..devices.len()).filter_map(to_survivor).collect();
     let mut surviving = run.entries.create_empty_set();
@@ -101,10 +115,12 @@ pub(super) fn check_ending(
 /// Whether all devices have exchanged all that they have, and none wrote a repair for the longest delay.
 fn is_quiescent(survivors: &[Survivor]) -> bool {
     let last_change_at = survivors.iter().map(|survivor| survivor.result.last_change_at).fold(0.0, f64::max);
+    let accepted =
+        survivors.iter().fold(EntrySet::default(), |all, survivor| all.union(&survivor.collect_accepted()));
     !survivors.is_empty()
         && survivors.iter().all(|survivor| {
             survivor.knowledge.last_exchange_at > last_change_at + MAX_REPAIR_DELAY_S
-                && survivor.knowledge.entries == survivors[0].knowledge.entries
+                && accepted.is_subset(&survivor.knowledge.holdings.collect_received())
         })
 }
 
@@ -152,13 +168,13 @@ fn report_open_joins(
 
 fn count_undelivered(run: &Run, survivors: &[Survivor], ending: &mut Ending) {
     let list_undelivered = |survivor: &Survivor| {
-        let mut assured = survivor.knowledge.entries.clone();
+        let assured = survivor.collect_accepted().to_frontier(run.entries);
         let mut undelivered = survivor.state.absent.clone();
         undelivered.retain(|&entry| run.entries.is_within(entry, &assured));
         if !undelivered.is_empty() {
             // A transaction is due only if its whole causal past had a chain of meetings too.
-            run.causality.shrink_to_closed(run.entries, &mut assured);
-            undelivered.retain(|&entry| run.entries.is_within(entry, &assured));
+            let closed = run.causality.find_closed_frontier(run.entries.create_empty_frontier(), &assured);
+            undelivered.retain(|&entry| run.entries.is_within(entry, &closed));
         }
         undelivered
     };

@@ -106,6 +106,6 @@ impl Flood<'_> {
 }
 
 /// Adds the entries of `other` to `frontier`.
-pub(super) fn join_frontier(frontier: &mut Frontier, other: &Frontier) {
+fn join_frontier(frontier: &mut Frontier, other: &Frontier) {
     frontier.iter_mut().zip(other).for_each(|(end, other_end)| *end = (*end).max(*other_end));
 }

@@ -10,9 +10,12 @@ mod capacity;
 mod causality;
 mod contacts;
 mod device;
+mod drops;
 mod ending;
 mod entries;
+mod entry_set;
 mod findings;
+mod holdings;
 mod item_logs;
 mod item_rules;
 mod lower_bound;
@@ -81,10 +84,7 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
     let schedule = Schedule::new(scenario, &authorships);
 
     let mut logs = ItemLogs::new(catalog, entries, &authorships);
-    let (knowledge, (mut devices, measurements)) = rayon::join(
-        || capacity::compute_assured_knowledge(run, &schedule),
-        || check_devices(run, &logs, &timelines),
-    );
+    let (mut devices, measurements) = check_devices(run, &logs, &timelines);
     let mut delivered = Vec::new();
     for device in &mut devices {
         logs.store_pasts(std::mem::take(&mut device.pasts));
@@ -93,10 +93,16 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
     }
 
     let values = ValueChecker { run, logs: &logs };
-    let (lower_bound, (read_findings, (ending, ending_findings))) = rayon::join(
-        || lower_bound::compute_lower_bound(entries, &schedule, delivered),
-        || (values.check_reads(&devices), ending::check_ending(&values, &devices, &knowledge)),
+    let ((lower_bound, read_findings), knowledge) = rayon::join(
+        || {
+            rayon::join(
+                || lower_bound::compute_lower_bound(entries, &schedule, delivered),
+                || values.check_reads(&devices),
+            )
+        },
+        || capacity::compute_assured_knowledge(run, &schedule, &devices),
     );
+    let (ending, ending_findings) = ending::check_ending(&values, &devices, &knowledge);
     let findings = findings.merge(read_findings).merge(ending_findings);
     let totals = count_totals(run, &logs);
     Ok(Report::new(

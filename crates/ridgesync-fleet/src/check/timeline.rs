@@ -66,7 +66,9 @@ impl<'a> Timeline<'a> {
                 Ok(())
             }
             RecordKind::Join { board } | RecordKind::Leave { board } => check_board(board),
-            RecordKind::Restart { active_boards, .. } => active_boards.iter().try_for_each(check_board),
+            RecordKind::Restart { active_boards: boards, .. } | RecordKind::EntriesDropped { boards } => {
+                boards.iter().try_for_each(check_board)
+            }
             RecordKind::Read { boards, .. } => boards.iter().try_for_each(|read| check_board(&read.board)),
             RecordKind::Traffic(traffic) => check_index("link", traffic.link, scenario.links.len()),
             RecordKind::CatchUp(catch_up) => check_index("link", catch_up.link, scenario.links.len()),
@@ -74,7 +76,6 @@ impl<'a> Timeline<'a> {
             | RecordKind::StopObserving
             | RecordKind::Identity(_)
             | RecordKind::Downtime { .. }
-            | RecordKind::RelayDataDropped
             | RecordKind::HeldBack { .. } => Ok(()),
         }
     }

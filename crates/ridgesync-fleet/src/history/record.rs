@@ -13,9 +13,9 @@ pub(crate) struct Record {
     /// Scenario seconds, to the millisecond.
     pub at: f64,
     pub kind: RecordKind,
-    /// The transactions of a change, or the id of an accepted commit. Ascending within each writer.
+    /// The entries of a change or a drop, or the id of an accepted commit. Ascending within each writer.
     pub transactions: Vec<Dot>,
-    /// The highest dot of each writer in the visible cut, where boards were replaced.
+    /// The highest dot of each writer in the visible cut, where boards were replaced or entries dropped.
     pub cut: Vec<Dot>,
 }
 
@@ -52,8 +52,10 @@ pub(crate) enum RecordKind {
     CatchUp(CatchUp),
     /// From here on, the history has no changes, cuts or reads.
     StopObserving,
-    /// A full disk made the device drop unarchived relay data.
-    RelayDataDropped,
+    /// A full disk made the device drop unarchived entries, which touch `boards`.
+    EntriesDropped {
+        boards: Vec<usize>,
+    },
 }
 
 /// A scripted transaction as it was sent, and the answer.

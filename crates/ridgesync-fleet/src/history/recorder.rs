@@ -124,9 +124,11 @@ impl Recorder {
         self.push_kind(at, RecordKind::Identity(id));
     }
 
-    /// A full disk made the device drop unarchived relay data, so no chain of meetings relies on it.
-    pub fn record_dropped_relay_data(&mut self, at: f64) {
-        self.push_kind(at, RecordKind::RelayDataDropped);
+    /// A full disk made the device drop the unarchived entries `dots`, which touch `boards`. `cut` is the
+    /// whole visible cut.
+    pub fn record_drop(&mut self, at: f64, dots: &DotSet, boards: &[usize], cut: &DotSet) {
+        let (dots, cut): (Vec<_>, Vec<_>) = (dots.iter().collect(), cut.last_dots().collect());
+        self.encoder.push_record(at, &RecordKind::EntriesDropped { boards: boards.into() }, &dots, &cut);
     }
 
     /// The device cannot work for `duration_s` from `at`, for a reason that the scenario does not script.

@@ -249,18 +249,15 @@ impl<'a> Host<'a> {
         &mut self,
         mut mutation: impl FnMut(&mut SimulatedReplica, Time) -> Result<T, StoreError>,
     ) -> Option<(T, Vec<Change>)> {
-        let (now, replica) = (self.get_time(), &mut self.replica);
         for _ in 0..MAX_ATTEMPT_COUNT {
+            let (now, replica) = (self.get_time(), &mut self.replica);
             let error =
                 match mutation(replica, now).and_then(|value| Ok((value, settle_replica(replica, now)?))) {
                     Ok(result) => return Some(result),
                     Err(error) => error,
                 };
             assert!(self.environment.options.disk_faults > 0, "device {} failed: {error}", self.index);
-            let list_unarchived = |replica: &SimulatedReplica| {
-                replica.store().list_dots().difference(replica.view().archived_cut())
-            };
-            let (unarchived, is_full) = (list_unarchived(replica), error == StoreError::Full);
+            let (stored, is_full) = (replica.store().list_dots(), error == StoreError::Full);
             let recovery = match error {
                 StoreError::Full => replica.release_space(),
                 StoreError::DamagedEntries(range) => replica.ingest(Delivery::Damaged(range), now),
@@ -268,11 +265,29 @@ impl<'a> Host<'a> {
             };
             let changes = recovery.and_then(|()| replica.flush()).ok()?;
             assert!(changes.is_empty(), "removing entries shows nothing");
-            if is_full && list_unarchived(replica) != unarchived {
-                self.recorder.record_dropped_relay_data(to_seconds(self.now));
+            if is_full {
+                self.record_drop(&stored);
             }
         }
         None
+    }
+
+    /// Records the unarchived entries of `previously_stored` that the store no longer holds.
+    fn record_drop(&mut self, previously_stored: &DotSet) {
+        let view = self.replica.view();
+        let dots =
+            previously_stored.difference(&self.replica.store().list_dots()).difference(view.archived_cut());
+        let mut boards = BTreeSet::new();
+        for dot in dots.iter() {
+            let log = self.environment.shared_log.read_device(dot.writer.device());
+            let entry =
+                log.get_writer(dot.writer).get_entry(dot).expect("its author has committed the entry");
+            boards.extend(entry.slices().map(|(board, _)| board));
+        }
+        if !dots.is_empty() {
+            let boards = self.list_indexes(boards.iter());
+            self.recorder.record_drop(to_seconds(self.now), &dots, &boards, view.visible_cut());
+        }
     }
 
     fn get_time(&self) -> Time {

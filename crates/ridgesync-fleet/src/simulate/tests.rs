@@ -68,8 +68,9 @@ fn the_history_does_not_depend_on_the_thread_count() {
 
 #[test]
 fn a_share_of_the_campaign_passes() {
-    // Seed 11946 once left a stale tablet waiting for entries that were lost.
-    for seed in (0..40).chain([11946]) {
+    // Seed 11946 once left a stale tablet waiting for entries that were lost. In seed 20900, a full disk
+    // once dropped the last copy of an entry on a joining board.
+    for seed in (0..40).chain([11946, 20900]) {
         campaign::check_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }

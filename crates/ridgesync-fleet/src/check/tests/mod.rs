@@ -1,6 +1,8 @@
 //! The checker passes a correct engine, fails each broken one, and measures a known schedule exactly.
 
+mod delivery;
 mod model_engine;
+mod script;
 mod scripted;
 
 use rayon::prelude::*;

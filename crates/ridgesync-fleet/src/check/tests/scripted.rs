@@ -2,85 +2,14 @@
 
 use std::sync::Arc;
 
-use ridgesync_core::{DeviceId, Dot, DotSet, WriterId};
+use ridgesync_core::DotSet;
 use serde_json::{Value, json};
 
 use super::model_engine::{Defect, check_scenario, record_scenario};
-use crate::check::{CheckArguments, Promise, check_files, check_history};
-use crate::history::{Catalog, CatchUp, Disk, HistoryWriter, Outcome, Recorder, Traffic};
-use crate::report::{Report, ReportArguments};
-use crate::scenario::{EventKind, Scenario, resolve_picks};
-
-/// Devices a, b and c store two each of the boards x, y and z. Each board has one supply of its own name.
-fn build_scenario(events: &[Value]) -> Scenario {
-    let declare_board = |name: &str, holders: [&str; 2]| json!({"type": "board", "name": name, "holders": holders, "items": [{"id": name, "counters": {"count": 9}}]});
-    let declarations = [
-        json!({"type": "scenario", "name": "<script>", "duration_s": 1000}),
-        json!({"type": "link", "name": "wifi", "bytes_per_s": 2_500_000, "rtt_ms": 5}),
-        json!({"type": "link", "name": "<slow>", "bytes_per_s": 20_000, "rtt_ms": 700}),
-        json!({"type": "device", "name": "a"}),
-        json!({"type": "device", "name": "b"}),
-        json!({"type": "device", "name": "c"}),
-        declare_board("x", ["a", "c"]),
-        declare_board("y", ["a", "b"]),
-        declare_board("z", ["b", "c"]),
-    ];
-    let text: String = declarations.iter().chain(events).map(|line| format!("{line}\n")).collect();
-    Scenario::parse(text.as_bytes()).unwrap()
-}
-
-fn build_write(at: u32, device: &str, boards: &[&str]) -> Value {
-    let build_add =
-        |board| json!({"op": "add", "board": board, "item": board, "counter": "count", "delta": -1});
-    json!({"type": "transaction", "at": at, "device": device, "ops": boards.iter().map(build_add).collect::<Vec<_>>()})
-}
-
-fn build_meeting(at: u32, duration_s: u32, link: &str, devices: [&str; 2]) -> Value {
-    json!({"type": "meeting", "at": at, "duration_s": duration_s, "link": link, "devices": devices})
-}
-
-/// A history that a test writes by itself. The transaction of event `n` has the id `get_dot(device, n)`.
-struct Script {
-    scenario: Scenario,
-    catalog: Arc<Catalog>,
-    recorders: [Recorder; 3],
-}
-
-fn get_dot(device: u32, event: u32) -> Dot {
-    Dot::new(WriterId::new(DeviceId(device), 0), event + 1)
-}
-
-impl Script {
-    fn new(events: &[Value]) -> Self {
-        let scenario = build_scenario(events);
-        let catalog = Arc::new(Catalog::new(&scenario));
-        Self { recorders: [0, 1, 2].map(|device| Recorder::new(catalog.clone(), device)), scenario, catalog }
-    }
-
-    fn commit(&mut self, index: usize) -> Dot {
-        let event = &self.scenario.events[index];
-        let EventKind::Transaction { device, operations } = &event.kind else {
-            panic!("event {index} is no transaction")
-        };
-        let (dot, operations) =
-            (get_dot(*device as u32, index as u32), resolve_picks(operations, |_| [""; 0]));
-        self.recorders[*device].record_commit(event.at, index, &operations, Outcome::Accepted(dot));
-        dot
-    }
-
-    fn show(&mut self, device: usize, at: f64, dots: &[Dot]) {
-        self.recorders[device].record_change(at, dots, &[], &[], &DotSet::new());
-    }
-
-    fn check(mut self) -> Report {
-        check_history(&self.scenario, &self.catalog, &self.recorders.each_mut().map(Recorder::take_segment))
-            .unwrap()
-    }
-
-    fn list_violated_promises(self) -> Vec<Promise> {
-        self.check().violations.iter().map(|violation| violation.promise).collect()
-    }
-}
+use super::script::{Script, build_meeting, build_scenario, build_write, get_dot};
+use crate::check::{CheckArguments, Promise, check_files};
+use crate::history::{Catalog, CatchUp, Disk, HistoryWriter, Traffic};
+use crate::report::ReportArguments;
 
 #[test]
 fn causality_is_followed_through_boards_that_the_reader_does_not_store() {
@@ -160,18 +89,6 @@ fn the_lower_bound_follows_outages_downtime_and_overlapping_meetings() {
     let round = |seconds: f64| seconds.round() as u32;
     assert_eq!([1, 50, 100].map(|index| round(report.lower_bound_delay_percentiles_s[index])), [0, 20, 100]);
     assert_eq!([report.delay_s.p50, report.delay_s.mean].map(round), [50, 90]);
-}
-
-#[test]
-fn only_a_meeting_with_enough_capacity_makes_a_pair_undelivered() {
-    for (duration_s, expected) in [(3, (0, 1)), (60, (1, 0))] {
-        let scenario = build_scenario(&[
-            build_write(1, "a", &["y"]),
-            build_meeting(10, duration_s, "<slow>", ["a", "b"]),
-        ]);
-        let ending = check_scenario(&scenario, Defect::NeverDownloads).ending;
-        assert_eq!((ending.undelivered_count, ending.unreachable_count), expected);
-    }
 }
 
 #[test]

@@ -1,0 +1,158 @@
+//! Which missing transactions are undelivered, and which drops a full disk excuses.
+
+use ridgesync_core::{Dot, DotSet};
+use serde_json::Value;
+
+use super::script::{Script, build_meeting, build_write};
+use crate::check::Promise;
+use crate::history::Disk;
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const X: usize = 0;
+const Y: usize = 1;
+
+fn build_wifi_meeting(at: u32, devices: [&str; 2]) -> Value {
+    build_meeting(at, 10, "wifi", devices)
+}
+
+impl Script {
+    fn without_relay_budgets(mut self) -> Self {
+        self.scenario.devices.iter_mut().for_each(|device| device.relay_budget_bytes = Some(0));
+        self
+    }
+
+    fn drop_entry_on_x(&mut self, device: usize, at: f64, dot: Dot) {
+        self.recorders[device].record_drop(at, &DotSet::from_iter([dot]), &[X], &DotSet::new());
+    }
+
+    /// The final reads have no boards, which violates only the promise of availability.
+    fn count_undelivered(mut self) -> usize {
+        self.recorders.iter_mut().for_each(|recorder| recorder.record_final_read(1000.0, &[]));
+        let report = self.check();
+        assert!(
+            report.violations.iter().all(|violation| violation.promise == Promise::Available),
+            "{report}"
+        );
+        report.ending.undelivered_count
+    }
+}
+
+#[test]
+fn only_a_meeting_with_enough_capacity_counts() {
+    for (duration_s, expected) in [(3, 0), (60, 1)] {
+        let mut script =
+            Script::new(&[build_write(1, "a", &["y"]), build_meeting(10, duration_s, "<slow>", ["a", "b"])]);
+        script.commit(0);
+        assert_eq!(script.count_undelivered(), expected);
+    }
+}
+
+#[test]
+fn a_drop_excuses_a_relay_only_until_it_is_offered_the_entry_again() {
+    for (dropped_at, expected) in [(30.0, 1), (60.0, 0), (90.0, 1)] {
+        let mut script = Script::new(&[
+            build_write(1, "a", &["x"]),
+            build_wifi_meeting(10, ["a", "b"]),
+            build_wifi_meeting(40, ["a", "b"]),
+            build_wifi_meeting(70, ["b", "c"]),
+        ]);
+        let dot = script.commit(0);
+        script.drop_entry_on_x(B, dropped_at, dot);
+        assert_eq!(script.count_undelivered(), expected, "dropped_at {dropped_at}");
+    }
+}
+
+#[test]
+fn a_drop_excuses_only_the_dropped_entry_and_its_successors() {
+    let mut script = Script::new(&[
+        build_write(1, "a", &["x"]),
+        build_write(2, "a", &["x"]),
+        build_write(3, "a", &["x"]),
+        build_write(4, "b", &["z"]),
+        build_wifi_meeting(10, ["a", "b"]),
+        build_wifi_meeting(40, ["b", "c"]),
+    ]);
+    let dots = [0, 1, 2, 3].map(|event| script.commit(event));
+    script.drop_entry_on_x(B, 30.0, dots[1]);
+    assert_eq!(script.count_undelivered(), 2);
+}
+
+#[test]
+fn a_relay_passes_on_the_successor_of_a_dropped_entry_to_a_device_that_has_that_entry() {
+    let mut script = Script::new(&[
+        build_write(1, "a", &["x"]),
+        build_wifi_meeting(10, ["a", "c"]),
+        build_write(30, "a", &["x"]),
+        build_wifi_meeting(40, ["a", "b"]),
+        build_wifi_meeting(70, ["b", "c"]),
+    ]);
+    let [first, _] = [0, 2].map(|event| script.commit(event));
+    script.show(C, 11.0, &[first]);
+    script.drop_entry_on_x(B, 60.0, first);
+    assert_eq!(script.count_undelivered(), 1);
+}
+
+#[test]
+fn only_relay_data_may_be_dropped() {
+    let list_violations = |device: usize, prepare: &dyn Fn(&mut Script, [Dot; 2])| {
+        let mut script = Script::new(&[build_write(1, "a", &["x"]), build_write(2, "a", &["y"])]);
+        let dots = [0, 1].map(|event| script.commit(event));
+        prepare(&mut script, dots);
+        script.drop_entry_on_x(device, 30.0, dots[0]);
+        script.check().violations.iter().map(ToString::to_string).collect::<Vec<_>>()
+    };
+    assert_eq!(list_violations(B, &|_, _| ()), [""; 0]);
+    assert_eq!(list_violations(A, &|_, _| ()), ["Saved: a at 30 s: dropped its own entry 0-1"]);
+    assert_eq!(
+        list_violations(B, &|script, _| script.recorders[B].record_join(20.0, X)),
+        ["Saved: b at 30 s: dropped an unarchived entry on x, which is in its replica set"]
+    );
+    let expected =
+        ["Saved: b at 30 s: dropped the unarchived entry 0-1, which is visible or precedes what is"];
+    assert_eq!(list_violations(B, &|script, [_, on_y]| script.show(B, 20.0, &[on_y])), expected);
+    let drop_from_cut = |script: &mut Script, [on_x, _]: [Dot; 2]| {
+        let dots = DotSet::from_iter([on_x]);
+        script.recorders[B].record_drop(30.0, &dots, &[X], &dots);
+    };
+    assert_eq!(list_violations(B, &drop_from_cut), expected);
+}
+
+#[test]
+fn without_a_budget_a_device_passes_on_only_the_causal_past_of_its_boards() {
+    for (boards, expected) in [(["x", "y"], 1), (["y", "x"], 0)] {
+        let mut script = Script::new(&[
+            build_write(1, "a", &boards[..1]),
+            build_write(2, "a", &boards[1..]),
+            build_wifi_meeting(10, ["a", "b"]),
+            build_wifi_meeting(40, ["b", "c"]),
+        ])
+        .without_relay_budgets();
+        let dots = [0, 1].map(|event| script.commit(event));
+        script.show(B, 11.0, &[dots[usize::from(boards[1] == "y")]]);
+        assert_eq!(script.count_undelivered(), expected, "boards {boards:?}");
+    }
+}
+
+#[test]
+fn without_a_budget_a_device_takes_the_transactions_on_its_boards() {
+    let mut script = Script::new(&[build_write(1, "a", &["y"]), build_wifi_meeting(10, ["a", "b"])])
+        .without_relay_budgets();
+    script.commit(0);
+    assert_eq!(script.count_undelivered(), 1);
+}
+
+#[test]
+fn a_device_passes_on_what_a_short_meeting_delivered_after_the_author_has_lost_it() {
+    let mut script = Script::new(&[
+        build_write(1, "a", &["x", "y"]),
+        build_meeting(10, 1, "wifi", ["a", "b"]),
+        build_wifi_meeting(40, ["b", "c"]),
+    ]);
+    script.recorders[A].record_backup(0.5);
+    let dot = script.commit(0);
+    script.show(B, 10.5, &[dot]);
+    script.recorders[A].record_restart(20.0, Disk::Restored, &[X, Y], &DotSet::new());
+    assert_eq!(script.count_undelivered(), 1);
+}
