@@ -47,10 +47,14 @@ fn count_temporary_files(directory: &Path) -> usize {
     fs::read_dir(directory.join("tmp")).unwrap().count()
 }
 
+fn read_report(directory: &Path) -> Value {
+    serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap()
+}
+
 /// Reads `report.json`, and asserts that every promise held.
 #[track_caller]
 fn read_passing_report(directory: &Path) -> Value {
-    let report: Value = serde_json::from_slice(&fs::read(directory.join("report.json")).unwrap()).unwrap();
+    let report = read_report(directory);
     assert_eq!(
         (&report["violation_count"], &report["undelivered_count"]),
         (&0.into(), &0.into()),
@@ -119,21 +123,28 @@ fn real_time_run_delivers_a_write_over_a_live_session() {
     assert_eq!(read_passing_report(directory.path())["delay_s"]["count"], 1);
 }
 
+/// Writes `hosts` for three shards, and returns the command line of a shard without its index.
+#[cfg(target_os = "linux")]
+fn prepare_shards(directory: &Path, first_port: u16) -> String {
+    // Shards need fixed ports, so this process uses a loopback address of its own.
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let hosts = [0, 100, 200].map(|offset| format!("127.200.{high}.{low}:{}\n", first_port + offset));
+    fs::write(directory.join("hosts"), hosts.concat()).unwrap();
+    let start_time = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    format!(
+        "fleet run scenario.jsonl --hosts hosts --start-time {start_time} --fleet-seed test --history-dir histories"
+    )
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn shards_give_the_same_delays_as_one_machine() {
     let directory = create_directory(RELAY_SCENARIO);
     let directory = directory.path();
-    // Shards need fixed ports, so this process uses a loopback address of its own.
-    let [_, _, high, low] = std::process::id().to_be_bytes();
-    let hosts = [9_000, 9_100, 9_200].map(|port| format!("127.200.{high}.{low}:{port}\n"));
-    fs::write(directory.join("hosts"), hosts.concat()).unwrap();
-    let start_time = UNIX_EPOCH.elapsed().unwrap().as_secs();
-    let options =
-        format!("--hosts hosts --start-time {start_time} --fleet-seed test --history-dir histories");
+    let line = prepare_shards(directory, 9_000);
     thread::scope(|scope| {
-        for index in 0..hosts.len() {
-            let line = format!("fleet run scenario.jsonl {options} --shard-index {index} --timeout-s 120");
+        for index in 0..3 {
+            let line = format!("{line} --shard-index {index} --timeout-s 120");
             scope.spawn(move || expect_success(&mut parse_command(directory, &line)));
         }
     });
@@ -145,6 +156,30 @@ fn shards_give_the_same_delays_as_one_machine() {
     expect_success(&mut parse_command(directory, "fleet run scenario.jsonl --report report.json"));
     assert_eq!(sharded["delay_s"], read_passing_report(directory)["delay_s"]);
     assert_eq!(sharded["delay_s"]["count"], 2);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn shard_reports_lost_shards_and_plays_its_other_meetings() {
+    let late_meeting =
+        r#"{"type":"meeting","at":70,"duration_s":10,"link":"satellite","devices":["courier","writer"]}"#;
+    let directory = create_directory(&format!("{RELAY_SCENARIO}{late_meeting}"));
+    let directory = directory.path();
+    let line = prepare_shards(directory, 10_000);
+    // One after the other, so each finds the others absent: as a dialer, as an acceptor, or as both.
+    for index in 0..3 {
+        let line = format!("{line} --shard-index {index} --shard-timeout-s 0");
+        let error = expect_failure(&mut parse_command(directory, &line));
+        assert!(error.contains("skipping all sessions with the shard at"), "{error}");
+    }
+    expect_failure(&mut parse_command(
+        directory,
+        "fleet check scenario.jsonl histories --report report.json",
+    ));
+    let report = read_report(directory);
+    assert_eq!(report["live_device_count"], 4);
+    assert_eq!(report["catch_up_s"]["count"], 1);
+    assert_eq!(report["undelivered_count"], 2);
 }
 
 #[test]

@@ -17,6 +17,8 @@ const REPAIR_PERIOD_COUNT: usize = 4;
 /// Keeps the hourly meetings from dominating a long scenario with few tablets.
 const MAX_CALLS_PER_TABLET: f64 = 3.0;
 const FINAL_MEETING_DURATION_S: f64 = 240.0;
+/// In the last hour of a relayed final phase, each archive has about this many visitors at a time.
+const FINAL_VISITOR_COUNT: usize = 32;
 
 /// The meetings and outages of the whole scenario, and its duration.
 pub(super) fn generate_meetings(options: &GenerateOptions) -> (Vec<Event>, f64) {
@@ -29,7 +31,8 @@ pub(super) fn generate_meetings(options: &GenerateOptions) -> (Vec<Event>, f64) 
     schedule.layout.couriers().for_each(|courier| schedule.add_courier_visits(courier));
     schedule.add_hourly_meetings();
     schedule.add_outages();
-    let duration_s = schedule.add_final_phase();
+    let duration_s =
+        if options.final_relays { schedule.add_relayed_final_phase() } else { schedule.add_final_phase() };
     (schedule.events, duration_s)
 }
 
@@ -160,6 +163,36 @@ impl Schedule<'_> {
             }
         }
         end_s
+    }
+
+    /// Adds an hour for each hop from the crews to the archives and back, and one in which every device meets
+    /// an archive. Returns the end of the last.
+    fn add_relayed_final_phase(&mut self) -> f64 {
+        let layout = self.layout;
+        let crews: Vec<Vec<usize>> =
+            (0..layout.crew_count()).map(|crew| layout.get_crew_tablets(crew).collect()).collect();
+        let mut divisions: Vec<Vec<usize>> = (0..crews.len())
+            .map(|crew| layout.get_division_crews(crew).map(|crew| crews[crew][0]).collect())
+            .collect();
+        divisions.dedup();
+        let visit = |(index, device)| vec![device, index % layout.headquarters().len()];
+        let visits = divisions.iter().map(|division| division[0]).enumerate().map(visit).collect();
+        let archives = vec![layout.headquarters().collect()];
+        // The last meetings of the active phase end within this hour.
+        let mut at = self.options.active_duration_s() + HOUR_S;
+        // The archives meet twice, since each repairs the conflicts that the first meeting brings.
+        for groups in [&crews, &divisions, &visits, &archives, &archives, &visits, &divisions, &crews] {
+            groups.iter().for_each(|group| self.add_meeting(at, HOUR_S - 60.0, WIFI, group.clone()));
+            at += HOUR_S;
+        }
+        let visitors = layout.tablets().start..layout.couriers().end;
+        let interval_s = (HOUR_S - FINAL_MEETING_DURATION_S) / visitors.len() as f64;
+        let duration_s = FINAL_MEETING_DURATION_S
+            .min(interval_s * (FINAL_VISITOR_COUNT * layout.headquarters().len()) as f64);
+        for (index, device) in visitors.enumerate() {
+            self.add_meeting(at + index as f64 * interval_s, duration_s, WIFI, visit((index, device)));
+        }
+        at + HOUR_S
     }
 
     fn get_headquarters(&self, incident: usize) -> usize {

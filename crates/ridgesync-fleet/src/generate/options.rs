@@ -85,6 +85,12 @@ pub struct GenerateOptions {
     /// Let the first archive be restored and wiped too, which can destroy the last copy of an entry.
     #[arg(long)]
     pub archive_data_loss: bool,
+    /// Before the last hour, let one tablet of every five crews carry their data to headquarters and back.
+    ///
+    /// Headquarters then sends the fleet's history to a twenty-fifth of the tablets, which lets `fleet run`
+    /// finish with thousands. It is off because it needs relays without faults. See journal/fleet-runs.md.
+    #[arg(long, conflicts_with_all = ["faults_per_day", "relay_budget_bytes"])]
+    pub final_relays: bool,
 }
 
 impl Default for GenerateOptions {
@@ -132,6 +138,7 @@ impl GenerateOptions {
                 0.0
             },
             archive_data_loss: false,
+            final_relays: false,
         }
     }
 
@@ -150,6 +157,7 @@ impl GenerateOptions {
 
     pub(super) fn validate(&self) -> Result<()> {
         check_range("tablets", self.tablets as f64, 2.0, 100_000.0)?;
+        ensure!(!self.final_relays || self.archives > 0, "--final-relays needs --archives 1 or 2");
         let board_count = self.board_count() as f64;
         let ranges = [
             ("hours", self.hours, 0.01, 100_000.0),

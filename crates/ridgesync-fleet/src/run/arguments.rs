@@ -15,7 +15,10 @@ pub struct RunArguments {
     /// Play each event at its time, on links with their rate and delay, and keep sessions live.
     #[arg(long)]
     pub real_time: bool,
-    /// Let an archive overlap sessions on slow links that are up to this many scenario seconds apart.
+    /// Leave each link's rate and delay to the network. Meetings are still counted and cut.
+    #[arg(long, requires = "real_time")]
+    pub unshaped: bool,
+    /// Let an archive overlap a session on a slow link with others up to this many scenario seconds away.
     ///
     /// A fleet of thousands then runs several times faster, and a delay can be wrong by this much. The
     /// default, 0, keeps the schedule's exact order. See journal/fleet-runs.md.
@@ -33,8 +36,8 @@ pub struct RunArguments {
     /// Write each device's peak memory, CPU time and disk use to this JSON Lines file.
     #[arg(long, value_name = "FILE")]
     pub usage: Option<PathBuf>,
-    /// Fail after waiting this long for a node or for another shard.
-    #[arg(long, value_name = "SECONDS", default_value_t = 3600)]
+    /// Continue without a node once it has not answered for this long.
+    #[arg(long, value_name = "SECONDS", default_value_t = 900)]
     pub timeout_s: u32,
     #[command(flatten)]
     #[allow(missing_docs)]
@@ -58,6 +61,9 @@ pub struct ShardArguments {
     /// The secret from which every shard derives the fleet's keys. For test fleets only.
     #[arg(long, value_name = "TEXT", requires = "hosts")]
     pub fleet_seed: Option<String>,
+    /// Continue without another shard once it has been unreachable for this long.
+    #[arg(long, value_name = "SECONDS", default_value_t = 180)]
+    pub shard_timeout_s: u32,
     /// Continue a shard that was killed. Devices missing from --work-dir are enrolled anew, with empty disks.
     #[arg(long, requires_all = ["hosts", "real_time", "work_directory"])]
     pub resume: bool,

@@ -5,11 +5,11 @@ use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use ridgesync::http::client::Client;
 
 use super::LinkConditions;
-use super::device::{Device, lock_device};
+use super::device::{Device, abandon_on_error, lock_device};
 use super::fleet::{Fleet, find_current_point};
 use super::plan::Step;
 use super::signals::Stage;
@@ -33,7 +33,7 @@ pub(super) fn play_steps(fleet: &Fleet, index: usize, device: &Mutex<Device>) ->
     thread::scope(|scope| {
         let mut unfinished = VecDeque::new();
         for &(at, step) in &fleet.plan.steps[index] {
-            fleet.signals.check_failure()?;
+            fleet.failures.check_abort()?;
             let is_concurrent = matches!(step, Step::Session(_)) && fleet.scenario.devices[index].archive;
             let kept_count =
                 if is_concurrent { usize::from(fleet.arguments.archive_sessions) - 1 } else { 0 };
@@ -47,9 +47,7 @@ pub(super) fn play_steps(fleet: &Fleet, index: usize, device: &Mutex<Device>) ->
                     scope.spawn(move || {
                         let result =
                             player.wait_for_sessions(required).and_then(|()| player.play_step(at, step));
-                        fleet.signals.abort_on_error(
-                            result.map_err(|error| lock_device(device).describe_error(error)),
-                        );
+                        abandon_on_error(device, result);
                     });
                     unfinished.push_back(session);
                 }
@@ -84,7 +82,7 @@ impl Player<'_, '_> {
                     _ => self.accept_session(session, &client)?,
                 }
                 lock_device(self.device).record_session_effects(self.fleet.plan.get_contact(session).link)?;
-                self.fleet.signals.raise((session, stage), None)?;
+                self.fleet.signals.raise((session, stage));
             }
         }
         self.fleet.progress.count_step();
@@ -97,9 +95,9 @@ impl Player<'_, '_> {
     }
 
     fn wait_for_sessions(&self, sessions: impl IntoIterator<Item = usize>) -> Result<()> {
-        sessions
-            .into_iter()
-            .try_for_each(|session| self.fleet.signals.wait_for((session, self.get_finished_stage(session))))
+        sessions.into_iter().try_for_each(|session| {
+            self.fleet.signals.wait_for((session, self.get_finished_stage(session)), None).map(drop)
+        })
     }
 
     /// Whether this archive may run `later` before `earlier` has finished.
@@ -114,7 +112,7 @@ impl Player<'_, '_> {
             later_session.is_first && plan.get_contact(earlier).interval.end > later_session.at;
         let has_same_peer = plan.get_contact(earlier).devices == plan.get_contact(later).devices;
         let is_independent = opens_beside || !plan.is_receiver(earlier, self.index);
-        !has_same_peer && (is_independent || (is_within_window && is_slow(earlier) && is_slow(later)))
+        !has_same_peer && (is_independent || (is_within_window && (is_slow(earlier) || is_slow(later))))
     }
 
     fn get_round_trip(&self, session: usize) -> Duration {
@@ -123,7 +121,7 @@ impl Player<'_, '_> {
     }
 
     fn dial_session(&self, session: usize, client: &Client) -> Result<()> {
-        let Fleet { plan, signals, shards, .. } = self.fleet;
+        let Fleet { plan, signals, shards, failures, .. } = self.fleet;
         let (planned, contact) = (&plan.sessions[session], plan.get_contact(session));
         let (capacity, round_trip) = (plan.capacities[planned.contact], self.get_round_trip(session));
         let duration_s = contact.interval.end - contact.interval.start;
@@ -135,7 +133,10 @@ impl Player<'_, '_> {
         let is_slow = round_trip >= SLOW_ROUND_TRIP;
         let handshake_delay = if is_slow { SLOW_ROUND_TRIP + HANDSHAKE_DELAY_MARGIN } else { Duration::ZERO };
 
-        signals.wait_for((session, Stage::AcceptorReady))?;
+        let shard = shards.find_remote_shard(contact.devices[1]);
+        if !signals.wait_for((session, Stage::AcceptorReady), shard)? {
+            return Ok(());
+        }
         let (mut byte_count, mut attempt) = (0, 1);
         let current_point = loop {
             let byte_limit = Some(byte_limit - byte_count);
@@ -153,13 +154,18 @@ impl Player<'_, '_> {
                 Err(error) => error.to_string(),
             };
             let [dialer, acceptor] = contact.devices.map(|device| &self.fleet.scenario.devices[device].name);
-            let failure =
-                format!("attempt {attempt} of {dialer:?} to sync with {acceptor:?} failed: {reason}");
-            ensure!(attempt < MAX_DIAL_COUNT, failure);
+            let at = planned.at;
+            let failure = anyhow!(
+                "attempt {attempt} of {dialer:?} to sync with {acceptor:?} at {at:.0} s failed: {reason}"
+            );
+            if attempt == MAX_DIAL_COUNT {
+                failures.report(failure);
+                break None;
+            }
             eprintln!("warning: {failure}");
             attempt += 1;
         };
-        signals.raise((session, Stage::LinkCut), shards.find_remote_shard(contact.devices[1]))?;
+        signals.send((session, Stage::LinkCut), shard)?;
 
         self.add_spent_bytes(planned.contact, byte_count);
         let mut device = lock_device(self.device);
@@ -178,16 +184,17 @@ impl Player<'_, '_> {
     }
 
     fn accept_session(&self, session: usize, client: &Client) -> Result<()> {
-        let Fleet { signals, shards, .. } = self.fleet;
+        let Fleet { signals, shards, failures, .. } = self.fleet;
         let dialer = self.fleet.plan.get_contact(session).devices[0];
-        signals.raise((session, Stage::AcceptorReady), shards.find_remote_shard(dialer))?;
-        signals.wait_for((session, Stage::LinkCut))?;
+        let shard = shards.find_remote_shard(dialer);
+        signals.send((session, Stage::AcceptorReady), shard)?;
+        signals.wait_for((session, Stage::LinkCut), shard)?;
         // The node may still be applying the last frames.
         let (dialer_name, deadline) =
             (&self.fleet.scenario.devices[dialer].name, Instant::now() + self.fleet.get_timeout());
         while client.list_sessions()?.iter().any(|status| status.peer_name == *dialer_name) {
             ensure!(Instant::now() < deadline, "the session with {dialer_name:?} outlasts its link");
-            signals.sleep_until(Instant::now() + SESSION_END_POLL_INTERVAL)?;
+            failures.sleep_until(Instant::now() + SESSION_END_POLL_INTERVAL)?;
         }
         Ok(())
     }

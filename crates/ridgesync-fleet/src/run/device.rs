@@ -4,13 +4,15 @@ use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use ridgesync::Enrollment;
 use ridgesync::http::client::Client;
 use ridgesync_core::DeviceId;
 
 use super::fleet::{Fleet, read_unix_time_s};
 use super::observer::Observer;
+use super::plan::Step;
+use super::signals::Stage;
 use super::usage::DeviceUsage;
 use super::work_directory::{copy_directory, remove_directory};
 use super::{NodeCommand, NodeProcess};
@@ -39,6 +41,7 @@ pub(super) struct Device<'a> {
     /// What the next start finds on disk. `None` until the first.
     next_disk: Option<Disk>,
     is_destroyed: bool,
+    has_failed: bool,
     replica_set: BTreeSet<usize>,
     backup_replica_set: BTreeSet<usize>,
 }
@@ -46,6 +49,28 @@ pub(super) struct Device<'a> {
 /// A poisoned lock means that a thread has panicked, which its scope reports.
 pub(super) fn lock_device<'a, 'b>(device: &'b Mutex<Device<'a>>) -> MutexGuard<'b, Device<'a>> {
     device.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+/// If `result` is an error: reports it, stops the node for good and cancels its sessions, so no peer waits.
+pub(super) fn abandon_on_error(device: &Mutex<Device>, result: Result<()>) {
+    let Err(error) = result else { return };
+    let mut device = lock_device(device);
+    let fleet = device.fleet;
+    if fleet.failures.check_abort().is_err() || std::mem::replace(&mut device.has_failed, true) {
+        return;
+    }
+    let log_tail = device.node.as_ref().map(|node| node.process.read_log_tail()).unwrap_or_default();
+    fleet.failures.report(anyhow!(
+        "device {:?} at {:.0} s: {error:#}\n{log_tail}",
+        device.usage.name,
+        device.now
+    ));
+    for &(_, step) in &fleet.plan.steps[device.index] {
+        if let Step::Session(session) = step {
+            fleet.signals.raise((session, Stage::Cancelled));
+        }
+    }
+    device.kill_node();
 }
 
 impl<'a> Device<'a> {
@@ -66,6 +91,7 @@ impl<'a> Device<'a> {
             clock_skew_s: 0.0,
             next_disk: None,
             is_destroyed: false,
+            has_failed: false,
             replica_set: boards.iter().copied().collect(),
             backup_replica_set: BTreeSet::new(),
         }
@@ -74,12 +100,6 @@ impl<'a> Device<'a> {
     /// The client of the node, unless it is down or paused.
     pub fn find_client(&mut self) -> Option<Client> {
         self.node.as_ref().filter(|node| !node.is_paused).map(|node| node.observer.client.clone())
-    }
-
-    /// Adds the device's name, the time and the end of its log to an error.
-    pub fn describe_error(&self, error: anyhow::Error) -> anyhow::Error {
-        let log_tail = self.node.as_ref().map(|node| node.process.read_log_tail()).unwrap_or_default();
-        anyhow::anyhow!("device {:?} at {:.0} s: {error:#}\n{log_tail}", self.usage.name, self.now)
     }
 
     /// Moves the device and its node's clock forward to the scenario time `at`.
@@ -97,6 +117,7 @@ impl<'a> Device<'a> {
 
     /// Starts the node, or resumes it if it is paused.
     pub fn recover(&mut self) -> Result<()> {
+        ensure!(!self.has_failed, "the device has failed");
         if let Some(node) = &mut self.node {
             node.is_paused = false;
             node.process.resume()?;
@@ -275,7 +296,8 @@ impl<'a> Device<'a> {
         Ok(())
     }
 
-    fn kill_node(&mut self) {
+    /// Kills the node, if it runs, and adds what it has used to `usage`.
+    pub fn kill_node(&mut self) {
         if let Some(node) = self.node.take() {
             self.usage.add_process(node.process.read_usage());
         }

@@ -12,6 +12,7 @@ use ridgesync::SyncReport;
 use ridgesync_core::BoardId;
 
 use super::contacts::Contact;
+use super::failures::Failures;
 use super::plan::Plan;
 use super::progress::Progress;
 use super::shards::Shards;
@@ -26,6 +27,7 @@ pub(super) struct Fleet {
     pub plan: Plan,
     pub shards: Shards,
     pub signals: Arc<Signals>,
+    pub failures: Arc<Failures>,
     pub progress: Progress,
     pub catalog: Arc<Catalog>,
     pub history: Mutex<HistoryWriter>,

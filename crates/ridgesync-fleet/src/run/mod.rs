@@ -6,6 +6,7 @@ mod arguments;
 mod compressed_time;
 mod contacts;
 mod device;
+mod failures;
 mod fleet;
 mod observer;
 mod plan;
@@ -33,7 +34,7 @@ pub(crate) use work_directory::{copy_directory, create_temporary_directory};
 use crate::check::check_history;
 use crate::history::{Segment, read_history};
 use crate::scenario::Scenario;
-use device::{Device, lock_device};
+use device::{Device, abandon_on_error, lock_device};
 use fleet::Fleet;
 use usage::{DeviceUsage, publish_usage};
 
@@ -51,10 +52,12 @@ pub fn run_scenario(arguments: RunArguments) -> Result<()> {
     publish_usage(&outcome?, fleet.arguments.usage.as_deref())?;
     if fleet.arguments.shard.hosts.is_some() {
         eprintln!("Wrote {}; merge all shards' files with `ridgesync fleet check`", history_path.display());
-        return Ok(());
+        return fleet.failures.check_outcome();
     }
+    fleet.failures.check_abort()?;
     let segments = read_history(&history_path, &fleet.catalog)?;
-    fleet.arguments.report.publish(&check_history(&fleet.scenario, &fleet.catalog, &segments)?)
+    fleet.arguments.report.publish(&check_history(&fleet.scenario, &fleet.catalog, &segments)?)?;
+    fleet.failures.check_outcome()
 }
 
 /// Plays this shard's devices, and writes their history even if the run fails.
@@ -66,21 +69,16 @@ fn play_devices(fleet: &Fleet) -> Result<Vec<DeviceUsage>> {
     thread::scope(|scope| {
         for (&index, device) in indexes.iter().zip(&devices) {
             let (rates, barrier) = (&rates, &barrier);
-            scope.spawn(move || {
-                let result = play_device(fleet, rates, barrier, index, device);
-                fleet
-                    .signals
-                    .abort_on_error(result.map_err(|error| lock_device(device).describe_error(error)));
-            });
+            scope.spawn(move || abandon_on_error(device, play_device(fleet, rates, barrier, index, device)));
         }
     });
+    devices.iter().for_each(|device| lock_device(device).kill_node());
     let devices =
         devices.into_iter().map(|device| device.into_inner().unwrap_or_else(PoisonError::into_inner));
     let (segments, usages): (Vec<Segment>, _) =
         devices.map(|mut device| (device.recorder.take_segment(), device.usage)).unzip();
     let mut history = fleet.history.lock().unwrap_or_else(PoisonError::into_inner);
     history.append(&segments).context("cannot write the history")?;
-    fleet.signals.check_failure()?;
     Ok(usages)
 }
 
@@ -98,7 +96,7 @@ fn play_device(
         let started = lock_device(device).recover();
         barrier.wait();
         started?;
-        fleet.signals.sleep_until(fleet.get_clock().get_instant(0.0))?;
+        fleet.failures.sleep_until(fleet.get_clock().get_instant(0.0))?;
         match fleet.arguments.real_time {
             true => real_time::play_steps(fleet, rates, index, device, 0)?,
             false => compressed_time::play_steps(fleet, index, device)?,

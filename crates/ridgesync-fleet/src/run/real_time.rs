@@ -11,7 +11,7 @@ use ridgesync::http::client::Client;
 use ridgesync::http::types::SyncRequest;
 
 use super::contacts::Contact;
-use super::device::{Device, lock_device};
+use super::device::{Device, abandon_on_error, lock_device};
 use super::fleet::{Fleet, find_current_point};
 use super::plan::Step;
 use super::{LinkConditions, Proxy, Rate};
@@ -77,7 +77,7 @@ pub(super) fn play_steps(
                     poller.link = contact.link;
                     if contact.devices[0] == index {
                         scope.spawn(move || {
-                            fleet.signals.abort_on_error(dial_contact(fleet, rates, device, contact))
+                            abandon_on_error(device, dial_contact(fleet, rates, device, contact))
                         });
                     }
                 }
@@ -116,7 +116,7 @@ impl<'b> Poller<'_, 'b> {
     fn poll_until(&mut self, at: f64) -> Result<()> {
         let deadline = self.fleet.get_clock().get_instant(at);
         while Instant::now() < deadline {
-            self.fleet.signals.sleep_until(deadline.min(Instant::now() + CHANGE_POLL_INTERVAL))?;
+            self.fleet.failures.sleep_until(deadline.min(Instant::now() + CHANGE_POLL_INTERVAL))?;
             let mut device = lock_device(self.device);
             device.advance_time(self.fleet.get_clock().read_time())?;
             let has_changes = device.record_changes()?;
@@ -130,7 +130,7 @@ impl<'b> Poller<'_, 'b> {
                 device.save_history()?;
             }
         }
-        self.fleet.signals.check_failure()
+        self.fleet.failures.check_abort()
     }
 }
 
@@ -151,7 +151,7 @@ fn dial_contact(fleet: &Fleet, rates: &Rates, device: &Mutex<Device>, contact: &
             current_point.or(session_point.map(|(time, bytes)| (dial_time + time, byte_count + bytes)));
         byte_count += proxy.byte_count();
         drop(proxy);
-        fleet.signals.sleep_until(end.min(Instant::now() + REDIAL_INTERVAL))?;
+        fleet.failures.sleep_until(end.min(Instant::now() + REDIAL_INTERVAL))?;
     }
     let (duration, bytes) = current_point.unwrap_or((end - start, byte_count));
     let (link, duration_s) = (contact.link, duration.as_secs_f64());
@@ -170,13 +170,16 @@ fn run_live_session(fleet: &Fleet, client: &Client, proxy: &Proxy) -> Option<(Du
             .list_sessions()
             .is_ok_and(|sessions| sessions.iter().any(|session| session.address == proxy.address()))
     };
-    while !proxy.is_cut() && is_open() && fleet.signals.sleep_until(Instant::now() + REDIAL_INTERVAL).is_ok()
+    while !proxy.is_cut() && is_open() && fleet.failures.sleep_until(Instant::now() + REDIAL_INTERVAL).is_ok()
     {
     }
     find_current_point(&report)
 }
 
 fn create_conditions(fleet: &Fleet, rates: &Rates, contact: &Contact) -> LinkConditions {
+    if fleet.arguments.unshaped {
+        return LinkConditions::default();
+    }
     let link = &fleet.scenario.links[contact.link];
     let mut rates = rates.0.lock().unwrap_or_else(PoisonError::into_inner);
     let rate = rates.entry((contact.link, (!link.shared).then_some(contact.meeting)));

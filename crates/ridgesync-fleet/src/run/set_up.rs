@@ -12,6 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::RunArguments;
+use super::failures::Failures;
 use super::fleet::{BoardIds, Clock, Directories, Fleet, read_unix_time_s};
 use super::plan::Plan;
 use super::progress::Progress;
@@ -34,7 +35,9 @@ pub(super) fn create_fleet(
     let shards = Shards::new(&scenario.devices, hosts, options.shard_index.unwrap_or(0))?;
     let run_description = (scenario.to_string(), plan.sessions.len(), host_count, options.start_time);
     let fingerprint = xxh3_64(format!("{run_description:?}").as_bytes());
-    let signals = Signals::new(fingerprint, Duration::from_secs(arguments.timeout_s.into()));
+    let failures = Arc::new(Failures::default());
+    let signals =
+        Signals::new(fingerprint, Duration::from_secs(options.shard_timeout_s.into()), failures.clone());
     if let Some(address) = shards.get_bind_address().filter(|_| !arguments.real_time) {
         signals.serve(TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?);
     }
@@ -59,7 +62,7 @@ pub(super) fn create_fleet(
     let history_directory = arguments.history_directory.as_deref().unwrap_or(temporary_directory);
     let history_path = create_history_path(history_directory, shards.own_index())?;
     let step_times = own_devices.iter().flat_map(|&device| &plan.steps[device]).map(|step| step.0).collect();
-    super::work_directory::replace_interrupted_run(Some(signals.clone()));
+    super::work_directory::replace_interrupted_run(Some(failures.clone()));
     eprintln!("Set up {} devices in {:.1?}", own_devices.len(), start.elapsed());
     let fleet = Fleet {
         history: Mutex::new(HistoryWriter::create(&history_path, &catalog)?),
@@ -77,6 +80,7 @@ pub(super) fn create_fleet(
         plan,
         shards,
         signals,
+        failures,
         catalog,
         directories,
     };

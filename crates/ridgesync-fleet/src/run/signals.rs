@@ -1,55 +1,70 @@
-//! One-time signals between the threads of a shard, and between shards.
+//! The stages of sessions, signaled between the threads of a shard and between shards.
 //!
-//! A message between shards is the plan's fingerprint, a session index and a stage. It carries no command.
+//! A message between shards is the plan's fingerprint, a session index and a stage, and the reply says
+//! whether the session is cancelled. It carries no command.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Condvar, Mutex, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, anyhow};
 
-const ABORT_POLL_INTERVAL: Duration = Duration::from_millis(500);
+use super::failures::Failures;
+
+/// How often a wait checks for an abort, and asks the other shard whether the session is cancelled.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const POLLS_PER_QUERY: usize = 20;
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 const SOCKET_TIMEOUT: Duration = Duration::from_secs(10);
 const MESSAGE_LENGTH: usize = 17;
 
-/// How far a session has come.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+const REPLY_WRONG_PLAN: u8 = 0;
+const REPLY_ACCEPTED: u8 = 1;
+const REPLY_CANCELLED: u8 = 2;
+
+/// How far a session has come. Each is one bit of a set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
+    /// Says nothing, so sending it only asks whether the session is cancelled.
+    Planned = 0,
     /// The acceptor has played everything that precedes the session.
-    AcceptorReady,
+    AcceptorReady = 1,
     /// The dialer has cut the link.
-    LinkCut,
+    LinkCut = 2,
     /// The dialer's observations are recorded.
-    DialerFinished,
+    DialerFinished = 4,
     /// The acceptor's observations are recorded.
-    AcceptorFinished,
+    AcceptorFinished = 8,
+    /// One end has failed or cannot be reached.
+    Cancelled = 16,
 }
 
 /// A session index and its stage.
 pub(super) type Signal = (usize, Stage);
 
 #[derive(Default)]
-struct Latch {
-    is_set: Mutex<bool>,
+struct ReachedStages {
+    bits: Mutex<u8>,
     condition: Condvar,
 }
 
 /// The signals that have been raised on this shard.
 pub(super) struct Signals {
-    latches: Mutex<HashMap<Signal, Arc<Latch>>>,
-    failure: OnceLock<String>,
+    sessions: Mutex<HashMap<usize, Arc<ReachedStages>>>,
+    lost_shards: Mutex<HashSet<SocketAddr>>,
+    failures: Arc<Failures>,
     fingerprint: u64,
     timeout: Duration,
 }
 
 impl Signals {
-    /// `fingerprint` identifies the plan. `timeout` bounds every wait and every delivery.
-    pub fn new(fingerprint: u64, timeout: Duration) -> Arc<Self> {
-        Arc::new(Self { latches: Mutex::default(), failure: OnceLock::new(), fingerprint, timeout })
+    /// `fingerprint` identifies the plan. A shard that is unreachable for `timeout` is lost for good.
+    pub fn new(fingerprint: u64, timeout: Duration, failures: Arc<Failures>) -> Arc<Self> {
+        let (sessions, lost_shards) = Default::default();
+        Arc::new(Self { sessions, lost_shards, failures, fingerprint, timeout })
     }
 
     /// Receives other shards' signals on `listener`, for the rest of the process's life.
@@ -63,83 +78,85 @@ impl Signals {
         });
     }
 
-    /// Raises `signal` on the shard at `address`, or on this one.
-    pub fn raise(&self, signal: Signal, address: Option<SocketAddr>) -> Result<()> {
-        let Some(address) = address else {
-            self.set_latch(signal);
-            return Ok(());
-        };
-        let deadline = Instant::now() + self.timeout;
-        loop {
-            match self.send_message(signal, address) {
-                Ok(true) => return Ok(()),
-                Ok(false) => bail!("the shard at {address} has another scenario, host list or options"),
-                Err(error) if Instant::now() > deadline => {
-                    return Err(error).context(format!("cannot reach the shard at {address}"));
-                }
-                Err(_) => self.sleep_until(Instant::now() + RETRY_INTERVAL)?,
-            }
-        }
+    /// Raises `signal` on this shard.
+    pub fn raise(&self, (session, stage): Signal) {
+        let stages = self.get_stages(session);
+        *lock(&stages.bits) |= stage as u8;
+        stages.condition.notify_all();
     }
 
-    /// Waits until `signal` has been raised on this shard.
-    pub fn wait_for(&self, signal: Signal) -> Result<()> {
-        let deadline = Instant::now() + self.timeout;
-        let latch = self.get_latch(signal);
-        let mut is_set = latch.is_set.lock().expect("no code panics under this lock");
-        while !*is_set {
-            self.check_failure()?;
-            let (session, stage) = signal;
-            ensure!(
-                Instant::now() < deadline,
-                "session {session} did not reach {stage:?} in {:?}",
-                self.timeout
-            );
-            is_set = latch.condition.wait_timeout(is_set, ABORT_POLL_INTERVAL).expect("see above").0;
+    /// Raises `signal` on `shard`, or on this one. Cancels the session if `shard` has, or is lost.
+    pub fn send(&self, signal: Signal, shard: Option<SocketAddr>) -> Result<()> {
+        match shard {
+            None => self.raise(signal),
+            Some(shard) if !self.deliver(signal, shard, || false)? => {
+                self.raise((signal.0, Stage::Cancelled))
+            }
+            Some(_) => {}
         }
         Ok(())
     }
 
-    /// Sleeps until `deadline`, unless the run is aborted first.
-    pub fn sleep_until(&self, deadline: Instant) -> Result<()> {
-        while let Some(remaining) = deadline.checked_duration_since(Instant::now()) {
-            self.check_failure()?;
-            thread::sleep(remaining.min(ABORT_POLL_INTERVAL));
+    /// Waits until `shard`, or this one, has raised `signal` here. Returns false if the session is cancelled.
+    pub fn wait_for(&self, (session, stage): Signal, shard: Option<SocketAddr>) -> Result<bool> {
+        let (stages, awaited_bits) = (self.get_stages(session), stage as u8 | Stage::Cancelled as u8);
+        loop {
+            for _ in 0..POLLS_PER_QUERY {
+                self.failures.check_abort()?;
+                let is_pending = |bits: &mut u8| *bits & awaited_bits == 0;
+                let wait = stages.condition.wait_timeout_while(lock(&stages.bits), POLL_INTERVAL, is_pending);
+                let bits = *wait.expect("no code panics under this lock").0;
+                if bits & awaited_bits != 0 {
+                    return Ok(bits & Stage::Cancelled as u8 == 0);
+                }
+            }
+            // The other shard may exit right after its signal, so a query ends when that has arrived.
+            if let Some(shard) = shard
+                && !self.deliver((session, Stage::Planned), shard, || self.has_reached((session, stage)))?
+            {
+                self.raise((session, Stage::Cancelled));
+            }
         }
-        self.check_failure()
     }
 
-    /// Aborts the run if `result` is an error. The first error is kept.
-    pub fn abort_on_error(&self, result: Result<()>) {
-        if let Err(error) = result {
-            self.failure.get_or_init(|| format!("{error:#}"));
+    /// Whether `signal` has been raised on this shard.
+    pub fn has_reached(&self, (session, stage): Signal) -> bool {
+        *lock(&self.get_stages(session).bits) & stage as u8 != 0
+    }
+
+    fn get_stages(&self, session: usize) -> Arc<ReachedStages> {
+        lock(&self.sessions).entry(session).or_default().clone()
+    }
+
+    /// Sends `signal` until `shard` replies or is lost, or `is_obsolete`. Returns whether the session goes on.
+    fn deliver(&self, signal: Signal, shard: SocketAddr, is_obsolete: impl Fn() -> bool) -> Result<bool> {
+        let deadline = Instant::now() + self.timeout;
+        let error = loop {
+            if is_obsolete() || lock(&self.lost_shards).contains(&shard) {
+                return Ok(is_obsolete());
+            }
+            match self.send_message(signal, shard) {
+                Ok(REPLY_WRONG_PLAN) => break anyhow!("it has another scenario, host list or options"),
+                Ok(reply) => return Ok(reply == REPLY_ACCEPTED),
+                Err(error) if Instant::now() > deadline => break error.into(),
+                Err(_) => self.failures.sleep_until(Instant::now() + RETRY_INTERVAL)?,
+            }
+        };
+        if lock(&self.lost_shards).insert(shard) {
+            self.failures.report(error.context(format!("skipping all sessions with the shard at {shard}")));
         }
+        Ok(false)
     }
 
-    /// Returns the error that aborted the run, if any.
-    pub fn check_failure(&self) -> Result<()> {
-        self.failure.get().map_or(Ok(()), |failure| bail!("{failure}"))
-    }
-
-    fn get_latch(&self, signal: Signal) -> Arc<Latch> {
-        self.latches.lock().expect("no code panics under this lock").entry(signal).or_default().clone()
-    }
-
-    fn set_latch(&self, signal: Signal) {
-        let latch = self.get_latch(signal);
-        *latch.is_set.lock().expect("no code panics under this lock") = true;
-        latch.condition.notify_all();
-    }
-
-    /// Returns whether the other shard accepted the message.
-    fn send_message(&self, (session, stage): Signal, address: SocketAddr) -> io::Result<bool> {
+    /// Returns the reply.
+    fn send_message(&self, (session, stage): Signal, address: SocketAddr) -> io::Result<u8> {
         let mut stream = TcpStream::connect_timeout(&address, SOCKET_TIMEOUT)?;
         stream.set_read_timeout(Some(SOCKET_TIMEOUT))?;
         let (fingerprint, session) = (self.fingerprint.to_le_bytes(), (session as u64).to_le_bytes());
         stream.write_all(&[&fingerprint[..], &session, &[stage as u8]].concat())?;
         let mut reply = [0];
         stream.read_exact(&mut reply)?;
-        Ok(reply == [1])
+        Ok(reply[0])
     }
 
     fn receive_message(&self, mut stream: TcpStream) -> io::Result<()> {
@@ -148,46 +165,60 @@ impl Signals {
         stream.read_exact(&mut message)?;
         let read_u64 =
             |offset: usize| u64::from_le_bytes(std::array::from_fn(|index| message[offset + index]));
-        let stage =
-            [Stage::AcceptorReady, Stage::LinkCut].into_iter().find(|&stage| stage as u8 == message[16]);
-        let stage = stage.filter(|_| read_u64(0) == self.fingerprint);
+        let mut stages = [Stage::Planned, Stage::AcceptorReady, Stage::LinkCut].into_iter();
+        let stage = stages.find(|&stage| stage as u8 == message[16] && read_u64(0) == self.fingerprint);
+        let Some(stage) = stage else { return stream.write_all(&[REPLY_WRONG_PLAN]) };
+        let session = read_u64(8) as usize;
+        let is_cancelled = self.has_reached((session, Stage::Cancelled));
         // The reply goes first: the signal may let this process exit.
-        stream.write_all(&[u8::from(stage.is_some())])?;
-        if let Some(stage) = stage {
-            self.set_latch((read_u64(8) as usize, stage));
-        }
+        stream.write_all(&[if is_cancelled { REPLY_CANCELLED } else { REPLY_ACCEPTED }])?;
+        self.raise((session, stage));
         Ok(())
     }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no code panics under this lock")
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const TIMEOUT: Duration = Duration::from_secs(60);
+    fn create_signals(fingerprint: u64) -> Arc<Signals> {
+        Signals::new(fingerprint, Duration::ZERO, Arc::default())
+    }
 
-    fn start_shard(fingerprint: u64) -> (Arc<Signals>, SocketAddr) {
-        let (signals, listener) =
-            (Signals::new(fingerprint, TIMEOUT), TcpListener::bind("127.0.0.1:0").unwrap());
+    fn start_shard(fingerprint: u64) -> (Arc<Signals>, Option<SocketAddr>) {
+        let (signals, listener) = (create_signals(fingerprint), TcpListener::bind("127.0.0.1:0").unwrap());
         let address = listener.local_addr().unwrap();
         signals.serve(listener);
-        (signals, address)
+        (signals, Some(address))
     }
 
     #[test]
     fn signal_reaches_a_shard_with_the_same_plan_only() {
-        let (receiver, address) = start_shard(1);
-        let error = Signals::new(2, TIMEOUT).raise((7, Stage::LinkCut), Some(address)).unwrap_err();
+        let ((receiver, shard), other_plan) = (start_shard(1), create_signals(2));
+        other_plan.send((7, Stage::LinkCut), shard).unwrap();
+        let error = other_plan.failures.check_outcome().unwrap_err();
         assert!(error.to_string().contains("another scenario"), "{error}");
-        Signals::new(1, TIMEOUT).raise((7, Stage::LinkCut), Some(address)).unwrap();
-        assert!(receiver.wait_for((7, Stage::LinkCut)).is_ok());
+        assert!(!receiver.has_reached((7, Stage::LinkCut)));
+        create_signals(1).send((7, Stage::LinkCut), shard).unwrap();
+        assert!(receiver.wait_for((7, Stage::LinkCut), None).unwrap());
     }
 
     #[test]
-    fn first_failure_ends_every_wait() {
-        let signals = Signals::new(1, TIMEOUT);
-        signals.abort_on_error(Err(anyhow::anyhow!("first")));
-        signals.abort_on_error(Err(anyhow::anyhow!("second")));
-        assert_eq!(signals.wait_for((0, Stage::AcceptorReady)).unwrap_err().to_string(), "first");
+    fn reply_cancels_a_session_that_the_other_shard_has_cancelled() {
+        let ((receiver, shard), sender) = (start_shard(1), create_signals(1));
+        receiver.raise((7, Stage::Cancelled));
+        sender.send((7, Stage::AcceptorReady), shard).unwrap();
+        assert!(!sender.wait_for((7, Stage::LinkCut), shard).unwrap());
+    }
+
+    #[test]
+    fn abort_ends_every_wait() {
+        let signals = create_signals(1);
+        signals.failures.abort();
+        assert!(signals.wait_for((0, Stage::AcceptorReady), None).is_err());
     }
 }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::signals::Signals;
+use super::failures::Failures;
 
 /// A node that is still running can create a file while its directory is being removed.
 const REMOVAL_ATTEMPT_COUNT: usize = 10;
@@ -27,8 +27,8 @@ pub(crate) fn create_temporary_directory() -> Result<TempDir> {
                 _ = interrupt.recv() => {}
                 _ = terminate.recv() => {}
             }
-            let Some(signals) = replace_interrupted_run(None) else { break };
-            signals.abort_on_error(Err(anyhow::anyhow!("the run was interrupted")));
+            let Some(failures) = replace_interrupted_run(None) else { break };
+            failures.abort();
         }
         let _ = (0..REMOVAL_ATTEMPT_COUNT).find(|_| fs::remove_dir_all(&path).is_ok());
         std::process::exit(INTERRUPTED_EXIT_CODE);
@@ -36,11 +36,11 @@ pub(crate) fn create_temporary_directory() -> Result<TempDir> {
     Ok(directory)
 }
 
-/// Makes the next SIGINT or SIGTERM abort the run of `signals`, which then writes its history, instead of
+/// Makes the next SIGINT or SIGTERM abort the run of `failures`, which then writes its history, instead of
 /// ending the process. Returns the previous run.
-pub(super) fn replace_interrupted_run(signals: Option<Arc<Signals>>) -> Option<Arc<Signals>> {
-    static RUN: Mutex<Option<Arc<Signals>>> = Mutex::new(None);
-    std::mem::replace(&mut RUN.lock().unwrap_or_else(PoisonError::into_inner), signals)
+pub(super) fn replace_interrupted_run(failures: Option<Arc<Failures>>) -> Option<Arc<Failures>> {
+    static RUN: Mutex<Option<Arc<Failures>>> = Mutex::new(None);
+    std::mem::replace(&mut RUN.lock().unwrap_or_else(PoisonError::into_inner), failures)
 }
 
 /// Removes `directory` with its contents, if it exists.
