@@ -1,7 +1,9 @@
 //! When devices could reach each other: the scenario's meetings, less outages and the time devices were down.
 
+use std::ops::Range;
+
 use super::authorship::{Authorship, DiskEvent};
-use crate::scenario::{EventKind, Fault, Scenario};
+use crate::scenario::{EventKind, Scenario};
 
 /// A restart interrupts the device's meetings for at least this long.
 const MIN_DOWNTIME_S: f64 = 0.001;
@@ -32,8 +34,6 @@ pub(super) struct Schedule {
     pub contacts: Vec<Contact>,
     pub occurrences: Vec<(f64, Occurrence)>,
 }
-
-type Intervals = Vec<(f64, f64)>;
 
 impl Schedule {
     pub fn new(scenario: &Scenario, authorships: &[Authorship]) -> Self {
@@ -67,23 +67,13 @@ impl Schedule {
 }
 
 fn list_contacts(scenario: &Scenario, authorships: &[Authorship]) -> Vec<Contact> {
-    let mut outages: Vec<Intervals> = vec![Vec::new(); scenario.links.len()];
-    let mut downtimes: Vec<Intervals> = vec![Vec::new(); authorships.len()];
+    let (outages, mut downtimes) = (scenario.list_outages(), scenario.list_downtimes());
     for (intervals, authorship) in downtimes.iter_mut().zip(authorships) {
         let losses = authorship.disk_events.iter().filter(|(_, event)| *event != DiskEvent::Backup);
-        intervals.extend(losses.map(|&(at, _)| (at, at + MIN_DOWNTIME_S)));
-    }
-    for event in &scenario.events {
-        match event.kind {
-            EventKind::Outage { duration_s, link } => outages[link].push((event.at, event.at + duration_s)),
-            EventKind::Fault { device, fault: Fault::Kill { duration_s } | Fault::Pause { duration_s } } => {
-                downtimes[device].push((event.at, event.at + duration_s.max(MIN_DOWNTIME_S)));
-            }
-            EventKind::Fault { device, fault: Fault::Destroy } => {
-                downtimes[device].push((event.at, f64::INFINITY))
-            }
-            _ => {}
-        }
+        intervals.extend(losses.map(|&(at, _)| at..at));
+        intervals
+            .iter_mut()
+            .for_each(|interval| interval.end = interval.end.max(interval.start + MIN_DOWNTIME_S));
     }
 
     let mut contacts = Vec::new();
@@ -91,14 +81,16 @@ fn list_contacts(scenario: &Scenario, authorships: &[Authorship]) -> Vec<Contact
         let EventKind::Meeting { duration_s, link, ref devices } = event.kind else { continue };
         let (start, end) = (event.at, (event.at + duration_s).min(scenario.duration_s));
         let interruptions = devices.iter().flat_map(|&device| &downtimes[device]).chain(&outages[link]);
-        let mut bounds: Vec<f64> =
-            interruptions.flat_map(|&(from, to)| [from, to]).filter(|&at| start < at && at < end).collect();
+        let mut bounds: Vec<f64> = interruptions
+            .flat_map(|interval| [interval.start, interval.end])
+            .filter(|&at| start < at && at < end)
+            .collect();
         bounds.extend([start, end]);
         bounds.sort_by(f64::total_cmp);
         bounds.dedup();
         for part in bounds.windows(2) {
             let is_interrupted =
-                |intervals: &Intervals| intervals.iter().any(|&(from, to)| (from..to).contains(&part[0]));
+                |intervals: &[Range<f64>]| intervals.iter().any(|interval| interval.contains(&part[0]));
             let present: Vec<usize> =
                 devices.iter().copied().filter(|&device| !is_interrupted(&downtimes[device])).collect();
             if present.len() >= 2 && !is_interrupted(&outages[link]) {

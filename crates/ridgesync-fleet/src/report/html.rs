@@ -1,7 +1,9 @@
 //! The report as one page that needs no script and no network.
 
+use indicatif::DecimalBytes;
+
 use super::plot::{Series, draw_lines};
-use super::{Report, choose_time_unit, format_bytes};
+use super::{Report, choose_time_unit};
 
 impl Report {
     /// A self-contained page with the figures, and plots of delay, hold-back and bytes by link.
@@ -79,7 +81,7 @@ impl Report {
         let max_bytes = links.first().map_or(0, |(_, bytes)| **bytes).max(1);
         let format_link = |(name, &bytes): (&String, &u64)| {
             let (name, size, width) =
-                (escape_text(name), format_bytes(bytes as f64), 100.0 * bytes as f64 / max_bytes as f64);
+                (escape_text(name), DecimalBytes(bytes), 100.0 * bytes as f64 / max_bytes as f64);
             format!(
                 r#"<tr><th>{name}</th><td class="size">{size}</td><td><div class="bar" style="width:{width:.1}%"></div></td></tr>"#
             )

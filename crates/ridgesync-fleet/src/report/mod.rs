@@ -10,6 +10,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use indicatif::DecimalBytes;
 use serde::Serialize;
 
 pub(crate) use self::distribution::Distribution;
@@ -209,7 +210,8 @@ impl Report {
             format!("mean {mean}, p50 {p50}, p99 {p99} (count {})", summary.count)
         };
         let placement = if ending.is_task_placement_checked { "checked" } else { "not checked" };
-        let [p50_bytes, p99_bytes] = [self.catch_up_bytes.p50, self.catch_up_bytes.p99].map(format_bytes);
+        let [p50_bytes, p99_bytes] =
+            [self.catch_up_bytes.p50, self.catch_up_bytes.p99].map(|bytes| DecimalBytes(bytes as u64));
         vec![
             (
                 "Violations",
@@ -257,7 +259,7 @@ impl Report {
                 "Traffic",
                 format!(
                     "{}, {:.1} B of metadata per transaction",
-                    format_bytes(self.bytes_by_link.values().sum::<u64>() as f64),
+                    DecimalBytes(self.bytes_by_link.values().sum()),
                     self.metadata_bytes_per_transaction
                 ),
             ),
@@ -289,9 +291,4 @@ fn choose_time_unit(seconds: f64) -> (f64, &'static str) {
 fn format_duration(seconds: f64) -> String {
     let (length, symbol) = choose_time_unit(seconds);
     format!("{:.2} {symbol}", seconds / length)
-}
-
-fn format_bytes(bytes: f64) -> String {
-    let unit = [(1e9, "GB"), (1e6, "MB"), (1e3, "kB")].into_iter().find(|(size, _)| bytes >= *size);
-    unit.map_or_else(|| format!("{bytes:.0} B"), |(size, symbol)| format!("{:.1} {symbol}", bytes / size))
 }

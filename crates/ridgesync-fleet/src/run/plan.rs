@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 
-use super::contacts::{Contact, list_contacts, list_downtimes};
+use super::contacts::{Contact, list_contacts};
 use crate::scenario::{EventKind, Scenario};
 
 /// One `POST /v1/sync` on a contact.
@@ -52,7 +52,7 @@ pub(super) struct Plan {
 
 impl Plan {
     pub fn new(scenario: &Scenario) -> Self {
-        let downtimes = list_downtimes(scenario);
+        let downtimes = scenario.list_downtimes();
         let contacts = list_contacts(scenario, &downtimes);
         let mut moments: Vec<_> = scenario
             .events

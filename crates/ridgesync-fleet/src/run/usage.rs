@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use indicatif::HumanBytes;
+use indicatif::DecimalBytes;
 use serde::Serialize;
 
 use super::ResourceUsage;
@@ -36,8 +36,8 @@ pub(super) fn publish_usage(devices: &[DeviceUsage], path: Option<&Path>) -> Res
             values.sort_unstable();
             Some(format!(
                 "median {}, max {}",
-                HumanBytes(*values.get(values.len() / 2)?),
-                HumanBytes(*values.last()?)
+                DecimalBytes(*values.get(values.len() / 2)?),
+                DecimalBytes(*values.last()?)
             ))
         };
         let memory = format_bytes(|device| device.peak_memory_bytes);

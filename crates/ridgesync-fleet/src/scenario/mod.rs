@@ -3,6 +3,7 @@
 //! In memory, links, devices and boards go by their index in declaration order.
 
 mod convert;
+mod intervals;
 mod line;
 mod operation;
 mod reader;
@@ -13,6 +14,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::intervals::subtract_intervals;
 pub use convert::resolve_picks_on_boards;
 pub use operation::{Action, ItemSelector, Operation, ResolvedOperation, resolve_picks};
 pub use value::{Counters, Fields, Pairs, Scalar, Text};

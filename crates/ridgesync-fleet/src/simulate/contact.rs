@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::scenario::{EventKind, Scenario};
+use crate::scenario::{EventKind, Scenario, subtract_intervals};
 
 /// Virtual time, in microseconds from the start of the scenario.
 pub type Micros = u64;
@@ -37,37 +37,25 @@ pub struct Contact {
 
 /// The contacts of `scenario` in order of their start. Channels are numbered from 0 in order of first use.
 pub fn list_contacts(scenario: &Scenario) -> Vec<Contact> {
-    let mut outages = vec![Vec::new(); scenario.links.len()];
-    for event in &scenario.events {
-        if let EventKind::Outage { duration_s, link } = event.kind {
-            outages[link].push(to_micros(event.at)..to_micros(event.at + duration_s));
-        }
-    }
+    let outages = scenario.list_outages();
     let mut contacts = Vec::new();
     for event in &scenario.events {
         if let EventKind::Meeting { duration_s, link, devices } = &event.kind {
-            let meeting = to_micros(event.at)..to_micros(event.at + duration_s);
+            let parts = subtract_intervals(event.at..event.at + duration_s, outages[*link].iter());
+            let intervals = parts.into_iter().map(|part| to_micros(part.start)..to_micros(part.end));
             let latency = to_micros(scenario.links[*link].rtt_ms / 2000.0).max(1);
-            contacts.extend(subtract_intervals(meeting, &outages[*link]).into_iter().map(|interval| {
-                Contact { interval, link: *link, latency, channel: 0, devices: devices.clone() }
+            contacts.extend(intervals.filter(|interval| !interval.is_empty()).map(|interval| Contact {
+                interval,
+                link: *link,
+                latency,
+                channel: 0,
+                devices: devices.clone(),
             }));
         }
     }
     contacts.sort_by_key(|contact| contact.interval.start);
     assign_channels(scenario, &mut contacts);
     contacts
-}
-
-/// The nonempty parts of `interval` outside `holes`, which are in order of their start.
-fn subtract_intervals(mut interval: Range<Micros>, holes: &[Range<Micros>]) -> Vec<Range<Micros>> {
-    let mut parts = Vec::new();
-    for hole in holes.iter().filter(|hole| !hole.is_empty()) {
-        parts.push(interval.start..hole.start.min(interval.end));
-        interval.start = interval.start.max(hole.end);
-    }
-    parts.push(interval);
-    parts.retain(|part| !part.is_empty());
-    parts
 }
 
 /// Gives each contact its own channel, except that overlapping contacts on a shared link have the same one.

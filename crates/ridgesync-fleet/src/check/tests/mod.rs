@@ -12,6 +12,20 @@ use super::Promise;
 use crate::generate::generate_tiny_scenario;
 use crate::report::Report;
 
+/// Each defect that violates a promise, with a part of the message.
+const VIOLATIONS: [(Defect, Promise, &str); 10] = [
+    (Defect::DropsLastOperation, Promise::Atomic, "disagree about"),
+    (Defect::SyncsOnlySharedBoards, Promise::Causal, "without its predecessor"),
+    (Defect::LosesWriteOnRestart, Promise::Saved, "the restarted device lacks"),
+    (Defect::AppliesInArrivalOrder, Promise::Convergent, "with the same transactions"),
+    (Defect::AddsTwice, Promise::Convergent, "not the sums"),
+    (Defect::KeepsDuplicates, Promise::Convergent, "ends on the boards"),
+    (Defect::RefusesWhileJoining, Promise::Available, "on active boards with board_joining"),
+    (Defect::AcceptsAnyBoard, Promise::Available, "outside its replica set"),
+    (Defect::JoinsWithStaleSnapshot, Promise::Join, "a snapshot lacks"),
+    (Defect::NeverActivates, Promise::Join, "is joining since"),
+];
+
 fn check_seeds(defect: Defect, seed_count: u64) -> Vec<Report> {
     (0..seed_count)
         .into_par_iter()
@@ -44,19 +58,7 @@ fn sampling_causes_no_violation_and_is_reported() {
 
 #[test]
 fn each_defect_violates_its_promise() {
-    let cases = [
-        (Defect::DropsLastOperation, Promise::Atomic, "disagree about"),
-        (Defect::SyncsOnlySharedBoards, Promise::Causal, "without its predecessor"),
-        (Defect::LosesWriteOnRestart, Promise::Saved, "the restarted device lacks"),
-        (Defect::AppliesInArrivalOrder, Promise::Convergent, "with the same transactions"),
-        (Defect::AddsTwice, Promise::Convergent, "not the sums"),
-        (Defect::KeepsDuplicates, Promise::Convergent, "ends on the boards"),
-        (Defect::RefusesWhileJoining, Promise::Available, "on active boards with board_joining"),
-        (Defect::AcceptsAnyBoard, Promise::Available, "outside its replica set"),
-        (Defect::JoinsWithStaleSnapshot, Promise::Join, "a snapshot lacks"),
-        (Defect::NeverActivates, Promise::Join, "is joining since"),
-    ];
-    for (defect, promise, text) in cases {
+    for (defect, promise, text) in VIOLATIONS {
         let reports = check_seeds(defect, 30);
         let mut violations = reports.iter().flat_map(|report| &report.violations);
         assert!(
@@ -77,28 +79,14 @@ fn an_engine_that_does_not_deliver_fails() {
 #[test]
 #[ignore = "takes minutes; prints how often each defect is caught"]
 fn measure_detection_rates() {
-    use Defect::*;
-    for defect in [
-        None,
-        DropsLastOperation,
-        SyncsOnlySharedBoards,
-        LosesWriteOnRestart,
-        AppliesInArrivalOrder,
-        AddsTwice,
-        KeepsDuplicates,
-        RefusesWhileJoining,
-        AcceptsAnyBoard,
-        JoinsWithStaleSnapshot,
-        NeverActivates,
-        NeverDownloads,
-    ] {
-        let seed_count = if defect == None { 10_000 } else { 500 };
+    for defect in [Defect::None, Defect::NeverDownloads].into_iter().chain(VIOLATIONS.map(|case| case.0)) {
+        let seed_count = if defect == Defect::None { 10_000 } else { 500 };
         let reports = check_seeds(defect, seed_count);
         let failures: Vec<_> = reports
             .iter()
             .filter_map(|report| Some((&report.scenario, report.ensure_success().err()?)))
             .collect();
         println!("{defect:?}: {} of {seed_count} seeds fail", failures.len());
-        assert_eq!(failures.is_empty(), defect == None, "{defect:?}: {:?}", failures.first());
+        assert_eq!(failures.is_empty(), defect == Defect::None, "{defect:?}: {:?}", failures.first());
     }
 }
