@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
+use super::history::SharedHistory;
 use crate::{BoardSet, DeviceId, DotSet};
 
 /// A session waits for its turn to download while the one before it has received data this recently...
@@ -37,7 +38,11 @@ pub(super) enum Phase {
 
 /// The state that the sessions of one device share. Clones refer to the same state.
 #[derive(Clone, Debug, Default)]
-pub struct Hub(Arc<Mutex<Shared>>);
+pub struct Hub {
+    shared: Arc<Mutex<Shared>>,
+    /// It has its own lock, which is held while the log is read.
+    history: Arc<Mutex<SharedHistory>>,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Shared {
@@ -48,6 +53,8 @@ pub(super) struct Shared {
     turns: VecDeque<(u64, u64)>,
     /// Set after a dictionary failed its checksum, until a catch-up without one completes.
     pub is_dictionary_suspect: bool,
+    /// The long responses on a peer's active boards that this device has planned.
+    pub catch_up_count: u64,
 }
 
 #[derive(Debug, Default)]
@@ -81,7 +88,7 @@ impl Hub {
     }
 
     fn lock(&self) -> MutexGuard<'_, Shared> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.shared.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -95,6 +102,10 @@ pub(super) struct Registration {
 impl Registration {
     pub fn lock(&self) -> MutexGuard<'_, Shared> {
         self.hub.lock()
+    }
+
+    pub fn lock_history(&self) -> MutexGuard<'_, SharedHistory> {
+        self.hub.history.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Changes this session's link, and wakes the other sessions if they may wait for the change.

@@ -8,6 +8,7 @@ mod download;
 mod entry_codec;
 mod flow;
 mod gossip;
+mod history;
 mod hub;
 mod plan;
 mod relay;

@@ -2,9 +2,11 @@
 
 use foldhash::HashSet;
 
+use super::history::History;
+use super::hub::Registration;
 use super::wire::{CatchUp, Purpose};
 use crate::board_set::BoardFilter;
-use crate::causality::{DependencyGraph, Walker};
+use crate::causality::Walker;
 use crate::items::{BoardMap, Effect, coalesce_entries, parse_slice};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
@@ -24,8 +26,11 @@ const COALESCED_STEP_LENGTH_PER_ENTRY: usize = 512;
 const MAX_REPAIR_COUNT: u32 = 48;
 const BURST_REPAIR_COUNT: usize = 4;
 
-/// A response that spans fewer archived entries has all repairs, so a second meeting brings them.
-const MIN_DEFERRING_COUNT: u64 = 2_048;
+/// A response that spans fewer archived entries is short. It has all repairs, so a second meeting brings them.
+const MIN_LONG_SPAN: u64 = 2_048;
+
+/// An archive shares its history from this catch-up on. For a single one, reading only the scope is cheaper.
+const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
 
 pub(super) struct Plan {
     pub base: DotSet,
@@ -35,8 +40,8 @@ pub(super) struct Plan {
     pub segments: Vec<Segment>,
     /// Segment by segment, and in stamp order within each.
     pub entries: Vec<Entry>,
-    /// The stamp of each scanned entry, ascending by dot.
-    pub stamps: Vec<(Dot, Stamp)>,
+    /// The entries above `base`, unless the response needs none of their slices.
+    history: Option<History>,
     pub archived: DotSet,
     pub is_coalesced: bool,
     /// The boards of the scope, and the entries on them above `base` that are not sent.
@@ -63,6 +68,7 @@ impl Plan {
         request: &CatchUp<DotSet>,
         scope: BoardSet,
         peer_whole: &DotSet,
+        hub: &Registration,
     ) -> Result<Self, StoreError> {
         let is_own = request.purpose == Purpose::Own;
         let base = if is_own { request.from.clone() } else { request.from.union(&state.expired) };
@@ -82,8 +88,8 @@ impl Plan {
                 let walkable =
                     if is_own { state.whole.clone() } else { state.whole.intersection(&state.archived) };
                 let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
-                let is_catch_up = reachable.intersection(&state.archived).difference(&base).count_dots()
-                    >= MIN_DEFERRING_COUNT;
+                let is_catch_up =
+                    reachable.intersection(&state.archived).difference(&base).count_dots() >= MIN_LONG_SPAN;
                 let deferred = if is_catch_up { find_deferred_repairs(state, store)? } else { DotSet::new() };
                 let reachable = reachable.difference(&deferred.difference(&base));
                 let checked = if is_own { &base } else { &reachable };
@@ -103,7 +109,7 @@ impl Plan {
             omitted: None,
             segments: Vec::new(),
             entries: Vec::new(),
-            stamps: Vec::new(),
+            history: None,
             is_coalesced: false,
             dictionary: None,
         };
@@ -128,77 +134,39 @@ impl Plan {
             });
         let skipped =
             if min_coalesced_count.is_some() { peer_whole.difference(&state.archived) } else { have };
-        let (mut unsent, graph) =
-            plan.collect_entries(state, store, request, &added, &skipped, peer_whole)?;
+        let later = if has_dictionary { state.visible.difference(&plan.base) } else { added.clone() };
+        if !plan.scope.is_empty() && (is_own || !added.is_subset(&skipped)) {
+            hub.lock().catch_up_count += u64::from(is_own && added.count_dots() >= MIN_LONG_SPAN);
+            plan.history = Some(read_history(state, store, &later, &filter, hub)?);
+        }
+        let needed_whole = added.difference(&state.archived).difference(peer_whole);
+        let sent = added.difference(&skipped).union(&needed_whole);
+        store.scan_entries(needed_whole.ranges(), &mut |entry| plan.entries.push(entry.to_entry()))?;
+        if let Some(history) = &plan.history {
+            plan.entries.extend(history.select_entries(&sent.difference(&needed_whole), &filter));
+            plan.omitted = find_omitted_boards(state, history, &added, &filter);
+            if has_dictionary && !plan.entries.is_empty() {
+                let get_board = |board| (board, state.boards.get(&board).cloned().unwrap_or_default());
+                let unsent = history.select_entries(&later.difference(&sent), &filter);
+                plan.dictionary = Some((plan.scope.iter().map(get_board).collect(), unsent));
+            }
+        }
         plan.divide_into_segments(state, &target);
         if let Some(count) = min_coalesced_count.filter(|count| plan.entries.len() >= *count) {
             plan.divide_for_coalescing(count * COALESCED_STEP_LENGTH_PER_ENTRY);
         }
         if plan.is_coalesced || added.difference(&state.archived) != added {
-            plan.find_heads(state, &graph, &request.dependencies);
+            plan.find_heads(state, &request.dependencies);
         }
         if plan.is_coalesced {
             plan.coalesce_segments();
         }
-        if has_dictionary && !plan.entries.is_empty() {
-            store.scan_entries(state.visible.difference(&target).ranges(), &mut |entry| {
-                unsent
-                    .extend(filter.is_touched_by(entry).then(|| entry.trim(|board| filter.contains(board))));
-            })?;
-            let boards =
-                plan.scope.iter().map(|board| (board, state.boards.get(&board).cloned().unwrap_or_default()));
-            plan.dictionary = Some((boards.collect(), unsent));
-        }
+        plan.history.iter_mut().for_each(History::shrink_to_stamps);
         Ok(plan)
     }
 
-    /// Fills `entries`, `stamps`, and `omitted`. Returns the entries on the scope that the receiver has, and
-    /// the dependencies of all.
-    fn collect_entries(
-        &mut self,
-        state: &State,
-        store: &dyn StoreReader,
-        request: &CatchUp<DotSet>,
-        added: &DotSet,
-        have: &DotSet,
-        peer_whole: &DotSet,
-    ) -> Result<(Vec<Entry>, DependencyGraph), StoreError> {
-        let unarchived = added.difference(&state.archived);
-        let (needed_whole, known) = (unarchived.difference(peer_whole), have.intersection(added));
-        let is_scanned = !self.scope.is_empty() && (request.purpose == Purpose::Own || known != *added);
-        let filter = BoardFilter::new(&self.scope);
-        let mut omitted: Option<HashSet<BoardId>> = state
-            .coverage
-            .find_gap_boards(added, &state.whole)
-            .filter(|_| is_scanned)
-            .map(|boards| boards.difference(&self.scope).iter().collect());
-        let (mut graph, mut unsent) = (DependencyGraph::default(), Vec::new());
-        store.scan_entries(if is_scanned { added } else { &needed_whole }.ranges(), &mut |entry| {
-            graph.insert(entry);
-            self.stamps.push((entry.dot, entry.stamp));
-            if needed_whole.contains(entry.dot) {
-                return self.entries.push(entry.to_entry());
-            }
-            if filter.is_touched_by(entry) {
-                let destination = if known.contains(entry.dot) { &mut unsent } else { &mut self.entries };
-                destination.push(entry.trim(|board| filter.contains(board)));
-            }
-            if let Some(boards) = omitted.as_mut().filter(|_| !unarchived.contains(entry.dot)) {
-                boards
-                    .extend(entry.slices().map(|(board, _)| board).filter(|board| !filter.contains(*board)));
-                omitted.take_if(|boards| boards.len() > MAX_OMITTED_BOARD_COUNT);
-            }
-        })?;
-        self.omitted =
-            omitted.filter(|boards| boards.len() <= MAX_OMITTED_BOARD_COUNT).map(BoardSet::from_iter);
-        if !is_scanned {
-            self.stamps.clear();
-        }
-        Ok((unsent, graph))
-    }
-
     /// Sets the heads of the last segment, or of each if the receiver will not learn the dots.
-    fn find_heads(&mut self, state: &State, graph: &DependencyGraph, dependencies: &DotSet) {
+    fn find_heads(&mut self, state: &State, dependencies: &DotSet) {
         let skipped_count = if self.is_coalesced { 0 } else { self.segments.len() - 1 };
         for segment in &mut self.segments[skipped_count..] {
             let entries = &self.entries[..segment.end];
@@ -206,7 +174,9 @@ impl Plan {
             let candidates = if entries.is_empty() { delivered } else { delivered.union(dependencies) };
             let (heads, stamp) = state.summarize_heads(candidates, &segment.cut);
             segment.heads = Some((
-                graph.reduce_heads(&heads),
+                self.history
+                    .as_ref()
+                    .map_or(heads.clone(), |history| history.reduce_heads(&heads, &self.base)),
                 entries.iter().fold(stamp, |latest, entry| latest.max(entry.stamp)),
             ));
         }
@@ -253,7 +223,7 @@ impl Plan {
         for known in state.list_cuts().filter(|_| needs_known_cuts).chain([target]) {
             let cut = previous.union(&known.intersection(target));
             if cut != previous {
-                let is_divisible = !self.stamps.is_empty() && is_whole(&previous, &cut);
+                let is_divisible = self.history.is_some() && is_whole(&previous, &cut);
                 self.segments.push(Segment { cut: cut.clone(), end: 0, is_divisible, heads: None });
                 previous = cut;
             }
@@ -284,15 +254,46 @@ impl Plan {
         // Dependencies have lower stamps, so the entries below any stamp are closed under them.
         let limit = (self.entries[index].stamp, self.entries[index].dot);
         let added = segment.cut.difference(lower_cut);
-        let last_dots = added.ranges().iter().filter_map(|range| {
-            let start = self.stamps.partition_point(|(dot, _)| *dot < Dot::new(range.writer, range.first));
-            let stamps = self.stamps[start..]
-                .iter()
-                .take_while(|(dot, stamp)| *dot <= range.last_dot() && (*stamp, *dot) < limit);
-            stamps.last().map(|(dot, _)| *dot)
-        });
-        Some(lower_cut.union(&DotSet::from_prefixes(last_dots)))
+        Some(lower_cut.union(&self.history.as_ref()?.find_vector_before(&added, limit)))
     }
+}
+
+/// The entries of `dots`, with at least their slices on the boards of `filter` and those that
+/// `find_omitted_boards` needs.
+fn read_history(
+    state: &State,
+    store: &dyn StoreReader,
+    dots: &DotSet,
+    filter: &BoardFilter,
+    hub: &Registration,
+) -> Result<History, StoreError> {
+    let is_shared = state.is_archive && hub.lock().catch_up_count >= MIN_SHARING_CATCH_UP_COUNT;
+    if is_shared && let Some(history) = hub.lock_history().load(state, store, dots)? {
+        return Ok(history);
+    }
+    let mut omitted: HashSet<BoardId> = HashSet::default();
+    History::read(store, dots, |dot, board| {
+        let is_new = omitted.len() <= MAX_OMITTED_BOARD_COUNT && !omitted.contains(&board);
+        filter.contains(board) || (is_new && state.archived.contains(dot) && omitted.insert(board))
+    })
+}
+
+/// The boards outside `filter` on which the archived entries of `added` may have slices, if they are few.
+fn find_omitted_boards(
+    state: &State,
+    history: &History,
+    added: &DotSet,
+    filter: &BoardFilter,
+) -> Option<BoardSet> {
+    let gap_boards = state.coverage.find_gap_boards(added, &state.whole)?;
+    let mut boards = gap_boards.iter().filter(|board| !filter.contains(*board)).collect();
+    history.collect_other_boards(
+        &added.intersection(&state.archived),
+        filter,
+        &mut boards,
+        MAX_OMITTED_BOARD_COUNT,
+    );
+    (boards.len() <= MAX_OMITTED_BOARD_COUNT).then(|| boards.into_iter().collect())
 }
 
 /// The archive's latest repairs that a response leaves to a later one.

@@ -205,6 +205,7 @@ impl Session {
             request,
             BoardSet::from_dots(request.scope.clone())?,
             &peer_whole,
+            &self.registration,
         )?;
         if context.store.get_removal_count() != state.volatile.removal_count {
             return Ok(None);

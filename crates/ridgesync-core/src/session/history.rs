@@ -1,0 +1,378 @@
+//! A part of the log in memory, in the columns that planning a response reads.
+//!
+//! A catch-up delivers about 4% of the entries that it spans, but needs the stamps and dependencies of all.
+//! An archive therefore keeps one [`History`] for all its sessions (journal/archive-planning.md).
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+
+use crate::board_set::BoardFilter;
+use crate::state::State;
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardId, Dot, DotRange, DotSet, Entry, EntryRef, Stamp, WriterId};
+
+/// The memory of the shared history: about four days of the reference fleet.
+const MAX_SHARED_BYTES: usize = 256 << 20;
+
+/// A head that only more sweeps over the writers would drop stays, which costs a few bytes.
+const MAX_SWEEP_COUNT: usize = 64;
+
+/// Cloning costs one reference count per writer.
+#[derive(Clone, Debug, Default)]
+pub(super) struct History {
+    /// For each author and each writer that a dependency names, its index in `runs`.
+    indices: Arc<HashMap<WriterId, u32>>,
+    runs: Vec<Option<Arc<Run>>>,
+}
+
+/// The entries of one writer. Each list ascends by sequence number.
+#[derive(Clone, Debug, Default)]
+struct Run {
+    stamps: Vec<(u32, Stamp)>,
+    edges: Vec<Edge>,
+    slices: Vec<Slice>,
+    operations: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Edge {
+    sequence: u32,
+    dependency_index: u32,
+    dependency_sequence: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Slice {
+    board: BoardId,
+    sequence: u32,
+    /// Its share of `Run::operations`, which follows that of the previous slice.
+    length: u32,
+}
+
+impl History {
+    /// Reads the stored entries of `dots`, with the slices for which `is_kept` holds.
+    pub fn read(
+        store: &dyn StoreReader,
+        dots: &DotSet,
+        is_kept: impl FnMut(Dot, BoardId) -> bool,
+    ) -> Result<Self, StoreError> {
+        let mut history = Self::default();
+        history.read_runs(store, dots, is_kept, usize::MAX)?;
+        Ok(history)
+    }
+
+    /// The entries of `dots` that have slices on the boards of `filter`, trimmed to those, ascending by dot.
+    pub fn select_entries(&self, dots: &DotSet, filter: &BoardFilter) -> Vec<Entry> {
+        let (mut entries, mut selected) = (Vec::new(), Vec::new());
+        for (range, run) in self.list_runs(dots) {
+            selected.clear();
+            selected.extend(run.list_slices(range).filter(|(slice, _)| filter.contains(slice.board)));
+            for slices in selected.chunk_by(|left, right| left.0.sequence == right.0.sequence) {
+                let dot = Dot::new(range.writer, slices[0].0.sequence);
+                let slices = slices.iter().map(|(slice, operations)| (slice.board, *operations));
+                entries.push(Entry::new(dot, run.select_stamps(dot.into())[0].1, None, slices));
+            }
+        }
+        entries
+    }
+
+    /// Adds to `boards` those outside `filter` that entries of `dots` touch, until it has more than `max_count`.
+    pub fn collect_other_boards(
+        &self,
+        dots: &DotSet,
+        filter: &BoardFilter,
+        boards: &mut HashSet<BoardId>,
+        max_count: usize,
+    ) {
+        for (slice, _) in self.list_runs(dots).flat_map(|(range, run)| run.list_slices(range)) {
+            if !filter.contains(slice.board) && boards.insert(slice.board) && boards.len() > max_count {
+                return;
+            }
+        }
+    }
+
+    /// The smallest vector that has the entries of `dots` that sort before `limit`.
+    pub fn find_vector_before(&self, dots: &DotSet, limit: (Stamp, Dot)) -> DotSet {
+        DotSet::from_prefixes(self.list_runs(dots).filter_map(|(range, run)| {
+            // Written-off entries have no stamp, so a writer's stamps need not ascend.
+            let keys = run.select_stamps(range).iter();
+            let keys = keys.map(|&(sequence, stamp)| (stamp, Dot::new(range.writer, sequence)));
+            keys.take_while(|key| *key < limit).last().map(|(_, dot)| dot)
+        }))
+    }
+
+    /// Drops each writer of the vector `heads` whose last dot precedes another head, as far as the
+    /// dependencies of the entries outside the cut `base` show.
+    pub fn reduce_heads(&self, heads: &DotSet, base: &DotSet) -> DotSet {
+        let mut unvisited: Vec<&[Edge]> =
+            self.runs.iter().map(|run| run.as_ref().map_or(&[][..], |run| &run.edges)).collect();
+        let find_position = |dot: Dot| Some((*self.indices.get(&dot.writer)? as usize, dot.sequence));
+        for (index, sequence) in base.last_dots().filter_map(find_position) {
+            split_edges(&mut unvisited[index], sequence);
+        }
+        let (mut referenced, mut reached) = (vec![0; self.runs.len()], vec![0; self.runs.len()]);
+        heads.last_dots().filter_map(find_position).for_each(|(index, sequence)| reached[index] = sequence);
+        // Sweeps read each edge once and without a branch. A few reach all but the latest entries.
+        for _ in 0..MAX_SWEEP_COUNT {
+            let mut is_closed = true;
+            for (index, edges) in unvisited.iter_mut().enumerate() {
+                for edge in split_edges(edges, reached[index].max(referenced[index])) {
+                    let length = &mut referenced[edge.dependency_index as usize];
+                    (*length, is_closed) = (edge.dependency_sequence.max(*length), false);
+                }
+            }
+            if is_closed {
+                break;
+            }
+        }
+        heads.filter_ranges(|head| {
+            find_position(head.last_dot()).is_none_or(|(index, sequence)| referenced[index] < sequence)
+        })
+    }
+
+    /// Frees all but the stamps, unless another history shares them.
+    pub fn shrink_to_stamps(&mut self) {
+        for run in self.runs.iter_mut().flatten().filter_map(Arc::get_mut) {
+            *run = Run { stamps: std::mem::take(&mut run.stamps), ..Run::default() };
+        }
+    }
+
+    fn list_runs<'a>(&'a self, dots: &'a DotSet) -> impl Iterator<Item = (DotRange, &'a Run)> {
+        let get_run = |range: &DotRange| self.runs[*self.indices.get(&range.writer)? as usize].as_deref();
+        dots.ranges().iter().filter_map(move |range| Some((*range, get_run(range)?)))
+    }
+
+    /// Adds the entries of `dots`. They extend a writer's run if they follow it, and replace it otherwise.
+    /// Returns how many were added before `max_bytes` were used up.
+    fn read_runs(
+        &mut self,
+        store: &dyn StoreReader,
+        dots: &DotSet,
+        mut is_kept: impl FnMut(Dot, BoardId) -> bool,
+        mut max_bytes: usize,
+    ) -> Result<u64, StoreError> {
+        let (indices, runs) = (Arc::make_mut(&mut self.indices), &mut self.runs);
+        let mut find_index = |writer| {
+            let next_index = indices.len() as u32;
+            *indices.entry(writer).or_insert(next_index)
+        };
+        let (mut run, mut author, mut entry_count) = (Run::default(), WriterId::default(), 0);
+        let result = store.scan_entries(dots.ranges(), &mut |entry| {
+            if entry.dot.writer != author {
+                max_bytes = max_bytes.saturating_sub(run.count_bytes());
+                run.move_into(runs, find_index(std::mem::replace(&mut author, entry.dot.writer)));
+            }
+            if run.count_bytes() < max_bytes {
+                run.push(entry, &mut find_index, |board| is_kept(entry.dot, board));
+                entry_count += 1;
+            }
+        });
+        run.move_into(runs, find_index(author));
+        runs.resize(indices.len(), None);
+        result.map(|()| entry_count)
+    }
+}
+
+impl Run {
+    #[inline]
+    fn push(
+        &mut self,
+        entry: EntryRef<'_>,
+        mut find_index: impl FnMut(WriterId) -> u32,
+        mut is_kept: impl FnMut(BoardId) -> bool,
+    ) {
+        let sequence = entry.dot.sequence;
+        self.stamps.push((sequence, entry.stamp));
+        for dependency in entry.dependencies() {
+            let dependency_index = find_index(dependency.writer);
+            self.edges.push(Edge { sequence, dependency_index, dependency_sequence: dependency.sequence });
+        }
+        for (board, operations) in entry.slices().filter(|(board, _)| is_kept(*board)) {
+            self.slices.push(Slice { board, sequence, length: operations.len() as u32 });
+            self.operations.extend_from_slice(operations);
+        }
+    }
+
+    /// Moves the entries to `runs[index]`, and keeps the capacity for the next writer.
+    fn move_into(&mut self, runs: &mut Vec<Option<Arc<Self>>>, index: u32) {
+        let Some(&(first, _)) = self.stamps.first() else { return };
+        runs.resize(runs.len().max(index as usize + 1), None);
+        let target = &mut runs[index as usize];
+        target.take_if(|run| run.stamps.last().is_some_and(|(last, _)| *last >= first));
+        let target = Arc::make_mut(target.get_or_insert_default());
+        append_exact(&mut target.stamps, &mut self.stamps);
+        append_exact(&mut target.edges, &mut self.edges);
+        append_exact(&mut target.slices, &mut self.slices);
+        append_exact(&mut target.operations, &mut self.operations);
+    }
+
+    fn select_stamps(&self, range: DotRange) -> &[(u32, Stamp)] {
+        let stamps = &self.stamps[self.stamps.partition_point(|(sequence, _)| *sequence < range.first)..];
+        let stamps = &stamps[..stamps.len().min((range.last - range.first) as usize + 1)];
+        &stamps[..stamps.partition_point(|(sequence, _)| *sequence <= range.last)]
+    }
+
+    /// The slices of the entries in `range`, each with its operations.
+    fn list_slices(&self, range: DotRange) -> impl Iterator<Item = (&Slice, &[u8])> {
+        let (skipped, slices) =
+            self.slices.split_at(self.slices.partition_point(|slice| slice.sequence < range.first));
+        let mut offset: usize = skipped.iter().map(|slice| slice.length as usize).sum();
+        slices[..slices.partition_point(|slice| slice.sequence <= range.last)].iter().map(move |slice| {
+            offset += slice.length as usize;
+            (slice, &self.operations[offset - slice.length as usize..offset])
+        })
+    }
+
+    #[inline]
+    fn count_bytes(&self) -> usize {
+        size_of_val(&self.stamps[..])
+            + size_of_val(&self.edges[..])
+            + size_of_val(&self.slices[..])
+            + self.operations.len()
+    }
+}
+
+fn append_exact<T>(target: &mut Vec<T>, source: &mut Vec<T>) {
+    target.reserve_exact(source.len());
+    target.append(source);
+}
+
+/// Splits off the leading `edges` of the entries up to `sequence`.
+fn split_edges<'a>(edges: &mut &'a [Edge], sequence: u32) -> &'a [Edge] {
+    if edges.first().is_none_or(|edge| edge.sequence > sequence) {
+        return &[];
+    }
+    let length = edges.partition_point(|edge| edge.sequence <= sequence);
+    edges.split_off(..length).expect("length is within edges")
+}
+
+/// The history that the sessions of an archive share, with every slice. It changes no result.
+#[derive(Debug)]
+pub(super) struct SharedHistory {
+    history: History,
+    /// The entries in `history`: at most one range per writer.
+    dots: DotSet,
+    removal_count: u64,
+    max_bytes: usize,
+    /// A request for more entries would probably exceed `max_bytes`.
+    max_entry_count: u64,
+}
+
+impl Default for SharedHistory {
+    fn default() -> Self {
+        let (history, dots) = Default::default();
+        Self { history, dots, removal_count: 0, max_bytes: MAX_SHARED_BYTES, max_entry_count: u64::MAX }
+    }
+}
+
+impl SharedHistory {
+    /// A history that has the entries of `dots`, or `None` if they are not all whole or do not fit.
+    pub fn load(
+        &mut self,
+        state: &State,
+        store: &dyn StoreReader,
+        dots: &DotSet,
+    ) -> Result<Option<History>, StoreError> {
+        let count_bytes =
+            |history: &History| history.runs.iter().flatten().map(|run| run.count_bytes()).sum();
+        let mut used_bytes: usize = count_bytes(&self.history);
+        // Requests move on in time, so a full history starts again from the range of the next one.
+        if used_bytes >= self.max_bytes || self.removal_count != state.volatile.removal_count {
+            (self.history, self.dots, used_bytes) = Default::default();
+            self.removal_count = state.volatile.removal_count;
+        }
+        let extended = fill_gaps(&self.dots.union(dots));
+        if dots.count_dots() > self.max_entry_count
+            || !extended.difference(&self.dots).is_subset(&state.whole)
+        {
+            return Ok(None);
+        }
+        let is_extensible = |range: &DotRange| !extended.contains(Dot::new(range.writer, range.first - 1));
+        let missing = extended.difference(&self.dots.filter_ranges(is_extensible));
+        if !missing.is_empty() {
+            // An error, or a read that ends early, leaves the shared history empty.
+            let mut history = std::mem::take(&mut self.history);
+            self.dots = DotSet::new();
+            let read_count = history.read_runs(store, &missing, |_, _| true, self.max_bytes - used_bytes)?;
+            if read_count < missing.count_dots() {
+                if count_bytes(&history) >= self.max_bytes / 8 * 7 {
+                    let entry_count: usize = history.runs.iter().flatten().map(|run| run.stamps.len()).sum();
+                    self.max_entry_count = entry_count as u64 / 8 * 7;
+                }
+                return Ok(None);
+            }
+            (self.history, self.dots) = (history, extended);
+        }
+        Ok(Some(self.history.clone()))
+    }
+}
+
+/// For each writer of `dots`, the range from its first dot to its last.
+fn fill_gaps(dots: &DotSet) -> DotSet {
+    let by_writer = dots.ranges().chunk_by(|left, right| left.writer == right.writer);
+    by_writer.map(|ranges| DotRange { last: ranges[ranges.len() - 1].last, ..ranges[0] }).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::MemoryStore;
+    use crate::causality::DependencyGraph;
+    use crate::store::Store;
+
+    /// Each row is an author, the distance to the entry that it depends on, and a mask of boards.
+    fn create_entries(rows: &[(u64, usize, u8)]) -> Vec<Entry> {
+        let mut entries: Vec<Entry> = Vec::new();
+        for (index, &(writer, distance, board_mask)) in rows.iter().enumerate() {
+            let count = entries.iter().filter(|entry| entry.dot.writer.0 == writer).count();
+            let dependency = index.checked_sub(distance).map(|index| entries[index].dot);
+            let operations = vec![index as u8; distance];
+            let boards = (0..4).filter(|board| board_mask >> board & 1 == 1);
+            entries.push(Entry::new(
+                Dot::new(WriterId(writer), count as u32 + 1),
+                Stamp(index as u64),
+                Some(dependency.as_slice()),
+                boards.map(|board| (BoardId(board), &operations[..])),
+            ));
+        }
+        entries
+    }
+
+    proptest! {
+        #[test]
+        fn a_shared_history_answers_like_the_log_whatever_it_was_asked_before(
+            rows in prop::collection::vec((0..5u64, 1..9usize, 0..16u8), 60),
+            requests in prop::collection::vec((0..50usize, 1..11usize), 1..12),
+            max_bytes in prop_oneof![Just(MAX_SHARED_BYTES), 300..3_000usize],
+        ) {
+            let entries = create_entries(&rows);
+            let collect_dots = |entries: &[Entry]| entries.iter().map(|entry| entry.dot).collect::<DotSet>();
+            let state = State { whole: collect_dots(&entries), ..State::default() };
+            let mut store = MemoryStore::new();
+            entries.chunks(1).try_for_each(|entry| store.put_entries(entry))?;
+            let mut shared = SharedHistory { max_bytes, ..SharedHistory::default() };
+            let filter = BoardFilter::new(&[BoardId(1), BoardId(2)].into_iter().collect());
+            for (start, length) in requests {
+                let (base, dots) = (collect_dots(&entries[..start]), collect_dots(&entries[start..][..length]));
+                let Some(history) = shared.load(&state, &store, &dots)? else {
+                    prop_assert!(max_bytes < MAX_SHARED_BYTES);
+                    continue;
+                };
+                let (mut expected, mut graph) = (Vec::new(), DependencyGraph::default());
+                store.scan_entries(dots.ranges(), &mut |entry| {
+                    graph.insert(entry);
+                    expected.extend(filter.is_touched_by(entry).then(|| entry.trim(|board| filter.contains(board))));
+                })?;
+                let heads = DotSet::from_prefixes(expected.iter().map(|entry| entry.dot)).union(&base);
+                prop_assert_eq!(history.select_entries(&dots, &filter), expected);
+                prop_assert_eq!(history.reduce_heads(&heads, &base), graph.reduce_heads(&heads));
+                let middle = &entries[start + length / 2];
+                let cut = history.find_vector_before(&dots, (middle.stamp, middle.dot)).union(&base);
+                prop_assert_eq!(cut, collect_dots(&entries[..start + length / 2]));
+            }
+        }
+    }
+}
