@@ -212,7 +212,7 @@ impl BoardModel {
         let symbol = (symbol.unwrap_or(0), count);
         if matches!(role, BoardRole::Source) {
             let mixer = &mut self.source_mixers[usize::from(is_outside)];
-            return Ok(first + mixer.code_without_counting(coder, symbol, [&space.frequencies], [counts]));
+            return Ok(first + mixer.code_without_counting(coder, symbol, [&mut space.frequencies], [counts]));
         }
         let cell_count = counts.cells().len();
         let symbol = space.mixer.code(coder, symbol, [&mut space.frequencies], [&mut *counts], None);

@@ -1,5 +1,7 @@
 //! Symbol counts with prefix sums: the components of a [`Mixer`](super::mixer::Mixer).
 
+use std::hint::select_unpredictable;
+
 use smallvec::SmallVec;
 
 use super::range_coder::Coder;
@@ -17,86 +19,94 @@ const MAX_SPARSE_TOTAL: u32 = UNIT << 14;
 /// An update of [`SparseCounts`] is linear in its length, so further symbols are not recorded.
 const MAX_SPARSE_LENGTH: usize = 1024;
 
-/// Counts for the symbols from 0, in a Fenwick tree that grows with the highest one.
+const NODE_BITS: u32 = 4;
+const NODE_LENGTH: usize = 1 << NODE_BITS;
+const MAX_DEPTH: usize = 32 / NODE_BITS as usize;
+
+/// For each child of a node, the sum of the counts under it and under the children before it. It fills a cache line.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Node([u32; NODE_LENGTH]);
+
+impl Node {
+    #[inline(always)]
+    fn sum_below(&self, child: usize) -> u32 {
+        select_unpredictable(child.is_multiple_of(NODE_LENGTH), 0, self.0[child.wrapping_sub(1) % NODE_LENGTH])
+    }
+
+    #[inline(always)]
+    fn add(&mut self, child: usize, amount: u32) {
+        static MASKS: [[u32; NODE_LENGTH]; 2] = [[0; NODE_LENGTH], [u32::MAX; NODE_LENGTH]];
+        let masks = &MASKS.as_flattened()[NODE_LENGTH - child % NODE_LENGTH..][..NODE_LENGTH];
+        self.0.iter_mut().zip(masks).for_each(|(sum, mask)| *sum += amount & mask);
+    }
+}
+
+/// Counts for the symbols from 0, in a tree of prefix sums that grows with the highest one.
 #[derive(Default)]
 pub struct DenseCounts {
-    /// Both have the same length: 0 or a power of two.
-    counts: Vec<u32>,
-    tree: Vec<u32>,
+    /// Level by level, from the leaves to the root.
+    nodes: Vec<Node>,
+    /// The index of each level's first node.
+    level_starts: [u32; MAX_DEPTH],
+    depth: u32,
+    /// The number of symbols that the leaves have room for.
+    capacity: u32,
+    total: u32,
 }
 
 impl DenseCounts {
-    fn new(mut counts: Vec<u32>) -> Self {
-        counts.resize(counts.len().next_power_of_two(), 0);
-        let mut tree = counts.clone();
-        for index in 0..tree.len() - 1 {
-            tree[index | (index + 1)] += tree[index];
-        }
-        Self { counts, tree }
-    }
-
     /// The sum of all counts.
     #[inline]
     pub fn total(&self) -> u32 {
-        self.tree.last().copied().unwrap_or(0)
+        self.total
     }
 
     /// The bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.tree.len() * 8
+        self.nodes.len() * size_of::<Node>()
     }
 
     /// The count of `symbol`.
-    #[inline]
+    #[inline(always)]
     pub fn get_count(&self, symbol: u32) -> u32 {
-        self.counts.get(symbol as usize).copied().unwrap_or(0)
+        if symbol >= self.capacity {
+            return 0;
+        }
+        let (leaf, child) = (self.get_node(0, symbol), symbol as usize % NODE_LENGTH);
+        leaf.0[child] - leaf.sum_below(child)
     }
 
-    /// The sum of the counts below `symbol`.
-    #[inline]
+    /// The sum of the counts below `symbol`, for which there is room.
+    #[inline(always)]
     pub fn sum_below(&self, symbol: u32) -> u32 {
-        let (mut end, mut sum) = ((symbol as usize).min(self.tree.len()), 0);
-        while end > 0 {
-            sum += self.tree[end - 1];
-            end &= end - 1;
+        let (mut sum, mut index) = (0, symbol as usize);
+        for &start in self.level_starts.iter().take(self.depth as usize) {
+            sum += self.nodes[start as usize + index / NODE_LENGTH].sum_below(index);
+            index /= NODE_LENGTH;
         }
         sum
     }
 
-    /// The sum over `start..start + length`. `length` is a power of two, and `start` a multiple of twice that.
+    /// Makes room for the symbols below `symbol_count`.
     #[inline]
-    pub fn sum_block(&self, start: u32, length: u32) -> u32 {
-        match self.tree.get((start + length - 1) as usize) {
-            Some(&sum) => sum,
-            None if start == 0 => self.total(),
-            None => 0,
+    pub fn reserve(&mut self, symbol_count: u32) {
+        if symbol_count > self.capacity {
+            self.rebuild(symbol_count, 0);
         }
     }
 
-    /// The symbol whose counts include the `index`th count, if each symbol has `prior` more, and the sum of the
-    /// counts below it. `index` is below the sum for some number of symbols that the tree has room for.
-    #[inline]
-    fn find_symbol(&self, index: u32, prior: u32) -> (u32, u32) {
-        let (mut symbol, mut start, mut step) = (0, 0, self.tree.len() / 2);
-        while step > 0 {
-            let next_start = start + self.tree[symbol + step - 1] + prior * step as u32;
-            symbol = std::hint::select_unpredictable(next_start <= index, symbol + step, symbol);
-            start = std::hint::select_unpredictable(next_start <= index, next_start, start);
-            step /= 2;
-        }
-        (symbol as u32, start)
-    }
-
-    /// Codes `symbol` in proportion to its count plus `prior`, and counts it. Exactly the symbols below
-    /// `symbol_count` have been added.
+    /// Codes `symbol` in proportion to its count plus `prior`, and counts it. It and every counted symbol are
+    /// below `symbol_count`.
     #[inline]
     pub fn code<C: Coder>(&mut self, coder: &mut C, (symbol, symbol_count): (u32, u32), prior: u32) -> u32 {
-        let index = coder.divide_interval(self.total() + symbol_count * prior);
+        self.reserve(symbol_count);
+        let part = coder.divide_interval(self.total + symbol_count * prior);
         let (symbol, start) = match C::IS_ENCODER {
-            true => (symbol, self.sum_below(symbol) + symbol * prior),
-            false => self.find_symbol(index, prior),
+            true => (symbol, (self.sum_below(symbol) + symbol * prior).into()),
+            false => search_dense_counts(&[(self, 1)], prior.into(), symbol_count, u64::from(part) + 1),
         };
-        coder.select_parts(start, self.get_count(symbol) + prior);
+        coder.select_parts(start as u32, self.get_count(symbol) + prior);
         self.add(symbol, UNIT);
         symbol
     }
@@ -104,25 +114,76 @@ impl DenseCounts {
     /// Adds `amount` to the count of `symbol`.
     #[inline]
     pub fn add(&mut self, symbol: u32, amount: u32) {
-        if symbol as usize >= self.counts.len() || self.total() > MAX_DENSE_TOTAL {
-            self.rebuild(symbol as usize + 1);
+        if symbol >= self.capacity || self.total > MAX_DENSE_TOTAL {
+            self.rebuild(symbol + 1, (self.total > MAX_DENSE_TOTAL).into());
         }
-        let mut index = symbol as usize;
-        self.counts[index] += amount;
-        while let Some(sum) = self.tree.get_mut(index) {
-            *sum += amount;
-            index |= index + 1;
-        }
+        self.add_within_capacity(symbol, amount);
     }
 
-    #[cold]
-    fn rebuild(&mut self, min_length: usize) {
-        let shift = u32::from(self.total() > MAX_DENSE_TOTAL);
-        let mut counts = std::mem::take(&mut self.counts);
-        counts.iter_mut().for_each(|count| *count >>= shift);
-        counts.resize(counts.len().max(min_length).max(2), 0);
-        *self = Self::new(counts);
+    #[inline(always)]
+    fn add_within_capacity(&mut self, symbol: u32, amount: u32) {
+        let mut index = symbol as usize;
+        for &start in self.level_starts.iter().take(self.depth as usize) {
+            self.nodes[start as usize + index / NODE_LENGTH].add(index, amount);
+            index /= NODE_LENGTH;
+        }
+        self.total += amount;
     }
+
+    /// The node on `level` that `symbol` is under.
+    #[inline(always)]
+    fn get_node(&self, level: u32, symbol: u32) -> &Node {
+        let index = symbol >> (level * NODE_BITS) >> NODE_BITS;
+        &self.nodes[(self.level_starts[level as usize % MAX_DEPTH] + index) as usize]
+    }
+
+    /// Makes room for `symbol_count` symbols, and divides each count by `1 << shift`.
+    #[cold]
+    fn rebuild(&mut self, symbol_count: u32, shift: u32) {
+        let capacity = symbol_count.max(self.capacity).max(NODE_LENGTH as u32).next_power_of_two();
+        let old = std::mem::replace(self, Self { capacity, depth: count_levels(capacity), ..Self::default() });
+        let (mut node_count, mut level_length) = (0, capacity);
+        for start in &mut self.level_starts[..self.depth as usize] {
+            level_length = level_length.div_ceil(NODE_LENGTH as u32);
+            (*start, node_count) = (node_count, node_count + level_length);
+        }
+        self.nodes = vec![Node::default(); node_count as usize];
+        (0..old.capacity).for_each(|symbol| self.add_within_capacity(symbol, old.get_count(symbol) >> shift));
+    }
+}
+
+/// The depth of the smallest tree with `symbol_count` symbols.
+#[inline]
+fn count_levels(symbol_count: u32) -> u32 {
+    (32 - (symbol_count - 1).leading_zeros()).div_ceil(NODE_BITS)
+}
+
+/// The highest symbol that has a mass of less than `limit` below it, and that mass. A symbol's mass is
+/// `uniform_scale` plus each of its counts times a scale. `limit` is at most the mass of `symbol_count` symbols,
+/// for which all counts have room.
+#[inline(always)]
+pub fn search_dense_counts<const COUNT: usize>(
+    scaled_counts: &[(&DenseCounts, u64); COUNT],
+    uniform_scale: u64,
+    symbol_count: u32,
+    limit: u64,
+) -> (u32, u64) {
+    let (mut symbol, mut start) = (0, 0);
+    for level in (0..count_levels(symbol_count)).rev() {
+        let nodes: [&Node; COUNT] = std::array::from_fn(|index| scaled_counts[index].0.get_node(level, symbol));
+        let (child_scale, node_start, mut child) = (uniform_scale << (level * NODE_BITS), start, 0);
+        for bit in (0..NODE_BITS).rev() {
+            let candidate = child + (1 << bit);
+            let mut mass = node_start + child_scale * candidate as u64;
+            for index in 0..COUNT {
+                mass += scaled_counts[index].1 * u64::from(nodes[index].0[(candidate - 1) % NODE_LENGTH]);
+            }
+            child = select_unpredictable(mass < limit, candidate, child);
+            start = select_unpredictable(mass < limit, mass, start);
+        }
+        symbol += (child as u32) << (level * NODE_BITS);
+    }
+    (symbol, start)
 }
 
 /// One symbol of [`SparseCounts`]. It is one integer so that adding to a range of cells vectorizes.
@@ -243,11 +304,18 @@ pub struct CellPosition {
     pub count: u32,
 }
 
+impl CellPosition {
+    /// The position of `symbol`, given that `index` of the `cells` have lower symbols.
+    #[inline(always)]
+    pub fn new(cells: &[Cell], index: usize, symbol: u32) -> Self {
+        let start = cells.get(index.wrapping_sub(1)).map_or(0, |cell| cell.end());
+        let get_count = |cell: &Cell| select_unpredictable(cell.symbol() == symbol, cell.end() - start, 0);
+        Self { index, start, count: cells.get(index).map_or(0, get_count) }
+    }
+}
+
 /// Finds `symbol` in `cells`.
 #[inline]
 pub fn find_cell(cells: &[Cell], symbol: u32) -> CellPosition {
-    let index = cells.partition_point(|cell| cell.symbol() < symbol);
-    let start = cells.get(index.wrapping_sub(1)).map_or(0, |cell| cell.end());
-    let count = cells.get(index).filter(|cell| cell.symbol() == symbol).map_or(0, |cell| cell.end() - start);
-    CellPosition { index, start, count }
+    CellPosition::new(cells, cells.partition_point(|cell| cell.symbol() < symbol), symbol)
 }

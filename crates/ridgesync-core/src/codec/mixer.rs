@@ -1,18 +1,15 @@
-//! Codes a symbol under an exact linear mixture of counts.
+//! Codes a symbol of a large alphabet under an exact linear mixture of counts.
 //!
-//! The levels, from the least specific, are a uniform distribution, the dense counts, the sparse counts and
-//! one guessed symbol. Each takes a share of the probability that the levels above it leave. Shares are
-//! learned by online expectation maximization, separately for each amount of evidence that a level has, so a
-//! context that predicts nothing soon costs neither bits nor time.
-//!
-//! Only IEEE 754 addition, multiplication and division are used, so every platform computes the same bits.
+//! The levels, from the least specific, are the dense counts, the sparse counts and one guessed symbol. Their
+//! [`Shares`] are separate for each amount of evidence, so a context that predicts nothing soon costs no bits.
 
 use std::array::from_fn;
 use std::hint::select_unpredictable;
 
-use super::counts::{Cell, CellPosition, DenseCounts, SparseCounts, UNIT, find_cell};
+use super::counts::{Cell, CellPosition, DenseCounts, SparseCounts, UNIT, find_cell, search_dense_counts};
 use super::numbers::get_width;
 use super::range_coder::Coder;
+use super::shares::{MAX_LEVEL_COUNT, Prediction, Shares};
 
 /// Each symbol gets one part of the interval, and the mixture divides `1 << PART_BITS` more.
 const PART_BITS: u32 = 26;
@@ -20,14 +17,8 @@ const PART_BITS: u32 = 26;
 const MASS_BITS: u32 = 24;
 const CLASS_COUNT: usize = 32;
 
-/// A level with a smaller share is left out of the mixture, and counts only the symbols that it learns from.
-const MIN_SHARE: f32 = 1.0 / 64.0;
-/// A share learns from its first symbols, and then from one in [`LEARNING_INTERVAL`].
-const INITIAL_SAMPLE_COUNT: u32 = 256;
-const LEARNING_INTERVAL: u32 = 7;
-
 /// A symbol that the caller expects, and how good its reason is.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Guess {
     /// Below the symbol count.
     pub symbol: u32,
@@ -35,24 +26,12 @@ pub struct Guess {
     pub class: usize,
 }
 
-#[derive(Clone, Copy)]
-struct Share {
-    value: f32,
-    evidence: f32,
-    sample_count: u32,
-}
-
 /// The learned shares for `DENSE` dense and `SPARSE` sparse levels. Allocates on first use.
 #[derive(Default)]
 pub struct Mixer<const DENSE: usize, const SPARSE: usize> {
-    shares: Option<Box<Shares<DENSE, SPARSE>>>,
-    countdown: u32,
-}
-
-struct Shares<const DENSE: usize, const SPARSE: usize> {
-    dense: [[Share; CLASS_COUNT]; DENSE],
-    sparse: [[Share; CLASS_COUNT]; SPARSE],
-    guess: [Share; CLASS_COUNT],
+    shares: Shares,
+    /// See [`Mixer::dense_fraction`].
+    dense_fraction: f32,
 }
 
 /// The distribution of one symbol. A scale is the mass of one count; 0 leaves the level out.
@@ -66,6 +45,7 @@ struct Mixture<'a, const DENSE: usize, const SPARSE: usize> {
 
 /// A symbol's part of a [`Mixture`].
 struct Interval<const SPARSE: usize> {
+    symbol: u32,
     start: u64,
     mass: u64,
     /// The part of `mass` from the uniform and dense levels.
@@ -82,20 +62,21 @@ impl<const DENSE: usize, const SPARSE: usize> Mixer<DENSE, SPARSE> {
         &mut self,
         coder: &mut C,
         symbol: (u32, u32),
-        dense: [&mut DenseCounts; DENSE],
+        mut dense: [&mut DenseCounts; DENSE],
         sparse: [&mut SparseCounts; SPARSE],
         guess: Option<Guess>,
     ) -> u32 {
-        let (dense_counts, sparse_counts) =
-            (from_fn(|index| &*dense[index]), from_fn(|index| &*sparse[index]));
-        let (symbol, interval) = self.code_symbol(coder, symbol, dense_counts, sparse_counts, guess);
+        let Interval { symbol, mass, base_mass, positions, .. } =
+            self.code_symbol(coder, symbol, &mut dense, from_fn(|index| &*sparse[index]), guess);
         // The dense levels count only what the levels above them do not explain.
-        let amount = ((interval.base_mass * u64::from(UNIT) + interval.mass * 2 / 3) / interval.mass) as u32;
+        let amount = ((base_mass * u64::from(UNIT) + mass * 2 / 3) / mass) as u32;
         if amount > 0 {
-            dense.into_iter().for_each(|counts| counts.add(symbol, amount));
+            dense.iter_mut().for_each(|counts| counts.add(symbol, amount));
         }
-        for (counts, position) in sparse.into_iter().zip(interval.positions) {
-            position.into_iter().for_each(|position| counts.observe_at(position, symbol));
+        for index in 0..SPARSE {
+            if let Some(position) = positions[index] {
+                sparse[index].observe_at(position, symbol);
+            }
         }
         symbol
     }
@@ -105,10 +86,15 @@ impl<const DENSE: usize, const SPARSE: usize> Mixer<DENSE, SPARSE> {
         &mut self,
         coder: &mut C,
         symbol: (u32, u32),
-        dense: [&DenseCounts; DENSE],
+        mut dense: [&mut DenseCounts; DENSE],
         sparse: [&SparseCounts; SPARSE],
     ) -> u32 {
-        self.code_symbol(coder, symbol, dense, sparse, None).0
+        self.code_symbol(coder, symbol, &mut dense, sparse, None).symbol
+    }
+
+    /// The fraction of recent symbols that neither a sparse level nor a guess explained. It starts at 0.
+    pub fn dense_fraction(&self) -> f32 {
+        self.dense_fraction
     }
 
     #[inline(always)]
@@ -116,171 +102,150 @@ impl<const DENSE: usize, const SPARSE: usize> Mixer<DENSE, SPARSE> {
         &mut self,
         coder: &mut C,
         (symbol, symbol_count): (u32, u32),
-        dense: [&DenseCounts; DENSE],
+        dense: &mut [&mut DenseCounts; DENSE],
         sparse: [&SparseCounts; SPARSE],
         guess: Option<Guess>,
-    ) -> (u32, Interval<SPARSE>) {
-        let shares = self.shares.get_or_insert_with(|| {
-            let guess = [Share { value: 0.5, evidence: 0.0, sample_count: 0 }; CLASS_COUNT];
-            Box::new(Shares { dense: [guess; DENSE], sparse: [guess; SPARSE], guess })
-        });
-        let dense_totals: [u32; DENSE] = from_fn(|index| dense[index].total());
-        let sparse_totals: [u32; SPARSE] = from_fn(|index| sparse[index].total());
-        let dense_classes: [usize; DENSE] = from_fn(|index| {
-            get_width((dense_totals[index] / (UNIT / 4 * symbol_count)).into(), CLASS_COUNT - 1)
-        });
-        let sparse_classes: [usize; SPARSE] = from_fn(|index| sparse[index].get_class() % CLASS_COUNT);
-        let guess_class = guess.map_or(0, |guess| guess.class % CLASS_COUNT);
-
-        self.countdown = self.countdown.checked_sub(1).unwrap_or(LEARNING_INTERVAL - 1);
-        let mut is_learning = self.countdown == 0;
+    ) -> Interval<SPARSE> {
+        dense.iter_mut().for_each(|counts| counts.reserve(symbol_count));
+        self.shares.start_symbol((DENSE + SPARSE + 1) * CLASS_COUNT);
+        let mut predictions = [Prediction::default(); MAX_LEVEL_COUNT];
         let (mut remainder, mut total_mass) = ((1u64 << (PART_BITS + MASS_BITS)) as f32, 0);
-        let mut take_share = |share: &Share, total: u32| {
-            is_learning |= total > 0 && share.sample_count < INITIAL_SAMPLE_COUNT;
-            if total == 0 || share.value < MIN_SHARE {
-                return 0;
-            }
-            let scale = (remainder * share.value / total as f32) as i64 as u64;
-            remainder *= 1.0 - share.value;
+        let mut take_scale = |level: usize, class: usize, total: u32| {
+            let share_index = level * CLASS_COUNT + class % CLASS_COUNT;
+            predictions[level] = Prediction { share_index, count: 0, total };
+            let scale = self.shares.take_scale(share_index, total, &mut remainder);
             total_mass += scale * u64::from(total);
             scale
         };
-        let guess_scale = take_share(&shares.guess[guess_class], guess.is_some().into());
         let mut mixture = Mixture::<DENSE, SPARSE> {
             symbol_count,
             uniform_scale: 1 << MASS_BITS,
-            dense: from_fn(|index| (dense[index], 0)),
+            dense: from_fn(|index| (&*dense[index], 0)),
             sparse: from_fn(|index| (sparse[index].cells(), 0)),
-            guess: (guess.map_or(0, |guess| guess.symbol), guess_scale),
+            guess: guess.map_or((0, 0), |guess| (guess.symbol, take_scale(DENSE + SPARSE, guess.class, 1))),
         };
         for index in (0..SPARSE).rev() {
             mixture.sparse[index].1 =
-                take_share(&shares.sparse[index][sparse_classes[index]], sparse_totals[index]);
+                take_scale(DENSE + index, sparse[index].get_class(), sparse[index].total());
         }
         for index in (0..DENSE).rev() {
-            mixture.dense[index].1 =
-                take_share(&shares.dense[index][dense_classes[index]], dense_totals[index]);
+            let total = dense[index].total();
+            let class = get_width((total / (UNIT / 4 * symbol_count)).into(), CLASS_COUNT - 1);
+            mixture.dense[index].1 = take_scale(index, class, total);
         }
         mixture.uniform_scale += (remainder / symbol_count as f32) as i64 as u64;
         total_mass += mixture.uniform_scale * u64::from(symbol_count);
 
         let part = coder.divide_interval((total_mass >> MASS_BITS) as u32);
-        let limit = u64::from(part + 1) << MASS_BITS;
-        let mut candidate =
-            if C::IS_ENCODER { Some(symbol) } else { mixture.estimate_symbol(limit, total_mass) };
-        let (symbol, interval) = loop {
-            let symbol = candidate.unwrap_or_else(|| mixture.search_symbol(limit));
-            let interval = mixture.find_interval(symbol, is_learning);
-            if C::IS_ENCODER
-                || candidate.take().is_none()
-                || (interval.start < limit && limit <= interval.start + interval.mass)
-            {
-                break (symbol, interval);
-            }
+        let mut interval = match C::IS_ENCODER {
+            true => mixture.find_interval(symbol, |level| find_cell(mixture.sparse[level].0, symbol)),
+            false => mixture.search_interval(u64::from(part + 1) << MASS_BITS),
         };
         let first_part = (interval.start >> MASS_BITS) as u32;
         coder.select_parts(first_part, ((interval.start + interval.mass) >> MASS_BITS) as u32 - first_part);
 
-        if is_learning {
-            let dense = shares.dense.iter_mut().enumerate().map(|(index, shares)| {
-                (&mut shares[dense_classes[index]], dense[index].get_count(symbol), dense_totals[index])
-            });
-            let sparse = shares.sparse.iter_mut().enumerate().map(|(index, shares)| {
-                let count = interval.positions[index].map_or(0, |position| position.count);
-                (&mut shares[sparse_classes[index]], count, sparse_totals[index])
-            });
-            let guess =
-                (&mut shares.guess[guess_class], (mixture.guess.0 == symbol).into(), guess.is_some().into());
-            learn_shares(&mut dense.chain(sparse).chain([guess]), 1.0 / symbol_count as f32);
+        // A level that is left out counts only its first symbol and those that its share learns from.
+        for (position, (cells, _)) in interval.positions.iter_mut().zip(&mixture.sparse) {
+            if position.is_none() && (self.shares.is_learning() || cells.is_empty()) {
+                *position = Some(find_cell(cells, interval.symbol));
+            }
         }
-        (symbol, interval)
+        if self.shares.is_learning() {
+            for (prediction, counts) in predictions.iter_mut().zip(&*dense) {
+                prediction.count = counts.get_count(interval.symbol);
+            }
+            for (prediction, position) in predictions[DENSE..].iter_mut().zip(&interval.positions) {
+                prediction.count = position.map_or(0, |position| position.count);
+            }
+            predictions[DENSE + SPARSE].count = (mixture.guess.0 == interval.symbol).into();
+            let posteriors = self.shares.learn(&predictions[..=DENSE + SPARSE], symbol_count);
+            self.dense_fraction += (1.0 - posteriors[DENSE] - self.dense_fraction) / 512.0;
+        }
+        interval
     }
 }
 
 impl<const DENSE: usize, const SPARSE: usize> Mixture<'_, DENSE, SPARSE> {
+    /// The mass below `symbol`, without that of the sparse levels.
     #[inline(always)]
-    fn find_interval(&self, symbol: u32, is_learning: bool) -> Interval<SPARSE> {
-        let (mut start, mut base_mass) = (self.uniform_scale * u64::from(symbol), self.uniform_scale);
-        for (counts, scale) in self.dense {
-            if scale > 0 {
-                start += scale * u64::from(counts.sum_below(symbol));
-                base_mass += scale * u64::from(counts.get_count(symbol));
-            }
+    fn sum_below(&self, symbol: u32) -> u64 {
+        let mut sum = self.uniform_scale * u64::from(symbol) + self.guess.1 * u64::from(self.guess.0 < symbol);
+        for (counts, scale) in &self.dense {
+            sum += scale * u64::from(counts.sum_below(symbol));
         }
-        let (guessed, scale) = self.guess;
-        start += scale * u64::from(guessed < symbol);
-        let mut mass = base_mass + scale * u64::from(guessed == symbol);
+        sum
+    }
+
+    /// `find_position` gives the position of `symbol` in a sparse level that is mixed.
+    #[inline(always)]
+    fn find_interval(&self, symbol: u32, find_position: impl Fn(usize) -> CellPosition) -> Interval<SPARSE> {
+        let (mut start, mut base_mass) = (self.sum_below(symbol), self.uniform_scale);
+        for (counts, scale) in &self.dense {
+            base_mass += scale * u64::from(counts.get_count(symbol));
+        }
+        let mut mass = base_mass + self.guess.1 * u64::from(self.guess.0 == symbol);
         let mut positions = [None; SPARSE];
-        for (output, (cells, scale)) in positions.iter_mut().zip(self.sparse) {
-            if scale > 0 || is_learning || cells.is_empty() {
-                let position = output.insert(find_cell(cells, symbol));
+        for (level, &(_, scale)) in self.sparse.iter().enumerate() {
+            if scale > 0 {
+                let position = positions[level].insert(find_position(level));
                 start += scale * u64::from(position.start);
                 mass += scale * u64::from(position.count);
             }
         }
-        Interval { start, mass, base_mass, positions }
+        Interval { symbol, start, mass, base_mass, positions }
     }
 
-    /// If one sparse level has nearly all the mass, the symbol that it alone puts just below `limit`.
+    /// The last interval that starts below `limit`. Its symbol usually has a cell or is the guess, so the search
+    /// tries those first.
     #[inline(always)]
-    fn estimate_symbol(&self, limit: u64, total_mass: u64) -> Option<u32> {
-        self.sparse.iter().rev().find_map(|&(cells, scale)| {
-            let total = u64::from(cells.last()?.end());
-            (scale * total > total_mass / 8 * 7).then(|| {
-                let count = ((limit >> MASS_BITS) - 1) * total / (total_mass >> MASS_BITS);
-                cells[cells.partition_point(|cell| u64::from(cell.end()) <= count)].symbol()
-            })
-        })
-    }
-
-    /// The highest symbol whose interval starts below `limit`, found one bit at a time.
-    #[inline(always)]
-    fn search_symbol(&self, limit: u64) -> u32 {
-        // The cells between the bounds of the search, and the sum of the counts before them.
-        let mut windows: [(&[Cell], u32); SPARSE] =
-            from_fn(|index| (if self.sparse[index].1 == 0 { &[] } else { self.sparse[index].0 }, 0));
-        let has_cells = windows.iter().any(|(cells, _)| !cells.is_empty());
-        let (mut symbol, mut base_mass) = (0, 0);
-        let mut step = self.symbol_count.next_power_of_two() / 2;
-        while step > 0 {
-            let candidate = symbol + step;
-            let mut next_base_mass = base_mass + self.uniform_scale * u64::from(step);
-            for (counts, scale) in self.dense {
-                next_base_mass += scale * u64::from(counts.sum_block(symbol, step));
+    fn search_interval(&self, limit: u64) -> Interval<SPARSE> {
+        // For each level, the cells that are not known to start below `limit` or not to.
+        let mut windows: [(usize, usize); SPARSE] =
+            from_fn(|level| (0, if self.sparse[level].1 == 0 { 0 } else { self.sparse[level].0.len() }));
+        let mut candidate = None;
+        let mut probe = |symbol: u32, source: Option<(usize, usize)>, windows: &mut [(usize, usize); SPARSE]| {
+            let (mut start, mut indices) = (self.sum_below(symbol), [0; SPARSE]);
+            for (level, &(cells, scale)) in self.sparse.iter().enumerate() {
+                let (low, high) = windows[level];
+                indices[level] = match source {
+                    Some((source_level, index)) if source_level == level => index,
+                    _ => low + cells[low..high].partition_point(|cell| cell.symbol() < symbol),
+                };
+                start += scale * u64::from(CellPosition::new(cells, indices[level], symbol).start);
             }
-            let mut mass = next_base_mass + self.guess.1 * u64::from(self.guess.0 < candidate);
-            if has_cells {
-                let (mut lower, mut upper) = (windows, windows);
-                for index in 0..SPARSE {
-                    let cells = windows[index].0;
-                    (lower[index].0, upper[index].0) =
-                        cells.split_at(cells.partition_point(|cell| cell.symbol() < candidate));
-                    upper[index].1 = lower[index].0.last().map_or(lower[index].1, |cell| cell.end());
-                    mass += self.sparse[index].1 * u64::from(upper[index].1);
-                }
-                windows = from_fn(|index| {
-                    let select_cells = select_unpredictable(mass < limit, upper[index].0, lower[index].0);
-                    (select_cells, select_unpredictable(mass < limit, upper[index].1, lower[index].1))
-                });
+            for (level, window) in windows.iter_mut().enumerate() {
+                let is_source = source.is_some_and(|source| source.0 == level);
+                window.0 = select_unpredictable(start < limit, indices[level] + usize::from(is_source), window.0);
+                window.1 = select_unpredictable(start < limit, window.1, indices[level]);
             }
-            symbol = select_unpredictable(mass < limit, candidate, symbol);
-            base_mass = select_unpredictable(mass < limit, next_base_mass, base_mass);
-            step /= 2;
+            candidate = select_unpredictable(start < limit, Some(symbol), candidate);
+        };
+        if self.guess.1 > 0 {
+            probe(self.guess.0, None, &mut windows);
         }
-        symbol
+        for level in (0..SPARSE).rev() {
+            while windows[level].0 < windows[level].1 {
+                let index = (windows[level].0 + windows[level].1) / 2;
+                probe(self.sparse[level].0[index].symbol(), Some((level, index)), &mut windows);
+            }
+        }
+        // Each window is now empty, and follows the cells up to `candidate`.
+        if let Some(symbol) = candidate {
+            let interval = self.find_interval(symbol, |level| {
+                let (cells, end) = (self.sparse[level].0, windows[level].0);
+                let has_cell = cells.get(end.wrapping_sub(1)).is_some_and(|cell| cell.symbol() == symbol);
+                CellPosition::new(cells, end - usize::from(has_cell), symbol)
+            });
+            if limit <= interval.start + interval.mass {
+                return interval;
+            }
+        }
+        let find_position = |level: usize, symbol| CellPosition::new(self.sparse[level].0, windows[level].0, symbol);
+        let mut dense_limit = limit - self.guess.1 * u64::from(Some(self.guess.0) <= candidate);
+        for (level, (_, scale)) in self.sparse.iter().enumerate() {
+            dense_limit -= scale * u64::from(find_position(level, 0).start);
+        }
+        let (symbol, _) = search_dense_counts(&self.dense, self.uniform_scale, self.symbol_count, dense_limit);
+        self.find_interval(symbol, |level| find_position(level, symbol))
     }
-}
-
-/// `levels` are each share with the symbol's count and the total count, from the least specific. The levels
-/// below them gave the symbol `probability`. Returns the posterior probability that it came from those.
-fn learn_shares<'a>(levels: &mut impl Iterator<Item = (&'a mut Share, u32, u32)>, probability: f32) -> f32 {
-    let Some((share, count, total)) = levels.find(|&(_, _, total)| total > 0) else { return 1.0 };
-    let own_probability = share.value * count as f32 / total as f32;
-    let probability = own_probability + (1.0 - share.value) * probability;
-    let (responsibility, posterior) = (own_probability / probability, learn_shares(levels, probability));
-    share.sample_count = (share.sample_count + 1).min(INITIAL_SAMPLE_COUNT);
-    share.evidence = (share.evidence + posterior * 0.1).min(60.0);
-    let step = (responsibility - share.value) * posterior / (share.evidence + 4.0);
-    share.value = (share.value + step).clamp(MIN_SHARE / 4.0, 0.9995);
-    posterior * (1.0 - responsibility)
 }

@@ -174,6 +174,26 @@ impl Coder for Encoder {
     }
 }
 
+/// An encoder without output. Coding data that both sides have with it trains a model.
+pub struct Trainer;
+
+impl Coder for Trainer {
+    const IS_ENCODER: bool = true;
+
+    #[inline]
+    fn code_bit(&mut self, bit: bool, _probability: u32) -> bool {
+        bit
+    }
+
+    #[inline]
+    fn divide_interval(&mut self, _total: u32) -> u32 {
+        0
+    }
+
+    #[inline]
+    fn select_parts(&mut self, _start: u32, _count: u32) {}
+}
+
 /// Reads one frame. Any input decodes to some symbols.
 pub struct Decoder<'a> {
     /// The input's distance from the low end of the interval.

@@ -1,46 +1,51 @@
-//! Strings that no vocabulary has: byte by byte, or as the bits of their hexadecimal digits.
+//! Strings that no vocabulary has, byte by byte.
+//!
+//! A byte takes one to three steps, each a choice among 32 symbols under a mixture of four contexts. A context has
+//! the prefix sums of all 32 counts, so mixing, searching and counting are a few vector instructions each.
+
+use std::array::from_fn;
 
 use foldhash::HashMap;
 
-use super::counts::{DenseCounts, SparseCounts, UNIT};
 use super::limits::MAX_MODELLED_LENGTH;
-use super::mixer::Mixer;
-use super::numbers::BitModel;
+use super::numbers::{BitModel, get_width};
 use super::range_coder::Coder;
-use super::vocabulary::{Interner, Vocabulary};
+use super::shares::{Prediction, Shares};
 use crate::DecodeError;
 
-/// Further contexts are not recorded.
-const MAX_CONTEXT_COUNT: usize = 1 << 16;
+/// Further contexts of a level are not recorded.
+const MAX_CONTEXT_COUNT: usize = 14 << 10;
 
 /// Later positions share their probability of ending the string.
 const POSITION_COUNT: usize = 24;
 
-/// Predicts each byte from three contexts that the caller derives from the bytes before it.
+const LEVEL_COUNT: usize = 4;
+const CLASS_COUNT: usize = 36;
+const SYMBOL_COUNT: usize = 32;
+const MAX_TOTAL: u16 = 1000;
+
+/// In the first step, the symbols below this are the lowercase letters. The others select from [`BLOCKS`].
+const LETTER_COUNT: usize = 26;
+/// The first bytes of the blocks of 32. The last symbol of the first step stands for all but the first four:
+/// digits and punctuation, capitals, and the continuation bytes of UTF-8.
+const BLOCKS: [u8; 8] = [0x20, 0x40, 0x80, 0xa0, 0xc0, 0xe0, 0x60, 0x00];
+
+/// Predicts each byte from contexts that the caller derives from the bytes before it.
 #[derive(Default)]
 pub struct SpellingModel {
-    /// The bytes in the order in which they first occur. A small alphabet keeps a decoder's search short.
-    alphabet: Vec<u8>,
-    /// By byte, its index in the alphabet.
-    symbols: Vec<Option<u8>>,
-    is_new: BitModel,
-    /// By position, and by how often the string has ended in the middle context.
+    levels: [HashMap<u32, u32>; LEVEL_COUNT],
+    /// The first ones stand in for each level's contexts that are not recorded.
+    contexts: Vec<Context>,
+    shares: Shares,
+    /// By position, and by how often the string has ended in the third context.
     is_end: Vec<[BitModel; BitModel::CLASS_COUNT]>,
-    frequencies: DenseCounts,
-    contexts: [Contexts; 3],
-    mixer: Mixer<1, 3>,
 }
 
-#[derive(Default)]
-struct Contexts {
-    recorded: HashMap<u32, Context>,
-    /// Stands in for a context that is not recorded.
-    scratch: Context,
-}
-
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Context {
-    counts: SparseCounts,
+    /// For each symbol, the sum of its count and of the lower symbols' counts.
+    sums: [u16; SYMBOL_COUNT],
+    distinct_count: u16,
     ends: BitModel,
 }
 
@@ -52,49 +57,23 @@ impl SpellingModel {
         coder: &mut C,
         (string, max_length): (&[u8], usize),
         output: &mut Vec<u8>,
-        get_keys: impl Fn(&[u8]) -> [u32; 3],
+        get_keys: impl Fn(&[u8]) -> [u32; LEVEL_COUNT],
     ) -> Result<(), DecodeError> {
-        self.symbols.resize(256, None);
+        self.contexts.resize(self.contexts.len().max(LEVEL_COUNT), Context::default());
         self.is_end.resize(POSITION_COUNT, Default::default());
         let start = output.len();
         for position in 0..=max_length {
             coder.check_input()?;
-            let mut keys = get_keys(&output[start..]).into_iter();
-            // A context is recorded only once the less specific one has occurred before.
-            let mut may_insert = true;
-            let contexts = self.contexts.each_mut().map(|Contexts { recorded, scratch }| {
-                let key = keys.next().unwrap_or(0);
-                if may_insert && recorded.len() < MAX_CONTEXT_COUNT {
-                    let context = recorded.entry(key).or_default();
-                    may_insert = context.counts.total() > 0;
-                    return context;
-                }
-                *scratch = Context::default();
-                recorded.get_mut(&key).unwrap_or(scratch)
-            });
-            let (byte, ends) = (string.get(position).copied(), &mut contexts[1].ends);
+            let keys = get_keys(&output[start..]);
+            let contexts = self.find_contexts(keys);
+            let (byte, ends) = (string.get(position).copied(), &mut self.contexts[contexts[2]].ends);
             let is_end =
                 self.is_end[position.min(POSITION_COUNT - 1)][ends.get_class()].code(coder, byte.is_none());
             ends.update(is_end);
             if is_end {
                 return Ok(());
             }
-            let (byte, contexts) = (byte.unwrap_or(0), contexts.map(|context| &mut context.counts));
-            let (known, count) = (self.symbols[usize::from(byte)], self.alphabet.len() as u32);
-            if count == 0 || (count < 256 && self.is_new.code_drifting(coder, known.is_none())) {
-                let byte = code_new_byte(coder, byte);
-                self.alphabet.push(byte);
-                self.symbols[usize::from(byte)] = Some(count as u8);
-                self.frequencies.add(count, UNIT / 2);
-                contexts.into_iter().for_each(|counts| counts.observe(count));
-                output.push(byte);
-            } else {
-                let symbol = (known.unwrap_or(0).into(), count);
-                output.push(
-                    self.alphabet
-                        [self.mixer.code(coder, symbol, [&mut self.frequencies], contexts, None) as usize],
-                );
-            }
+            output.push(self.code_byte(coder, byte.unwrap_or(0), keys, contexts));
         }
         Err(DecodeError("a spelled string exceeds max_length"))
     }
@@ -107,109 +86,134 @@ impl SpellingModel {
         output: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
         self.code(coder, (word, MAX_MODELLED_LENGTH), output, |prefix| {
-            let tail = &prefix[prefix.len().saturating_sub(4)..];
-            let history = tail.iter().fold(0, |history, &byte| history << 8 | u32::from(byte));
-            [history & 0xff, history & 0xffff, history & 0xff_ffff]
+            let get_byte = |distance| prefix.get(prefix.len().wrapping_sub(distance)).map_or(0, |&byte| u32::from(byte));
+            let pair = get_byte(2) << 8 | get_byte(1);
+            [0, get_byte(1), pair, get_byte(3) << 16 | pair]
         })
     }
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.contexts.iter().map(|contexts| contexts.recorded.len() * 80).sum()
-    }
-}
-
-/// Codes the first occurrence of a byte. ASCII letters and digits are the likeliest.
-fn code_new_byte<C: Coder>(coder: &mut C, byte: u8) -> u8 {
-    for (first, count) in [(b'a', 26), (b'0', 10), (b'A', 26)] {
-        if coder.code_bit(byte.wrapping_sub(first) < count, 0x7000) {
-            return first + coder.code_uniform(byte.wrapping_sub(first).into(), count.into()) as u8;
-        }
-    }
-    coder.code_raw_bits(byte.into(), 8) as u8
-}
-
-/// Strings such as UUIDs and hashes: a pattern, then each bit of the digits as its difference from the last
-/// string with that pattern. Constant bits, sorted prefixes and timestamps then cost almost nothing.
-#[derive(Default)]
-pub struct HexModel {
-    patterns: Interner,
-    vocabulary: Vocabulary,
-    spelling: SpellingModel,
-    /// For each pattern, each digit's last value and the models of its bits.
-    digits: Vec<Vec<(u8, [[BitModel; 4]; 2])>>,
-    pattern: Vec<u8>,
-    memory_usage: usize,
-}
-
-/// Stands for a digit in a pattern.
-const PLACEHOLDER: u8 = b'0';
-const MIN_DIGIT_COUNT: usize = 16;
-const MAX_HEX_LENGTH: usize = 256;
-
-impl HexModel {
-    /// Whether `string` is mostly lowercase hexadecimal digits, some of them letters.
-    pub fn is_suitable(string: &[u8]) -> bool {
-        if !(MIN_DIGIT_COUNT..=MAX_HEX_LENGTH).contains(&string.len()) {
-            return false;
-        }
-        let digit_count = string.iter().filter(|&&byte| parse_digit(byte).is_some()).count();
-        let decimal_count = string.iter().filter(|byte| byte.is_ascii_digit()).count();
-        digit_count >= MIN_DIGIT_COUNT.max(string.len() * 2 / 3) && decimal_count + 2 < digit_count
+        self.contexts.len() * 100
     }
 
-    /// Codes a suitable `string` and appends it to `output`.
-    pub fn code<C: Coder>(
+    #[inline]
+    fn code_byte<C: Coder>(
         &mut self,
         coder: &mut C,
-        string: &[u8],
-        output: &mut Vec<u8>,
-    ) -> Result<(), DecodeError> {
-        self.pattern.clear();
-        self.pattern.extend(string.iter().map(|&byte| parse_digit(byte).map_or(byte, |_| PLACEHOLDER)));
-        let known = if C::IS_ENCODER { self.patterns.find(&self.pattern) } else { None };
-        let symbol = match self.vocabulary.code(coder, known) {
-            Some(symbol) => symbol,
-            None => {
-                let mut pattern = Vec::new();
-                self.spelling.code_word(coder, &self.pattern, &mut pattern)?;
-                if pattern.len() > MAX_HEX_LENGTH {
-                    return Err(DecodeError("a pattern exceeds MAX_HEX_LENGTH"));
-                }
-                self.digits.push(vec![Default::default(); pattern.len()]);
-                self.memory_usage += 64 + pattern.len() * 40;
-                self.patterns.push(&pattern)
-            }
+        byte: u8,
+        keys: [u32; LEVEL_COUNT],
+        contexts: [usize; LEVEL_COUNT],
+    ) -> u8 {
+        let find_block = || BLOCKS.iter().position(|&first| byte & 0xe0 == first).unwrap_or(0);
+        let symbol = match byte {
+            b'a'..=b'z' => usize::from(byte - b'a'),
+            _ => (LETTER_COUNT + find_block()).min(SYMBOL_COUNT - 1),
         };
-        let digits = &mut self.digits[symbol as usize];
-        let mut has_differed = false;
-        for (index, (&byte, (last, models))) in self.patterns.get(symbol).iter().zip(digits).enumerate() {
-            if byte != PLACEHOLDER {
-                output.push(byte);
-                continue;
-            }
-            let difference = string.get(index).and_then(|&byte| parse_digit(byte)).unwrap_or(0) ^ *last;
-            for shift in (0..4).rev() {
-                let differs =
-                    models[usize::from(has_differed)][shift].code(coder, difference >> shift & 1 == 1);
-                has_differed |= differs;
-                *last ^= u8::from(differs) << shift;
-            }
-            output.push(b"0123456789abcdef"[usize::from(*last)]);
+        let symbol = self.code_step(coder, symbol, contexts);
+        let Some(mut block) = symbol.checked_sub(LETTER_COUNT) else { return b'a' + symbol as u8 };
+        let mut code_later_step = |step: usize, symbol: usize| {
+            let contexts = self.find_contexts(keys.map(|key| key ^ (step as u32 + 1) << 28));
+            self.code_step(coder, symbol, contexts)
+        };
+        if symbol == SYMBOL_COUNT - 1 {
+            block = code_later_step(BLOCKS.len(), find_block()) % BLOCKS.len();
         }
-        Ok(())
+        BLOCKS[block] + code_later_step(block, usize::from(byte) % SYMBOL_COUNT) as u8
     }
 
-    /// An estimate of the bytes allocated.
-    pub fn get_memory_usage(&self) -> usize {
-        self.memory_usage + self.spelling.get_memory_usage()
+    /// A context is recorded only once the less specific one has occurred before.
+    #[inline]
+    fn find_contexts(&mut self, keys: [u32; LEVEL_COUNT]) -> [usize; LEVEL_COUNT] {
+        let (mut contexts, mut may_insert) = ([0; LEVEL_COUNT], true);
+        for (level, recorded) in self.levels.iter_mut().enumerate() {
+            contexts[level] = if let Some(&index) = recorded.get(&keys[level]) {
+                index as usize
+            } else if std::mem::take(&mut may_insert) && recorded.len() < MAX_CONTEXT_COUNT {
+                recorded.insert(keys[level], self.contexts.len() as u32);
+                self.contexts.push(Context::default());
+                self.contexts.len() - 1
+            } else {
+                self.contexts[level] = Context::default();
+                level
+            };
+        }
+        contexts
+    }
+
+    fn code_step<C: Coder>(&mut self, coder: &mut C, symbol: usize, contexts: [usize; LEVEL_COUNT]) -> usize {
+        self.shares.start_symbol(LEVEL_COUNT * CLASS_COUNT);
+        let mut predictions = [Prediction::default(); LEVEL_COUNT];
+        let (mut sums, mut remainder) = ([0u16; SYMBOL_COUNT], f32::from(u16::MAX - 2 * SYMBOL_COUNT as u16));
+        for level in (0..LEVEL_COUNT).rev() {
+            let context = &self.contexts[contexts[level]];
+            let (share_index, total) = (level * CLASS_COUNT + context.get_class(), context.total().into());
+            predictions[level] = Prediction { share_index, count: 0, total };
+            let scale = self.shares.take_scale(share_index, total, &mut remainder) as u16;
+            add_scaled(&mut sums, &context.sums, scale);
+        }
+        add_scaled(&mut sums, &from_fn(|symbol| symbol as u16 + 1), remainder as u16 / SYMBOL_COUNT as u16 + 1);
+
+        let part = coder.divide_interval(sums[SYMBOL_COUNT - 1].into()) as u16;
+        let find_symbol = || sums.iter().fold(0u16, |count, &sum| count + u16::from(sum <= part)).into();
+        let symbol = if C::IS_ENCODER { symbol } else { find_symbol() } % SYMBOL_COUNT;
+        let count = get_count(&sums, symbol);
+        coder.select_parts((sums[symbol] - count).into(), count.into());
+
+        for level in 0..LEVEL_COUNT {
+            predictions[level].count = self.contexts[contexts[level]].observe(symbol).into();
+        }
+        if self.shares.is_learning() {
+            self.shares.learn(&predictions, SYMBOL_COUNT as u32);
+        }
+        symbol
     }
 }
 
-fn parse_digit(byte: u8) -> Option<u8> {
-    match byte {
-        b'0'..=b'9' => Some(byte - b'0'),
-        b'a'..=b'f' => Some(byte - b'a' + 10),
-        _ => None,
+impl Context {
+    #[inline]
+    fn total(&self) -> u16 {
+        self.sums[SYMBOL_COUNT - 1]
+    }
+
+    /// Below [`CLASS_COUNT`]: how many symbols it has counted, and how many distinct ones.
+    #[inline]
+    fn get_class(&self) -> usize {
+        get_width((self.total() / 2).into(), 8) * 4 + get_width((self.distinct_count / 2).into(), 3)
+    }
+
+    /// Counts `symbol`, at a discount the first time, and returns its earlier count.
+    #[inline(always)]
+    fn observe(&mut self, symbol: usize) -> u16 {
+        static STEPS: [[u16; SYMBOL_COUNT]; 2] = [[0; SYMBOL_COUNT], [1; SYMBOL_COUNT]];
+        let (count, is_full) = (get_count(&self.sums, symbol), self.total() > MAX_TOTAL);
+        self.distinct_count += u16::from(count == 0);
+        let steps = STEPS.as_flattened()[SYMBOL_COUNT - symbol..].first_chunk().expect("STEPS has two rows");
+        add_scaled(&mut self.sums, steps, 1 + u16::from(count > 0));
+        if is_full {
+            self.halve_counts();
+        }
+        count
+    }
+
+    #[cold]
+    fn halve_counts(&mut self) {
+        let mut sum = 0;
+        self.sums = from_fn(|symbol| {
+            sum += get_count(&self.sums, symbol).div_ceil(2);
+            sum
+        });
+    }
+}
+
+#[inline(always)]
+fn get_count(sums: &[u16; SYMBOL_COUNT], symbol: usize) -> u16 {
+    sums[symbol] - u16::from(symbol > 0) * sums[symbol.wrapping_sub(1) % SYMBOL_COUNT]
+}
+
+#[inline(always)]
+fn add_scaled(sums: &mut [u16; SYMBOL_COUNT], addends: &[u16; SYMBOL_COUNT], scale: u16) {
+    for symbol in 0..SYMBOL_COUNT {
+        sums[symbol] = sums[symbol].wrapping_add(addends[symbol].wrapping_mul(scale));
     }
 }

@@ -162,14 +162,8 @@ impl TargetModel {
             [None; 2]
         };
         let predecessors = predecessors.map(|slot| slot.map_or(&[][..], |slot| knowledge.slots.get_id(slot)));
-        let hash_context = |_: &[u8], prefix_hash: u32| prefix_hash ^ group.wrapping_mul(0x9e37_79b1);
-        self.ids[usize::from(kind != Kind::Create)].code(
-            coder,
-            id,
-            &predecessors,
-            hash_context,
-            &mut self.id,
-        )?;
+        let ids = &mut self.ids[usize::from(kind != Kind::Create)];
+        ids.code_in_group(coder, id, &predecessors, group, &mut self.id)?;
         Ok(None)
     }
 }

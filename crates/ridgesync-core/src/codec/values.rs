@@ -2,7 +2,8 @@
 
 use super::numbers::{BitModel, NumberModel, SignedModel, code_tree, get_width};
 use super::range_coder::Coder;
-use super::spelling::{HexModel, SpellingModel};
+use super::hex::HexModel;
+use super::spelling::SpellingModel;
 use super::text::{TextModel, TextStyle};
 use super::vocabulary::{Interner, Vocabulary};
 use crate::DecodeError;
