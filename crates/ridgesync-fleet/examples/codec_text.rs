@@ -26,7 +26,11 @@ fn main() -> Result<()> {
         let receiver_boards = boards.clone();
         let sent = create_tasks(&mut boards, sent_lines, stored_lines.len() as u32 + 1)?;
         let plain = sent_lines.join("\n");
-        println!("{path}: {} B, zstd -19 {} B", plain.len(), zstd::bulk::compress(plain.as_bytes(), 19)?.len());
+        println!(
+            "{path}: {} B, zstd -19 {} B",
+            plain.len(),
+            zstd::bulk::compress(plain.as_bytes(), 19)?.len()
+        );
 
         let context = StreamContext { boards: boards.keys().copied().collect(), ..Default::default() };
         for uses_dictionary in [false, true] {

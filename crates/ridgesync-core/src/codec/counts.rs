@@ -1,6 +1,10 @@
 //! Symbol counts with prefix sums: the components of a [`Mixer`](super::mixer::Mixer).
+//!
+//! The sums are stored, so that reading one is a single load. Updating them is linear in the number of symbols, so
+//! observations stay pending until enough have accumulated.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use smallvec::SmallVec;
 
@@ -19,192 +23,133 @@ const MAX_SPARSE_TOTAL: u32 = UNIT << 14;
 /// An update of [`SparseCounts`] is linear in its length, so further symbols are not recorded.
 const MAX_SPARSE_LENGTH: usize = 1024;
 
-const NODE_BITS: u32 = 4;
-const NODE_LENGTH: usize = 1 << NODE_BITS;
-const MAX_DEPTH: usize = 32 / NODE_BITS as usize;
+/// [`DenseCounts`] keeps one observation pending for this many symbols.
+const SYMBOLS_PER_PENDING_OBSERVATION: usize = 8;
+/// [`SparseCounts`] with at most this many cells after a symbol count it at once.
+const MAX_IMMEDIATE_LENGTH: usize = 16;
 
-/// For each child of a node, the sum of the counts under it and under the children before it. It fills a cache line.
-#[derive(Clone, Copy, Default)]
-#[repr(align(64))]
-struct Node([u32; NODE_LENGTH]);
-
-impl Node {
-    #[inline(always)]
-    fn sum_below(&self, child: usize) -> u32 {
-        select_unpredictable(child.is_multiple_of(NODE_LENGTH), 0, self.0[child.wrapping_sub(1) % NODE_LENGTH])
-    }
-
-    #[inline(always)]
-    fn add(&mut self, child: usize, amount: u32) {
-        static MASKS: [[u32; NODE_LENGTH]; 2] = [[0; NODE_LENGTH], [u32::MAX; NODE_LENGTH]];
-        let masks = &MASKS.as_flattened()[NODE_LENGTH - child % NODE_LENGTH..][..NODE_LENGTH];
-        self.0.iter_mut().zip(masks).for_each(|(sum, mask)| *sum += amount & mask);
-    }
-}
-
-/// Counts for the symbols from 0, in a tree of prefix sums that grows with the highest one.
+/// Counts for the symbols from 0.
 #[derive(Default)]
 pub struct DenseCounts {
-    /// Level by level, from the leaves to the root.
-    nodes: Vec<Node>,
-    /// The index of each level's first node.
-    level_starts: [u32; MAX_DEPTH],
-    depth: u32,
-    /// The number of symbols that the leaves have room for.
-    capacity: u32,
-    total: u32,
+    /// The counts with the pending observations.
+    counts: Vec<u32>,
+    /// The sum of the counts below each symbol, and the total. Empty if `counts` is.
+    sums: Vec<u32>,
+    pending_count: usize,
 }
 
 impl DenseCounts {
+    /// The sum of the counts below each symbol, and the total.
+    #[inline]
+    pub fn sums(&self) -> &[u32] {
+        &self.sums
+    }
+
     /// The sum of all counts.
     #[inline]
     pub fn total(&self) -> u32 {
-        self.total
+        self.sums.last().copied().unwrap_or(0)
     }
 
-    /// The bytes allocated.
+    /// The bytes in use.
     pub fn get_memory_usage(&self) -> usize {
-        self.nodes.len() * size_of::<Node>()
+        self.counts.len() * 8
     }
 
-    /// The count of `symbol`.
-    #[inline(always)]
-    pub fn get_count(&self, symbol: u32) -> u32 {
-        if symbol >= self.capacity {
-            return 0;
-        }
-        let (leaf, child) = (self.get_node(0, symbol), symbol as usize % NODE_LENGTH);
-        leaf.0[child] - leaf.sum_below(child)
-    }
-
-    /// The sum of the counts below `symbol`, for which there is room.
-    #[inline(always)]
-    pub fn sum_below(&self, symbol: u32) -> u32 {
-        let (mut sum, mut index) = (0, symbol as usize);
-        for &start in self.level_starts.iter().take(self.depth as usize) {
-            sum += self.nodes[start as usize + index / NODE_LENGTH].sum_below(index);
-            index /= NODE_LENGTH;
-        }
-        sum
-    }
-
-    /// Makes room for the symbols below `symbol_count`.
+    /// The count of `symbol`, with its pending observations.
     #[inline]
-    pub fn reserve(&mut self, symbol_count: u32) {
-        if symbol_count > self.capacity {
-            self.rebuild(symbol_count, 0);
+    pub fn get_count(&self, symbol: u32) -> u32 {
+        self.counts.get(symbol as usize).copied().unwrap_or(0)
+    }
+
+    /// Gives each symbol below `symbol_count` a count, if only 0.
+    #[inline]
+    pub fn extend_to(&mut self, symbol_count: u32) {
+        if symbol_count as usize > self.counts.len() {
+            self.counts.resize(symbol_count as usize, 0);
+            self.sums.resize(symbol_count as usize + 1, self.total());
         }
     }
 
     /// Codes `symbol` in proportion to its count plus `prior`, and counts it. It and every counted symbol are
     /// below `symbol_count`.
-    #[inline]
     pub fn code<C: Coder>(&mut self, coder: &mut C, (symbol, symbol_count): (u32, u32), prior: u32) -> u32 {
-        self.reserve(symbol_count);
-        let part = coder.divide_interval(self.total + symbol_count * prior);
-        let (symbol, start) = match C::IS_ENCODER {
-            true => (symbol, (self.sum_below(symbol) + symbol * prior).into()),
-            false => search_dense_counts(&[(self, 1)], prior.into(), symbol_count, u64::from(part) + 1),
+        self.extend_to(symbol_count);
+        let get_start = |symbol: usize| self.sums[symbol] + symbol as u32 * prior;
+        let part = coder.divide_interval(get_start(symbol_count as usize));
+        let symbol = match C::IS_ENCODER {
+            true => symbol as usize,
+            false => find_last_index(0..symbol_count as usize, |symbol| get_start(symbol) <= part),
         };
-        coder.select_parts(start as u32, self.get_count(symbol) + prior);
-        self.add(symbol, UNIT);
-        symbol
+        coder.select_parts(get_start(symbol), get_start(symbol + 1) - get_start(symbol));
+        self.add(symbol as u32, UNIT);
+        symbol as u32
     }
 
     /// Adds `amount` to the count of `symbol`.
     #[inline]
     pub fn add(&mut self, symbol: u32, amount: u32) {
-        if symbol >= self.capacity || self.total > MAX_DENSE_TOTAL {
-            self.rebuild(symbol + 1, (self.total > MAX_DENSE_TOTAL).into());
+        self.extend_to(symbol + 1);
+        self.counts[symbol as usize] += amount;
+        if symbol as usize + 1 == self.counts.len() {
+            self.sums[symbol as usize + 1] += amount;
         }
-        self.add_within_capacity(symbol, amount);
+        self.pending_count += 1;
+        if self.pending_count * SYMBOLS_PER_PENDING_OBSERVATION > self.counts.len() {
+            self.update_sums();
+        }
     }
 
-    #[inline(always)]
-    fn add_within_capacity(&mut self, symbol: u32, amount: u32) {
-        let mut index = symbol as usize;
-        for &start in self.level_starts.iter().take(self.depth as usize) {
-            self.nodes[start as usize + index / NODE_LENGTH].add(index, amount);
-            index /= NODE_LENGTH;
+    fn update_sums(&mut self) {
+        if self.total() > MAX_DENSE_TOTAL {
+            self.counts.iter_mut().for_each(|count| *count /= 2);
         }
-        self.total += amount;
-    }
-
-    /// The node on `level` that `symbol` is under.
-    #[inline(always)]
-    fn get_node(&self, level: u32, symbol: u32) -> &Node {
-        let index = symbol >> (level * NODE_BITS) >> NODE_BITS;
-        &self.nodes[(self.level_starts[level as usize % MAX_DEPTH] + index) as usize]
-    }
-
-    /// Makes room for `symbol_count` symbols, and divides each count by `1 << shift`.
-    #[cold]
-    fn rebuild(&mut self, symbol_count: u32, shift: u32) {
-        let capacity = symbol_count.max(self.capacity).max(NODE_LENGTH as u32).next_power_of_two();
-        let old = std::mem::replace(self, Self { capacity, depth: count_levels(capacity), ..Self::default() });
-        let (mut node_count, mut level_length) = (0, capacity);
-        for start in &mut self.level_starts[..self.depth as usize] {
-            level_length = level_length.div_ceil(NODE_LENGTH as u32);
-            (*start, node_count) = (node_count, node_count + level_length);
+        let mut total = 0;
+        for (sum, count) in self.sums[1..].iter_mut().zip(&self.counts) {
+            total += count;
+            *sum = total;
         }
-        self.nodes = vec![Node::default(); node_count as usize];
-        (0..old.capacity).for_each(|symbol| self.add_within_capacity(symbol, old.get_count(symbol) >> shift));
+        self.pending_count = 0;
     }
 }
 
-/// The depth of the smallest tree with `symbol_count` symbols.
-#[inline]
-fn count_levels(symbol_count: u32) -> u32 {
-    (32 - (symbol_count - 1).leading_zeros()).div_ceil(NODE_BITS)
-}
-
-/// The highest symbol that has a mass of less than `limit` below it, and that mass. A symbol's mass is
-/// `uniform_scale` plus each of its counts times a scale. `limit` is at most the mass of `symbol_count` symbols,
-/// for which all counts have room.
+/// The last of `indices` for which `predicate` holds. It holds for a prefix of them, and is not called for the first.
 #[inline(always)]
-pub fn search_dense_counts<const COUNT: usize>(
-    scaled_counts: &[(&DenseCounts, u64); COUNT],
-    uniform_scale: u64,
-    symbol_count: u32,
-    limit: u64,
-) -> (u32, u64) {
-    let (mut symbol, mut start) = (0, 0);
-    for level in (0..count_levels(symbol_count)).rev() {
-        let nodes: [&Node; COUNT] = std::array::from_fn(|index| scaled_counts[index].0.get_node(level, symbol));
-        let (child_scale, node_start, mut child) = (uniform_scale << (level * NODE_BITS), start, 0);
-        for bit in (0..NODE_BITS).rev() {
-            let candidate = child + (1 << bit);
-            let mut mass = node_start + child_scale * candidate as u64;
-            for index in 0..COUNT {
-                mass += scaled_counts[index].1 * u64::from(nodes[index].0[(candidate - 1) % NODE_LENGTH]);
-            }
-            child = select_unpredictable(mass < limit, candidate, child);
-            start = select_unpredictable(mass < limit, mass, start);
-        }
-        symbol += (child as u32) << (level * NODE_BITS);
+pub fn find_last_index(indices: Range<usize>, predicate: impl Fn(usize) -> bool) -> usize {
+    let (mut index, mut length) = (indices.start, indices.len());
+    while length > 1 {
+        let middle = index + length / 2;
+        index = select_unpredictable(predicate(middle), middle, index);
+        length -= length / 2;
     }
-    (symbol, start)
+    index
 }
 
-/// One symbol of [`SparseCounts`]. It is one integer so that adding to a range of cells vectorizes.
+/// One symbol of [`SparseCounts`] in 24 bits, its pending observations in 8, and a sum in 32. It is one integer
+/// so that adding to a range of cells vectorizes.
 #[derive(Clone, Copy)]
 pub struct Cell(u64);
 
 impl Cell {
     fn new(symbol: u32, end: u32) -> Self {
-        Self(u64::from(symbol) << 32 | u64::from(end))
+        Self(u64::from(symbol) << 40 | u64::from(end))
     }
 
     /// The symbol.
     #[inline]
     pub fn symbol(self) -> u32 {
-        (self.0 >> 32) as u32
+        (self.0 >> 40) as u32
     }
 
     /// The sum of its count and of all lower symbols' counts.
     #[inline]
     pub fn end(self) -> u32 {
         self.0 as u32
+    }
+
+    #[inline]
+    fn pending_count(self) -> u32 {
+        u32::from((self.0 >> 32) as u8)
     }
 }
 
@@ -254,7 +199,14 @@ impl SparseCounts {
     /// Records one observation of `symbol`, for which [`find_cell`] has returned `position`.
     #[inline]
     pub fn observe_at(&mut self, position: CellPosition, symbol: u32) {
-        self.add(position, symbol, if position.count == 0 { FIRST_COUNT } else { UNIT });
+        if position.count == 0 || self.cells.len() - position.index <= MAX_IMMEDIATE_LENGTH {
+            return self.add(position, symbol, if position.count == 0 { FIRST_COUNT } else { UNIT });
+        }
+        let cell = &mut self.cells[position.index];
+        cell.0 += 1 << 32;
+        if cell.pending_count() > (position.count / (4 * UNIT)).clamp(1, 32) {
+            self.update_sums();
+        }
     }
 
     /// Adds the counts of `other`.
@@ -277,6 +229,17 @@ impl SparseCounts {
             self.cells.insert(position.index, Cell::new(symbol, position.start));
         }
         self.cells[position.index..].iter_mut().for_each(|cell| cell.0 += u64::from(amount));
+        if self.total() > MAX_SPARSE_TOTAL {
+            self.halve_counts();
+        }
+    }
+
+    fn update_sums(&mut self) {
+        let mut pending_sum = 0;
+        for cell in &mut self.cells {
+            pending_sum += cell.pending_count() * UNIT;
+            *cell = Cell::new(cell.symbol(), cell.end() + pending_sum);
+        }
         if self.total() > MAX_SPARSE_TOTAL {
             self.halve_counts();
         }
@@ -308,10 +271,16 @@ impl CellPosition {
     /// The position of `symbol`, given that `index` of the `cells` have lower symbols.
     #[inline(always)]
     pub fn new(cells: &[Cell], index: usize, symbol: u32) -> Self {
-        let start = cells.get(index.wrapping_sub(1)).map_or(0, |cell| cell.end());
+        let start = sum_cells(cells, index);
         let get_count = |cell: &Cell| select_unpredictable(cell.symbol() == symbol, cell.end() - start, 0);
         Self { index, start, count: cells.get(index).map_or(0, get_count) }
     }
+}
+
+/// The sum of the counts of the first `cell_count` cells.
+#[inline(always)]
+pub fn sum_cells(cells: &[Cell], cell_count: usize) -> u32 {
+    cells.get(cell_count.wrapping_sub(1)).map_or(0, |cell| cell.end())
 }
 
 /// Finds `symbol` in `cells`.

@@ -1,12 +1,12 @@
 //! Item ids that the receiver does not have.
 
 use super::counts::{DenseCounts, SparseCounts, UNIT};
+use super::hex::HexModel;
 use super::mixer::Mixer;
-use super::vocabulary::Interner;
 use super::numbers::{BitModel, NumberModel};
 use super::range_coder::Coder;
-use super::hex::HexModel;
 use super::spelling::SpellingModel;
+use super::vocabulary::Interner;
 use crate::DecodeError;
 use crate::items::limits::MAX_ID_LENGTH;
 

@@ -13,11 +13,13 @@ use super::values::ValueModel;
 use crate::{BoardId, DecodeError};
 
 /// Priming stops when the value models have grown to this many bytes. A decoder accepts twice as much.
-const MAX_PRIMED_MEMORY: usize = 8 << 20;
+const MAX_PRIMED_MEMORY: usize = 16 << 20;
 
-/// Priming starts with this fraction of its limit, and earns more bytes of slots for each token that it learns.
-const INITIAL_PRIMING_DIVISOR: usize = 25;
-const PRIMING_CREDIT_PER_TOKEN: usize = 150;
+/// The bytes of slots that priming reads start as a fraction of the sent length, grow with each token that it
+/// learns, and end at a multiple of the sent length.
+const INITIAL_PRIMING_DIVISOR: usize = 50;
+const PRIMING_CREDIT_PER_TOKEN: usize = 200;
+const MAX_PRIMING_FACTOR: usize = 6;
 
 /// What both sides know about boards, slots and values.
 #[derive(Default)]
@@ -94,14 +96,15 @@ impl Knowledge {
         (class == SlotClass::Hidden).then_some((board, rank))
     }
 
-    /// Trains the value models on at most `max_length` bytes of slots whose fields the encoder knows to be the
-    /// receiver's. A decoder ignores `max_length`.
-    pub fn code_priming<C: Coder>(&mut self, coder: &mut C, max_length: usize) -> Result<(), DecodeError> {
+    /// Trains the value models on slots whose fields the encoder knows to be the receiver's. `sent_length`, which
+    /// a decoder ignores, is the uncompressed length of what the stream will carry.
+    pub fn code_priming<C: Coder>(&mut self, coder: &mut C, sent_length: usize) -> Result<(), DecodeError> {
         let Some(dictionary) = &self.dictionary else { return Ok(()) };
         coder.set_column(Column::Priming);
         let (mut gaps, mut is_used) = (NumberModel::default(), [BitModel::default(); 2]);
         let mut boards = self.boards.scope();
-        let (mut length, mut credit) = (0, max_length / INITIAL_PRIMING_DIVISOR);
+        let (mut length, mut credit) = (0, sent_length / INITIAL_PRIMING_DIVISOR);
+        let max_length = sent_length * MAX_PRIMING_FACTOR;
         loop {
             let has_room = C::IS_ENCODER
                 && length < credit.min(max_length)

@@ -4,9 +4,10 @@
 //! [`Shares`] are separate for each amount of evidence, so a context that predicts nothing soon costs no bits.
 
 use std::array::from_fn;
-use std::hint::select_unpredictable;
 
-use super::counts::{Cell, CellPosition, DenseCounts, SparseCounts, UNIT, find_cell, search_dense_counts};
+use super::counts::{
+    Cell, CellPosition, DenseCounts, SparseCounts, UNIT, find_cell, find_last_index, sum_cells,
+};
 use super::numbers::get_width;
 use super::range_coder::Coder;
 use super::shares::{MAX_LEVEL_COUNT, Prediction, Shares};
@@ -15,6 +16,9 @@ use super::shares::{MAX_LEVEL_COUNT, Prediction, Shares};
 const PART_BITS: u32 = 26;
 /// The fractional bits of a mass, whose unit is one part.
 const MASS_BITS: u32 = 24;
+const TOTAL_MASS: f32 = (1u64 << (PART_BITS + MASS_BITS)) as f32;
+/// A sparse level or a guess with less mass is left out of the mixture.
+const MIN_SPARSE_MASS: f32 = TOTAL_MASS / 32.0;
 const CLASS_COUNT: usize = 32;
 
 /// A symbol that the caller expects, and how good its reason is.
@@ -38,7 +42,8 @@ pub struct Mixer<const DENSE: usize, const SPARSE: usize> {
 struct Mixture<'a, const DENSE: usize, const SPARSE: usize> {
     symbol_count: u32,
     uniform_scale: u64,
-    dense: [(&'a DenseCounts, u64); DENSE],
+    /// Each level's prefix sums.
+    dense: [(&'a [u32], u64); DENSE],
     sparse: [(&'a [Cell], u64); SPARSE],
     guess: (u32, u64),
 }
@@ -106,21 +111,22 @@ impl<const DENSE: usize, const SPARSE: usize> Mixer<DENSE, SPARSE> {
         sparse: [&SparseCounts; SPARSE],
         guess: Option<Guess>,
     ) -> Interval<SPARSE> {
-        dense.iter_mut().for_each(|counts| counts.reserve(symbol_count));
+        dense.iter_mut().for_each(|counts| counts.extend_to(symbol_count));
         self.shares.start_symbol((DENSE + SPARSE + 1) * CLASS_COUNT);
         let mut predictions = [Prediction::default(); MAX_LEVEL_COUNT];
-        let (mut remainder, mut total_mass) = ((1u64 << (PART_BITS + MASS_BITS)) as f32, 0);
+        let (mut remainder, mut total_mass) = (TOTAL_MASS, 0);
         let mut take_scale = |level: usize, class: usize, total: u32| {
             let share_index = level * CLASS_COUNT + class % CLASS_COUNT;
             predictions[level] = Prediction { share_index, count: 0, total };
-            let scale = self.shares.take_scale(share_index, total, &mut remainder);
+            let min_mass = if level < DENSE { 0.0 } else { MIN_SPARSE_MASS };
+            let scale = self.shares.take_scale(share_index, (total, min_mass), &mut remainder);
             total_mass += scale * u64::from(total);
             scale
         };
         let mut mixture = Mixture::<DENSE, SPARSE> {
             symbol_count,
             uniform_scale: 1 << MASS_BITS,
-            dense: from_fn(|index| (&*dense[index], 0)),
+            dense: from_fn(|index| (&dense[index].sums()[..=symbol_count as usize], 0)),
             sparse: from_fn(|index| (sparse[index].cells(), 0)),
             guess: guess.map_or((0, 0), |guess| (guess.symbol, take_scale(DENSE + SPARSE, guess.class, 1))),
         };
@@ -151,11 +157,16 @@ impl<const DENSE: usize, const SPARSE: usize> Mixer<DENSE, SPARSE> {
             }
         }
         if self.shares.is_learning() {
-            for (prediction, counts) in predictions.iter_mut().zip(&*dense) {
-                prediction.count = counts.get_count(interval.symbol);
+            for (prediction, (sums, _)) in predictions.iter_mut().zip(mixture.dense) {
+                prediction.count = sums[interval.symbol as usize + 1] - sums[interval.symbol as usize];
             }
             for (prediction, position) in predictions[DENSE..].iter_mut().zip(&interval.positions) {
                 prediction.count = position.map_or(0, |position| position.count);
+            }
+            if SPARSE == 2 {
+                // Searching a level takes time, so it must predict clearly better than those below to keep its share.
+                predictions[DENSE].total += predictions[DENSE].total / 4;
+                predictions[DENSE + 1].total += predictions[DENSE + 1].total / 12;
             }
             predictions[DENSE + SPARSE].count = (mixture.guess.0 == interval.symbol).into();
             let posteriors = self.shares.learn(&predictions[..=DENSE + SPARSE], symbol_count);
@@ -169,9 +180,10 @@ impl<const DENSE: usize, const SPARSE: usize> Mixture<'_, DENSE, SPARSE> {
     /// The mass below `symbol`, without that of the sparse levels.
     #[inline(always)]
     fn sum_below(&self, symbol: u32) -> u64 {
-        let mut sum = self.uniform_scale * u64::from(symbol) + self.guess.1 * u64::from(self.guess.0 < symbol);
-        for (counts, scale) in &self.dense {
-            sum += scale * u64::from(counts.sum_below(symbol));
+        let mut sum =
+            self.uniform_scale * u64::from(symbol) + self.guess.1 * u64::from(self.guess.0 < symbol);
+        for (sums, scale) in &self.dense {
+            sum += scale * u64::from(sums[symbol as usize]);
         }
         sum
     }
@@ -180,8 +192,8 @@ impl<const DENSE: usize, const SPARSE: usize> Mixture<'_, DENSE, SPARSE> {
     #[inline(always)]
     fn find_interval(&self, symbol: u32, find_position: impl Fn(usize) -> CellPosition) -> Interval<SPARSE> {
         let (mut start, mut base_mass) = (self.sum_below(symbol), self.uniform_scale);
-        for (counts, scale) in &self.dense {
-            base_mass += scale * u64::from(counts.get_count(symbol));
+        for (sums, scale) in &self.dense {
+            base_mass += scale * u64::from(sums[symbol as usize + 1] - sums[symbol as usize]);
         }
         let mut mass = base_mass + self.guess.1 * u64::from(self.guess.0 == symbol);
         let mut positions = [None; SPARSE];
@@ -195,57 +207,40 @@ impl<const DENSE: usize, const SPARSE: usize> Mixture<'_, DENSE, SPARSE> {
         Interval { symbol, start, mass, base_mass, positions }
     }
 
-    /// The last interval that starts below `limit`. Its symbol usually has a cell or is the guess, so the search
-    /// tries those first.
+    /// The last interval that starts below `limit`. The cells of each sparse level narrow the range of symbols.
+    /// The first one left usually has a cell, and is the result.
     #[inline(always)]
     fn search_interval(&self, limit: u64) -> Interval<SPARSE> {
-        // For each level, the cells that are not known to start below `limit` or not to.
-        let mut windows: [(usize, usize); SPARSE] =
-            from_fn(|level| (0, if self.sparse[level].1 == 0 { 0 } else { self.sparse[level].0.len() }));
-        let mut candidate = None;
-        let mut probe = |symbol: u32, source: Option<(usize, usize)>, windows: &mut [(usize, usize); SPARSE]| {
-            let (mut start, mut indices) = (self.sum_below(symbol), [0; SPARSE]);
-            for (level, &(cells, scale)) in self.sparse.iter().enumerate() {
-                let (low, high) = windows[level];
-                indices[level] = match source {
-                    Some((source_level, index)) if source_level == level => index,
-                    _ => low + cells[low..high].partition_point(|cell| cell.symbol() < symbol),
-                };
-                start += scale * u64::from(CellPosition::new(cells, indices[level], symbol).start);
-            }
-            for (level, window) in windows.iter_mut().enumerate() {
-                let is_source = source.is_some_and(|source| source.0 == level);
-                window.0 = select_unpredictable(start < limit, indices[level] + usize::from(is_source), window.0);
-                window.1 = select_unpredictable(start < limit, window.1, indices[level]);
-            }
-            candidate = select_unpredictable(start < limit, Some(symbol), candidate);
-        };
-        if self.guess.1 > 0 {
-            probe(self.guess.0, None, &mut windows);
-        }
-        for level in (0..SPARSE).rev() {
-            while windows[level].0 < windows[level].1 {
-                let index = (windows[level].0 + windows[level].1) / 2;
-                probe(self.sparse[level].0[index].symbol(), Some((level, index)), &mut windows);
-            }
-        }
-        // Each window is now empty, and follows the cells up to `candidate`.
-        if let Some(symbol) = candidate {
-            let interval = self.find_interval(symbol, |level| {
-                let (cells, end) = (self.sparse[level].0, windows[level].0);
-                let has_cell = cells.get(end.wrapping_sub(1)).is_some_and(|cell| cell.symbol() == symbol);
-                CellPosition::new(cells, end - usize::from(has_cell), symbol)
+        let (mut symbols, mut cell_counts) = (0..self.symbol_count, [0; SPARSE]);
+        // The mass that the levels searched so far have below every one of `symbols` but the first.
+        let mut settled_mass = 0;
+        for level in (0..SPARSE).rev().filter(|&level| self.sparse[level].1 > 0) {
+            let (cells, scale) = self.sparse[level];
+            let cell_count = find_last_index(0..cells.len() + 1, |cell_count| {
+                let symbol = cells[cell_count - 1].symbol();
+                let mut start = self.sum_below(symbol) + scale * u64::from(sum_cells(cells, cell_count - 1));
+                for &(cells, scale) in self.sparse[..level].iter().filter(|(_, scale)| *scale > 0) {
+                    start += scale * u64::from(find_cell(cells, symbol).start);
+                }
+                let is_first = level + 1 == SPARSE;
+                (!is_first & (symbol <= symbols.start))
+                    | ((is_first | (symbol < symbols.end)) & (settled_mass + start < limit))
             });
-            if limit <= interval.start + interval.mass {
-                return interval;
-            }
+            let [last, next] = [cell_count.wrapping_sub(1), cell_count].map(|index| cells.get(index));
+            symbols.start = symbols.start.max(last.map_or(0, |cell| cell.symbol()));
+            symbols.end = symbols.end.min(next.map_or(u32::MAX, |cell| cell.symbol()));
+            settled_mass += scale * u64::from(sum_cells(cells, cell_count));
+            cell_counts[level] = cell_count;
         }
-        let find_position = |level: usize, symbol| CellPosition::new(self.sparse[level].0, windows[level].0, symbol);
-        let mut dense_limit = limit - self.guess.1 * u64::from(Some(self.guess.0) <= candidate);
-        for (level, (_, scale)) in self.sparse.iter().enumerate() {
-            dense_limit -= scale * u64::from(find_position(level, 0).start);
+        let is_below = |symbol: usize| settled_mass + self.sum_below(symbol as u32) < limit;
+        let mut symbol = symbols.start;
+        if is_below(symbol as usize + 1) {
+            symbol = find_last_index(symbol as usize..symbols.end as usize, is_below) as u32;
         }
-        let (symbol, _) = search_dense_counts(&self.dense, self.uniform_scale, self.symbol_count, dense_limit);
-        self.find_interval(symbol, |level| find_position(level, symbol))
+        self.find_interval(symbol, |level| {
+            let (cells, cell_count) = (self.sparse[level].0, cell_counts[level]);
+            let has_cell = cells.get(cell_count.wrapping_sub(1)).is_some_and(|cell| cell.symbol() == symbol);
+            CellPosition::new(cells, cell_count - usize::from(has_cell), symbol)
+        })
     }
 }

@@ -28,6 +28,7 @@ mod mixer;
 mod numbers;
 mod operations;
 mod payloads;
+mod phrases;
 mod range_coder;
 mod ranks;
 mod shapes;
@@ -42,6 +43,7 @@ mod targets;
 #[cfg(test)]
 mod tests;
 mod text;
+mod tokens;
 mod values;
 mod versions;
 mod vocabulary;

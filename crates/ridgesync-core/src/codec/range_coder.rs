@@ -16,6 +16,8 @@ const MAX_PADDING: usize = 8;
 pub trait Coder {
     /// Whether the values passed to `code_*` functions are meaningful.
     const IS_ENCODER: bool;
+    /// Whether this is the [`Trainer`].
+    const IS_TRAINER: bool = false;
 
     /// Codes `bit`, which is true with `probability`, from 1 to `(1 << PROBABILITY_BITS) - 1`.
     fn code_bit(&mut self, bit: bool, probability: u32) -> bool;
@@ -179,6 +181,7 @@ pub struct Trainer;
 
 impl Coder for Trainer {
     const IS_ENCODER: bool = true;
+    const IS_TRAINER: bool = true;
 
     #[inline]
     fn code_bit(&mut self, bit: bool, _probability: u32) -> bool {

@@ -5,12 +5,12 @@
 //!
 //! Only IEEE 754 addition, multiplication and division are used, so every platform computes the same bits.
 
-/// A level with a smaller share can be left out of the mixture.
-pub const MIN_SHARE: f32 = 1.0 / 64.0;
+const MIN_SHARE: f32 = 1.0 / 256.0;
+const MAX_SHARE: f32 = 0.9995;
 
 /// A share learns from its first symbols, and then from one in [`LEARNING_INTERVAL`].
-const INITIAL_SAMPLE_COUNT: u32 = 256;
-const LEARNING_INTERVAL: u32 = 7;
+const INITIAL_SAMPLE_COUNT: u32 = 96;
+const LEARNING_INTERVAL: u32 = 13;
 
 /// The most levels of a mixture.
 pub const MAX_LEVEL_COUNT: usize = 6;
@@ -53,15 +53,17 @@ impl Shares {
     }
 
     /// Takes the share at `index` from `remainder`, and returns the mass of each of `total` counts. It is 0 if
-    /// the level is left out.
+    /// the level would get less than `min_mass`.
     #[inline(always)]
-    pub fn take_scale(&mut self, index: usize, total: u32, remainder: &mut f32) -> u64 {
+    pub fn take_scale(&mut self, index: usize, (total, min_mass): (u32, f32), remainder: &mut f32) -> u64 {
         let share = self.shares[index];
         self.is_learning |= (total > 0) & (share.sample_count < INITIAL_SAMPLE_COUNT);
-        let is_mixed = (total > 0) & (share.value >= MIN_SHARE);
-        let mass = *remainder * share.value * f32::from(u8::from(is_mixed));
+        let mass = *remainder * share.value;
+        if total == 0 || mass < min_mass {
+            return 0;
+        }
         *remainder -= mass;
-        (mass / total.max(1) as f32) as i64 as u64
+        (mass / total as f32) as i64 as u64
     }
 
     /// Whether to call [`Shares::learn`] for this symbol, once every level has taken its scale.
@@ -89,7 +91,7 @@ impl Shares {
                 share.sample_count = (share.sample_count + 1).min(INITIAL_SAMPLE_COUNT);
                 share.evidence = (share.evidence + posterior * 0.1).min(60.0);
                 let step = (*result - share.value) * posterior / (share.evidence + 4.0);
-                share.value = (share.value + step).clamp(MIN_SHARE / 4.0, 0.9995);
+                share.value = (share.value + step).clamp(MIN_SHARE, MAX_SHARE);
                 posterior *= 1.0 - *result;
             }
             *result = 1.0 - posterior;

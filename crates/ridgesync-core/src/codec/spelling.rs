@@ -6,9 +6,10 @@
 use std::array::from_fn;
 
 use foldhash::HashMap;
+use wide::u16x32;
 
 use super::limits::MAX_MODELLED_LENGTH;
-use super::numbers::{BitModel, get_width};
+use super::numbers::BitModel;
 use super::range_coder::Coder;
 use super::shares::{Prediction, Shares};
 use crate::DecodeError;
@@ -86,7 +87,8 @@ impl SpellingModel {
         output: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
         self.code(coder, (word, MAX_MODELLED_LENGTH), output, |prefix| {
-            let get_byte = |distance| prefix.get(prefix.len().wrapping_sub(distance)).map_or(0, |&byte| u32::from(byte));
+            let get_byte =
+                |distance| prefix.get(prefix.len().wrapping_sub(distance)).map_or(0, |&byte| u32::from(byte));
             let pair = get_byte(2) << 8 | get_byte(1);
             [0, get_byte(1), pair, get_byte(3) << 16 | pair]
         })
@@ -144,18 +146,20 @@ impl SpellingModel {
     fn code_step<C: Coder>(&mut self, coder: &mut C, symbol: usize, contexts: [usize; LEVEL_COUNT]) -> usize {
         self.shares.start_symbol(LEVEL_COUNT * CLASS_COUNT);
         let mut predictions = [Prediction::default(); LEVEL_COUNT];
-        let (mut sums, mut remainder) = ([0u16; SYMBOL_COUNT], f32::from(u16::MAX - 2 * SYMBOL_COUNT as u16));
+        let (mut sums, mut remainder) = (u16x32::ZERO, f32::from(u16::MAX - 2 * SYMBOL_COUNT as u16));
         for level in (0..LEVEL_COUNT).rev() {
             let context = &self.contexts[contexts[level]];
             let (share_index, total) = (level * CLASS_COUNT + context.get_class(), context.total().into());
             predictions[level] = Prediction { share_index, count: 0, total };
-            let scale = self.shares.take_scale(share_index, total, &mut remainder) as u16;
-            add_scaled(&mut sums, &context.sums, scale);
+            let scale = self.shares.take_scale(share_index, (total, 0.0), &mut remainder) as u16;
+            sums += u16x32::new(context.sums) * scale;
         }
-        add_scaled(&mut sums, &from_fn(|symbol| symbol as u16 + 1), remainder as u16 / SYMBOL_COUNT as u16 + 1);
+        let uniform_scale = remainder as u16 / SYMBOL_COUNT as u16 + 1;
+        let vector = sums + u16x32::new(from_fn(|symbol| symbol as u16 + 1)) * uniform_scale;
+        let sums = vector.to_array();
 
         let part = coder.divide_interval(sums[SYMBOL_COUNT - 1].into()) as u16;
-        let find_symbol = || sums.iter().fold(0u16, |count, &sum| count + u16::from(sum <= part)).into();
+        let find_symbol = || vector.simd_gt(u16x32::splat(part)).to_bitmask().trailing_zeros() as usize;
         let symbol = if C::IS_ENCODER { symbol } else { find_symbol() } % SYMBOL_COUNT;
         let count = get_count(&sums, symbol);
         coder.select_parts((sums[symbol] - count).into(), count.into());
@@ -179,7 +183,7 @@ impl Context {
     /// Below [`CLASS_COUNT`]: how many symbols it has counted, and how many distinct ones.
     #[inline]
     fn get_class(&self) -> usize {
-        get_width((self.total() / 2).into(), 8) * 4 + get_width((self.distinct_count / 2).into(), 3)
+        ((self.total() | 1).ilog2().min(8) * 4 + (self.distinct_count | 1).ilog2().min(3)) as usize
     }
 
     /// Counts `symbol`, at a discount the first time, and returns its earlier count.
@@ -189,7 +193,7 @@ impl Context {
         let (count, is_full) = (get_count(&self.sums, symbol), self.total() > MAX_TOTAL);
         self.distinct_count += u16::from(count == 0);
         let steps = STEPS.as_flattened()[SYMBOL_COUNT - symbol..].first_chunk().expect("STEPS has two rows");
-        add_scaled(&mut self.sums, steps, 1 + u16::from(count > 0));
+        self.sums = (u16x32::new(self.sums) + u16x32::new(*steps) * (1 + u16::from(count > 0))).to_array();
         if is_full {
             self.halve_counts();
         }
@@ -209,11 +213,4 @@ impl Context {
 #[inline(always)]
 fn get_count(sums: &[u16; SYMBOL_COUNT], symbol: usize) -> u16 {
     sums[symbol] - u16::from(symbol > 0) * sums[symbol.wrapping_sub(1) % SYMBOL_COUNT]
-}
-
-#[inline(always)]
-fn add_scaled(sums: &mut [u16; SYMBOL_COUNT], addends: &[u16; SYMBOL_COUNT], scale: u16) {
-    for symbol in 0..SYMBOL_COUNT {
-        sums[symbol] = sums[symbol].wrapping_add(addends[symbol].wrapping_mul(scale));
-    }
 }

@@ -140,7 +140,7 @@ struct Stream {
     model: Box<EntryModel>,
     has_checksums: bool,
     is_primed: bool,
-    /// On an encoder, at most how many bytes of the receiver's slots train the models.
+    /// On an encoder, the uncompressed length of what the stream will carry.
     priming_length: usize,
     /// See [`EntryEncoder::take_operation_length`].
     operation_bit_count: usize,

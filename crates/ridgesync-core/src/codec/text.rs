@@ -1,18 +1,23 @@
-//! Text as a sequence of tokens: words, and the separators other than one space between two words.
+//! Text as a sequence of tokens.
 
 use super::counts::{DenseCounts, SparseCounts, UNIT};
 use super::limits::{MAX_MODELLED_LENGTH, TOO_LONG};
-use super::mixer::{Guess, Mixer};
+use super::mixer::Mixer;
 use super::numbers::{BitModel, get_half_octave};
-use super::range_coder::Coder;
+use super::phrases::PhraseHistory;
+use super::range_coder::{Coder, Trainer};
 use super::spelling::SpellingModel;
+use super::tokens::{append_token, split_tokens};
 use super::vocabulary::Interner;
 use crate::DecodeError;
 
 /// The number of token positions with their own probability of ending the text.
-const POSITION_COUNT: usize = 32;
+const POSITION_COUNT: usize = 48;
 
-const MAX_REPEAT_CREDIT: u32 = 4096;
+/// If the contexts leave more than this fraction of a field's tokens unexplained, only one text in
+/// [`PROBE_INTERVAL`] uses them. They take most of a token's time.
+const MAX_DENSE_FRACTION: f32 = 0.97;
+const PROBE_INTERVAL: u32 = 16;
 
 /// See [`TextStyle::novelty`].
 const MIN_NOVELTY: f32 = 2.0;
@@ -22,54 +27,53 @@ const MIN_NOVELTY: f32 = 2.0;
 pub struct TextModel {
     tokens: Interner,
     frequencies: DenseCounts,
-    /// By token: its successors, and their successors.
-    successors: Vec<SparseCounts>,
+    /// By token, 1 + its index in `contexts`, or 0 if it has not been a context.
+    context_indices: Vec<u32>,
+    contexts: Vec<TokenContext>,
+    /// For each context, the successors of its successors.
     second_successors: Vec<SparseCounts>,
-    /// By token: whether the text ends after it, and whether a new token follows.
-    flags: Vec<[BitModel; 2]>,
-    /// Every coded token, and by a hash of three in a row, the index after their last occurrence.
-    history: Vec<u32>,
-    history_indices: Vec<u32>,
-    /// The tokens coded or observed so far.
-    token_count: usize,
+    phrases: PhraseHistory,
     spelling: SpellingModel,
+    scratch: Vec<u8>,
     memory_usage: usize,
+}
+
+/// What follows one token.
+#[derive(Default)]
+struct TokenContext {
+    successors: SparseCounts,
+    ends_text: BitModel,
+    precedes_new: BitModel,
 }
 
 /// What is learned for each field.
 pub struct TextStyle {
     /// An empty token that precedes each text.
     start: u32,
-    /// The new tokens among about the last 500 observed.
+    /// The new tokens among about the last 500.
     novelty: f32,
-    /// For how many more tokens to look for repeated phrases. Finding one earns more.
-    repeat_credit: u32,
+    text_count: u32,
     frequencies: DenseCounts,
-    mixer: Mixer<2, 2>,
-    is_end: [[BitModel; BitModel::CLASS_COUNT]; POSITION_COUNT],
-    is_new: [BitModel; BitModel::CLASS_COUNT],
-}
-
-/// The state within one text.
-struct Cursor {
-    /// The last tokens, the latest first.
-    previous: [u32; 2],
-    /// The index in the history that continues a repeated phrase, and the number of tokens that it predicted.
-    repeat: Option<(usize, usize)>,
+    context_mixer: Mixer<2, 2>,
+    frequency_mixer: Mixer<2, 0>,
+    /// The last class is for tokens without a context.
+    is_end: [[BitModel; BitModel::CLASS_COUNT + 1]; POSITION_COUNT],
+    is_new: [BitModel; BitModel::CLASS_COUNT + 1],
 }
 
 impl TextModel {
     /// Starts the style of a new field.
     pub fn create_style(&mut self) -> Box<TextStyle> {
-        self.memory_usage += 2500;
-        let (frequencies, mixer, is_end, is_new) = Default::default();
+        self.memory_usage += 5000;
+        let (frequencies, context_mixer, frequency_mixer, is_new) = Default::default();
         Box::new(TextStyle {
             start: self.add_token(&[]),
             novelty: 10.0,
-            repeat_credit: MAX_REPEAT_CREDIT,
+            text_count: 0,
             frequencies,
-            mixer,
-            is_end,
+            context_mixer,
+            frequency_mixer,
+            is_end: [Default::default(); POSITION_COUNT],
             is_new,
         })
     }
@@ -82,59 +86,32 @@ impl TextModel {
         text: &[u8],
         output: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
-        let mut cursor = self.start_text(style);
-        let mut tokens = split_tokens(text);
+        style.text_count = style.text_count.wrapping_add(1);
+        let uses_contexts = style.context_mixer.dense_fraction() < MAX_DENSE_FRACTION
+            || style.text_count.is_multiple_of(PROBE_INTERVAL);
+        // The contexts of the last two tokens, the latest first.
+        let mut contexts = uses_contexts.then(|| [self.enter_context(style.start); 2]);
+        let (mut tokens, style_memory) = (split_tokens(text), style.frequencies.get_memory_usage());
         let (start, mut follows_word) = (output.len(), false);
         for position in 0..=MAX_MODELLED_LENGTH {
             coder.check_input()?;
-            let token = tokens.next();
-            let [previous, second_previous] = cursor.previous.map(|token| token as usize);
-            let [ends, precedes_new] = &mut self.flags[previous];
+            let token = if C::IS_ENCODER { tokens.next() } else { None };
             let position_class =
-                position.min(20 + get_half_octave(position as u32 / 16, POSITION_COUNT - 21));
-            let is_end = style.is_end[position_class][ends.get_class()].code(coder, token.is_none());
-            ends.update(is_end);
-            if is_end {
-                self.memory_usage += style.frequencies.get_memory_usage();
+                position.min(36 + get_half_octave(position as u32 / 16, POSITION_COUNT - 37));
+            let history = contexts.map(|[latest, _]| &mut self.contexts[latest].ends_text);
+            if code_flag(coder, token.is_none(), &mut style.is_end[position_class], history) {
+                self.memory_usage += style.frequencies.get_memory_usage() - style_memory;
+                output.extend_from_slice(if C::IS_ENCODER { text } else { &[] });
                 return Ok(());
             }
-            let known = token.and_then(|token| self.tokens.find(token));
-            let is_new = style.is_new[precedes_new.get_class()].code_drifting(coder, known.is_none());
-            precedes_new.update(is_new);
-            let symbol = if is_new {
-                let end = output.len();
-                self.spelling.code_word(coder, token.unwrap_or_default(), output)?;
-                let symbol = self.add_token(&output[end..]);
-                output.truncate(end);
-                self.count_token(style, &cursor, symbol);
-                symbol
-            } else {
-                let guess = cursor.repeat.map(|(index, length)| Guess {
-                    symbol: self.history[index],
-                    class: get_half_octave(length as u32, 12),
-                });
-                let dense = [&mut self.frequencies, &mut style.frequencies];
-                let sparse = [&mut self.second_successors[second_previous], &mut self.successors[previous]];
-                style.mixer.code(coder, (known.unwrap_or(0), self.tokens.len()), dense, sparse, guess)
-            };
-            cursor.previous = [symbol, cursor.previous[0]];
-            if style.repeat_credit > 0 {
-                self.find_repeat(&mut cursor, symbol);
-                let is_long_repeat = cursor.repeat.is_some_and(|(_, length)| length >= 4);
-                style.repeat_credit =
-                    MAX_REPEAT_CREDIT.min(style.repeat_credit - 1 + u32::from(is_long_repeat) * 500);
-            } else if position == 0 && self.token_count.is_multiple_of(256) {
-                style.repeat_credit = MAX_REPEAT_CREDIT / 8;
-            }
-            self.token_count += 1;
-            let token = self.tokens.get(symbol);
-            let is_word = token.first().is_some_and(|&byte| is_word_byte(byte));
-            if std::mem::replace(&mut follows_word, is_word) && is_word {
-                output.push(b' ');
-            }
-            output.extend_from_slice(token);
-            if token.is_empty() || output.len() - start > MAX_MODELLED_LENGTH {
-                break;
+            let symbol = self.code_token(coder, token.unwrap_or_default(), style, contexts, output)?;
+            contexts = contexts.map(|[latest, _]| [self.enter_context(symbol), latest]);
+            if !C::IS_ENCODER {
+                let token = self.tokens.get(symbol);
+                append_token(output, token, &mut follows_word);
+                if token.is_empty() || output.len() - start > MAX_MODELLED_LENGTH {
+                    break;
+                }
             }
         }
         Err(TOO_LONG)
@@ -142,96 +119,107 @@ impl TextModel {
 
     /// Learns from `text`, which both sides know, unless such texts have stopped bringing new tokens.
     pub fn observe(&mut self, style: &mut TextStyle, text: &[u8]) {
-        if style.novelty < MIN_NOVELTY {
-            return;
+        if style.novelty >= MIN_NOVELTY {
+            let mut scratch = std::mem::take(&mut self.scratch);
+            scratch.clear();
+            // Only a text beyond `MAX_MODELLED_LENGTH` fails, and then on both sides.
+            self.code(&mut Trainer, style, text, &mut scratch).ok();
+            self.scratch = scratch;
         }
-        let mut cursor = self.start_text(style);
-        for token in split_tokens(text) {
-            let known = self.tokens.find(token);
-            let [ends, precedes_new] = &mut self.flags[cursor.previous[0] as usize];
-            ends.update(false);
-            precedes_new.update(known.is_none());
-            let symbol = known.unwrap_or_else(|| self.add_token(token));
-            self.count_token(style, &cursor, symbol);
-            cursor.previous = [symbol, cursor.previous[0]];
-            style.novelty = style.novelty * 0.998 + f32::from(u8::from(known.is_none()));
-            self.token_count += 1;
-        }
-        self.flags[cursor.previous[0] as usize][0].update(true);
-        self.memory_usage += style.frequencies.get_memory_usage();
     }
 
     /// The number of distinct tokens.
     pub fn count_tokens(&self) -> usize {
-        self.flags.len()
+        self.context_indices.len()
     }
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.memory_usage + self.token_count * 12 + self.history.len() * 20 + self.spelling.get_memory_usage()
+        self.memory_usage
+            + self.contexts.len() * 56
+            + self.phrases.get_memory_usage()
+            + self.spelling.get_memory_usage()
     }
 
-    /// The caller adds the memory of `style` again when the text ends.
-    fn start_text(&mut self, style: &TextStyle) -> Cursor {
-        self.memory_usage -= style.frequencies.get_memory_usage();
-        Cursor { previous: [style.start; 2], repeat: None }
+    /// The end of `scratch` is overwritten.
+    #[inline]
+    fn code_token<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        token: &[u8],
+        style: &mut TextStyle,
+        contexts: Option<[usize; 2]>,
+        scratch: &mut Vec<u8>,
+    ) -> Result<u32, DecodeError> {
+        let known = if C::IS_ENCODER { self.tokens.find(token) } else { None };
+        let history = contexts.map(|[latest, _]| &mut self.contexts[latest].precedes_new);
+        let is_new = code_flag(coder, known.is_none(), &mut style.is_new, history);
+        style.novelty = style.novelty.max(0.1) * 0.998 + f32::from(u8::from(is_new));
+        if is_new {
+            let start = scratch.len();
+            if C::IS_TRAINER && !is_spelling_sample(self.tokens.len()) {
+                scratch.extend_from_slice(token);
+            } else {
+                self.spelling.code_word(coder, token, scratch)?;
+            }
+            let symbol = self.add_token(&scratch[start..]);
+            scratch.truncate(start);
+            self.frequencies.add(symbol, UNIT / 2);
+            style.frequencies.add(symbol, UNIT / 2);
+            if let Some([latest, second]) = contexts {
+                self.contexts[latest].successors.observe(symbol);
+                self.second_successors[second].observe(symbol);
+            }
+            return Ok(symbol);
+        }
+        let symbol = (known.unwrap_or(0), self.tokens.len());
+        let dense = [&mut self.frequencies, &mut style.frequencies];
+        Ok(match contexts {
+            Some([latest, second]) => {
+                let sparse = [&mut self.second_successors[second], &mut self.contexts[latest].successors];
+                style.context_mixer.code(coder, symbol, dense, sparse, self.phrases.guess_token())
+            }
+            None => style.frequency_mixer.code(coder, symbol, dense, [], None),
+        })
     }
 
     fn add_token(&mut self, token: &[u8]) -> u32 {
-        self.memory_usage += 100 + token.len();
-        self.successors.push(SparseCounts::default());
-        self.second_successors.push(SparseCounts::default());
-        self.flags.push(Default::default());
+        self.memory_usage += 32 + token.len();
+        self.context_indices.push(0);
         self.tokens.push(token)
     }
 
-    fn count_token(&mut self, style: &mut TextStyle, cursor: &Cursor, symbol: u32) {
-        let amount = if self.frequencies.get_count(symbol) == 0 { UNIT / 2 } else { UNIT };
-        self.frequencies.add(symbol, amount);
-        style.frequencies.add(symbol, amount);
-        self.successors[cursor.previous[0] as usize].observe(symbol);
-        self.second_successors[cursor.previous[1] as usize].observe(symbol);
-    }
-
-    /// Appends `symbol` to the history, and follows or looks for a repeated phrase.
+    /// Makes `symbol` the latest token, and returns the index of its context.
     #[inline]
-    fn find_repeat(&mut self, cursor: &mut Cursor, symbol: u32) {
-        self.history.push(symbol);
-        let length = self.history.len();
-        if length > self.history_indices.len() {
-            self.history_indices = vec![0; (length * 4).next_power_of_two()];
-            for end in 3..length {
-                let key = hash_phrase(&self.history[end - 3..end], self.history_indices.len());
-                self.history_indices[key] = end as u32;
-            }
+    fn enter_context(&mut self, symbol: u32) -> usize {
+        self.phrases.push(symbol);
+        // The next tokens may add a cell to each of its lists.
+        self.memory_usage += 12;
+        let index = &mut self.context_indices[symbol as usize];
+        if *index == 0 {
+            self.contexts.push(TokenContext::default());
+            self.second_successors.push(SparseCounts::default());
+            *index = self.contexts.len() as u32;
         }
-        let phrase = &self.history[length.saturating_sub(3)..];
-        let key = hash_phrase(phrase, self.history_indices.len());
-        let index = std::mem::replace(&mut self.history_indices[key], length as u32) as usize;
-        cursor.repeat = match cursor.repeat {
-            Some((index, length)) if self.history[index] == symbol => Some((index + 1, length + 1)),
-            _ => (index >= 3 && self.history[index - 3..index].iter().eq(phrase)).then_some((index, 0)),
-        };
+        *index as usize - 1
     }
 }
 
-/// An index below `table_length`, which is a power of two.
-#[inline]
-fn hash_phrase(tokens: &[u32], table_length: usize) -> usize {
-    let hash =
-        tokens.iter().fold(0, |hash, &token| (hash ^ u64::from(token)).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-    (hash >> 32) as usize & (table_length - 1)
+/// Whether an observed token trains the spelling model: all of the first ones, then one in four.
+fn is_spelling_sample(symbol: u32) -> bool {
+    symbol < 4096 || symbol.is_multiple_of(4)
 }
 
-fn is_word_byte(byte: u8) -> bool {
-    byte.is_ascii_alphanumeric() || byte >= 0x80
-}
-
-/// The maximal runs of word bytes and of other bytes, without a lone space between two words.
-fn split_tokens(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut end = 0;
-    text.chunk_by(|&a, &b| is_word_byte(a) == is_word_byte(b)).filter(move |run| {
-        end += run.len();
-        *run != b" " || end == 1 || end == text.len()
-    })
+/// Codes `flag` with the one of `models` that its `history` after the previous token selects.
+#[inline(always)]
+fn code_flag<C: Coder>(
+    coder: &mut C,
+    flag: bool,
+    models: &mut [BitModel],
+    history: Option<&mut BitModel>,
+) -> bool {
+    let class = history.as_ref().map_or(BitModel::CLASS_COUNT, |history| history.get_class());
+    let flag = models[class].code(coder, flag);
+    history.into_iter().for_each(|history| history.update(flag));
+    flag
 }

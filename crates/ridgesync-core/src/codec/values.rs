@@ -1,8 +1,8 @@
 //! Field names, field values and counter amounts, modelled by name.
 
+use super::hex::HexModel;
 use super::numbers::{BitModel, NumberModel, SignedModel, code_tree, get_width};
 use super::range_coder::Coder;
-use super::hex::HexModel;
 use super::spelling::SpellingModel;
 use super::text::{TextModel, TextStyle};
 use super::vocabulary::{Interner, Vocabulary};

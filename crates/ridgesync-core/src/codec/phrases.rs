@@ -1,0 +1,63 @@
+//! Guesses the next token of a text from an earlier occurrence of the last three.
+
+use super::mixer::Guess;
+use super::numbers::get_half_octave;
+
+const PHRASE_LENGTH: usize = 3;
+
+/// The tokens so far.
+#[derive(Default)]
+pub struct PhraseHistory {
+    tokens: Vec<u32>,
+    /// By the hash of a phrase, the index after its last occurrence.
+    indices: Vec<u32>,
+    /// The index that continues a repeated phrase, and the number of tokens that it has predicted.
+    repeat: Option<(usize, u32)>,
+}
+
+impl PhraseHistory {
+    /// The token that continues a repeated phrase.
+    #[inline]
+    pub fn guess_token(&self) -> Option<Guess> {
+        self.repeat
+            .map(|(index, length)| Guess { symbol: self.tokens[index], class: get_half_octave(length, 12) })
+    }
+
+    /// Appends `token`, and follows or looks for a repeated phrase.
+    #[inline]
+    pub fn push(&mut self, token: u32) {
+        self.tokens.push(token);
+        if self.tokens.len() > self.indices.len() {
+            self.grow_index();
+        }
+        let Some(phrase) = self.tokens.last_chunk() else { return };
+        let key = hash_phrase(phrase, self.indices.len());
+        let index = std::mem::replace(&mut self.indices[key], self.tokens.len() as u32) as usize;
+        self.repeat = match self.repeat {
+            Some((index, length)) if self.tokens[index] == token => Some((index + 1, length + 1)),
+            _ => (self.tokens[..index].last_chunk() == Some(phrase)).then_some((index, 0)),
+        };
+    }
+
+    /// The bytes in use.
+    pub fn get_memory_usage(&self) -> usize {
+        (self.tokens.len() + self.indices.len()) * size_of::<u32>()
+    }
+
+    #[cold]
+    fn grow_index(&mut self) {
+        self.indices = vec![0; (self.tokens.len() * 2).next_power_of_two()];
+        for (phrase, end) in self.tokens.array_windows().zip(PHRASE_LENGTH..self.tokens.len()) {
+            let key = hash_phrase(phrase, self.indices.len());
+            self.indices[key] = end as u32;
+        }
+    }
+}
+
+/// An index below `table_length`, which is a power of two.
+#[inline]
+fn hash_phrase(tokens: &[u32; PHRASE_LENGTH], table_length: usize) -> usize {
+    let hash =
+        tokens.iter().fold(0, |hash, &token| (hash ^ u64::from(token)).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    (hash >> 32) as usize & (table_length - 1)
+}
