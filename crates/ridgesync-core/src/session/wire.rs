@@ -10,7 +10,7 @@ use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError, Dot, DotSet, SignedNotice, Stamp};
 
 /// The version of the wire format. Hosts compare it before they start a session.
-pub const PROTOCOL_VERSION: u32 = 2;
+pub const PROTOCOL_VERSION: u32 = 3;
 
 /// The longest frame: the longest entry with room for its envelope.
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
