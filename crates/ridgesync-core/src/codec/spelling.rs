@@ -152,10 +152,10 @@ impl SpellingModel {
             let (share_index, total) = (level * CLASS_COUNT + context.get_class(), context.total().into());
             predictions[level] = Prediction { share_index, count: 0, total };
             let scale = self.shares.take_scale(share_index, (total, 0.0), &mut remainder) as u16;
-            sums += u16x32::new(context.sums) * scale;
+            sums += u16x32::from_array(context.sums) * scale;
         }
         let uniform_scale = remainder as u16 / SYMBOL_COUNT as u16 + 1;
-        let vector = sums + u16x32::new(from_fn(|symbol| symbol as u16 + 1)) * uniform_scale;
+        let vector = sums + u16x32::from_array(from_fn(|symbol| symbol as u16 + 1)) * uniform_scale;
         let sums = vector.to_array();
 
         let part = coder.divide_interval(sums[SYMBOL_COUNT - 1].into()) as u16;
@@ -193,7 +193,8 @@ impl Context {
         let (count, is_full) = (get_count(&self.sums, symbol), self.total() > MAX_TOTAL);
         self.distinct_count += u16::from(count == 0);
         let steps = STEPS.as_flattened()[SYMBOL_COUNT - symbol..].first_chunk().expect("STEPS has two rows");
-        self.sums = (u16x32::new(self.sums) + u16x32::new(*steps) * (1 + u16::from(count > 0))).to_array();
+        self.sums = (u16x32::from_array(self.sums) + u16x32::from_array(*steps) * (1 + u16::from(count > 0)))
+            .to_array();
         if is_full {
             self.halve_counts();
         }
