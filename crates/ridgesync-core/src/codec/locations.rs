@@ -21,6 +21,8 @@ pub struct LocationModel {
     is_own_board: [[BitModel; 2]; 3],
     is_delete: [BitModel; 2],
     is_superseded: [BitModel; 2],
+    /// By whether the key is superseded.
+    is_settled: [BitModel; 2],
     /// By whether the key is the own board, and whether it is the only one.
     stamps: [[StoredStampModel; 2]; 2],
     ages: AgeModel,
@@ -96,6 +98,7 @@ impl LocationModel {
         let model = &mut self.stamps[usize::from(is_own_board)][usize::from(is_only_key)];
         let stamp = model.code(coder, source.stamp, &[created], (&mut self.ages, timeline));
         let is_superseded = self.is_superseded[usize::from(is_own_board)].code(coder, source.is_superseded);
-        Location { stamp, is_superseded, ..source }
+        let is_settled = self.is_settled[usize::from(is_superseded)].code(coder, source.is_settled);
+        Location { stamp, is_superseded, is_settled, ..source }
     }
 }

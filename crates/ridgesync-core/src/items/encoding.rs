@@ -36,12 +36,14 @@ pub struct Location {
     pub stamp: Stamp,
     /// Whether that operation lost to a concurrent one. Only the conflict report reads it.
     pub is_superseded: bool,
+    /// Whether a repair has reached the board, so that the key remains only for the conflict report.
+    pub is_settled: bool,
 }
 
 impl Location {
-    /// A key that is not superseded.
+    /// A key that is neither superseded nor settled.
     pub fn new(board: Option<BoardId>, stamp: Stamp) -> Self {
-        Self { board, stamp, is_superseded: false }
+        Self { board, stamp, is_superseded: false, is_settled: false }
     }
 
     pub(super) fn rank(&self) -> (Stamp, Option<BoardId>) {
@@ -146,7 +148,11 @@ impl Element<'_> for Location {
 
     #[inline]
     fn write(&self, base: Stamp, output: &mut Vec<u8>) {
-        output.push(u8::from(self.board.is_some()) | u8::from(self.is_superseded) << 1);
+        output.push(
+            u8::from(self.board.is_some())
+                | u8::from(self.is_superseded) << 1
+                | u8::from(self.is_settled) << 2,
+        );
         if let Some(board) = self.board {
             output.extend_from_slice(&board.0.to_le_bytes());
         }
@@ -157,7 +163,12 @@ impl Element<'_> for Location {
     fn read(base: Stamp, reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
         let flags = reader.read_byte()?;
         let board = if flags & 1 == 0 { None } else { Some(BoardId(reader.read_u64()?)) };
-        Ok(Self { board, stamp: read_stamp(reader, base)?, is_superseded: flags & 2 != 0 })
+        Ok(Self {
+            board,
+            stamp: read_stamp(reader, base)?,
+            is_superseded: flags & 2 != 0,
+            is_settled: flags & 4 != 0,
+        })
     }
 
     fn is_valid(&self) -> bool {

@@ -1,8 +1,7 @@
 //! How an operation changes a slot, and when the slot becomes due for repair.
 //!
 //! A slot's *digest* is its location map, plus its content if the board does not show the item. A slot is
-//! *due* when no applied slice has stated its current digest. Slots only grow, so a digest never recurs,
-//! and one flag replaces the set of stated digests.
+//! *due* from a change of its digest until a slice states the result.
 
 use smallvec::{Array, SmallVec};
 
@@ -25,12 +24,12 @@ impl<'a> SlotData<'a> {
             Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
             Effect::Repair { created, fields, locations } => {
                 let has_changed = self.merge_locations(locations);
+                let is_covered = self.settle_locations(board, locations);
                 let Content { incarnation, created: own_created, fields: own_fields } = &self.content;
-                is_stated =
-                    self.locations.iter().map(Location::rank).eq(locations.iter().map(Location::rank))
-                        && (self.is_shown(board)
-                            || (*incarnation, own_created, &own_fields[..])
-                                == (operation.incarnation, created, &fields[..]));
+                is_stated = is_covered
+                    && (self.is_shown(board)
+                        || (*incarnation, own_created, &own_fields[..])
+                            == (operation.incarnation, created, &fields[..]));
                 has_changed
             }
         };
@@ -43,7 +42,24 @@ impl<'a> SlotData<'a> {
     }
 
     pub(super) fn names_other_board(&self, board: BoardId) -> bool {
-        self.locations.iter().any(|location| location.board.is_some_and(|id| id != board))
+        self.locations.iter().any(|location| location.is_open_elsewhere(board))
+    }
+
+    /// Removes the losing keys among `repaired`, the keys of a repair. That repair reaches each of their boards,
+    /// and leaves them all linked through the board of its winner. A delete links nothing, so then the keys stay.
+    /// Returns whether `repaired` covers every key that another board must learn of.
+    fn settle_locations(&mut self, board: BoardId, repaired: &[Location]) -> bool {
+        let link = repaired.iter().map(Location::rank).max().filter(|(_, board)| board.is_some());
+        let winner = self.location().map(|winner| winner.rank());
+        let mut is_map_covered = true;
+        self.locations.retain(|key| {
+            let index = repaired.binary_search_by_key(&key.board, Element::key);
+            let is_covered = index.is_ok_and(|index| repaired[index].stamp == key.stamp);
+            is_map_covered &= is_covered || !(Some(key.rank()) == winner || key.is_open_elsewhere(board));
+            key.is_settled |= is_covered && Some(key.rank()) < link;
+            !key.is_settled || key.is_superseded
+        });
+        is_map_covered
     }
 
     /// Merges keys into the location map. Returns whether a stamp changed.
@@ -66,6 +82,7 @@ impl<'a> SlotData<'a> {
         let rival = self.location().filter(|rival| is_elsewhere(rival) && rival.board != target);
         let has_changed = self.merge_locations(&[location]);
         if is_stated {
+            self.locations.retain(|location| !location.is_settled);
             self.locations.iter_mut().for_each(|location| location.is_superseded = false);
         } else if let Some(rival) = rival.filter(|_| is_elsewhere(&location)) {
             let loser = std::cmp::min_by_key(rival, location, Location::rank);
@@ -113,6 +130,13 @@ impl<'a> SlotData<'a> {
         let (counter, _) = find_or_insert(&mut self.counters, Counter { name, ..Counter::default() });
         counter.changed = counter.changed.max(stamp);
         counter
+    }
+}
+
+impl Location {
+    /// Whether a repair of the slot on `board` must reach another board for this key.
+    fn is_open_elsewhere(&self, board: BoardId) -> bool {
+        !self.is_settled && self.board.is_some_and(|id| id != board)
     }
 }
 

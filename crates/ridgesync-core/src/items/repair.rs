@@ -8,7 +8,7 @@ use crate::BoardId;
 /// The slices of one entry that repairs the slots in `due`, ascending by board. Slots that are not due are
 /// skipped, so the result can be empty.
 ///
-/// Each slot is merged into its own board and every board in its location map, whether or not `boards` has
+/// Each slot is merged into its own board and every board of its unsettled location keys, whether or not `boards` has
 /// them. The slots of those that it has join the payload first, which saves their own repairs.
 pub fn build_repair(boards: &BoardMap, due: &[(BoardId, String)]) -> Vec<(BoardId, Vec<u8>)> {
     let get_slot = |board: &BoardId, id: &[u8]| boards.get(board)?.get_slot(id);
@@ -26,7 +26,8 @@ pub fn build_repair(boards: &BoardMap, due: &[(BoardId, String)]) -> Vec<(BoardI
             if targets.insert(board)
                 && let Some(slot) = get_slot(&board, item)
             {
-                let SlotData { content, locations, .. } = slot.parse();
+                let SlotData { content, mut locations, .. } = slot.parse();
+                locations.retain(|location| !location.is_settled);
                 payload.content.merge(content.incarnation, content.created, content.fields);
                 payload.merge_locations(&locations);
                 unvisited.extend(locations.iter().filter_map(|location| location.board));

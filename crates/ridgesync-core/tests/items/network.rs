@@ -13,6 +13,7 @@ pub const Z: BoardId = BoardId(3);
 
 pub type Slices = Vec<(BoardId, Vec<u8>)>;
 pub type RepairRule = fn(&BoardMap) -> Slices;
+pub type MergeRule = fn(&mut BoardState, BoardId, Stamp, &[u8]);
 
 #[derive(Debug)]
 pub struct LoggedEntry {
@@ -35,6 +36,7 @@ pub struct Network {
     pub devices: Vec<Device>,
     pub log: Vec<LoggedEntry>,
     pub repair_count: usize,
+    pub merge_rule: MergeRule,
 }
 
 impl Network {
@@ -45,7 +47,12 @@ impl Network {
             applied: BTreeSet::new(),
             last_stamp: Stamp(0),
         });
-        Self { devices: devices.collect(), log: Vec::new(), repair_count: 0 }
+        Self {
+            devices: devices.collect(),
+            log: Vec::new(),
+            repair_count: 0,
+            merge_rule: BoardState::apply_slice,
+        }
     }
 
     pub fn try_commit(&mut self, device: usize, operations: &[Operation]) -> Result<Stamp, OperationError> {
@@ -71,7 +78,7 @@ impl Network {
                 device.last_stamp = device.last_stamp.max(entry.stamp);
                 for (board, slice) in &entry.slices {
                     if let Some(state) = device.boards.get_mut(board) {
-                        state.apply_slice(*board, entry.stamp, slice);
+                        (self.merge_rule)(state, *board, entry.stamp, slice);
                     }
                 }
             }

@@ -1,22 +1,29 @@
 //! Random executions on one task and several partial replicas, judged against the clients' operations.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::items::{BoardMap, Effect, Operation, SliceOperation, SlotData, Value, parse_slice};
+use ridgesync_core::items::{
+    BoardMap, BoardState, Effect, Location, Operation, SliceOperation, SlotData, Value, parse_slice,
+};
 use ridgesync_core::{BoardId, Stamp};
 
 use crate::network::*;
 
 const ID: &str = "task";
 const BOARDS: [BoardId; 5] = [X, Y, Z, BoardId(4), BoardId(5)];
+/// The seeds from this one on have twice the boards, more devices, and eight times the steps.
+const FIRST_LARGE_SEED: u64 = 1 << 32;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Workload {
     Sequential,
     Concurrent,
     ConcurrentWithCreates,
+    /// Starts with the slots and repairs of release 0.1.
+    ConcurrentAcrossUpgrade,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -46,16 +53,23 @@ struct Execution {
 impl Execution {
     fn run(seed: u64, workload: Workload, rule: RepairRule) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut replica_sets: Vec<Vec<BoardId>> = BOARDS.iter().map(|&board| vec![board]).collect();
+        let scale: i32 = if seed >= FIRST_LARGE_SEED { 2 } else { 1 };
+        let boards: Vec<BoardId> = (1..=scale as u64 * BOARDS.len() as u64).map(BoardId).collect();
+        let mut replica_sets: Vec<Vec<BoardId>> = boards.iter().map(|&board| vec![board]).collect();
         replica_sets.push(vec![X, Y]);
-        for _ in 0..rng.random_range(2..6) {
+        for _ in 0..rng.random_range(2..6) * scale * scale {
             let count = *[2, 2, 2, 3, 5].choose(&mut rng).unwrap();
-            replica_sets.push(BOARDS.choose_multiple(&mut rng, count).copied().collect());
+            replica_sets.push(boards.choose_multiple(&mut rng, count).copied().collect());
         }
         let mut execution = Self { network: Network::new(&replica_sets), oracle: Oracle::default(), rng };
         execution.commit(0, create_task(X, ID, &[("a", 0)]));
         execution.network.deliver_all();
-        for _ in 0..execution.rng.random_range(5..80) {
+        let step_count = execution.rng.random_range(5..80) * scale.pow(3);
+        for index in 0..step_count {
+            execution.network.merge_rule = match workload {
+                Workload::ConcurrentAcrossUpgrade if index < step_count * 2 / 3 => apply_released_slice,
+                _ => BoardState::apply_slice,
+            };
             execution.run_step(workload, rule);
         }
         execution
@@ -153,7 +167,10 @@ impl Execution {
 
 fn find_failures(seed_count: u64, workload: Workload, rule: RepairRule) -> Vec<(u64, Failure)> {
     let find_failure = |seed| Some((seed, Execution::run(seed, workload, rule).judge(workload, rule).err()?));
-    (0..seed_count).filter_map(find_failure).collect()
+    (0..seed_count)
+        .chain(FIRST_LARGE_SEED..FIRST_LARGE_SEED + seed_count / 10)
+        .filter_map(find_failure)
+        .collect()
 }
 
 fn count_failures(failures: &[(u64, Failure)], kind: Failure) -> usize {
@@ -163,9 +180,61 @@ fn count_failures(failures: &[(u64, Failure)], kind: Failure) -> usize {
 }
 
 fn assert_no_failures(seed_count: u64) {
-    for workload in [Workload::Sequential, Workload::Concurrent, Workload::ConcurrentWithCreates] {
+    for workload in [
+        Workload::Sequential,
+        Workload::Concurrent,
+        Workload::ConcurrentWithCreates,
+        Workload::ConcurrentAcrossUpgrade,
+    ] {
         assert_eq!(find_failures(seed_count, workload, repair_due_slots), []);
     }
+}
+
+/// The rule of release 0.1: a repair removes no location key, and states only a map that equals its own.
+fn apply_released_slice(state: &mut BoardState, board: BoardId, stamp: Stamp, slice: &[u8]) {
+    let before = state.clone();
+    state.apply_slice(board, stamp, slice);
+    let after = state.clone();
+    let Some(SliceOperation { effect: Effect::Repair { locations, fields, .. }, .. }) =
+        parse_slice(slice).next()
+    else {
+        return;
+    };
+    let [before, mut after] = [&before, &after].map(|state| state.get_slot(ID.as_bytes()).unwrap().parse());
+    after.locations = before.locations.iter().chain(&locations).copied().collect();
+    after.locations.sort_by_key(|key| (key.board, Reverse((key.stamp, key.is_superseded))));
+    after.locations.dedup_by_key(|key| key.board);
+    let has_keys = |keys: &[Location]| {
+        let get_rank = |key: &Location| (key.stamp, key.board);
+        after.locations.iter().map(get_rank).eq(keys.iter().map(get_rank))
+    };
+    let is_shown = after.is_shown(board);
+    let is_stated = has_keys(&locations) && (is_shown || after.content.fields == fields);
+    let has_changed = !has_keys(&before.locations) || (!is_shown && after.content != before.content);
+    after.is_due = !is_stated && (has_changed || before.is_due);
+    *state = BoardState::default();
+    state.push_slot(after.to_slot(board, &mut Vec::new())).unwrap();
+}
+
+/// The bytes of the repairs in the second and in the last of four periods of conflicting moves over 60 boards.
+fn measure_repair_growth(merge_rule: MergeRule) -> [usize; 2] {
+    let boards: Vec<BoardId> = (1..=60).map(BoardId).collect();
+    let mut network = Network { merge_rule, ..Network::new(&[&boards, &boards]) };
+    let mut rng = ChaCha8Rng::seed_from_u64(0);
+    network.commit(0, &[create_task(X, ID, &[("a", 0)])]);
+    let mut run_period = || {
+        let start = network.log.len();
+        for _ in 0..50 {
+            network.converge();
+            let source = *network.find_copies(ID).keys().next().unwrap();
+            for device in 0..2 {
+                network.commit(device, &[move_task(source, ID, *boards.choose(&mut rng).unwrap())]);
+            }
+        }
+        network.log[start..].iter().flat_map(|entry| &entry.slices).map(|(_, slice)| slice.len()).sum()
+    };
+    let [_, early_length, _, late_length] = [(); 4].map(|()| run_period());
+    [early_length, late_length]
 }
 
 /// A due slot goes only to its own board and to the board that its location names.
@@ -199,9 +268,17 @@ fn repair_leaves_one_copy_with_every_edit() {
 }
 
 #[test]
-#[ignore = "900,000 executions"]
+#[ignore = "1,320,000 executions"]
 fn repair_leaves_one_copy_with_every_edit_on_many_seeds() {
     assert_no_failures(300_000);
+}
+
+#[test]
+fn repairs_do_not_grow_with_the_age_of_a_task() {
+    let [early_length, late_length] = measure_repair_growth(BoardState::apply_slice);
+    assert!(late_length < early_length * 3 / 2, "{early_length} B, then {late_length} B");
+    let [_, released_length] = measure_repair_growth(apply_released_slice);
+    assert!(released_length > 10 * late_length, "{released_length} B against {late_length} B");
 }
 
 #[test]
