@@ -75,15 +75,13 @@ impl Dictionary {
     pub fn get_slots(&self, board: BoardId) -> impl Iterator<Item = (&Slot, Tallies, bool)> {
         let later_board = self.later.get(&board);
         self.boards.get(&board).into_iter().flat_map(|state| state.slots()).filter_map(move |slot| {
-            let later = later_board.and_then(|later| later.slots.get(&xxh3_64(slot.id_bytes())));
-            let (later, current) = (later.copied().unwrap_or_default(), slot.tallies());
-            let tallies = Tallies {
-                slice_count: current.slice_count.wrapping_sub(later.slice_count.into()),
-                task_balance: current.task_balance.wrapping_sub(later.task_balance.into()),
-                supply_balance: current.supply_balance.wrapping_sub(later.supply_balance.into()),
-            };
-            (tallies.slice_count != 0).then_some((slot, tallies, !later.has_content))
+            undo_later_slices(slot, later_board).map(|(tallies, is_unchanged)| (slot, tallies, is_unchanged))
         })
+    }
+
+    /// The tallies of the receiver's slot of `id` on `board`, if it has one.
+    pub fn get_tallies(&self, board: BoardId, id: &[u8]) -> Option<Tallies> {
+        Some(undo_later_slices(self.boards.get(&board)?.get_slot(id)?, self.later.get(&board))?.0)
     }
 
     /// What this side knows of the receiver's content of the item `id` on `board`.
@@ -136,6 +134,19 @@ impl LaterBoard {
             Effect::MoveOut { .. } | Effect::Delete { .. } => {}
         }
     }
+}
+
+/// The receiver's tallies of `slot`, if it has that slot, and whether it has the same fields.
+#[inline]
+fn undo_later_slices(slot: &Slot, later_board: Option<&LaterBoard>) -> Option<(Tallies, bool)> {
+    let later = later_board.and_then(|later| later.slots.get(&xxh3_64(slot.id_bytes())));
+    let (later, current) = (later.copied().unwrap_or_default(), slot.tallies());
+    let tallies = Tallies {
+        slice_count: current.slice_count.wrapping_sub(later.slice_count.into()),
+        task_balance: current.task_balance.wrapping_sub(later.task_balance.into()),
+        supply_balance: current.supply_balance.wrapping_sub(later.supply_balance.into()),
+    };
+    (tallies.slice_count != 0).then_some((tallies, !later.has_content))
 }
 
 #[inline]

@@ -16,7 +16,7 @@ use super::stamps::EntryStampModel;
 use super::stream::StreamContext;
 use super::targets::TargetModel;
 use super::writers::WriterModel;
-use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp, WriterId};
+use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
 
 /// The entry that an operation belongs to.
 pub struct EntryContext<'a, 'source> {
@@ -93,7 +93,7 @@ impl EntryModel {
         }
         self.header_bit_count += coder.get_bit_position().saturating_sub(start_position);
         let group = self.knowledge.boards.find_group(Member::Writer(writer, dot.writer.device()));
-        self.code_slices(coder, source, (group, stamp, is_whole), dot.writer == WriterId::default())?;
+        self.code_slices(coder, source, (group, stamp, is_whole))?;
         if !C::IS_ENCODER {
             self.operations.builder.write_body(is_whole.then_some(&self.dependencies), output);
         }
@@ -120,14 +120,12 @@ impl EntryModel {
         self.knowledge.boards.get_memory_usage() + self.writers.get_memory_usage() <= max_memory
     }
 
-    /// `is_anonymous` says that the writer is a placeholder, as in a coalesced step.
     #[inline]
     fn code_slices<C: Coder>(
         &mut self,
         coder: &mut C,
         source: &SourceEntry<'_>,
-        (mut group, stamp, is_whole): (GroupIndex, Stamp, bool),
-        is_anonymous: bool,
+        (group, stamp, is_whole): (GroupIndex, Stamp, bool),
     ) -> Result<(), DecodeError> {
         let knowledge = &mut self.knowledge;
         coder.set_column(Column::Shapes);
@@ -142,9 +140,6 @@ impl EntryModel {
             coder.check_input()?;
             let id = source.slices.get(index).map_or(BoardId(0), |slice| slice.board);
             boards.push(knowledge.boards.code(coder, id, group, role)?);
-            if is_anonymous && index == 0 {
-                group = knowledge.boards.find_group(Member::Board(boards[0]));
-            }
         }
 
         let context = EntryContext { source, boards: &boards, stamp, group, is_whole };

@@ -5,13 +5,15 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::columns::{Accountant, Column, ColumnBits};
 use super::dictionary::Dictionary;
+use super::difference::DifferenceModel;
+use super::difference_source::DifferenceSource;
 use super::dot_sets::{decode_with_predictor, encode_with_predictor};
 use super::entries::EntryModel;
 use super::layout::SourceEntry;
 use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
 use super::numbers::BitModel;
 use super::range_coder::{Coder, Decoder, Encoder};
-use crate::items::BoardMap;
+use crate::items::{BoardMap, Difference};
 use crate::{BoardId, DecodeError, Dot, DotSet, Entry, EntryRef, Stamp};
 
 /// An encoder loads every board at the start, and so finds the items that have left them, if it will send at
@@ -76,6 +78,34 @@ impl EntryEncoder {
         (self.encode_with(&mut Accountant::new(&mut encoder, bits), entries, target_length), encoder.finish())
     }
 
+    /// Starts to encode `difference`, which is on the scope and stands for `entry_count` entries. No entry may be
+    /// encoded before its last frame.
+    pub fn start_difference(&mut self, difference: &Difference, entry_count: usize) {
+        self.0.priming_length += difference.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        let source = DifferenceSource::new(difference, entry_count, &self.0.model.knowledge);
+        self.0.difference = Some(Box::new((DifferenceModel::default(), source)));
+    }
+
+    /// Encodes the next part of the started difference in about `target_length` bytes, and adds to `bits` what each
+    /// column took. Returns its share of the entry count and the frame, or `None` after the last frame.
+    pub fn encode_difference_frame(
+        &mut self,
+        target_length: usize,
+        bits: Option<&mut ColumnBits>,
+    ) -> Option<(usize, Vec<u8>)> {
+        let count_entries = |stream: &Stream| Some(stream.difference.as_ref()?.1.count_remaining_entries());
+        let entry_count = count_entries(&self.0)?;
+        let mut encoder = Encoder::new();
+        let result = match bits {
+            Some(bits) => {
+                self.0.code_difference_frame(&mut Accountant::new(&mut encoder, bits), target_length)
+            }
+            None => self.0.code_difference_frame(&mut encoder, target_length),
+        };
+        result.expect("DifferenceModel keeps every modelled slot within the decoder's limits");
+        Some((entry_count - count_entries(&self.0).unwrap_or(0), encoder.finish()))
+    }
+
     /// Encodes the cut that the entries so far reach, in fewer bytes than [`encode_dot_set`](super::encode_dot_set).
     /// `reference` should have those entries and the previous cut. The receiver must call
     /// [`EntryDecoder::decode_cut`] at the same point of the stream. Before the first entry, the two functions
@@ -125,6 +155,16 @@ impl EntryDecoder {
             .collect())
     }
 
+    /// Decodes the next frame of a difference, and returns the validated difference after its last frame.
+    pub fn decode_difference_frame(&mut self, bytes: &[u8]) -> Result<Option<Difference>, DecodeError> {
+        let mut stream = self.0.take().ok_or(FAILED_STREAM)?;
+        let mut decoder = Decoder::new(bytes);
+        let difference = stream.code_difference_frame(&mut decoder, 0)?;
+        decoder.finish()?;
+        self.0 = Some(stream);
+        Ok(difference)
+    }
+
     /// Reverses [`EntryEncoder::encode_cut`], given the same `reference`.
     pub fn decode_cut(&mut self, bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
         let writers = &mut self.0.as_mut().ok_or(FAILED_STREAM)?.model.writers;
@@ -146,6 +186,8 @@ struct Stream {
     operation_bit_count: usize,
     /// By whether the frame has an entry yet.
     has_entry: [BitModel; 2],
+    /// The difference whose last frame is still to come.
+    difference: Option<Box<(DifferenceModel, DifferenceSource)>>,
 }
 
 /// A coded frame. Only a decoder fills the vectors.
@@ -169,6 +211,7 @@ impl Stream {
             priming_length: 0,
             operation_bit_count: 0,
             has_entry,
+            difference: None,
         }
     }
 
@@ -178,9 +221,10 @@ impl Stream {
         entries: &[Entry],
         target_length: usize,
     ) -> Result<Frame, DecodeError> {
-        if !std::mem::replace(&mut self.is_primed, true) {
-            self.model.knowledge.code_priming(coder, self.priming_length)?;
+        if self.difference.is_some() {
+            return Err(DecodeError("a frame of entries interrupts a difference"));
         }
+        self.code_priming(coder)?;
         let (mut frame, mut source) = (Frame::default(), SourceEntry::default());
         let (mut content_length, mut checksum) = (0, 0);
         while content_length < MAX_FRAME_CONTENT {
@@ -214,11 +258,40 @@ impl Stream {
             frame.headers.extend((!C::IS_ENCODER).then_some((dot, stamp, body.len())));
             frame.entry_count += 1;
         }
+        self.code_checksum(coder, checksum).map(|()| frame)
+    }
+
+    /// A decoder returns the difference that the frame completes.
+    fn code_difference_frame<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        target_length: usize,
+    ) -> Result<Option<Difference>, DecodeError> {
+        self.code_priming(coder)?;
+        let (model, source) = &mut **self.difference.get_or_insert_default();
+        if model.limit_memory(&self.model.knowledge) {
+            self.model = EntryModel::new(&self.context, self.model.knowledge.dictionary.take());
+        }
+        let checksum = model.code_frame(coder, (source, target_length), &mut self.model.knowledge)?;
+        self.code_checksum(coder, checksum)?;
+        let complete = self.difference.take_if(|difference| difference.0.is_complete);
+        Ok(complete.map(|difference| difference.0.into_difference(&self.model.knowledge)))
+    }
+
+    /// Primes the models in the first frame.
+    fn code_priming<C: Coder>(&mut self, coder: &mut C) -> Result<(), DecodeError> {
+        if std::mem::replace(&mut self.is_primed, true) {
+            return Ok(());
+        }
+        self.model.knowledge.code_priming(coder, self.priming_length)
+    }
+
+    fn code_checksum<C: Coder>(&self, coder: &mut C, checksum: u64) -> Result<(), DecodeError> {
         coder.set_column(Column::Framing);
         if self.has_checksums && coder.code_raw_bits(checksum >> 32, 32) != checksum >> 32 {
             return Err(DecodeError("a frame fails its checksum: the dictionaries differ"));
         }
         coder.set_column(Column::Framing);
-        Ok(frame)
+        Ok(())
     }
 }

@@ -6,9 +6,11 @@ use std::fmt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::encoding::Element;
-use super::slot_list::SlotList;
-use super::value::to_str;
-use super::{Amount, Conflict, Field, Item, ItemKind, SliceOperation, Slot, SlotData, ValueRef, parse_slice};
+use super::slot_list::{Position, SlotList};
+use super::{
+    Amount, Conflict, Field, Item, ItemKind, SliceOperation, Slot, SlotData, SlotDifference, ValueRef,
+    parse_slice,
+};
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, DecodeError, Entry, Stamp};
 
@@ -48,20 +50,21 @@ impl BoardState {
     /// Applies one operation of a slice.
     pub fn apply_operation(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'_>) {
         let position = self.slots.find(operation.item);
-        let mut data = match self.slots.get(position) {
-            Some(slot) => slot.parse(),
-            None => SlotData { id: operation.item, ..SlotData::default() },
-        };
-        let was_due = data.is_due;
+        let mut data = self.open_slot(position, operation.item);
         data.apply(board, stamp, operation);
-        let slot = SLOT_BUFFER.with_borrow_mut(|buffer| data.to_slot(board, buffer));
-        drop(data);
-        if slot.is_due() && !was_due {
-            self.due_ids.insert(slot.id().into());
-        } else if was_due && !slot.is_due() {
-            self.due_ids.remove(to_str(operation.item));
+        self.put_slot(position, encode_slot(data, board));
+    }
+
+    /// Applies the part on `board` of a [`Difference`](super::Difference), up to the first malformed slot. Call it
+    /// once, in place of the slices that it stands for.
+    pub fn apply_difference(&mut self, board: BoardId, bytes: &[u8]) {
+        let mut reader = Reader::new(bytes);
+        while let Ok(difference) = &SlotDifference::read(&mut reader) {
+            let position = self.slots.find(difference.change.id);
+            let mut data = self.open_slot(position, difference.change.id);
+            data.apply_difference(board, difference);
+            self.put_slot(position, encode_slot(data, board));
         }
-        self.slots.put(position, slot);
     }
 
     /// The shown items, ascending by id.
@@ -193,6 +196,22 @@ impl BoardState {
         Ok(state)
     }
 
+    #[inline]
+    fn open_slot<'a>(&'a self, position: Position, id: &'a [u8]) -> SlotData<'a> {
+        self.slots.get(position).map_or_else(|| SlotData { id, ..SlotData::default() }, Slot::parse)
+    }
+
+    #[inline]
+    fn put_slot(&mut self, position: Position, slot: Slot) {
+        let was_due = self.slots.get(position).is_some_and(Slot::is_due);
+        if slot.is_due() && !was_due {
+            self.due_ids.insert(slot.id().into());
+        } else if was_due && !slot.is_due() {
+            self.due_ids.remove(slot.id());
+        }
+        self.slots.put(position, slot);
+    }
+
     fn shown_slots(&self) -> impl Iterator<Item = &Slot> {
         self.slots.iter().filter(|slot| slot.shown_kind().is_some())
     }
@@ -203,6 +222,11 @@ impl BoardState {
             self.push_slot(slot.clone()).ok();
         }
     }
+}
+
+#[inline]
+fn encode_slot(data: SlotData<'_>, board: BoardId) -> Slot {
+    SLOT_BUFFER.with_borrow_mut(|buffer| data.to_slot(board, buffer))
 }
 
 fn show_item(slot: &Slot, board: BoardId) -> Option<Item> {

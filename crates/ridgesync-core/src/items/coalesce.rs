@@ -1,92 +1,105 @@
-//! Shortens a run of entries without changing the boards that result from applying all of it.
+//! Folds a run of entries into its net effect on each slot.
 
-use foldhash::HashMap;
+use smallvec::SmallVec;
 
-use super::{Effect, SliceOperation, parse_slice};
+use super::{
+    BoardMap, BoardState, Difference, Effect, Location, SliceOperation, Slot, SlotDifference, parse_slice,
+};
 use crate::{BoardId, Entry, Stamp};
 
-/// A field or counter: its board, item id, incarnation and name.
-type Key<'a> = (BoardId, &'a [u8], Stamp, &'a [u8]);
+/// An operation with the stamp of its entry, or with `None` if that entry is later than the run.
+type StampedOperation<'a> = (Option<Stamp>, SliceOperation<'a>);
 
-/// Rewrites the trimmed members of `entries`, which are in stamp order, and drops those that end up empty.
+/// The net effect of `entries`, which are in causal order, on those of their boards that `boards` has.
 ///
-/// The last addition to a counter carries the sum of all, and a value that a later update overwrites is left
-/// out. The result is valid only if all of it is applied, once.
-pub(crate) fn coalesce_entries(entries: &[Entry]) -> Vec<Entry> {
-    let mut operations: Vec<(usize, BoardId, Option<SliceOperation<'_>>)> = Vec::new();
-    for (index, entry) in entries.iter().enumerate() {
-        for (board, slice) in entry.as_ref().slices() {
-            operations.extend(parse_slice(slice).map(|operation| (index, board, Some(operation))));
-        }
+/// `boards` is the result of applying a base, `entries` and `later_entries`. Every addition to a counter takes the
+/// greatest stamp of `entries`, since no merge depends on its own.
+pub fn coalesce_entries<'a>(
+    entries: impl IntoIterator<Item = &'a Entry>,
+    later_entries: impl IntoIterator<Item = &'a Entry>,
+    boards: &BoardMap,
+) -> Difference {
+    let entries = entries.into_iter().map(|entry| (Some(entry.stamp), entry));
+    let mut slices = Vec::new();
+    for (stamp, entry) in entries.chain(later_entries.into_iter().map(|entry| (None, entry))) {
+        slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, stamp, slice)));
     }
-    let mut last_additions: HashMap<Key<'_>, usize> = HashMap::default();
-    let mut overwrites: HashMap<Key<'_>, Stamp> = HashMap::default();
-    // A move carries a slot's values on, so they must arrive anyway if one precedes the overwrite.
-    let mut next_moves: HashMap<(BoardId, &[u8]), Stamp> = HashMap::default();
-    for position in (0..operations.len()).rev() {
-        let (earlier, later) = operations.split_at_mut(position + 1);
-        let (index, board, slot) = &mut earlier[position];
-        let (stamp, operation) = (entries[*index].stamp, slot.as_mut().expect("only later ones are removed"));
-        let (item, incarnation) = (operation.item, operation.incarnation);
-        let is_addition = operation.effect.is_addition();
-        match &mut operation.effect {
-            Effect::Update { .. } if entries[*index].as_ref().is_whole() => {}
-            Effect::Update { deltas, .. } if is_addition => {
-                deltas.retain(|delta| {
-                    let key = (*board, item, incarnation, delta.name);
-                    let target =
-                        last_additions.get(&key).and_then(|last| later[last - position - 1].2.as_mut());
-                    let is_added = target.is_some_and(|target| add_delta(target, delta.name, delta.value));
-                    if !is_added {
-                        last_additions.insert(key, position);
-                    }
-                    !is_added
-                });
-                if deltas.is_empty() {
-                    *slot = None;
-                }
-            }
-            // The update stays even if it ends up empty, since the slot counts it.
-            Effect::Update { fields, deltas } if deltas.is_empty() => fields.retain(|field| {
-                let overwrite = overwrites.insert((*board, item, incarnation, field.name), stamp);
-                let next_move = next_moves.get(&(*board, item));
-                !overwrite.is_some_and(|overwrite| {
-                    stamp < overwrite && next_move.is_none_or(|next| overwrite < *next)
-                })
-            }),
-            Effect::Update { .. } => {}
-            _ => drop(next_moves.insert((*board, item), stamp)),
+    slices.sort_by_key(|(board, ..)| *board);
+    let latest = slices.iter().filter_map(|(_, stamp, _)| *stamp).max().unwrap_or_default();
+    let (mut difference, mut operations) = (Difference::new(), Vec::new());
+    for slices in slices.chunk_by(|left, right| left.0 == right.0) {
+        let (board, stamp, _) = slices[0];
+        let Some(state) = boards.get(&board).filter(|_| stamp.is_some()) else { continue };
+        operations.clear();
+        for &(_, stamp, slice) in slices {
+            operations.extend(parse_slice(slice).map(|operation| (stamp, operation)));
         }
+        difference.push((board, coalesce_board(board, state, &operations, latest).into()));
     }
-    operations.retain(|(_, _, operation)| operation.is_some());
-    let mut by_entry = operations.chunk_by(|left, right| left.0 == right.0).peekable();
-    let rebuild = |(index, entry): (usize, &Entry)| {
-        let kept = by_entry.next_if(|kept| kept[0].0 == index);
-        if entry.as_ref().is_whole() {
-            return Some(entry.clone());
-        }
-        let encode_slice = |slice: &[(usize, BoardId, Option<SliceOperation<'_>>)]| {
-            let mut bytes = Vec::new();
-            slice
-                .iter()
-                .flat_map(|(_, _, operation)| operation)
-                .for_each(|operation| operation.write(&mut bytes));
-            (slice[0].1, bytes)
-        };
-        let slices: Vec<_> = kept?.chunk_by(|left, right| left.1 == right.1).map(encode_slice).collect();
-        Some(Entry::new(
-            entry.dot,
-            entry.stamp,
-            None,
-            slices.iter().map(|(board, bytes)| (*board, &bytes[..])),
-        ))
-    };
-    entries.iter().enumerate().filter_map(rebuild).collect()
+    difference
 }
 
-/// Adds `value` to the delta of the counter `name` in `operation`, unless the sum overflows.
-fn add_delta(operation: &mut SliceOperation<'_>, name: &[u8], value: i64) -> bool {
-    let Effect::Update { deltas, .. } = &mut operation.effect else { return false };
-    let Some(delta) = deltas.iter_mut().find(|delta| delta.name == name) else { return false };
-    delta.value.checked_add(value).map(|sum| delta.value = sum).is_some()
+fn coalesce_board(
+    board: BoardId,
+    state: &BoardState,
+    operations: &[StampedOperation<'_>],
+    latest: Stamp,
+) -> Vec<u8> {
+    let mut operations: Vec<_> = operations.iter().collect();
+    operations.sort_by_key(|(_, operation)| operation.item);
+    let mut output = Vec::new();
+    for operations in operations.chunk_by(|left, right| left.1.item == right.1.item) {
+        if let (Some(_), first) = operations[0] {
+            let mut difference = coalesce_slot(board, state.get_slot(first.item), operations);
+            let counters = difference.change.counters.iter_mut();
+            counters
+                .filter(|counter| counter.changed != counter.initial_stamp)
+                .for_each(|counter| counter.changed = latest);
+            difference.write(board, &mut output);
+        }
+    }
+    output
+}
+
+/// `slot` has applied all of `operations`.
+fn coalesce_slot<'a>(
+    board: BoardId,
+    slot: Option<&Slot>,
+    operations: &[&StampedOperation<'a>],
+) -> SlotDifference<'a> {
+    let mut counted = operations.iter().filter(|(_, operation)| !operation.effect.is_addition());
+    let base_count =
+        slot.map_or(0, |slot| slot.tallies().slice_count).wrapping_sub(counted.clone().count() as u64);
+    let mut difference = SlotDifference { base_count, ..SlotDifference::default() };
+    let change = &mut difference.change;
+    (change.id, change.tallies.slice_count) = (operations[0].1.item, base_count);
+    let (mut is_stated, mut settled) = (false, SmallVec::<[Location; 2]>::new());
+    for (stamp, operation) in operations.iter().map_while(|(stamp, operation)| Some(((*stamp)?, operation))) {
+        match &operation.effect {
+            Effect::Update { fields, .. } => is_stated &= fields.is_empty() || change.is_shown(board),
+            Effect::Repair { locations, .. } => {
+                is_stated = false;
+                settled.extend(Location::list_settled(locations));
+            }
+            effect => {
+                is_stated = operation.stated_count == Some(change.tallies.slice_count);
+                difference.has_stated_move |= is_stated;
+                difference.starts_with_departure |= change.locations.is_empty()
+                    && matches!(effect, Effect::MoveOut { .. } | Effect::Delete { .. });
+            }
+        }
+        change.apply(board, stamp, operation);
+    }
+    change.tallies.slice_count = change.tallies.slice_count.wrapping_sub(base_count);
+    // Without later slices, the sender's own flag is exact.
+    if !change.locations.is_empty() && counted.all(|(stamp, _)| stamp.is_some()) {
+        is_stated = slot.is_some_and(|slot| !slot.is_due());
+    }
+    change.is_due = !is_stated;
+    change.merge_locations(&settled);
+    // A board's own key matters only while it wins.
+    if !change.is_shown(board) {
+        change.locations.retain(|key| key.board != Some(board) || key.is_superseded);
+    }
+    difference
 }

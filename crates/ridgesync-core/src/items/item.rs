@@ -25,7 +25,8 @@ pub struct Item {
     pub fields: BTreeMap<String, Value>,
     /// Empty for a task.
     pub counters: BTreeMap<String, i64>,
-    /// The stamp of the latest operation whose effect is shown.
+    /// The stamp of the latest operation whose effect is shown. An addition that arrived in a coalesced step
+    /// has the latest stamp of that step.
     #[serde(skip)]
     pub changed: Stamp,
 }

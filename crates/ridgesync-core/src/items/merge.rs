@@ -6,7 +6,9 @@
 use smallvec::{Array, SmallVec};
 
 use super::encoding::Element;
-use super::{Content, Counter, Effect, Field, Location, SliceOperation, SlotData, StampedField};
+use super::{
+    Amount, Content, Counter, Effect, Field, Location, SliceOperation, SlotData, SlotDifference, StampedField,
+};
 use crate::{BoardId, Stamp};
 
 impl<'a> SlotData<'a> {
@@ -24,7 +26,11 @@ impl<'a> SlotData<'a> {
             Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
             Effect::Repair { created, fields, locations } => {
                 let has_changed = self.merge_locations(locations);
-                let is_covered = self.settle_locations(board, locations);
+                self.settle_locations(Location::list_settled(locations));
+                let winner = self.location();
+                let is_covered = (self.locations.iter())
+                    .filter(|key| Some(**key) == winner || key.is_open_elsewhere(board))
+                    .all(|key| find_key(locations, key).is_some());
                 let Content { incarnation, created: own_created, fields: own_fields } = &self.content;
                 is_stated = is_covered
                     && (self.is_shown(board)
@@ -33,6 +39,39 @@ impl<'a> SlotData<'a> {
                 has_changed
             }
         };
+        self.update_due_flag(board, is_stated, has_location_changed, has_content_changed);
+    }
+
+    /// Applies the run of slices on `board` that `difference` stands for.
+    pub fn apply_difference<'b: 'a>(&mut self, board: BoardId, difference: &SlotDifference<'b>) {
+        let SlotData { is_due, tallies, content, locations, counters, .. } = &difference.change;
+        let is_base = self.tallies.slice_count == difference.base_count;
+        self.tallies.merge(*tallies);
+        if self.admit_incarnation(content.incarnation) {
+            counters.iter().for_each(|counter| self.merge_counter(*counter));
+        }
+        let has_content_changed =
+            self.content.merge(content.incarnation, content.created, content.fields.iter().copied());
+        let departures =
+            locations.iter().filter(|key| difference.starts_with_departure && key.board != Some(board));
+        let mut has_location_changed = (departures.min_by_key(|key| key.rank()))
+            .is_some_and(|first| self.relocate(board, first.board, first.stamp, false));
+        if is_base && difference.has_stated_move {
+            self.close_conflicts();
+        }
+        has_location_changed |= self.merge_locations(locations);
+        self.settle_locations(locations.iter().copied().filter(|key| key.is_settled));
+        self.update_due_flag(board, is_base && !is_due, has_location_changed, has_content_changed);
+    }
+
+    #[inline]
+    fn update_due_flag(
+        &mut self,
+        board: BoardId,
+        is_stated: bool,
+        has_location_changed: bool,
+        has_content_changed: bool,
+    ) {
         if is_stated {
             self.is_due = false;
         } else if has_location_changed || (has_content_changed && !self.is_shown(board)) {
@@ -45,21 +84,15 @@ impl<'a> SlotData<'a> {
         self.locations.iter().any(|location| location.is_open_elsewhere(board))
     }
 
-    /// Removes the losing keys among `repaired`, the keys of a repair. That repair reaches each of their boards,
-    /// and leaves them all linked through the board of its winner. A delete links nothing, so then the keys stay.
-    /// Returns whether `repaired` covers every key that another board must learn of.
-    fn settle_locations(&mut self, board: BoardId, repaired: &[Location]) -> bool {
-        let link = repaired.iter().map(Location::rank).max().filter(|(_, board)| board.is_some());
-        let winner = self.location().map(|winner| winner.rank());
-        let mut is_map_covered = true;
-        self.locations.retain(|key| {
-            let index = repaired.binary_search_by_key(&key.board, Element::key);
-            let is_covered = index.is_ok_and(|index| repaired[index].stamp == key.stamp);
-            is_map_covered &= is_covered || !(Some(key.rank()) == winner || key.is_open_elsewhere(board));
-            key.is_settled |= is_covered && Some(key.rank()) < link;
-            !key.is_settled || key.is_superseded
-        });
-        is_map_covered
+    /// Removes `keys` from the location map. Those that the conflict report reads are only marked.
+    fn settle_locations(&mut self, keys: impl Iterator<Item = Location>) {
+        for key in keys {
+            match find_key(&self.locations, &key) {
+                Some(index) if self.locations[index].is_superseded => self.locations[index].is_settled = true,
+                Some(index) => _ = self.locations.remove(index),
+                None => {}
+            }
+        }
     }
 
     /// Merges keys into the location map. Returns whether a stamp changed.
@@ -82,8 +115,7 @@ impl<'a> SlotData<'a> {
         let rival = self.location().filter(|rival| is_elsewhere(rival) && rival.board != target);
         let has_changed = self.merge_locations(&[location]);
         if is_stated {
-            self.locations.retain(|location| !location.is_settled);
-            self.locations.iter_mut().for_each(|location| location.is_superseded = false);
+            self.close_conflicts();
         } else if let Some(rival) = rival.filter(|_| is_elsewhere(&location)) {
             let loser = std::cmp::min_by_key(rival, location, Location::rank);
             self.merge_locations(&[Location { is_superseded: true, ..loser }]);
@@ -91,29 +123,39 @@ impl<'a> SlotData<'a> {
         has_changed
     }
 
+    fn close_conflicts(&mut self) {
+        self.locations.retain(|location| !location.is_settled);
+        self.locations.iter_mut().for_each(|location| location.is_superseded = false);
+    }
+
     /// Merges the fields and counters of `operation`. Returns whether the content changed.
     fn merge_values<'b: 'a>(&mut self, stamp: Stamp, operation: &SliceOperation<'b>) -> bool {
         let incarnation = operation.incarnation;
-        if incarnation < self.content.incarnation {
+        if !self.admit_incarnation(incarnation) {
             return false;
-        }
-        if incarnation > self.content.incarnation {
-            self.counters.clear();
         }
         let add_stamp = |field: &Field<'b>| StampedField { name: field.name, stamp, value: field.value };
         match &operation.effect {
             Effect::Create { fields, counters } => {
-                for amount in counters {
-                    let counter = self.touch_counter(amount.name, stamp);
-                    (counter.initial_stamp, counter.initial) =
-                        (counter.initial_stamp, counter.initial).max((stamp, amount.value));
+                for &Amount { name, value } in counters {
+                    self.merge_counter(Counter {
+                        name,
+                        initial_stamp: stamp,
+                        initial: value,
+                        changed: stamp,
+                        sum: 0,
+                    });
                 }
                 self.content.merge(incarnation, stamp, fields.iter().map(add_stamp))
             }
             Effect::Update { fields, deltas } => {
-                for amount in deltas {
-                    let counter = self.touch_counter(amount.name, stamp);
-                    counter.sum = counter.sum.wrapping_add(amount.value.into());
+                for &Amount { name, value } in deltas {
+                    self.merge_counter(Counter {
+                        name,
+                        changed: stamp,
+                        sum: value.into(),
+                        ..Counter::default()
+                    });
                 }
                 self.content.merge(incarnation, Stamp(0), fields.iter().map(add_stamp))
             }
@@ -126,14 +168,35 @@ impl<'a> SlotData<'a> {
         }
     }
 
-    fn touch_counter(&mut self, name: &'a [u8], stamp: Stamp) -> &mut Counter<'a> {
-        let (counter, _) = find_or_insert(&mut self.counters, Counter { name, ..Counter::default() });
-        counter.changed = counter.changed.max(stamp);
-        counter
+    /// Returns whether the values of `incarnation` count, and drops the counters if it is a later one.
+    #[inline]
+    fn admit_incarnation(&mut self, incarnation: Stamp) -> bool {
+        if incarnation > self.content.incarnation {
+            self.counters.clear();
+        }
+        incarnation >= self.content.incarnation
+    }
+
+    #[inline]
+    fn merge_counter(&mut self, other: Counter<'a>) {
+        let (counter, _) =
+            find_or_insert(&mut self.counters, Counter { name: other.name, ..Counter::default() });
+        (counter.initial_stamp, counter.initial) =
+            (counter.initial_stamp, counter.initial).max((other.initial_stamp, other.initial));
+        counter.changed = counter.changed.max(other.changed);
+        counter.sum = counter.sum.wrapping_add(other.sum);
     }
 }
 
 impl Location {
+    /// The keys that a repair with the map `locations` settles: all but the winner. It reaches each of their boards,
+    /// and leaves them linked through the winner's board. A delete links nothing, so then it settles none.
+    pub(super) fn list_settled(locations: &[Self]) -> impl Iterator<Item = Self> {
+        let link = locations.iter().map(Self::rank).max().filter(|(_, board)| board.is_some());
+        let losers = locations.iter().filter(move |key| Some(key.rank()) < link);
+        losers.map(|key| Self { is_settled: true, ..Self::new(key.board, key.stamp) })
+    }
+
     /// Whether a repair of the slot on `board` must reach another board for this key.
     fn is_open_elsewhere(&self, board: BoardId) -> bool {
         !self.is_settled && self.board.is_some_and(|id| id != board)
@@ -166,6 +229,12 @@ impl<'a> Content<'a> {
         }
         has_changed
     }
+}
+
+/// The index in `locations` of the key with the board and the stamp of `key`.
+fn find_key(locations: &[Location], key: &Location) -> Option<usize> {
+    let index = locations.binary_search_by_key(&key.board, Element::key).ok()?;
+    (locations[index].stamp == key.stamp).then_some(index)
 }
 
 /// Finds the element of `list` with the key of `default`, or inserts `default`. Also returns whether it did.

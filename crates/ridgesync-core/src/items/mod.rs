@@ -6,6 +6,7 @@
 
 mod board;
 mod coalesce;
+mod difference;
 mod draft;
 mod encoding;
 mod item;
@@ -20,7 +21,8 @@ mod transaction;
 mod value;
 
 pub use board::{BoardMap, BoardState, apply_entry};
-pub(crate) use coalesce::coalesce_entries;
+pub use coalesce::coalesce_entries;
+pub use difference::{Difference, SlotDifference};
 pub use encoding::{Field, Location, StampedField};
 pub use item::{Conflict, Item, ItemKind};
 pub use operation::{Operation, OperationError};

@@ -100,16 +100,23 @@ impl Tallies {
             Effect::Delete { is_supply: false } | Effect::MoveOut { .. } => (-sign, 0),
             Effect::Update { .. } | Effect::Repair { .. } => (0, 0),
         };
-        self.slice_count = self.slice_count.wrapping_add_signed(sign * i64::from(!effect.is_addition()));
-        self.task_balance = self.task_balance.wrapping_add(task_delta);
-        self.supply_balance = self.supply_balance.wrapping_add(supply_delta);
+        let slice_count = (sign * i64::from(!effect.is_addition())) as u64;
+        self.merge(Self { slice_count, task_balance: task_delta, supply_balance: supply_delta });
+    }
+
+    /// Adds the sums over other slices.
+    #[inline]
+    pub(super) fn merge(&mut self, other: Self) {
+        self.slice_count = self.slice_count.wrapping_add(other.slice_count);
+        self.task_balance = self.task_balance.wrapping_add(other.task_balance);
+        self.supply_balance = self.supply_balance.wrapping_add(other.supply_balance);
     }
 }
 
 impl Slot {
     /// Checks `bytes`, which [`Slot::as_bytes`] gave, and copies them.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
-        SlotData::read(bytes)?.validate()?;
+        SlotData::read(&mut Reader::new(bytes))?.validate()?;
         Ok(Self(bytes.into()))
     }
 
@@ -121,7 +128,8 @@ impl Slot {
     /// Parses the slot.
     #[inline]
     pub fn parse(&self) -> SlotData<'_> {
-        SlotData::read(&self.0).expect("a Slot is written by SlotData or checked by from_bytes")
+        SlotData::read(&mut Reader::new(&self.0))
+            .expect("a Slot is written by SlotData or checked by from_bytes")
     }
 
     /// The item id.
@@ -191,10 +199,15 @@ impl<'a> SlotData<'a> {
 
     /// Encodes the slot for `board`. `buffer` is scratch space.
     pub fn to_slot(&self, board: BoardId, buffer: &mut Vec<u8>) -> Slot {
+        buffer.clear();
+        self.write(board, buffer);
+        Slot(buffer.as_slice().into())
+    }
+
+    pub(super) fn write(&self, board: BoardId, buffer: &mut Vec<u8>) {
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
         let may_have_conflict = self.locations.iter().any(|location| location.is_superseded)
             || self.counters.iter().any(|counter| counter.exact_value() < 0);
-        buffer.clear();
         buffer.push(
             get_flag(self.is_shown(board), IS_SHOWN)
                 | get_flag(!self.counters.is_empty(), IS_SUPPLY)
@@ -211,12 +224,10 @@ impl<'a> SlotData<'a> {
         write_list(buffer, &self.content.fields, created);
         write_list(buffer, &self.locations, created);
         write_list(buffer, &self.counters, created);
-        Slot(buffer.as_slice().into())
     }
 
     #[inline]
-    fn read(bytes: &'a [u8]) -> Result<Self, DecodeError> {
-        let reader = &mut Reader::new(bytes);
+    pub(super) fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let (flags, id, tallies) = read_head(reader)?;
         let incarnation = Stamp(reader.read_varint()?);
         let created = read_stamp(reader, Stamp(0))?;

@@ -349,6 +349,14 @@ impl Session {
                     entries.is_err() && receiver.uses_dictionary;
                 receiver.insert_entries(self.gossip.accept_entries(entries?, &mut self.progress));
             }
+            (Response::Difference { bytes, entry_count }, _, Receiver::Steps(receiver))
+                if receiver.is_coalesced =>
+            {
+                let result = receiver.decode_difference_frame(&*self.codec, &bytes);
+                self.registration.lock().is_dictionary_suspect |= result.is_err();
+                result?;
+                self.progress.entries_received += u64::from(entry_count);
+            }
             (Response::Bulk(bytes), _, Receiver::Steps(receiver)) => {
                 receiver.insert_entries(
                     self.gossip.accept_entries(self.codec.decode_bulk(&bytes)?, &mut self.progress),

@@ -1,7 +1,7 @@
 //! How a session codes entries. A simulation substitutes a codec that skips part of the work.
 
 use crate::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext, decode_bulk, encode_bulk};
-use crate::items::{BoardMap, validate_slice};
+use crate::items::{BoardMap, Difference, validate_slice};
 use crate::{DecodeError, DotSet, Entry};
 
 /// The encodings of entries in one session. Its decoders return only valid entries.
@@ -28,6 +28,12 @@ pub trait FrameEncoder: Send + Sync {
     /// See [`EntryEncoder::encode_frame`].
     fn encode_frame(&mut self, entries: &[Entry], target_length: usize) -> (usize, Vec<u8>);
 
+    /// See [`EntryEncoder::start_difference`].
+    fn start_difference(&mut self, difference: &Difference, entry_count: usize);
+
+    /// See [`EntryEncoder::encode_difference_frame`].
+    fn encode_difference_frame(&mut self, target_length: usize) -> Option<(usize, Vec<u8>)>;
+
     /// See [`EntryEncoder::encode_cut`].
     fn encode_cut(&mut self, cut: &DotSet, reference: &DotSet) -> Vec<u8>;
 
@@ -39,6 +45,9 @@ pub trait FrameEncoder: Send + Sync {
 pub trait FrameDecoder: Send + Sync {
     /// See [`EntryDecoder::decode_frame`].
     fn decode_frame(&mut self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError>;
+
+    /// See [`EntryDecoder::decode_difference_frame`].
+    fn decode_difference_frame(&mut self, bytes: &[u8]) -> Result<Option<Difference>, DecodeError>;
 
     /// See [`EntryDecoder::decode_cut`].
     fn decode_cut(&mut self, bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError>;
@@ -75,6 +84,14 @@ impl FrameEncoder for EntryEncoder {
         Self::encode_frame(self, entries, target_length)
     }
 
+    fn start_difference(&mut self, difference: &Difference, entry_count: usize) {
+        Self::start_difference(self, difference, entry_count);
+    }
+
+    fn encode_difference_frame(&mut self, target_length: usize) -> Option<(usize, Vec<u8>)> {
+        Self::encode_difference_frame(self, target_length, None)
+    }
+
     fn encode_cut(&mut self, cut: &DotSet, reference: &DotSet) -> Vec<u8> {
         Self::encode_cut(self, cut, reference)
     }
@@ -87,6 +104,10 @@ impl FrameEncoder for EntryEncoder {
 impl FrameDecoder for EntryDecoder {
     fn decode_frame(&mut self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
         validate_entries(Self::decode_frame(self, bytes)?)
+    }
+
+    fn decode_difference_frame(&mut self, bytes: &[u8]) -> Result<Option<Difference>, DecodeError> {
+        Self::decode_difference_frame(self, bytes)
     }
 
     fn decode_cut(&mut self, bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {

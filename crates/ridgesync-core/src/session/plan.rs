@@ -7,7 +7,7 @@ use super::hub::Registration;
 use super::wire::{CatchUp, Purpose};
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
-use crate::items::{BoardMap, Effect, coalesce_entries, parse_slice};
+use crate::items::{BoardMap, Difference, Effect, coalesce_entries, parse_slice};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Dot, DotRange, DotSet, Entry, Stamp};
@@ -19,8 +19,8 @@ const MAX_OMITTED_BOARD_COUNT: usize = 64;
 const ENTRIES_PER_WRITER: usize = 16;
 
 /// The uncompressed length of a coalesced step, for each of the least number of entries. By default that is
-/// about 130 kB on the wire, which a 10-second window carries.
-const COALESCED_STEP_LENGTH_PER_ENTRY: usize = 512;
+/// 32 MiB. It is long because only a value that is overwritten within its step is left out.
+const COALESCED_STEP_LENGTH_PER_ENTRY: usize = 8 << 10;
 
 /// One tablet's upload causes fewer repair entries than the first count. Of more, a response has the second.
 const MAX_REPAIR_COUNT: u32 = 48;
@@ -50,6 +50,7 @@ pub(super) struct Plan {
     pub expired: Option<DotSet>,
 }
 
+#[derive(Default)]
 pub(super) struct Segment {
     pub cut: DotSet,
     /// The index in `entries` after the segment's last entry.
@@ -58,6 +59,8 @@ pub(super) struct Segment {
     pub is_divisible: bool,
     /// The maximal dots up to its end, and their latest stamp, if the receiver cannot find them itself.
     pub heads: Option<(DotSet, Stamp)>,
+    /// In a coalesced plan, the number of its trimmed entries and their net effect. `entries` lacks those.
+    pub difference: Option<(usize, Difference)>,
 }
 
 impl Plan {
@@ -195,24 +198,25 @@ impl Plan {
             length += entry.body.len();
         }
         segments.push((self.get_target().clone(), self.entries.len()));
-        self.segments = segments
-            .into_iter()
-            .map(|(cut, end)| Segment { cut, end, is_divisible: false, heads: None })
-            .collect();
+        self.segments =
+            segments.into_iter().map(|(cut, end)| Segment { cut, end, ..Segment::default() }).collect();
         (self.is_coalesced, self.omitted) = (true, None);
     }
 
-    /// Coalesces each segment, and numbers the trimmed entries consecutively, which costs no bytes.
+    /// Replaces the trimmed entries of each segment by their difference.
     fn coalesce_segments(&mut self) {
-        let (mut entries, mut start) = (Vec::new(), 0);
+        let (boards, unsent) = self.dictionary.as_mut().expect("only a plan with a dictionary is coalesced");
+        let is_whole = |entry: &&Entry| entry.as_ref().is_whole();
+        let (mut start, mut whole_count) = (0, 0);
         for segment in &mut self.segments {
-            entries.extend(coalesce_entries(&self.entries[start..segment.end]));
-            start = std::mem::replace(&mut segment.end, entries.len());
+            let (entries, later) = self.entries[start..].split_at(segment.end - start);
+            let (whole, trimmed): (Vec<_>, Vec<_>) = entries.iter().partition(is_whole);
+            whole_count += whole.len();
+            let later = whole.into_iter().chain(later).chain(&*unsent);
+            segment.difference = Some((trimmed.len(), coalesce_entries(trimmed, later, boards)));
+            start = std::mem::replace(&mut segment.end, whole_count);
         }
-        for (entry, sequence) in entries.iter_mut().filter(|entry| !entry.as_ref().is_whole()).zip(1..) {
-            entry.dot = Dot { sequence, ..Dot::default() };
-        }
-        self.entries = entries;
+        unsent.extend(self.entries.extract_if(.., |entry| !entry.as_ref().is_whole()));
     }
 
     /// Where dependencies are missing here, a step can end only at a cut that a peer vouched for.
@@ -224,7 +228,7 @@ impl Plan {
             let cut = previous.union(&known.intersection(target));
             if cut != previous {
                 let is_divisible = self.history.is_some() && is_whole(&previous, &cut);
-                self.segments.push(Segment { cut: cut.clone(), end: 0, is_divisible, heads: None });
+                self.segments.push(Segment { cut: cut.clone(), is_divisible, ..Segment::default() });
                 previous = cut;
             }
         }

@@ -13,7 +13,7 @@ use super::wire::{
 use super::{EntryCodec, FrameDecoder, FrameEncoder, Progress};
 use crate::board_set::Scope;
 use crate::codec::{SenderDictionary, StreamContext, decode_dot_set, encode_dot_set};
-use crate::items::BoardMap;
+use crate::items::{BoardMap, Difference};
 use crate::state::{CoalescedStep, HeadSummary, KnownCut, State};
 use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
 
@@ -41,6 +41,8 @@ pub(super) struct StepSender {
     step_length: usize,
     min_step_length: usize,
     frame_length: usize,
+    /// In a coalesced response, the current segment.
+    segment_index: usize,
 }
 
 impl StepSender {
@@ -52,15 +54,18 @@ impl StepSender {
         codec: Arc<dyn EntryCodec>,
     ) -> (Self, Vec<Response>) {
         let dictionary = plan.dictionary.take();
+        let differences = plan.segments.iter().flat_map(|segment| &segment.difference);
+        let entry_count = plan.entries.len() + differences.map(|(count, _)| count).sum::<usize>();
+        let bulk_length = bulk_length.filter(|_| !plan.is_coalesced);
         let begin = Begin {
             base: encode_dot_set(&plan.base, &request.from),
             scope: encode_dot_set(plan.scope.as_dots(), &request.scope),
             omitted: plan.omitted.as_ref().map(|boards| encode_dot_set(boards.as_dots(), &DotSet::new())),
             uses_dictionary: dictionary.is_some(),
             is_coalesced: plan.is_coalesced,
-            entry_count: plan.entries.len() as u64,
+            entry_count: entry_count as u64,
         };
-        let encoder = (!plan.entries.is_empty() && bulk_length.is_none()).then(|| {
+        let encoder = (entry_count > 0 && bulk_length.is_none()).then(|| {
             let context = create_context(&plan.base, &plan.scope);
             let Some((boards, mut unsent)) = dictionary else { return codec.create_encoder(&context, None) };
             let (large, sent): (Vec<Entry>, Vec<Entry>) = plan.entries.iter().cloned().partition(is_large);
@@ -84,12 +89,16 @@ impl StepSender {
             min_step_length: (writer_count * STEP_LENGTH_PER_WRITER)
                 .clamp(FIRST_STEP_LENGTH, max_step_length),
             frame_length: bulk_length.unwrap_or(FIRST_FRAME_LENGTH),
+            segment_index: 0,
         };
         (sender, [Response::Begin(begin)].into_iter().chain(stale).collect())
     }
 
     /// The next responses, or `None` if only the last step remains.
     pub fn encode_next(&mut self, progress: &mut Progress) -> Option<Vec<Response>> {
+        if self.plan.is_coalesced {
+            return self.encode_next_coalesced(progress).map(|response| vec![response]);
+        }
         let (plan, start) = (&self.plan, self.next_index);
         let segment = plan.segments.iter().find(|segment| segment.end > start)?;
         let entries = &plan.entries[start..segment.end];
@@ -107,10 +116,7 @@ impl StepSender {
         let mut responses = vec![response];
         // A short remainder joins the current step.
         let has_remainder = plan.entries.len() - self.next_index > (self.next_index - self.previous.1) / 4;
-        let is_due = match plan.is_coalesced {
-            true => self.next_index < plan.entries.len(),
-            false => self.step_length >= self.min_step_length && has_remainder,
-        };
+        let is_due = self.step_length >= self.min_step_length && has_remainder;
         if is_due && let Some(cut) = plan.find_cut_before(self.next_index) {
             responses.push(Response::Step(self.encode_step(cut)));
         }
@@ -123,9 +129,31 @@ impl StepSender {
         (Step { is_last: true, ..self.encode_step(cut.clone()) }, cut)
     }
 
+    /// Each segment is its difference, its whole entries, and a step.
+    fn encode_next_coalesced(&mut self, progress: &mut Progress) -> Option<Response> {
+        let (encoder, segment) = (self.encoder.as_mut()?, &mut self.plan.segments[self.segment_index]);
+        if let Some((entry_count, difference)) = segment.difference.take() {
+            encoder.start_difference(&difference, entry_count);
+        }
+        if let Some((entry_count, bytes)) = encoder.encode_difference_frame(MAX_FRAME_LENGTH) {
+            progress.count_sent(entry_count, bytes.len());
+            return Some(Response::Difference { bytes, entry_count: entry_count as u32 });
+        }
+        if self.next_index < segment.end {
+            let entries = &self.plan.entries[self.next_index..segment.end];
+            let (entry_count, response) =
+                encode_entries(&*self.codec, &mut **encoder, entries, MAX_FRAME_LENGTH, progress);
+            self.next_index += entry_count;
+            return Some(response);
+        }
+        let [segment, _, ..] = &self.plan.segments[self.segment_index..] else { return None };
+        self.segment_index += 1;
+        Some(Response::Step(self.encode_step(segment.cut.clone())))
+    }
+
     fn encode_step(&mut self, cut: DotSet) -> Step {
         let (previous_cut, start) = std::mem::replace(&mut self.previous, (cut.clone(), self.next_index));
-        let delivered = collect_dots(&self.plan.entries[start..self.next_index], self.plan.is_coalesced);
+        let delivered = collect_dots(&self.plan.entries[start..self.next_index]);
         let heads = self
             .plan
             .segments
@@ -199,10 +227,9 @@ pub(super) fn is_large(entry: &Entry) -> bool {
     entry.body.len() > LARGE_ENTRY_LENGTH
 }
 
-/// The smallest vector that has those of `entries` whose dots are real.
-fn collect_dots(entries: &[Entry], is_coalesced: bool) -> DotSet {
-    let named = entries.iter().filter(|entry| !is_coalesced || entry.as_ref().is_whole());
-    DotSet::from_prefixes(named.map(|entry| entry.dot))
+/// The smallest vector that has `entries`.
+fn collect_dots(entries: &[Entry]) -> DotSet {
+    DotSet::from_prefixes(entries.iter().map(|entry| entry.dot))
 }
 
 fn create_context(base: &DotSet, scope: &BoardSet) -> StreamContext {
@@ -226,6 +253,8 @@ pub(super) struct StepReceiver {
     delivered: DotSet,
     /// The entries that have not been handed to the replica.
     entries: Vec<Entry>,
+    /// The complete difference of the open coalesced step.
+    difference: Option<Difference>,
 }
 
 impl StepReceiver {
@@ -253,13 +282,21 @@ impl StepReceiver {
             decoder: None,
             delivered: DotSet::new(),
             entries: Vec::new(),
+            difference: None,
         })
     }
 
     pub fn decode_frame(&mut self, codec: &dyn EntryCodec, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-        let create_decoder =
-            || codec.create_decoder(&create_context(&self.base, &self.scope), self.dictionary.take());
-        self.decoder.get_or_insert_with(create_decoder).decode_frame(bytes)
+        self.get_decoder(codec).decode_frame(bytes)
+    }
+
+    pub fn decode_difference_frame(
+        &mut self,
+        codec: &dyn EntryCodec,
+        bytes: &[u8],
+    ) -> Result<(), DecodeError> {
+        self.difference = self.get_decoder(codec).decode_difference_frame(bytes)?;
+        Ok(())
     }
 
     pub fn insert_entries(&mut self, entries: Vec<Entry>) {
@@ -279,8 +316,6 @@ impl StepReceiver {
         step: &Step,
         deliveries: &mut Vec<Delivery>,
     ) -> Result<DotSet, DecodeError> {
-        let coalesced: Vec<Entry> =
-            self.entries.extract_if(.., |entry| self.is_coalesced && !entry.as_ref().is_whole()).collect();
         self.take_entries(deliveries);
         let reference = self.previous_cut.union(&self.delivered);
         let cut = check_vector(match &mut self.decoder {
@@ -308,14 +343,14 @@ impl StepReceiver {
         if self.is_coalesced {
             let summary = summary.ok_or(DecodeError("coalesced step has no heads"))?;
             self.dependencies = self.dependencies.union(&summary.heads);
-            let entries = coalesced.into_iter().map(|entry| (entry.stamp, entry.body)).collect();
+            let content = self.difference.take().ok_or(DecodeError("coalesced step has no difference"))?;
             let coalesced_step = CoalescedStep {
                 base,
                 cut: cut.clone(),
                 archived,
                 scope: self.scope.clone(),
                 summary,
-                entries,
+                content,
             };
             deliveries.push(Delivery::CoalescedStep(Box::new(coalesced_step)));
         } else {
@@ -325,10 +360,16 @@ impl StepReceiver {
         Ok(cut)
     }
 
+    fn get_decoder(&mut self, codec: &dyn EntryCodec) -> &mut Box<dyn FrameDecoder> {
+        let create_decoder =
+            || codec.create_decoder(&create_context(&self.base, &self.scope), self.dictionary.take());
+        self.decoder.get_or_insert_with(create_decoder)
+    }
+
     fn take_entries(&mut self, deliveries: &mut Vec<Delivery>) -> bool {
         let has_entries = !self.entries.is_empty();
         if has_entries {
-            self.delivered = self.delivered.union(&collect_dots(&self.entries, false));
+            self.delivered = self.delivered.union(&collect_dots(&self.entries));
             deliveries.push(Delivery::NeededEntries(std::mem::take(&mut self.entries)));
         }
         has_entries

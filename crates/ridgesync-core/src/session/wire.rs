@@ -125,6 +125,11 @@ pub(super) enum Response {
     Entries(Vec<u8>),
     /// Entries in the stateless bulk encoding.
     Bulk(Vec<u8>),
+    /// A part of the difference of a coalesced step, and its share of the entries that the difference stands for.
+    Difference {
+        bytes: Vec<u8>,
+        entry_count: u32,
+    },
     Step(Step),
     /// The sender no longer serves the history below this cut, coded against `from`.
     Stale(Vec<u8>),
@@ -168,7 +173,7 @@ pub(super) struct Begin {
     /// If present, the response lacks slices on these boards only.
     pub omitted: Option<Vec<u8>>,
     pub uses_dictionary: bool,
-    /// Whether the trimmed entries have no dots, and are valid only as whole steps.
+    /// Whether each step has a difference in place of its trimmed entries.
     pub is_coalesced: bool,
     pub entry_count: u64,
 }

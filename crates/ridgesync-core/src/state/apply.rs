@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, btree_map};
 use std::ops::Range;
 
-use super::{CoalescedStep, Piece, State};
+use super::{Piece, State};
 use crate::board_set::BoardFilter;
 use crate::causality::DependencyGraph;
 use crate::items::BoardState;
@@ -14,22 +14,16 @@ use crate::{BoardId, BoardSet, Change, Dot, DotSet, EntryRef, Stamp};
 const MAX_BOARD_HEAD_COUNT: usize = 128;
 
 impl State {
-    /// Adds `added` to the visible cut, and applies its slices on the active boards: from `coalesced_step` for
-    /// the entries that it stands for, and otherwise from the log.
+    /// Adds `added` to the visible cut, and applies its slices on the active boards from the log.
     pub(super) fn apply_entries(
         &mut self,
         added: &DotSet,
-        coalesced_step: Option<&CoalescedStep>,
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
         let (mut batch, mut graph) = (SliceBatch::default(), DependencyGraph::default());
         let (unarchived, unforwarded) = (added.difference(&self.archived), self.collect_unforwarded());
         let (mut custody_bytes, mut forwarded) = (0, Vec::new());
-        let scanned = match coalesced_step {
-            Some(coalesced_step) => &added.difference(&coalesced_step.archived),
-            None if self.active.is_empty() && !self.is_archive => &unarchived,
-            None => added,
-        };
+        let scanned = if self.active.is_empty() && !self.is_archive { &unarchived } else { added };
         store.scan_entries(scanned.ranges(), &mut |entry| {
             graph.insert(entry);
             if !batch.insert(entry, &self.volatile.active_filter) && unarchived.contains(entry.dot) {
@@ -46,12 +40,6 @@ impl State {
         self.counters.custody_bytes += custody_bytes;
         forwarded.into_iter().for_each(|dot| self.mark_forwarded(dot));
         self.archive_visible_entries();
-        let logged_count = batch.entries.len();
-        coalesced_step
-            .into_iter()
-            .flat_map(CoalescedStep::list_entries)
-            .for_each(|entry| _ = batch.insert(entry, &self.volatile.active_filter));
-        self.volatile.unsaved_entry_count += batch.entries.drain(logged_count..).len() as u64;
         if batch.slices.is_empty() {
             return Ok(None);
         }
@@ -65,7 +53,7 @@ impl State {
             self.volatile.unsaved_boards.insert(board);
         }
         self.add_dependencies(&batch, &DotSet::new(), graph);
-        self.shorten_board_heads(&boards, coalesced_step.is_some());
+        self.shorten_board_heads(&boards);
         batch.entries.sort_unstable();
         let transactions = batch.entries.iter().map(|(_, dot)| *dot).collect();
         Ok(Some(Change { transactions, boards, ..change }))
@@ -125,11 +113,10 @@ impl State {
     }
 
     /// A board gains a head with each writer. The pending dependencies follow them all, so they can stand in.
-    /// After a coalesced step they must, since its entries have no dots.
-    fn shorten_board_heads(&mut self, boards: &[BoardId], is_required: bool) {
+    fn shorten_board_heads(&mut self, boards: &[BoardId]) {
         let limit = MAX_BOARD_HEAD_COUNT.max(4 * self.dependencies.ranges().len());
         for board in boards {
-            if is_required || self.board_heads[board].ranges().len() > limit {
+            if self.board_heads[board].ranges().len() > limit {
                 self.board_heads.insert(*board, self.dependencies.clone());
             }
         }

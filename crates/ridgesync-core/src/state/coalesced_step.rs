@@ -1,40 +1,31 @@
-//! Coalesced steps: slices without dots, which go straight to the boards instead of the log.
+//! Coalesced steps: differences without dots, which go straight to the boards instead of the log.
 //!
-//! They are about a fifth smaller than the entries that they stand for (journal/coalesced-catch-up.md), but
+//! They are smaller than the entries that they stand for (journal/coalesced-catch-up.md), but
 //! leave a gap on the active boards, and are valid only on top of exactly their base.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{HeadSummary, State};
+use crate::items::Difference;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardSet, Change, Dot, DotSet, EntryRef, Stamp};
+use crate::{BoardId, BoardSet, Change, Dot, DotSet, EntryRef, Stamp};
 
 /// The net effect on `scope` of the archived entries between two cuts. The unarchived ones are in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CoalescedStep {
+pub struct CoalescedStep<Content = Difference> {
     pub(crate) base: DotSet,
     pub(crate) cut: DotSet,
     /// The archived part of `cut`.
     pub(crate) archived: DotSet,
     pub(crate) scope: BoardSet,
-    /// Its heads follow every entry that `entries` stands for.
+    /// Its heads follow every entry that `content` stands for.
     pub(crate) summary: HeadSummary,
-    /// The stamps and bodies of trimmed entries, in a causal order.
-    pub(crate) entries: Vec<(Stamp, Bytes)>,
+    pub(crate) content: Content,
 }
 
-impl CoalescedStep {
-    /// The entries, with dots that only keep their order.
-    pub(super) fn list_entries(&self) -> impl Iterator<Item = EntryRef<'_>> {
-        let numbered = self.entries.iter().zip(1..);
-        numbered.map(|((stamp, body), sequence)| EntryRef {
-            dot: Dot { sequence, ..Dot::default() },
-            stamp: *stamp,
-            body,
-        })
-    }
-}
+/// The content of a step in a journal of release 0.1: the stamps and bodies of trimmed entries, in a causal order.
+pub(crate) type CoalescedEntries = Vec<(Stamp, Bytes)>;
 
 impl State {
     /// Whether applying `step` would apply each slice exactly once. Other sessions, or a change of the
@@ -62,9 +53,46 @@ impl State {
         step: &CoalescedStep,
         store: &dyn StoreReader,
     ) -> Result<Change, StoreError> {
+        for (board, bytes) in &step.content {
+            self.boards.get_mut(board).into_iter().for_each(|slots| slots.apply_difference(*board, bytes));
+        }
+        self.finish_coalesced_step(step, step.content.iter().map(|(board, _)| *board).collect(), store)
+    }
+
+    pub(super) fn apply_coalesced_entries(
+        &mut self,
+        step: &CoalescedStep<CoalescedEntries>,
+        store: &dyn StoreReader,
+    ) -> Result<Change, StoreError> {
+        let mut boards = Vec::new();
+        for (stamp, body) in &step.content {
+            for (board, slice) in (EntryRef { dot: Dot::default(), stamp: *stamp, body }).slices() {
+                self.boards
+                    .get_mut(&board)
+                    .into_iter()
+                    .for_each(|slots| slots.apply_slice(board, *stamp, slice));
+                boards.push(board);
+            }
+        }
+        self.finish_coalesced_step(step, boards, store)
+    }
+
+    /// Joins the cut of `step`, whose content has been applied to those of `changed_boards` that are active.
+    fn finish_coalesced_step<Content>(
+        &mut self,
+        step: &CoalescedStep<Content>,
+        changed_boards: Vec<BoardId>,
+        store: &dyn StoreReader,
+    ) -> Result<Change, StoreError> {
         self.dependencies = step.summary.replace_dominated(&self.dependencies);
         self.counters.clock.observe(step.summary.stamp);
-        self.apply_entries(&step.cut.difference(&self.visible), Some(step), store)?;
+        self.visible = self.visible.union(&step.archived.intersection(&step.cut));
+        self.apply_entries(&step.cut.difference(&self.visible), store)?;
+        // The content has no dots. The pending dependencies follow all of it, so they stand in.
+        for board in BoardSet::from_iter(changed_boards).intersection(&self.active).iter() {
+            self.board_heads.insert(board, self.dependencies.clone());
+            self.volatile.unsaved_boards.insert(board);
+        }
         Ok(Change { replaced_boards: self.active.iter().collect(), ..Change::default() })
     }
 }

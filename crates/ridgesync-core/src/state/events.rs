@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::coalesced_step::CoalescedEntries;
 use super::{BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, Origin, Piece, Snapshots, State};
 use crate::board_set::Scope;
 use crate::store::{StoreError, StoreReader};
@@ -64,6 +65,8 @@ pub(crate) enum Event {
     /// Entries of earlier runs, in commit order, that no other device is known to store.
     Recovered(Vec<Dot>),
     FloorRaised(DotSet),
+    /// Only release 0.1 writes this event.
+    CoalescedEntriesApplied(CoalescedStep<CoalescedEntries>),
     CoalescedStepApplied(CoalescedStep),
 }
 
@@ -93,7 +96,7 @@ impl State {
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
-            Advanced(added) => return self.apply_entries(&added, None, store),
+            Advanced(added) => return self.apply_entries(&added, store),
             Installed { boards, added } => return self.install_snapshots(&boards, &added, store).map(Some),
             BoardsCreated(boards) => {
                 // No visible entry touches a new board, so the omitted ones are covered on it.
@@ -115,6 +118,7 @@ impl State {
             CoalescedStepApplied(coalesced_step) => {
                 return self.apply_coalesced_step(&coalesced_step, store).map(Some);
             }
+            CoalescedEntriesApplied(step) => return self.apply_coalesced_entries(&step, store).map(Some),
             FoundStale(cut) => self.stale_until = cut,
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {
@@ -180,7 +184,7 @@ impl State {
         let added: DotSet = [dot].into_iter().collect();
         self.whole = self.whole.union(&added);
         self.dependencies = DotSet::from_prefixes([dot]);
-        self.apply_entries(&added, None, store)
+        self.apply_entries(&added, store)
     }
 
     pub(super) fn activate_boards(&mut self, boards: &BoardSet) -> Change {

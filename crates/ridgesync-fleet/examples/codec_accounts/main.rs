@@ -6,8 +6,8 @@
 //!
 //! Every stream is decoded and compared. There are no sessions, so no handshakes, uploads or repairs.
 
+mod differences;
 mod history;
-mod savings;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -39,7 +39,7 @@ struct Arguments {
     from_hour: f64,
     #[arg(long, default_value_t = 72.0)]
     to_hour: f64,
-    /// Also measure snapshots, whole entries and lossy alternatives.
+    /// Also measure snapshots and whole entries.
     #[arg(long)]
     all: bool,
 }
@@ -96,6 +96,14 @@ fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table:
         .cloned()
         .collect();
     let trimmed: Vec<Entry> = whole.iter().map(|entry| entry.as_ref().trim(is_in_scope)).collect();
+    if std::env::var("ONLY").is_ok() {
+        return differences::measure_coalesced_step(
+            &context,
+            [&tablet.boards, &apply_entries(&tablet.boards, &trimmed)],
+            &trimmed,
+            table,
+        );
+    } // TEMP
     let count = trimmed.len() as f64;
     let catch_up = measure_stream(&context, Some(&tablet.boards), &trimmed, FRAME_LENGTH)?;
     table.add_cell("entry count", count);
@@ -106,6 +114,8 @@ fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table:
     table.add_cell("  encode, us per entry", catch_up.encode_s * 1e6 / count);
     table.add_cell("  decode, us per entry", catch_up.decode_s * 1e6 / count);
     measure_cuts(history, &context, &tablet.boards, &trimmed, table);
+    let final_boards = apply_entries(&tablet.boards, &trimmed);
+    differences::measure_coalesced_step(&context, [&tablet.boards, &final_boards], &trimmed, table)?;
     if !measures_all {
         return Ok(());
     }
@@ -115,22 +125,7 @@ fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table:
     table.add_cell("as whole entries", as_whole.length);
     table.add_cell("  metadata per whole entry", count_metadata(&as_whole) / count);
     measure_whole_entries(history, tablet, &whole, table)?;
-    let final_boards = apply_entries(&tablet.boards, &trimmed);
-    measure_snapshots(&final_boards, table)?;
-
-    let measure = |entries: &[Entry]| {
-        anyhow::Ok(measure_stream(&context, Some(&tablet.boards), entries, FRAME_LENGTH)?.length)
-    };
-    let steps = trimmed.chunks(trimmed.len().div_ceil(STEP_COUNT));
-    let by_step: Vec<Entry> = steps.flat_map(|step| savings::drop_overwritten_values(step, false)).collect();
-    table.add_cell("no overwritten values, by step", measure(&by_step)?);
-    table.add_cell("no overwritten values", measure(&savings::drop_overwritten_values(&trimmed, false))?);
-    table.add_cell("  and deltas summed", measure(&savings::drop_overwritten_values(&trimmed, true))?);
-    let coalesced = savings::remove_dots(&savings::drop_overwritten_values(&trimmed, true));
-    table.add_cell("  and without dots", measure(&coalesced)?);
-    let difference = savings::build_state_difference(&tablet.boards, &final_boards);
-    table.add_cell("state difference, no stamps", measure(&difference)?);
-    Ok(())
+    measure_snapshots(&final_boards, table)
 }
 
 /// Encodes `entries`, decodes them and compares. `boards` is the receiver's dictionary.

@@ -7,7 +7,9 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
-use crate::items::{BoardMap, Operation, Value, apply_entry, build_repair, build_slices};
+use crate::items::{
+    BoardMap, Difference, Operation, Value, apply_entry, build_repair, build_slices, coalesce_entries,
+};
 use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
 
 const START_S: u64 = 1_800_000_000;
@@ -81,7 +83,8 @@ impl History {
             let entry = if self.rng.random_bool(whole_share) { entry.clone() } else { trimmed };
             if self.rng.random_bool(unsent_share) { &mut unsent } else { &mut sent }.push(entry);
         }
-        let [receiver_boards, sender_boards] = [&from, &sender_cut].map(|cut| self.build_boards(cut));
+        let [receiver_boards, mut sender_boards] = [(); 2].map(|()| self.build_coalesced_boards(&from));
+        self.apply_entries(&mut sender_boards, &sender_cut.difference(&from));
         CatchUp {
             context: StreamContext { from, boards: scope },
             receiver_boards,
@@ -91,11 +94,28 @@ impl History {
         }
     }
 
-    fn apply_entries(&self, boards: &mut BoardMap, dots: &DotSet) {
-        self.entries
-            .iter()
-            .filter(|entry| dots.contains(entry.dot))
-            .for_each(|entry| apply_entry(boards, entry));
+    /// The state at `cut` of a device that has received some of it as a difference.
+    pub fn build_coalesced_boards(&mut self, cut: &DotSet) -> BoardMap {
+        let end = cut.intersection(&self.draw_cut().union(&self.draw_cut()));
+        let start = end.intersection(&self.draw_cut()).intersection(&self.draw_cut());
+        let mut boards = self.build_boards(&start);
+        let difference =
+            coalesce_entries(self.select_entries(&end.difference(&start)), [], &self.build_boards(&end));
+        apply_difference(&mut boards, &difference);
+        self.apply_entries(&mut boards, &cut.difference(&end));
+        boards
+    }
+
+    pub fn draw_cut(&mut self) -> DotSet {
+        self.cuts.choose(&mut self.rng).unwrap().clone()
+    }
+
+    pub fn select_entries(&self, dots: &DotSet) -> impl Iterator<Item = &Entry> {
+        self.entries.iter().filter(|entry| dots.contains(entry.dot))
+    }
+
+    pub fn apply_entries(&self, boards: &mut BoardMap, dots: &DotSet) {
+        self.select_entries(dots).for_each(|entry| apply_entry(boards, entry));
     }
 
     fn commit(&mut self, device: &mut Device, writer: WriterId, now_s: u64, item_count: usize) {
@@ -164,6 +184,10 @@ impl History {
             _ => Operation::Move { board, item, to },
         }
     }
+}
+
+pub fn apply_difference(boards: &mut BoardMap, difference: &Difference) {
+    difference.iter().for_each(|(board, bytes)| boards[board].apply_difference(*board, bytes));
 }
 
 fn draw_value(rng: &mut ChaCha8Rng) -> Value {

@@ -1,5 +1,6 @@
 //! Round trips and malformed input for the public encoders and decoders.
 
+mod differences;
 mod history;
 mod malformed;
 mod snapshots;

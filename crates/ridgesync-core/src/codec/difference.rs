@@ -1,0 +1,261 @@
+//! The difference of one coalesced step, in frames: which items have changed, and on which boards.
+//!
+//! Board by board, one bit for each of the receiver's slots says whether it is the *anchor* of a changed item. The
+//! items that the receiver lacks follow by id. All slots of an item are consecutive, so they share its values.
+
+use std::collections::VecDeque;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::boards::{BoardIndex, BoardRole, Member};
+use super::columns::Column;
+use super::difference_slots::{ItemHistory, SlotDifferenceModel};
+use super::difference_source::DifferenceSource;
+use super::item_ids::ItemIdModel;
+use super::knowledge::Knowledge;
+use super::limits::{
+    ELEMENT_OVERHEAD, MAX_ELEMENT_COUNT, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODELLED_LENGTH,
+};
+use super::numbers::{BitModel, NumberModel, code_tree, get_half_octave};
+use super::range_coder::Coder;
+use super::slots::SlotClass;
+use crate::DecodeError;
+use crate::items::{Difference, Slot, SlotDifference};
+use crate::varint::Reader;
+
+/// A board's share of anchors is coded in this many bits.
+const ACTIVITY_BITS: u32 = 3;
+const RANK_CLASS_COUNT: usize = 16;
+
+/// The models of one step, and the position in it.
+#[derive(Default)]
+pub struct DifferenceModel {
+    /// Whether the last slot has been coded.
+    pub is_complete: bool,
+    /// The models that refer to the stream's [`Knowledge`] or grow. `None` before the span is coded.
+    content: Option<Box<ContentModel>>,
+    /// The first board of the scope whose anchors have not been coded.
+    next_board: usize,
+    /// The anchors on the board before it whose items are still to come, each with its heat.
+    anchors: VecDeque<(Slot, usize)>,
+    board_gaps: NumberModel,
+    activities: [BitModel; 1 << ACTIVITY_BITS],
+    /// By the board's activity, the slot's class, whether it has changed before, and its rank in the class.
+    is_anchor: [[[[BitModel; RANK_CLASS_COUNT]; 2]; SlotClass::ALL.len()]; 1 << ACTIVITY_BITS],
+    has_room: BitModel,
+    has_new_item: BitModel,
+    item: ItemHistory,
+    /// The boards of the current item's slots so far. Empty between items.
+    item_boards: foldhash::HashSet<BoardIndex>,
+    /// By whether a board is expected, whether the item has left the last one, and whether it has had several slots.
+    has_next_slot: [[[BitModel; 2]; 2]; 2],
+    /// By whether the item has had a slot.
+    is_board_expected: [BitModel; 2],
+    previous_board: BoardIndex,
+    is_raw: BitModel,
+    /// On a decoder, the differences by board.
+    output: Vec<Vec<u8>>,
+}
+
+#[derive(Default)]
+struct ContentModel {
+    ids: ItemIdModel,
+    previous_id: Vec<u8>,
+    slots: SlotDifferenceModel,
+}
+
+impl ContentModel {
+    fn exceeds_memory(&self, knowledge: &Knowledge) -> bool {
+        let usage =
+            self.ids.get_memory_usage() + self.slots.get_memory_usage() + knowledge.boards.get_memory_usage();
+        usage.max(knowledge.values.get_memory_usage()) > MAX_LARGE_MODEL_MEMORY
+    }
+}
+
+impl DifferenceModel {
+    /// Codes the next slots of `source`, in about `target_length` bytes. Returns a hash of them.
+    pub fn code_frame<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (source, target_length): (&mut DifferenceSource, usize),
+        knowledge: &mut Knowledge,
+    ) -> Result<u64, DecodeError> {
+        let (mut content_length, mut checksum) = (0, 0);
+        let mut content = self.content.take().unwrap_or_else(|| {
+            let mut content = Box::<ContentModel>::default();
+            content.slots.stamps.code_span(coder, source.span);
+            content
+        });
+        self.output.resize(knowledge.boards.scope().len(), Vec::new());
+        loop {
+            coder.check_input()?;
+            if self.item_boards.is_empty() && !self.code_item(coder, source, &mut content, knowledge)? {
+                self.is_complete = true;
+                break;
+            }
+            let slot = source.slots.pop_front().unwrap_or_default();
+            let board = self.code_board(coder, slot.board, knowledge)?;
+            let start = self.output[board as usize].len();
+            self.code_slot(coder, (&slot.bytes, board), &mut content.slots, knowledge)?;
+            let bytes = if C::IS_ENCODER { &slot.bytes } else { &self.output[board as usize][start..] };
+            checksum = xxh3_64_with_seed(bytes, checksum ^ u64::from(board));
+            content_length += bytes.len() + ELEMENT_OVERHEAD;
+
+            coder.set_column(Column::Boards);
+            self.item.expected_boards.retain(|board| !self.item_boards.contains(board));
+            let models = &mut self.has_next_slot[self.item.expected_boards.len().min(1)];
+            let has_left = self.item.has_left(knowledge.boards.get_id(board));
+            let has_next_slot = source.slots.front().is_some_and(|next| next.item_index == slot.item_index);
+            if !models[usize::from(has_left)][usize::from(self.item_boards.len() > 1)]
+                .code(coder, has_next_slot)
+            {
+                self.item_boards.clear();
+            }
+            coder.set_column(Column::Framing);
+            if content_length >= MAX_FRAME_CONTENT
+                || content.exceeds_memory(knowledge)
+                || !self.has_room.code(coder, coder.get_bit_position() / 8 < target_length)
+            {
+                break;
+            }
+        }
+        self.content = Some(content);
+        Ok(checksum)
+    }
+
+    /// Drops the growing models if they and `knowledge` exceed their limit. Then it returns true, and the caller
+    /// must replace `knowledge`.
+    pub fn limit_memory(&mut self, knowledge: &Knowledge) -> bool {
+        let is_exceeded = self.content.take_if(|content| content.exceeds_memory(knowledge)).is_some();
+        if is_exceeded {
+            self.item.reset(None, 0);
+        }
+        is_exceeded
+    }
+
+    /// What a decoder has decoded.
+    pub fn into_difference(self, knowledge: &Knowledge) -> Difference {
+        let boards = knowledge.boards.scope().iter().zip(self.output);
+        boards.filter(|(_, bytes)| !bytes.is_empty()).map(|(&board, bytes)| (board, bytes.into())).collect()
+    }
+
+    /// Starts the next item. Returns false if there is none.
+    fn code_item<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        source: &mut DifferenceSource,
+        content: &mut ContentModel,
+        knowledge: &Knowledge,
+    ) -> Result<bool, DecodeError> {
+        while self.anchors.is_empty() && self.next_board < knowledge.boards.scope().len() {
+            self.code_anchors(coder, source, knowledge)?;
+        }
+        if let Some((slot, heat)) = self.anchors.pop_front() {
+            self.item.reset(Some(self.next_board as BoardIndex - 1), heat);
+            slot.id_bytes().clone_into(&mut self.item.id);
+            return Ok(true);
+        }
+        coder.set_column(Column::NewIds);
+        if !self.has_new_item.code(coder, !source.slots.is_empty()) {
+            return Ok(false);
+        }
+        self.item.reset(None, 0);
+        let id = parse_difference(source.slots.front().map_or(&[], |slot| &slot.bytes)).change.id;
+        content.ids.code(coder, id, &[&content.previous_id], |_, hash| hash, &mut self.item.id)?;
+        content.previous_id.clone_from(&self.item.id);
+        Ok(true)
+    }
+
+    /// Codes the next board that has anchors, and which of its slots they are.
+    fn code_anchors<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        source: &mut DifferenceSource,
+        knowledge: &Knowledge,
+    ) -> Result<(), DecodeError> {
+        coder.check_input()?;
+        coder.set_column(Column::Ranks);
+        let scope = knowledge.boards.scope();
+        let board = source.anchors.front().map_or(scope.len(), |(board, _)| *board as usize);
+        let board =
+            self.next_board.saturating_add(self.board_gaps.code_count(coder, board - self.next_board));
+        self.next_board = board.saturating_add(1);
+        let Some((&id, dictionary)) = scope.get(board).zip(knowledge.dictionary.as_ref()) else {
+            return Ok(());
+        };
+        let slots: Vec<_> = dictionary.get_slots(id).collect();
+        let anchor_count = source.anchors.partition_point(|anchor| anchor.0 as usize == board);
+        let activity =
+            get_half_octave((anchor_count * 15 / slots.len().max(1)) as u32, (1 << ACTIVITY_BITS) - 1);
+        let activity = code_tree(coder, &mut self.activities, activity as u32, ACTIVITY_BITS);
+        let mut ranks = [0; SlotClass::ALL.len()];
+        for ((slot, tallies, _), index) in slots.into_iter().zip(0..) {
+            let class = SlotClass::from_tallies(tallies) as usize;
+            ranks[class] += 1;
+            let models = &mut self.is_anchor[activity as usize][class][usize::from(tallies.slice_count > 1)];
+            let model = &mut models[get_half_octave(ranks[class], RANK_CLASS_COUNT - 1)];
+            let heat = model.get_class();
+            let anchor = source.anchors.pop_front_if(|anchor| *anchor == (board as BoardIndex, index));
+            if model.code(coder, anchor.is_some()) {
+                self.anchors.push_back((slot.clone(), heat));
+            }
+        }
+        Ok(())
+    }
+
+    /// Codes the board of the current item's next slot.
+    fn code_board<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        board: BoardIndex,
+        knowledge: &mut Knowledge,
+    ) -> Result<BoardIndex, DecodeError> {
+        coder.set_column(Column::Boards);
+        let (boards, is_expected) =
+            (&mut knowledge.boards, &mut self.is_board_expected[self.item_boards.len().min(1)]);
+        let board = match self.item.expected_boards.last() {
+            Some(&expected) if is_expected.code(coder, board == expected) => expected,
+            _ => {
+                let id = boards.scope().get(board as usize).copied().unwrap_or_default();
+                let group = boards.find_group(Member::Board(self.previous_board));
+                boards.code(coder, id, group, BoardRole::TrimmedSlice)?
+            }
+        };
+        if board as usize >= boards.scope().len() || !self.item_boards.insert(board) {
+            return Err(DecodeError("a difference is outside the scope, or names a slot twice"));
+        }
+        self.previous_board = board;
+        Ok(board)
+    }
+
+    fn code_slot<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (bytes, board): (&[u8], BoardIndex),
+        model: &mut SlotDifferenceModel,
+        knowledge: &mut Knowledge,
+    ) -> Result<(), DecodeError> {
+        let (source, output) = (parse_difference(bytes), &mut self.output[board as usize]);
+        let change = &source.change;
+        let is_raw = bytes.len() > MAX_MODELLED_LENGTH
+            || change.content.fields.len() + change.counters.len() + change.locations.len()
+                > MAX_ELEMENT_COUNT;
+        if !self.is_raw.code(coder, is_raw) {
+            return model.code(coder, (&source, board), &mut self.item, knowledge, output);
+        }
+        let mut raw = Vec::new();
+        coder.code_raw_bytes(bytes, &mut raw)?;
+        if !C::IS_ENCODER {
+            let difference = SlotDifference::read(&mut Reader::new(&raw))?;
+            difference.change.validate()?;
+            difference.write(knowledge.boards.get_id(board), output);
+        }
+        Ok(())
+    }
+}
+
+/// A decoder has no `bytes`, and gets the default.
+#[inline]
+fn parse_difference(bytes: &[u8]) -> SlotDifference<'_> {
+    SlotDifference::read(&mut Reader::new(bytes)).unwrap_or_default()
+}

@@ -1,0 +1,45 @@
+//! Differences: the net effect of many slices on each slot, which merges like all of those slices.
+
+use bytes::Bytes;
+
+use super::SlotData;
+use crate::varint::{Reader, write_varint};
+use crate::{BoardId, DecodeError};
+
+/// For each changed board, ascending, the concatenation of its encoded [`SlotDifference`]s in any order.
+pub type Difference = Vec<(BoardId, Bytes)>;
+
+/// The net effect of a run of slices on one slot. It is valid once, on a slot that has their causal past.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SlotDifference<'a> {
+    /// The slot's slice count before the run. A slot with another count has slices that the sender did not weigh.
+    pub base_count: u64,
+    /// Whether a create, move or delete of the run is stated, which closes the earlier conflicts.
+    pub has_stated_move: bool,
+    /// Whether the first change of location is a move out or a delete, which conflicts with a hidden slot.
+    pub starts_with_departure: bool,
+    /// The result of applying the run to an empty slot. It keeps the settled location keys, so that they can be
+    /// removed, and is due unless the run is known to leave the slot stated.
+    pub change: SlotData<'a>,
+}
+
+impl<'a> SlotDifference<'a> {
+    /// Appends the encoding for a slot on `board`.
+    pub fn write(&self, board: BoardId, output: &mut Vec<u8>) {
+        output.push(u8::from(self.has_stated_move) | u8::from(self.starts_with_departure) << 1);
+        write_varint(output, self.base_count);
+        self.change.write(board, output);
+    }
+
+    /// Reads one difference. Only [`SlotData::validate`] checks text and order.
+    #[inline]
+    pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let flags = reader.read_byte()?;
+        Ok(Self {
+            base_count: reader.read_varint()?,
+            has_stated_move: flags & 1 != 0,
+            starts_with_departure: flags & 2 != 0,
+            change: SlotData::read(reader)?,
+        })
+    }
+}
