@@ -26,13 +26,13 @@ pub enum Error {
     #[error("data directory {0} is in use by another process; stop that node first")]
     DirectoryInUse(PathBuf),
     /// The store has a format version that this release does not read.
-    #[error("{path} has store format version {found}, and this release of ridgesync reads only {supported}")]
+    #[error("{path} has store format version {found}, and this release of ridgesync writes {supported}")]
     UnsupportedFormat {
         /// The database file.
         path: PathBuf,
         /// The version of that file.
         found: u32,
-        /// The version that this release reads and writes.
+        /// The version that this release writes.
         supported: u32,
     },
     /// A key, certificate or register is malformed.

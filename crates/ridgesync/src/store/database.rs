@@ -7,8 +7,11 @@ use ridgesync_core::DecodeError;
 use ridgesync_core::store::StoreError;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Row, ffi};
 
-/// The version of the schema and of the block, commit and mirror layouts.
-pub const STORE_FORMAT_VERSION: u32 = 2;
+/// The version of the schema and of every stored encoding.
+pub const STORE_FORMAT_VERSION: u32 = 3;
+
+/// The oldest version that opens. Its encodings are a subset of the present ones.
+pub(super) const MIN_STORE_FORMAT_VERSION: u32 = 2;
 
 /// "Rdgs", which `file` and SQLite's tools show as the application id.
 const APPLICATION_ID: u32 = 0x5264_6773;
@@ -139,6 +142,11 @@ pub(super) fn read_format_version(connection: &Connection) -> DiskResult<Option<
 pub(super) fn create_schema(connection: &Connection) -> DiskResult<()> {
     connection.execute_batch(SCHEMA)?;
     connection.pragma_update(None, "application_id", APPLICATION_ID)?;
+    write_format_version(connection)
+}
+
+/// Sets the present format version inside the caller's transaction.
+pub(super) fn write_format_version(connection: &Connection) -> DiskResult<()> {
     Ok(connection.pragma_update(None, "user_version", STORE_FORMAT_VERSION << 16 | STORE_FORMAT_VERSION)?)
 }
 

@@ -66,6 +66,8 @@ struct StoreWriter {
     counter: CommitCounter,
     reserve: Reserve,
     is_full: bool,
+    /// Whether the next commit must raise the format version, so that an older release refuses the store.
+    has_old_format: bool,
 }
 
 #[derive(Clone, Default)]
@@ -108,8 +110,9 @@ impl DiskStore {
             }
             _ => Err(error),
         })?;
-        let contents = match database::read_format_version(&connection)? {
-            Some(STORE_FORMAT_VERSION) => {
+        let format_version = database::read_format_version(&connection)?;
+        let contents = match format_version {
+            Some(database::MIN_STORE_FORMAT_VERSION..=STORE_FORMAT_VERSION) => {
                 let (recent, pair_digest) = RecentEntries::load(&connection)?;
                 pairs::check_digest(&connection, pair_digest)?;
                 Contents { recent, pair_digest }
@@ -140,6 +143,7 @@ impl DiskStore {
             counter,
             reserve,
             is_full: false,
+            has_old_format: format_version.is_some_and(|version| version < STORE_FORMAT_VERSION),
         };
         writer.grow_reserve();
         Ok(Self {
@@ -373,10 +377,15 @@ impl StoreWriter {
         if matches!(self.transaction, TransactionState::Idle) {
             return Ok(());
         }
+        let has_old_format = self.has_old_format;
         self.write(|connection, contents| {
+            if has_old_format {
+                database::write_format_version(connection)?;
+            }
             contents.recent.write_row(connection, contents.pair_digest)?;
             execute(connection, "COMMIT")
         })?;
+        self.has_old_format = false;
         self.transaction = TransactionState::Idle;
         self.committed = self.staged.clone();
         reader.publish(self.staged.recent.clone());

@@ -255,6 +255,19 @@ fn a_newer_format_is_refused_and_left_unchanged() {
 }
 
 #[test]
+fn the_first_commit_raises_an_older_format_version() {
+    let directory = tempdir().unwrap();
+    drop(open_store(&directory));
+    let connection = Connection::open(get_database_path(&directory)).unwrap();
+    connection.pragma_update(None, "user_version", 2 << 16 | 2).unwrap();
+    let mut store = open_store(&directory);
+    assert_eq!(database::read_format_version(&connection).ok(), Some(Some(2)));
+    store.put_value(Table::Baselines, b"key", Some(b"value")).unwrap();
+    store.commit().unwrap();
+    assert_eq!(database::read_format_version(&connection).ok(), Some(Some(STORE_FORMAT_VERSION)));
+}
+
+#[test]
 fn mutated_files_never_give_a_wrong_answer() {
     run_mutation_campaign(1, 400);
 }
