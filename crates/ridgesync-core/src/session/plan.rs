@@ -10,7 +10,7 @@ use crate::causality::Walker;
 use crate::items::{BoardMap, Difference, Effect, coalesce_entries, parse_slice};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Dot, DotRange, DotSet, Entry, Stamp};
+use crate::{BoardId, BoardSet, DotRange, DotSet, Entry, Stamp};
 
 /// The omitted boards are named up to this count, so that the receiver can vouch for all others.
 const MAX_OMITTED_BOARD_COUNT: usize = 64;
