@@ -49,7 +49,8 @@ cuts would have let an engine that withholds repairs excuse itself. So the sched
 sufficient meetings reached it after the archive's last change. The report prints the number of settled devices, so a vacuous pass is
 visible.
 
-`undelivered_count` against the unlimited flood would blame the engine for every short window, so a second, pessimistic flood decides.
+`undelivered_count` against the unlimited flood would blame the engine for every short window, so a second, pessimistic flood decides
+([delivery-check.md](delivery-check.md)).
 
 ## History size
 
