@@ -167,10 +167,5 @@ fn configure_socket(socket: &TcpStream) -> io::Result<SocketAddr> {
     if let Err(error) = socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH) {
         tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
     }
-    // Cubic, the usual default, takes a satellite link's random loss for congestion (journal/lossy-links.md).
-    #[cfg(target_os = "linux")]
-    if let Err(error) = socket2::SockRef::from(socket).set_tcp_congestion(b"bbr") {
-        tracing::debug!(%error, "cannot set TCP_CONGESTION to bbr");
-    }
     socket.peer_addr()
 }
