@@ -15,8 +15,9 @@ use super::tls::{self, RevocationCheck};
 use crate::identity::{FleetTrust, Identity};
 use crate::{DeviceInfo, Error, Result};
 
-/// What an unauthenticated peer may send. A handshake takes under 1 KB in each direction.
-const MAX_HANDSHAKE_LENGTH: u64 = 16 << 10;
+/// What an unauthenticated peer may send. A handshake takes under 1 KB in each direction, but TLS reads on
+/// to the end of the first record of data, up to 17 KiB, before it reports the handshake complete.
+const MAX_HANDSHAKE_LENGTH: u64 = 32 << 10;
 
 /// The kernel accepts no more writes while this much is unsent, so that a frame of a higher class never
 /// queues behind seconds of relay data on a satellite link.
@@ -168,4 +169,41 @@ fn configure_socket(socket: &TcpStream) -> io::Result<SocketAddr> {
         tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
     }
     socket.peer_addr()
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    /// Both ends share one task, so the acceptor finds the data behind the last handshake message.
+    #[tokio::test]
+    async fn long_first_flight_does_not_count_as_handshake() {
+        let directory = tempfile::tempdir().unwrap();
+        let fleet_directory = directory.path().join("fleet");
+        crate::init_fleet(&fleet_directory).unwrap();
+        let [dialer, acceptor] = ["dialer", "acceptor"].map(|name| {
+            let data_directory = directory.path().join(name);
+            crate::enroll_device(&fleet_directory, &data_directory, name, false).unwrap();
+            let identity = Identity::load(&data_directory).unwrap();
+            Endpoint::new(&identity, Box::new(|_| false), Duration::MAX).unwrap()
+        });
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let (address, sent) = (listener.local_addr().unwrap().to_string(), vec![7; 100_000]);
+        let dial = async {
+            let mut connection = dialer.connect(&address, Duration::MAX).await.unwrap();
+            connection.writer.write_all(&sent).await.unwrap();
+            connection.writer.flush().await.unwrap();
+            connection
+        };
+        let accept = async {
+            let (socket, address) = listener.accept().await.unwrap();
+            let mut connection = acceptor.accept(socket, address).await.unwrap();
+            let mut received = vec![0; sent.len()];
+            connection.reader.read_exact(&mut received).await.unwrap();
+            received
+        };
+        assert_eq!(tokio::join!(dial, accept).1, sent);
+    }
 }

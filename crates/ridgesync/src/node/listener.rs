@@ -39,7 +39,13 @@ async fn start_session(network: Arc<Network>, socket: TcpStream, address: Socket
         }
         Err(error) => {
             network.host.registry.count_rejection();
-            tracing::debug!(%error, "rejected a connection");
+            // Anyone can cause a rejection, so warnings get rarer as they add up.
+            let rejected_count = network.host.registry.get_totals().rejected_connection_count;
+            if rejected_count.is_power_of_two() {
+                tracing::warn!(%error, rejected_count, "rejected a connection");
+            } else {
+                tracing::debug!(%error, rejected_count, "rejected a connection");
+            }
         }
     }
 }
