@@ -16,6 +16,9 @@ use crate::{BoardId, DecodeError, Dot, Stamp, WriterId};
 /// The largest body that a store or a peer accepts.
 pub const MAX_ENTRY_LENGTH: usize = 16 << 20;
 
+/// The bytes that an entry occupies on disk besides its body.
+const ENTRY_OVERHEAD_BYTES: u64 = 12;
+
 /// An entry that owns its body. It is *whole* (dependencies and every slice) or *trimmed* (some slices).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -76,6 +79,12 @@ impl<'a> EntryRef<'a> {
     #[inline]
     pub fn is_whole(self) -> bool {
         self.body.first().is_some_and(|&byte| byte != 0)
+    }
+
+    /// The bytes that the entry takes of a relay budget.
+    #[inline]
+    pub(crate) fn count_stored_bytes(self) -> u64 {
+        self.body.len() as u64 + ENTRY_OVERHEAD_BYTES
     }
 
     /// The dependencies other than the writer's previous entry. A trimmed entry has none.

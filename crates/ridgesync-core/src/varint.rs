@@ -61,8 +61,17 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a LEB128 integer.
-    #[inline]
+    #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
+        if let [byte @ ..0x80, remaining @ ..] = self.remaining {
+            self.remaining = remaining;
+            return Ok(u64::from(*byte));
+        }
+        self.read_long_varint()
+    }
+
+    #[inline]
+    fn read_long_varint(&mut self) -> Result<u64, DecodeError> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.read_byte()?;
@@ -75,13 +84,13 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a LEB128 integer that must fit in 32 bits.
-    #[inline]
+    #[inline(always)]
     pub fn read_varint_u32(&mut self) -> Result<u32, DecodeError> {
         u32::try_from(self.read_varint()?).map_err(|_| DecodeError("varint exceeds 32 bits"))
     }
 
     /// Reads what [`write_prefixed`] wrote.
-    #[inline]
+    #[inline(always)]
     pub fn read_prefixed(&mut self) -> Result<&'a [u8], DecodeError> {
         let length = self.read_varint_u32()?;
         self.read_bytes(length as usize)

@@ -200,13 +200,13 @@ pub fn slice_item_ids(slice: &[u8]) -> impl Iterator<Item = &str> {
 pub fn validate_slice(slice: &[u8]) -> Result<(), DecodeError> {
     let mut reader = Reader::new(slice);
     let mut canonical = Vec::with_capacity(slice.len());
-    let mut previous_item: &[u8] = &[];
+    // Not an empty slice: memcmp on its dangling pointer takes a slow masked load with AVX-512.
+    let mut previous_item = None;
     while !reader.is_empty() {
         let operation = SliceOperation::read(&mut reader)?;
-        if !operation.is_valid() || operation.item <= previous_item {
+        if !operation.is_valid() || previous_item.replace(operation.item) >= Some(operation.item) {
             return Err(DecodeError("slice has an invalid id, name or value, or is not ascending"));
         }
-        previous_item = operation.item;
         operation.write(&mut canonical);
     }
     if canonical == slice { Ok(()) } else { Err(DecodeError("slice is not in canonical form")) }

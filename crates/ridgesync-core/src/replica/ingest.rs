@@ -78,7 +78,12 @@ impl<S: Store> Replica<S> {
 
     /// Keeps the new whole entries that touch the replica set or fit in the relay budget.
     fn admit_entries(&mut self, mut entries: Vec<Entry>) -> Result<Vec<Entry>, StoreError> {
-        entries.retain(|entry| entry.as_ref().is_whole() && !self.state.whole.contains(entry.dot));
+        entries.retain(|entry| entry.as_ref().is_whole());
+        let total_bytes: u64 = entries.iter().map(|entry| entry.as_ref().count_stored_bytes()).sum();
+        if total_bytes <= self.state.count_free_relay_bytes() {
+            return Ok(entries);
+        }
+        entries.retain(|entry| !self.state.whole.contains(entry.dot));
         let foreign_bytes = entries.iter().map(|entry| self.state.count_foreign_bytes(entry.as_ref())).sum();
         if foreign_bytes > self.state.count_free_relay_bytes() {
             self.free_relay_budget(foreign_bytes)?;

@@ -124,7 +124,7 @@ pub(super) enum Response {
     /// Entries from the encoder of the open `CatchUp` response, or else from the session's.
     Entries(Vec<u8>),
     /// Entries in the stateless bulk encoding.
-    Bulk(Vec<u8>),
+    Bulk(#[serde(with = "serde_bytes")] Vec<u8>),
     /// A part of the difference of a coalesced step, and its share of the entries that the difference stands for.
     Difference {
         bytes: Vec<u8>,

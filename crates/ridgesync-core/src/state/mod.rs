@@ -27,9 +27,6 @@ use crate::coverage::Coverage;
 use crate::items::BoardMap;
 use crate::{BoardId, BoardSet, Cursor, DeviceId, DotRange, DotSet, EntryRef, Notice, SignedNotice};
 
-/// The bytes that an entry occupies on disk besides its body, as counted against the relay budget.
-const ENTRY_OVERHEAD_BYTES: u64 = 12;
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     pub device: DeviceId,
@@ -159,7 +156,7 @@ impl State {
             && !entry.slices().any(|(board, _)| {
                 self.volatile.active_filter.contains(board) || self.joining.contains(board)
             });
-        if is_foreign { entry.body.len() as u64 + ENTRY_OVERHEAD_BYTES } else { 0 }
+        if is_foreign { entry.count_stored_bytes() } else { 0 }
     }
 
     /// The foreign bytes that count against the relay budget.
