@@ -140,6 +140,11 @@ impl<'a> EntryRef<'a> {
     }
 }
 
+/// Builds entries that share the buffer `bodies`. Each header is a dot, a stamp and a body's length.
+pub(crate) fn split_bodies(headers: Vec<(Dot, Stamp, usize)>, mut bodies: Bytes) -> Vec<Entry> {
+    headers.into_iter().map(|(dot, stamp, length)| Entry { dot, stamp, body: bodies.split_to(length) }).collect()
+}
+
 #[inline]
 fn read_dependency(reader: &mut Reader<'_>) -> Result<Dot, DecodeError> {
     Ok(Dot::new(WriterId(reader.read_u64()?), reader.read_varint_u32()?))

@@ -4,6 +4,7 @@ use std::io::Read;
 
 use bytes::Bytes;
 
+use crate::entry::split_bodies;
 use crate::varint::{Reader, write_varint};
 use crate::{DecodeError, Dot, Entry, Stamp, WriterId};
 
@@ -77,11 +78,7 @@ pub fn decode_bulk(bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
     if headers.iter().map(|header| header.2 as u64).sum::<u64>() != body_length as u64 {
         return Err(DecodeError("the body lengths of a bulk frame do not add up to its length"));
     }
-    let mut bodies = plain.split_off(plain.len() - body_length);
-    Ok(headers
-        .into_iter()
-        .map(|(dot, stamp, length)| Entry { dot, stamp, body: bodies.split_to(length) })
-        .collect())
+    Ok(split_bodies(headers, plain.split_off(plain.len() - body_length)))
 }
 
 /// Memory follows the bytes that actually decompress, not the length that the frame claims.

@@ -1,70 +1,119 @@
 //! Selects the responses to `Entries` and `Names`, which need no cut.
 
+use std::collections::VecDeque;
+
 use super::wire::{Response, deserialize};
+use crate::entry::split_bodies;
 use crate::state::{State, serialize};
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, DecodeError, DotRange, DotSet, Entry, MAX_BOARD_NAME_LENGTH};
+use crate::{BoardId, BoardSet, DecodeError, Dot, DotRange, DotSet, Entry, MAX_BOARD_NAME_LENGTH};
 
-/// The log is read in parts of this many dots, until the byte limit is reached.
+/// The log is read in parts of this many dots.
 const SCAN_DOT_COUNT: u32 = 1_024;
 
-/// Entries are copied into shared buffers of about this size, which saves an allocation for each.
-const BUFFER_LENGTH: usize = 64 << 10;
+/// Archived entries are read in batches of about this many bytes, which stay in the CPU's cache.
+const BATCH_LENGTH: u64 = 256 << 10;
+
+/// The most bytes in a batch. Unarchived entries are sorted within batches of this length.
+const MAX_BATCH_LENGTH: u64 = 4 << 20;
 
 const NAMES_PER_FRAME: usize = 512;
 const MAX_NAME_FRAME_COUNT: usize = 16;
 
-/// Reads about `byte_limit` of the whole entries `dots`, and returns whether there are more.
+/// The whole entries of a response to `Entries`, read from the log one batch at a time.
 ///
 /// The causal past of this device's own entries comes first, then the other unarchived entries, both in
 /// stamp order. Archived ones follow, oldest first, grouped by writer, which compresses best.
-pub(super) fn select_entries(
-    state: &State,
-    store: &dyn StoreReader,
-    dots: &DotSet,
-    byte_limit: usize,
-) -> Result<(Vec<Entry>, bool), StoreError> {
-    let unarchived = dots.difference(&state.archived);
-    let (visible, relayed) = (unarchived.intersection(&state.visible), unarchived.difference(&state.visible));
-    let (mut entries, mut byte_count) = (Vec::new(), 0);
-    let mut remaining = dots.clone();
-    let milestones = state.milestones.iter().map(|(_, cut)| cut);
-    for (index, class) in [&visible, &relayed].into_iter().chain(milestones).chain([dots]).enumerate() {
-        let (selected, start) = (remaining.intersection(class), entries.len());
-        let mut buffer = bytes::BytesMut::new();
-        let mut has_more = false;
-        for ranges in split_ranges(&selected) {
-            store.scan_entries(&ranges, &mut |entry| {
-                has_more |= byte_count >= byte_limit;
-                if !has_more && entry.is_whole() {
-                    if buffer.capacity() < entry.body.len() {
-                        buffer = bytes::BytesMut::with_capacity(
-                            entry.body.len().max(byte_count.min(BUFFER_LENGTH)),
-                        );
-                    }
-                    buffer.extend_from_slice(entry.body);
-                    entries.push(Entry { dot: entry.dot, stamp: entry.stamp, body: buffer.split().freeze() });
-                    byte_count += entry.body.len();
-                }
-            })?;
-            if has_more {
-                break;
-            }
-        }
-        if index < 2 {
-            entries[start..].sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
-        }
-        remaining = remaining.difference(&selected);
-        if has_more || remaining.is_empty() {
-            return Ok((entries, has_more));
-        }
-    }
-    Ok((entries, false))
+pub(super) struct EntrySelection {
+    /// The sets that give the order, each with whether its entries are sorted by stamp.
+    classes: VecDeque<(DotSet, bool)>,
+    /// The dots that belong to `classes`.
+    later_dots: DotSet,
+    /// The dots of the current class, and the first that has not been read.
+    current_dots: DotSet,
+    next_dot: Option<Dot>,
+    is_sorted: bool,
+    /// What remains of the byte limit, counted as in the peer's relay budget.
+    free_bytes: u64,
+    batch: Vec<Entry>,
+    sent_count: usize,
 }
 
-/// The ranges of `dots` in groups of at most `SCAN_DOT_COUNT` dots.
-fn split_ranges(dots: &DotSet) -> impl Iterator<Item = Vec<DotRange>> + '_ {
-    let (mut ranges, mut remainder) = (dots.ranges().iter().copied(), None);
+impl EntrySelection {
+    /// Selects about `byte_limit` of the entries `dots`.
+    pub fn new(state: &State, dots: DotSet, byte_limit: u32) -> Self {
+        let unarchived = dots.difference(&state.archived);
+        let sorted = [unarchived.intersection(&state.visible), unarchived].map(|class| (class, true));
+        let milestones = state.milestones.iter().map(|(_, cut)| cut).chain([&dots]);
+        Self {
+            classes: sorted.into_iter().chain(milestones.map(|cut| (cut.clone(), false))).collect(),
+            later_dots: dots,
+            current_dots: DotSet::new(),
+            next_dot: None,
+            is_sorted: false,
+            free_bytes: byte_limit.max(1).into(),
+            batch: Vec::new(),
+            sent_count: 0,
+        }
+    }
+
+    /// The next entries, or none at the end of the response. After an error, it can be called again.
+    pub fn peek_entries(&mut self, store: &dyn StoreReader) -> Result<&[Entry], StoreError> {
+        while self.sent_count == self.batch.len() && self.free_bytes > 0 && self.has_more() {
+            if let Some(first_dot) = self.next_dot {
+                self.read_batch(first_dot, store)?;
+            } else {
+                let (class, is_sorted) = self.classes.pop_front().expect("the last class has every dot");
+                (self.current_dots, self.is_sorted) = (self.later_dots.intersection(&class), is_sorted);
+                self.later_dots = self.later_dots.difference(&self.current_dots);
+                self.next_dot = self.current_dots.iter().next();
+            }
+        }
+        Ok(&self.batch[self.sent_count..])
+    }
+
+    /// Skips the first `entry_count` entries that [`EntrySelection::peek_entries`] returned.
+    pub fn mark_sent(&mut self, entry_count: usize) {
+        self.sent_count += entry_count;
+    }
+
+    pub fn has_more(&self) -> bool {
+        self.sent_count < self.batch.len() || self.next_dot.is_some() || !self.later_dots.is_empty()
+    }
+
+    fn read_batch(&mut self, first_dot: Dot, store: &dyn StoreReader) -> Result<(), StoreError> {
+        let max_length = MAX_BATCH_LENGTH.min(self.free_bytes);
+        let target_length = if self.is_sorted { max_length } else { max_length.min(BATCH_LENGTH) };
+        let (mut headers, mut bodies, mut length, mut next_dot) = (Vec::new(), Vec::new(), 0, None);
+        for ranges in split_ranges(&self.current_dots, first_dot) {
+            if length >= target_length {
+                next_dot.get_or_insert(Dot::new(ranges[0].writer, ranges[0].first));
+                break;
+            }
+            store.scan_entries(&ranges, &mut |entry| {
+                if length >= max_length {
+                    next_dot.get_or_insert(entry.dot);
+                } else if entry.is_whole() {
+                    headers.push((entry.dot, entry.stamp, entry.body.len()));
+                    bodies.extend_from_slice(entry.body);
+                    length += entry.count_stored_bytes();
+                }
+            })?;
+        }
+        (self.next_dot, self.free_bytes) = (next_dot, self.free_bytes.saturating_sub(length));
+        (self.batch, self.sent_count) = (split_bodies(headers, bodies.into()), 0);
+        if self.is_sorted {
+            self.batch.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+        }
+        Ok(())
+    }
+}
+
+/// The ranges of `dots` from its member `first_dot` on, in groups of at most `SCAN_DOT_COUNT` dots.
+fn split_ranges(dots: &DotSet, first_dot: Dot) -> impl Iterator<Item = Vec<DotRange>> + '_ {
+    let first_index = dots.ranges().partition_point(|range| range.last_dot() < first_dot);
+    let mut ranges = dots.ranges()[first_index..].iter().copied();
+    let mut remainder = ranges.next().map(|range| DotRange { first: first_dot.sequence, ..range });
     std::iter::from_fn(move || {
         let (mut group, mut free_count) = (Vec::new(), SCAN_DOT_COUNT);
         while free_count > 0

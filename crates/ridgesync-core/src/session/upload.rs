@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
 use super::flow::ACK_INTERVAL_BYTES;
 use super::plan::Plan;
-use super::relay::{encode_names, select_entries};
+use super::relay::{EntrySelection, encode_names};
 use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
 use super::snapshots::SnapshotSender;
 use super::steps::{StepSender, encode_bulk_frame, encode_entries, is_large};
@@ -25,9 +25,6 @@ const ENCODE_AHEAD_LENGTH: usize = 1 << 20;
 /// On a slow link, relay data that compresses badly ends after this many bytes, so that the peer's more
 /// urgent requests wait about 10 seconds at most.
 const MAX_SLOW_RELAY_LENGTH: u64 = 192 << 10;
-
-/// The most bytes of entries that one request makes this device read.
-const MAX_BYTE_LIMIT: u32 = 32 << 20;
 
 /// While other sessions of the link group send urgent data, relay data gets one frame in this time.
 const TRICKLE_INTERVAL_MS: u64 = 5_000;
@@ -62,7 +59,7 @@ enum Source {
     Steps(Box<StepSender>),
     LastStep(Step, DotSet),
     Snapshots(Box<SnapshotSender>),
-    Entries { entries: Vec<Entry>, next_index: usize, has_more: bool },
+    Entries(Box<EntrySelection>),
     End { has_more: bool },
 }
 
@@ -102,7 +99,7 @@ impl Session {
             while self.output.len() - start_length < write_length && self.upload.source.is_some() {
                 match self.upload.frames.pop_front() {
                     Some(frame) => self.output.extend(frame),
-                    None => self.encode_frames(context),
+                    None => self.encode_frames(context)?,
                 }
             }
             match self.upload.is_urgent {
@@ -164,13 +161,7 @@ impl Session {
                     state.whole.intersection(&dots)
                 };
                 let dots = if self.config.is_peer_archive { dots } else { dots.difference(&state.expired) };
-                let (entries, has_more) = select_entries(
-                    state,
-                    context.store,
-                    &dots,
-                    limit.byte_count.clamp(1, MAX_BYTE_LIMIT) as usize,
-                )?;
-                Source::Entries { entries, next_index: 0, has_more }
+                Source::Entries(Box::new(EntrySelection::new(state, dots, limit.byte_count)))
             }
             Request::Names { boards, is_exclusion } => {
                 let boards = BoardSet::from_dots(boards)?;
@@ -227,7 +218,7 @@ impl Session {
     }
 
     /// Refills `frames`, or ends the response.
-    fn encode_frames(&mut self, context: &Context<'_>) {
+    fn encode_frames(&mut self, context: &Context<'_>) -> Result<(), SessionError> {
         let response_length = self.flow.sent_bytes - self.upload.response_start;
         let is_overlong = self.is_slow && !self.upload.is_urgent && response_length > MAX_SLOW_RELAY_LENGTH;
         self.upload.source = match self.upload.source.take().expect("the caller checked the source") {
@@ -243,19 +234,27 @@ impl Session {
                 }
                 None => Source::End { has_more: sender.has_more() },
             }),
-            Source::Entries { entries, next_index, .. } if next_index < entries.len() && is_overlong => {
-                Some(Source::End { has_more: true })
-            }
-            Source::Entries { entries, next_index, has_more } if next_index < entries.len() => {
-                let next_index = next_index + self.send_whole_entries(&entries[next_index..]);
-                Some(Source::Entries { entries, next_index, has_more })
-            }
-            Source::Entries { has_more, .. } | Source::End { has_more } => {
+            Source::Entries(selection) if is_overlong => Some(Source::End { has_more: selection.has_more() }),
+            Source::Entries(mut selection) => match selection.peek_entries(context.store) {
+                Ok([]) => Some(Source::End { has_more: selection.has_more() }),
+                Ok(entries) => {
+                    let entry_count = self.send_whole_entries(entries);
+                    selection.mark_sent(entry_count);
+                    Some(Source::Entries(selection))
+                }
+                Err(error) => {
+                    // The response continues once the replica has dropped damaged entries.
+                    self.upload.source = Some(Source::Entries(selection));
+                    return Err(error.into());
+                }
+            },
+            Source::End { has_more } => {
                 self.upload.is_serving_own = false;
                 self.send(Message::Response(Response::End { has_more }));
                 None
             }
         };
+        Ok(())
     }
 
     fn encode_steps(&mut self, mut sender: Box<StepSender>) -> Source {

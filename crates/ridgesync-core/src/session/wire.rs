@@ -35,7 +35,7 @@ pub(super) enum Message {
     Request(Request<CodedSet>),
     Response(Response),
     /// New whole entries, outside any response, from the session's entry encoder.
-    Push(Vec<u8>),
+    Push(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The sender has stored these entries of the receiver.
     Receipt(Vec<u8>),
     /// The number of bytes that the sender has received and processed. Also the keep-alive.
@@ -122,7 +122,7 @@ pub(super) enum Response {
     /// Opens the response to `CatchUp`.
     Begin(Begin),
     /// Entries from the encoder of the open `CatchUp` response, or else from the session's.
-    Entries(Vec<u8>),
+    Entries(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Entries in the stateless bulk encoding.
     Bulk(#[serde(with = "serde_bytes")] Vec<u8>),
     /// A part of the difference of a coalesced step, and its share of the entries that the difference stands for.
@@ -148,6 +148,7 @@ pub(super) enum Response {
     Piece {
         start: String,
         end: Option<String>,
+        #[serde(with = "serde_bytes")]
         slots: Vec<u8>,
     },
     /// `(board, name)` pairs under zstd.
@@ -157,6 +158,7 @@ pub(super) enum Response {
         hash: u64,
         total_length: u32,
         offset: u32,
+        #[serde(with = "serde_bytes")]
         bytes: Vec<u8>,
     },
     End {
