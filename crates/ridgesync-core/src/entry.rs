@@ -142,7 +142,10 @@ impl<'a> EntryRef<'a> {
 
 /// Builds entries that share the buffer `bodies`. Each header is a dot, a stamp and a body's length.
 pub(crate) fn split_bodies(headers: Vec<(Dot, Stamp, usize)>, mut bodies: Bytes) -> Vec<Entry> {
-    headers.into_iter().map(|(dot, stamp, length)| Entry { dot, stamp, body: bodies.split_to(length) }).collect()
+    headers
+        .into_iter()
+        .map(|(dot, stamp, length)| Entry { dot, stamp, body: bodies.split_to(length) })
+        .collect()
 }
 
 #[inline]

@@ -23,6 +23,9 @@ const CLAIM_DELAY_MS: u64 = 100;
 /// On a slow link, a round that is busy with relay data restarts for updates at most this often.
 const SLOW_RESTART_INTERVAL_MS: u64 = 30_000;
 
+/// On a fast link, a response with relay data runs at least this long before it is interrupted.
+const MIN_RELAY_RESPONSE_MS: u64 = 500;
+
 /// A live session replaces a blocked snapshot at most this often: from most peers, and from a tablet on a slow link.
 const REFRESH_INTERVAL_MS: [u64; 2] = [10_000, 300_000];
 
@@ -60,6 +63,8 @@ struct Outstanding {
     /// The state when the request was made.
     view: View,
     receiver: Receiver,
+    /// The time from which the response may be interrupted, until it has been.
+    interruptible_ms: Option<u64>,
 }
 
 enum Receiver {
@@ -96,7 +101,15 @@ impl Session {
     pub(super) fn advance_round(&mut self, context: &Context<'_>) -> Result<(), StoreError> {
         let (state, now_ms) = (&*context.view.0, context.now.monotonic_ms);
         let stages = if state.is_archive { ARCHIVE_STAGES } else { TABLET_STAGES };
-        if self.download.outstanding.is_some() {
+        if let Some(outstanding) = &mut self.download.outstanding {
+            if outstanding.interruptible_ms.is_some_and(|start_ms| start_ms <= now_ms)
+                && (self.download.is_restart_due
+                    || self.registration.is_turn_contended()
+                    || self.download.demand != find_demand(state, self.relay))
+            {
+                outstanding.interruptible_ms = None;
+                self.send(Message::Interrupt);
+            }
             return Ok(());
         }
         if let Some((ended, has_more)) = self.download.ended.take() {
@@ -261,8 +274,11 @@ impl Session {
             self.own_registers = self.outgoing.clone();
         }
 
+        let is_interruptible =
+            !self.is_slow && stage.is_relay() && matches!(request, Request::Entries { .. });
+        let interruptible_ms = is_interruptible.then_some(context.now.monotonic_ms + MIN_RELAY_RESPONSE_MS);
         self.download.outstanding =
-            Some(Outstanding { stage, request, view: context.view.clone(), receiver });
+            Some(Outstanding { stage, request, view: context.view.clone(), receiver, interruptible_ms });
         Ok(())
     }
 

@@ -141,6 +141,11 @@ impl Registration {
         }
     }
 
+    /// Whether another session waits for its turn to download, or has taken it.
+    pub fn is_turn_contended(&self) -> bool {
+        self.lock().turns.iter().any(|(id, _)| *id != self.id)
+    }
+
     pub fn end_turn(&self, now_ms: u64) {
         self.lock().end_turn(self.id, now_ms);
     }

@@ -341,6 +341,7 @@ impl Session {
                 self.deliveries.push(Delivery::PeerStores(decode_dot_set(&bytes, &DotSet::new())?))
             }
             Message::Ack(byte_count) => self.flow.record_ack(byte_count, context.now.monotonic_ms),
+            Message::Interrupt => self.receive_interrupt(),
             Message::Synced => self.is_peer_synced = true,
         }
         Ok(())

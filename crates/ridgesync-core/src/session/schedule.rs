@@ -183,7 +183,7 @@ impl Session {
                 Some(Request::Entries {
                     dots: stored,
                     is_exclusion: true,
-                    limit: self.create_limit(Some(spare_bytes))?,
+                    limit: self.create_entry_limit(Some(spare_bytes))?,
                 })
             }
             Custody | LocalPeers => None,
@@ -254,7 +254,7 @@ impl Session {
 
     /// `relay_bytes` is the budget for relay data, or `None` for data that the own boards need.
     fn request_entries(&self, dots: DotSet, relay_bytes: Option<u64>) -> Option<Request<DotSet>> {
-        let limit = self.create_limit(relay_bytes).filter(|_| !dots.is_empty())?;
+        let limit = self.create_entry_limit(relay_bytes).filter(|_| !dots.is_empty())?;
         Some(Request::Entries { dots, is_exclusion: false, limit })
     }
 
@@ -274,6 +274,13 @@ impl Session {
             from: state.visible.clone(),
             limit,
         })
+    }
+
+    /// On a fast link, relay data comes in one response, which this device interrupts for other requests.
+    fn create_entry_limit(&self, relay_bytes: Option<u64>) -> Option<Limit> {
+        let limit = self.create_limit(relay_bytes)?;
+        let Some(relay_bytes) = relay_bytes.filter(|_| !self.is_slow) else { return Some(limit) };
+        Some(Limit { byte_count: relay_bytes.try_into().unwrap_or(u32::MAX), ..limit })
     }
 
     fn create_limit(&self, relay_bytes: Option<u64>) -> Option<Limit> {

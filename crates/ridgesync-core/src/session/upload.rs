@@ -88,6 +88,12 @@ impl Session {
         Ok(())
     }
 
+    pub(super) fn receive_interrupt(&mut self) {
+        if let Some(Source::Entries(selection)) = &self.upload.source {
+            self.upload.source = Some(Source::End { has_more: selection.has_more() });
+        }
+    }
+
     /// Appends response frames to `output`, as far as priorities and the window allow. Returns whether
     /// they are relay data.
     pub(super) fn serve_request(&mut self, context: &Context<'_>) -> Result<bool, SessionError> {

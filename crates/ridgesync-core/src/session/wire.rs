@@ -42,6 +42,8 @@ pub(super) enum Message {
     Ack(u64),
     /// The sender has stored and applied all that it asked for.
     Synced,
+    /// Ends the response to `Entries` early, unless it has ended already.
+    Interrupt,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,5 +4,6 @@ mod coalescing;
 mod field_cases;
 mod fleet;
 mod malformed;
+mod relaying;
 mod scoped;
 mod season;

@@ -1,0 +1,74 @@
+//! Long responses with relay data on a fast link.
+
+use ridgesync_core::local::apply_deliveries;
+use ridgesync_core::{Context, DeviceId, Hub, Session, SessionConfig};
+
+use crate::fleet::Fleet;
+
+const ENTRY_COUNT: u64 = 3_000;
+
+/// Device 0 has about 6 MB of entries, which are relay data for device 1. Also returns a session for each.
+fn start_relay_download(is_archived: bool) -> (Fleet, [Session; 2]) {
+    // The holder of the boards never meets device 1, so they are outside its neighborhood.
+    let mut fleet = Fleet::new(&["*", "B"]);
+    let holder = fleet.add_device("AC");
+    fleet.run_meeting(holder, 0, true);
+    fleet.run_meeting(1, 0, true);
+    let author = if is_archived { holder } else { 0 };
+    (0..ENTRY_COUNT).for_each(|index| fleet.create_large_item(author, 'A', &index.to_string(), 1, 2_000));
+    if is_archived {
+        fleet.run_meeting(author, 0, true);
+    }
+    let sessions = [0, 1].map(|device| {
+        let peer = DeviceId(1 - device as u32);
+        let config =
+            SessionConfig { peer, is_peer_archive: false, relay: true, round_trip_ms: 0, link_group: 0 };
+        let replica = &fleet.replicas[device];
+        let context = Context { view: &replica.view(), store: replica.store(), now: fleet.now };
+        Session::new(config, &Hub::default(), &context)
+    });
+    (fleet, sessions)
+}
+
+/// Passes one transmission each way in every 20 ms, until `condition` holds for device 1's session.
+fn run_until(fleet: &mut Fleet, sessions: &mut [Session; 2], condition: impl Fn(&Fleet, &Session) -> bool) {
+    let mut transmission: Option<Vec<u8>> = None;
+    while !condition(fleet, &sessions[1]) || transmission.is_some() {
+        fleet.now.monotonic_ms += 20;
+        let (now, is_last) = (fleet.now, condition(fleet, &sessions[1]));
+        assert!(now.monotonic_ms < 60_000, "the condition did not hold within a minute");
+        for (replica, session) in fleet.replicas.iter_mut().zip(sessions.iter_mut()) {
+            if let Some(bytes) = transmission.take() {
+                session
+                    .receive(&bytes, &Context { view: &replica.view(), store: replica.store(), now })
+                    .unwrap();
+            }
+            apply_deliveries(replica, session.take_deliveries(), now).unwrap();
+            if !is_last {
+                let context = Context { view: &replica.view(), store: replica.store(), now };
+                transmission = session.poll_transmit(&context).unwrap();
+            }
+        }
+    }
+}
+
+#[test]
+fn a_response_of_several_batches_has_each_entry_once() {
+    for is_archived in [false, true] {
+        let (mut fleet, mut sessions) = start_relay_download(is_archived);
+        run_until(&mut fleet, &mut sessions, |_, session| session.progress().is_complete);
+        assert_eq!(sessions[1].progress().entries_received, ENTRY_COUNT);
+    }
+}
+
+#[test]
+fn a_join_interrupts_relay_data_which_then_resumes() {
+    let (mut fleet, mut sessions) = start_relay_download(true);
+    run_until(&mut fleet, &mut sessions, |_, session| session.progress().entries_received > 0);
+    fleet.change_replica_set(1, "C", "");
+    fleet.now.monotonic_ms += 500;
+    run_until(&mut fleet, &mut sessions, |fleet, _| fleet.get_count(1, 'C').is_some());
+    assert!(sessions[1].progress().entries_received < ENTRY_COUNT / 10);
+    run_until(&mut fleet, &mut sessions, |_, session| session.progress().is_complete);
+    assert_eq!(sessions[1].progress().entries_received, ENTRY_COUNT);
+}
