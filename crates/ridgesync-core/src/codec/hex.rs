@@ -25,9 +25,9 @@ const MIN_DIGIT_COUNT: usize = 16;
 const MAX_HEX_LENGTH: usize = 256;
 
 impl HexModel {
-    /// Whether `string` is mostly lowercase hexadecimal digits, some of them letters.
+    /// Whether `string` is one word of mostly lowercase hexadecimal digits, some of them letters.
     pub fn is_suitable(string: &[u8]) -> bool {
-        if !(MIN_DIGIT_COUNT..=MAX_HEX_LENGTH).contains(&string.len()) {
+        if !(MIN_DIGIT_COUNT..=MAX_HEX_LENGTH).contains(&string.len()) || string.contains(&b' ') {
             return false;
         }
         let digit_count = string.iter().filter(|&&byte| parse_digit(byte).is_some()).count();
@@ -66,12 +66,16 @@ impl HexModel {
                 continue;
             }
             let difference = string.get(index).and_then(|&byte| parse_digit(byte)).unwrap_or(0) ^ *last;
-            for shift in (0..4).rev() {
-                let differs =
-                    models[usize::from(has_differed)][shift].code(coder, difference >> shift & 1 == 1);
-                has_differed |= differs;
-                *last ^= u8::from(differs) << shift;
-            }
+            let models = &mut models[usize::from(has_differed)];
+            let difference = if models.iter().all(|model| model.is_unbiased()) {
+                coder.code_raw_bits(difference.into(), 4) as u8
+            } else {
+                let code_bit =
+                    |shift: usize| u8::from(models[shift].code(coder, difference >> shift & 1 == 1)) << shift;
+                (0..4).map(code_bit).sum()
+            };
+            has_differed |= difference != 0;
+            *last ^= difference;
             output.push(b"0123456789abcdef"[usize::from(*last)]);
         }
         Ok(())

@@ -216,16 +216,21 @@ impl<const DENSE: usize, const SPARSE: usize> Mixture<'_, DENSE, SPARSE> {
         let mut settled_mass = 0;
         for level in (0..SPARSE).rev().filter(|&level| self.sparse[level].1 > 0) {
             let (cells, scale) = self.sparse[level];
-            let cell_count = find_last_index(0..cells.len() + 1, |cell_count| {
-                let symbol = cells[cell_count - 1].symbol();
-                let mut start = self.sum_below(symbol) + scale * u64::from(sum_cells(cells, cell_count - 1));
-                for &(cells, scale) in self.sparse[..level].iter().filter(|(_, scale)| *scale > 0) {
-                    start += scale * u64::from(find_cell(cells, symbol).start);
-                }
-                let is_first = level + 1 == SPARSE;
-                (!is_first & (symbol <= symbols.start))
-                    | ((is_first | (symbol < symbols.end)) & (settled_mass + start < limit))
-            });
+            let cell_count = find_last_index(
+                0..cells.len() + 1,
+                #[inline(always)]
+                |cell_count| {
+                    let symbol = cells[cell_count - 1].symbol();
+                    let mut start =
+                        self.sum_below(symbol) + scale * u64::from(sum_cells(cells, cell_count - 1));
+                    for &(cells, scale) in self.sparse[..level].iter().filter(|(_, scale)| *scale > 0) {
+                        start += scale * u64::from(find_cell(cells, symbol).start);
+                    }
+                    let is_first = level + 1 == SPARSE;
+                    (!is_first & (symbol <= symbols.start))
+                        | ((is_first | (symbol < symbols.end)) & (settled_mass + start < limit))
+                },
+            );
             let [last, next] = [cell_count.wrapping_sub(1), cell_count].map(|index| cells.get(index));
             symbols.start = symbols.start.max(last.map_or(0, |cell| cell.symbol()));
             symbols.end = symbols.end.min(next.map_or(u32::MAX, |cell| cell.symbol()));

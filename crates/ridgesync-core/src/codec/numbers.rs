@@ -35,7 +35,7 @@ impl BitModel {
     /// The probability of a true bit, as [`Coder::code_bit`] takes it.
     #[inline]
     pub fn get_probability(self) -> u32 {
-        (((self.0 >> (32 - PROBABILITY_BITS)) + (1 << (PROBABILITY_BITS - 1))) as u32).max(1)
+        ((self.0 >> (32 - PROBABILITY_BITS)) + (1 << (PROBABILITY_BITS - 1))) as u32
     }
 
     /// A summary of the observations, as a context for another model: one of [`BitModel::CLASS_COUNT`].
@@ -47,6 +47,12 @@ impl BitModel {
         // Finer near 0 and 1.
         const CLASSES: &[u8; 64] = b"1222223333333333333344444444444444444444444455555555555555666666";
         usize::from(CLASSES[self.get_probability() as usize >> (PROBABILITY_BITS - 6) & 63] - b'0')
+    }
+
+    /// Whether it has seen enough bits, about half of them true, that coding more without a model loses little.
+    #[inline]
+    pub fn is_unbiased(self) -> bool {
+        (self.0 as usize & MAX_COUNT >= 128) & (self.0.unsigned_abs() < 1 << 28)
     }
 
     /// Codes `bit`, adapting faster than [`BitModel::code`]: for rates that fall as a model learns.
@@ -64,6 +70,7 @@ impl BitModel {
     #[inline]
     pub fn update(&mut self, bit: bool) {
         let count = self.0 as usize & MAX_COUNT;
+        // No step passes its target, so the probability stays within the range that the coder takes.
         let target = if bit { (1 << 21) - 64 } else { 64 - (1 << 21) };
         let step = (i64::from(target - (self.0 >> 10)) * i64::from(RATES[count])) >> 16;
         self.0 = self.0.wrapping_add((step as i32).wrapping_shl(10) + i32::from(count < MAX_COUNT));

@@ -19,7 +19,16 @@ use super::targets::Target;
 use super::values::AmountKind;
 use super::versions::{Version, VersionModel};
 use crate::items::{Amount, Effect, Field, SliceOperation, ValueRef};
-use crate::{BoardId, DecodeError};
+use crate::{BoardId, DecodeError, Stamp};
+
+/// An operation whose slot and version have been coded.
+#[derive(Clone, Copy)]
+struct Operation<'a, 'source> {
+    /// On an encoder, the operation.
+    source: Option<&'a SliceOperation<'source>>,
+    target: Target,
+    version: Version,
+}
 
 /// The models of operations.
 #[derive(Default)]
@@ -47,28 +56,16 @@ impl OperationModel {
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
         let source = context.source.operations.get(target.source).map(|source| &source.operation);
-        let slot = target.slot;
+        let operation = self.code_version(coder, source, (target, signature.kind), context, knowledge);
+        let Operation { target: Target { slot, .. }, version, .. } = operation;
         match signature.kind {
-            Kind::Create | Kind::Update => {
-                self.code_write(coder, source, (slot, signature), context, knowledge)
+            Kind::Create | Kind::Update => self.code_write(coder, operation, signature, context, knowledge),
+            Kind::MoveOut => self.code_move_out(coder, operation, context, knowledge),
+            Kind::MoveIn => {
+                self.code_move_in(coder, operation, PayloadUsage::UnpairedMove, context, knowledge)
             }
-            Kind::MoveOut => self.code_move_out(coder, target, context, knowledge),
-            Kind::MoveIn => self.code_move_in(
-                coder,
-                source,
-                (slot, target.payload_slot, PayloadUsage::UnpairedMove),
-                context,
-                knowledge,
-            ),
-            Kind::Repair => self.code_repair(coder, target, context, knowledge),
+            Kind::Repair => self.code_repair(coder, operation, context, knowledge),
             Kind::DeleteTask | Kind::DeleteSupply => {
-                let version = self.versions.code(
-                    coder,
-                    source,
-                    (signature.kind, context.stamp),
-                    (slot, None),
-                    &mut knowledge.slots,
-                );
                 knowledge.slots.set_class(slot, SlotClass::Hidden)?;
                 let is_supply = signature.kind == Kind::DeleteSupply;
                 self.emit::<C>(slot, version, knowledge, || Effect::Delete { is_supply })
@@ -82,21 +79,51 @@ impl OperationModel {
     }
 
     #[inline]
+    fn code_version<'a, 'source, C: Coder>(
+        &mut self,
+        coder: &mut C,
+        source: Option<&'a SliceOperation<'source>>,
+        (target, kind): (Target, Kind),
+        context: &EntryContext<'_, '_>,
+        knowledge: &mut Knowledge,
+    ) -> Operation<'a, 'source> {
+        let slots = (target.slot, target.payload_slot);
+        let version = self.versions.code(coder, source, (kind, context.stamp), slots, &mut knowledge.slots);
+        Operation { source, target, version }
+    }
+
+    /// Returns the create stamp and the fields.
+    fn code_payload<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        Operation { source, target: Target { slot, payload_slot, .. }, .. }: Operation<'_, '_>,
+        usage: PayloadUsage,
+        &EntryContext { stamp, group, .. }: &EntryContext<'_, '_>,
+        knowledge: &mut Knowledge,
+    ) -> Result<(Stamp, KnownFields), DecodeError> {
+        let payload = match source.map(|source| &source.effect) {
+            Some(Effect::MoveIn { created, fields } | Effect::Repair { created, fields, .. }) => {
+                Payload { created: *created, fields }
+            }
+            _ => Payload::default(),
+        };
+        self.payloads.code(
+            coder,
+            payload,
+            PayloadContext { slot, payload_slot, usage, stamp, group },
+            knowledge,
+        )
+    }
+
+    #[inline]
     fn code_write<C: Coder>(
         &mut self,
         coder: &mut C,
-        source: Option<&SliceOperation<'_>>,
-        (slot, signature): (SlotIndex, &Signature),
+        Operation { source, target: Target { slot, .. }, version }: Operation<'_, '_>,
+        signature: &Signature,
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
-        let version = self.versions.code(
-            coder,
-            source,
-            (signature.kind, context.stamp),
-            (slot, None),
-            &mut knowledge.slots,
-        );
         let (source_fields, source_amounts) = match source.map(|source| &source.effect) {
             Some(
                 Effect::Create { fields, counters: amounts } | Effect::Update { fields, deltas: amounts },
@@ -148,18 +175,11 @@ impl OperationModel {
     fn code_move_out<C: Coder>(
         &mut self,
         coder: &mut C,
-        Target { source: index, slot, .. }: Target,
+        Operation { source, target, version }: Operation<'_, '_>,
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
-        let source = context.source.operations.get(index).map(|source| &source.operation);
-        let version = self.versions.code(
-            coder,
-            source,
-            (Kind::MoveOut, context.stamp),
-            (slot, None),
-            &mut knowledge.slots,
-        );
+        let Target { source: index, slot, .. } = target;
         let to = if let Some(Effect::MoveOut { to }) = source.map(|source| &source.effect) {
             *to
         } else {
@@ -182,13 +202,9 @@ impl OperationModel {
             .code(coder, move_in.is_some())
         {
             let destination = self.find_slot_on_board::<C>(slot, board, knowledge);
-            self.code_move_in(
-                coder,
-                move_in,
-                (destination, Some(slot), PayloadUsage::PairedMove),
-                context,
-                knowledge,
-            )?;
+            let target = Target { slot: destination, payload_slot: Some(slot), ..target };
+            let move_in = self.code_version(coder, move_in, (target, Kind::MoveIn), context, knowledge);
+            self.code_move_in(coder, move_in, PayloadUsage::PairedMove, context, knowledge)?;
             knowledge.slots.share_fields(destination, slot);
             return Ok(());
         }
@@ -201,21 +217,13 @@ impl OperationModel {
     fn code_move_in<C: Coder>(
         &mut self,
         coder: &mut C,
-        source: Option<&SliceOperation<'_>>,
-        (slot, payload_slot, usage): (SlotIndex, Option<SlotIndex>, PayloadUsage),
+        operation: Operation<'_, '_>,
+        usage: PayloadUsage,
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
-        let version = self.versions.code(
-            coder,
-            source,
-            (Kind::MoveIn, context.stamp),
-            (slot, payload_slot),
-            &mut knowledge.slots,
-        );
-        let payload_context =
-            PayloadContext { slot, payload_slot, usage, stamp: context.stamp, group: context.group };
-        let (created, fields) = self.payloads.code(coder, get_payload(source), payload_context, knowledge)?;
+        let Operation { target: Target { slot, .. }, version, .. } = operation;
+        let (created, fields) = self.code_payload(coder, operation, usage, context, knowledge)?;
         knowledge.slots.merge_fields(slot, &fields);
         knowledge.slots.get_mut(slot).created = created;
         knowledge.slots.set_class(slot, SlotClass::Task)?;
@@ -226,26 +234,13 @@ impl OperationModel {
     fn code_repair<C: Coder>(
         &mut self,
         coder: &mut C,
-        Target { source: index, slot, payload_slot, .. }: Target,
+        operation: Operation<'_, '_>,
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
-        let source = context.source.operations.get(index).map(|source| &source.operation);
-        let version = self.versions.code(
-            coder,
-            source,
-            (Kind::Repair, context.stamp),
-            (slot, payload_slot),
-            &mut knowledge.slots,
-        );
-        let payload_context = PayloadContext {
-            slot,
-            payload_slot,
-            usage: PayloadUsage::Repair,
-            stamp: context.stamp,
-            group: context.group,
-        };
-        let (created, fields) = self.payloads.code(coder, get_payload(source), payload_context, knowledge)?;
+        let Operation { source, target: Target { source: index, slot, .. }, version } = operation;
+        let (created, fields) =
+            self.code_payload(coder, operation, PayloadUsage::Repair, context, knowledge)?;
         coder.set_column(Column::Destinations);
         let locations = match source.map(|source| &source.effect) {
             Some(Effect::Repair { locations, .. }) => &locations[..],
@@ -330,12 +325,3 @@ impl OperationModel {
 
 /// A destination can be named by its position among this many slices.
 const MAX_LISTED_COUNT: usize = 8;
-
-fn get_payload<'a>(source: Option<&'a SliceOperation<'_>>) -> Payload<'a> {
-    match source.map(|source| &source.effect) {
-        Some(Effect::MoveIn { created, fields } | Effect::Repair { created, fields, .. }) => {
-            Payload { created: *created, fields }
-        }
-        _ => Payload::default(),
-    }
-}

@@ -5,6 +5,21 @@ use super::numbers::get_half_octave;
 
 const PHRASE_LENGTH: usize = 3;
 
+/// A repeat that has predicted this many tokens earns credit.
+const LONG_REPEAT_LENGTH: u32 = 4;
+const CREDIT_PER_REPEAT: i32 = 512;
+const MAX_CREDIT: i32 = 8192;
+
+/// For how many more tokens a field looks for repeats, which costs two cache misses each. Below 0, it counts the
+/// tokens until the next attempt.
+pub struct SearchCredit(i32);
+
+impl Default for SearchCredit {
+    fn default() -> Self {
+        Self(MAX_CREDIT / 2)
+    }
+}
+
 /// The tokens so far.
 #[derive(Default)]
 pub struct PhraseHistory {
@@ -23,19 +38,28 @@ impl PhraseHistory {
             .map(|(index, length)| Guess { symbol: self.tokens[index], class: get_half_octave(length, 12) })
     }
 
-    /// Appends `token`, and follows or looks for a repeated phrase.
+    /// Appends `token`, and follows or looks for a repeated phrase, if its field has `credit` left.
     #[inline]
-    pub fn push(&mut self, token: u32) {
+    pub fn push(&mut self, token: u32, credit: &mut SearchCredit) {
         self.tokens.push(token);
         if self.tokens.len() > self.indices.len() {
             self.grow_index();
         }
         let Some(phrase) = self.tokens.last_chunk() else { return };
         let key = hash_phrase(phrase, self.indices.len());
-        let index = std::mem::replace(&mut self.indices[key], self.tokens.len() as u32) as usize;
         self.repeat = match self.repeat {
+            _ if credit.0 <= 0 => None,
             Some((index, length)) if self.tokens[index] == token => Some((index + 1, length + 1)),
-            _ => (self.tokens[..index].last_chunk() == Some(phrase)).then_some((index, 0)),
+            _ => {
+                let index = self.indices[key] as usize;
+                (self.tokens[..index].last_chunk() == Some(phrase)).then_some((index, 0))
+            }
+        };
+        self.indices[key] = self.tokens.len() as u32;
+        credit.0 = match self.repeat {
+            Some((_, LONG_REPEAT_LENGTH..)) => MAX_CREDIT.min(credit.0 + CREDIT_PER_REPEAT),
+            _ if credit.0 == -MAX_CREDIT => CREDIT_PER_REPEAT,
+            _ => credit.0 - 1,
         };
     }
 
@@ -46,7 +70,7 @@ impl PhraseHistory {
 
     #[cold]
     fn grow_index(&mut self) {
-        self.indices = vec![0; (self.tokens.len() * 2).next_power_of_two()];
+        self.indices = vec![0; self.tokens.len().next_power_of_two()];
         for (phrase, end) in self.tokens.array_windows().zip(PHRASE_LENGTH..self.tokens.len()) {
             let key = hash_phrase(phrase, self.indices.len());
             self.indices[key] = end as u32;

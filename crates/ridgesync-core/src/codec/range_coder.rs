@@ -152,8 +152,7 @@ impl Coder for Encoder {
 
     #[inline]
     fn code_bit(&mut self, bit: bool, probability: u32) -> bool {
-        let bound = (self.range >> PROBABILITY_BITS) * u64::from(probability);
-        let (offset, range) = std::hint::select_unpredictable(bit, (0, bound), (bound, self.range - bound));
+        let (_, offset, range) = split_range(self.range, probability, |_| bit);
         self.narrow_range(offset, range);
         bit
     }
@@ -247,9 +246,7 @@ impl Coder for Decoder<'_> {
 
     #[inline]
     fn code_bit(&mut self, _bit: bool, probability: u32) -> bool {
-        let bound = (self.range >> PROBABILITY_BITS) * u64::from(probability);
-        let bit = self.offset < bound;
-        let (offset, range) = std::hint::select_unpredictable(bit, (0, bound), (bound, self.range - bound));
+        let (bit, offset, range) = split_range(self.range, probability, |bound| self.offset < bound);
         self.narrow_range(offset, range);
         bit
     }
@@ -272,6 +269,14 @@ impl Coder for Decoder<'_> {
         }
         Ok(())
     }
+}
+
+/// Gives the part of `range` below a bound to a true bit. Returns the bit that `choose_bit` picks for that bound,
+/// with the offset and the length of its part.
+#[inline(always)]
+fn split_range(range: u64, probability: u32, choose_bit: impl FnOnce(u64) -> bool) -> (bool, u64, u64) {
+    let bound = (range >> PROBABILITY_BITS) * u64::from(probability);
+    std::hint::select_unpredictable(choose_bit(bound), (true, 0, bound), (false, bound, range - bound))
 }
 
 #[cfg(test)]

@@ -4,6 +4,7 @@
 //! ranks that were chosen on all boards, each slot's own number of slices, and the slot chosen last.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use super::range_coder::Coder;
 
@@ -14,8 +15,10 @@ const MIN_HEAT_SHARE: f64 = 0.08;
 /// The model learns from its first ranks, and then from one in [`LEARNING_INTERVAL`].
 const INITIAL_SAMPLE_COUNT: u64 = 4096;
 const LEARNING_INTERVAL: u64 = 5;
-const TOTAL_MASS: f64 = (1u64 << 52) as f64;
 const PART_COUNT: f64 = (1 << 24) as f64;
+/// The fractional bits of a mass, whose unit is one part.
+const MASS_BITS: u32 = 28;
+const TOTAL_MASS: f64 = PART_COUNT * (1 << MASS_BITS) as f64;
 
 /// The slots that a rank is chosen from.
 pub struct Candidates<'a> {
@@ -75,33 +78,22 @@ impl RankModel {
                 + heat_scale * heat_below
                 + last_scale * u64::from(last_rank < rank)
         };
-        let (mut low, mut heat_below) = (min_rank, sum_heats(0, min_rank));
-        let total_mass = get_mass(count, total_heat);
-        let inverse_tail = 1.0 / (total_mass - get_mass(low, heat_below)) as i64 as f64;
-        let get_part = |rank: usize, heat_below: u64| {
-            let survival = ((total_mass - get_mass(rank, heat_below)) as i64 as f64 * inverse_tail).min(1.0);
-            let mut all_survive = survival;
-            for _ in 1..draw_count.min(16) {
-                all_survive *= survival;
-            }
-            ((1.0 - all_survive) * PART_COUNT) as u32 + (rank - min_rank) as u32
-        };
-        let part = coder.divide_interval(PART_COUNT as u32 + (count - min_rank) as u32);
-        if C::IS_ENCODER {
-            (low, heat_below) = (rank, heat_below + sum_heats(low, rank));
+        let (total_mass, heat_below) = (get_mass(count, total_heat), sum_heats(0, min_rank));
+        let skipped_mass = get_mass(min_rank, heat_below);
+        let ranks = (rank, min_rank..count);
+        let low = if draw_count == 1 {
+            let get_part =
+                |rank, heat_below| ((get_mass(rank, heat_below) - skipped_mass) >> MASS_BITS) as u32;
+            code_by_parts(coder, ranks, (heat_below, total_heat), sum_heats, get_part)
         } else {
-            let mut length = count - low;
-            while length > 1 {
-                let middle = low + length / 2;
-                let middle_heat = heat_below + sum_heats(low, middle);
-                let is_above = get_part(middle, middle_heat) <= part;
-                low = select_unpredictable(is_above, middle, low);
-                heat_below = select_unpredictable(is_above, middle_heat, heat_below);
-                length -= length / 2;
-            }
-        }
-        let start = get_part(low, heat_below);
-        coder.select_parts(start, get_part(low + 1, heat_below + u64::from(heats[low])) - start);
+            let inverse_tail = 1.0 / (total_mass - skipped_mass) as i64 as f64;
+            code_by_parts(coder, ranks, (heat_below, total_heat), sum_heats, |rank, heat_below| {
+                let survival =
+                    ((total_mass - get_mass(rank, heat_below)) as i64 as f64 * inverse_tail).min(1.0);
+                let all_survive = (1..draw_count.min(16)).fold(survival, |product, _| product * survival);
+                ((1.0 - all_survive) * PART_COUNT) as u32
+            })
+        };
 
         self.sample_count += 1;
         if self.sample_count < INITIAL_SAMPLE_COUNT || self.sample_count.is_multiple_of(LEARNING_INTERVAL) {
@@ -124,4 +116,34 @@ impl RankModel {
             self.starts.iter_mut().zip(0..).for_each(|(start, rank)| *start = *start / 2 + rank);
         }
     }
+}
+
+/// Codes `rank`, one of `ranks`. `get_part` gives the parts below a rank from the sum of the heats below it, and each
+/// rank gets one part more.
+#[inline(always)]
+fn code_by_parts<C: Coder>(
+    coder: &mut C,
+    (rank, ranks): (usize, Range<usize>),
+    (mut heat_below, total_heat): (u64, u64),
+    sum_heats: impl Fn(usize, usize) -> u64,
+    get_part: impl Fn(usize, u64) -> u32,
+) -> usize {
+    let get_start = |rank: usize, heat_below| get_part(rank, heat_below) + (rank - ranks.start) as u32;
+    let (part, mut low) = (coder.divide_interval(get_start(ranks.end, total_heat)), ranks.start);
+    if C::IS_ENCODER {
+        (low, heat_below) = (rank, heat_below + sum_heats(low, rank));
+    } else {
+        let mut length = ranks.len();
+        while length > 1 {
+            let middle = low + length / 2;
+            let middle_heat = heat_below + sum_heats(low, middle);
+            let is_above = get_start(middle, middle_heat) <= part;
+            low = select_unpredictable(is_above, middle, low);
+            heat_below = select_unpredictable(is_above, middle_heat, heat_below);
+            length -= length / 2;
+        }
+    }
+    let start = get_start(low, heat_below);
+    coder.select_parts(start, get_start(low + 1, heat_below + sum_heats(low, low + 1)) - start);
+    low
 }

@@ -53,8 +53,7 @@ pub type KnownFields = SmallVec<[KnownField; 6]>;
 
 /// One slot.
 pub struct SlotRecord {
-    id_start: u32,
-    id_length: u16,
+    id: SmallVec<[u8; 16]>,
     /// The board that has the slot.
     pub board: BoardIndex,
     /// `None` until [`SlotTable::set_class`].
@@ -86,7 +85,7 @@ const MAX_KNOWN_FIELD_COUNT: usize = 256;
 #[derive(Default)]
 struct SlotList {
     /// Each slot with the sort key of its id.
-    slots: Vec<(u64, SlotIndex)>,
+    slots: Vec<(SortKey, SlotIndex)>,
     heats: Vec<u16>,
     total_heat: u64,
     last_rank: usize,
@@ -95,7 +94,8 @@ struct SlotList {
 /// The slots of all boards.
 #[derive(Default)]
 pub struct SlotTable {
-    ids: Vec<u8>,
+    /// The sum of the lengths of all ids.
+    id_length: usize,
     records: Vec<SlotRecord>,
     fields: Vec<KnownField>,
     /// For each board, 1 + its index in `lists`, or 0 if it is not open.
@@ -127,15 +127,13 @@ impl SlotTable {
         list.insert(list.slots.len(), (get_sort_key(id), slot), tallies.slice_count.clamp(1, 1 << 12) as u16);
     }
 
-    /// Adds a slot that is in no list yet. `id` is at most `MAX_ID_LENGTH` long.
+    /// Adds a slot that is in no list yet.
     #[inline]
     pub fn add_slot(&mut self, board: BoardIndex, id: &[u8], slice_count: Option<u32>) -> SlotIndex {
-        let (id_start, id_length) = (self.ids.len() as u32, id.len() as u16);
-        self.ids.extend_from_slice(id);
+        self.id_length += id.len();
         let (class, created, field_start, field_count) = Default::default();
         self.records.push(SlotRecord {
-            id_start,
-            id_length,
+            id: SmallVec::from_slice(id),
             board,
             class,
             slice_count,
@@ -161,8 +159,7 @@ impl SlotTable {
     /// The item id of `slot`.
     #[inline]
     pub fn get_id(&self, slot: SlotIndex) -> &[u8] {
-        let record = self.get(slot);
-        &self.ids[record.id_start as usize..][..record.id_length.into()]
+        &self.get(slot).id
     }
 
     /// The number of slots of `class` on the open `board`.
@@ -300,22 +297,26 @@ impl SlotTable {
 
     /// An estimate of the bytes allocated, other than for fields.
     pub fn get_memory_usage(&self) -> usize {
-        self.ids.len() + self.records.len() * 80 + self.lists.len() * BOARD_MEMORY
+        self.id_length + self.records.len() * 100 + self.lists.len() * BOARD_MEMORY
     }
 
     #[inline]
     fn find_rank(&self, board: BoardIndex, class: SlotClass, id: &[u8]) -> Result<usize, usize> {
         let (slots, key) = (&self.get_list(board, class).slots, get_sort_key(id));
-        let is_lower = |&(other, _): &(u64, SlotIndex)| other < key;
+        let is_lower = |&(other, _): &(SortKey, SlotIndex)| other.to_integer() < key.to_integer();
         // The list is seldom in the cache. Unlike the probes of a binary search, these loads overlap.
         let stride = slots.len().div_ceil(16).max(1);
         let block_start =
             slots.iter().skip(stride - 1).step_by(stride).filter(|slot| is_lower(slot)).count() * stride;
         let start =
             block_start + slots[block_start..slots.len().min(block_start + stride)].partition_point(is_lower);
+        if slots.get(start).is_none_or(|&(other, _)| other != key) {
+            return Err(start);
+        }
         let tie_count = match slots.get(start + 1) {
             Some(&(other, _)) if other == key => slots[start..].partition_point(|&(other, _)| other == key),
-            _ => usize::from(slots.get(start).is_some_and(|&(other, _)| other == key)),
+            _ if id.len() <= SORT_KEY_LENGTH => return Ok(start),
+            _ => 1,
         };
         let result = slots[start..start + tie_count].binary_search_by(|&(_, slot)| self.get_id(slot).cmp(id));
         result.map(|index| start + index).map_err(|index| start + index)
@@ -334,7 +335,7 @@ impl SlotTable {
 
 impl SlotList {
     #[inline]
-    fn insert(&mut self, rank: usize, slot: (u64, SlotIndex), heat: u16) {
+    fn insert(&mut self, rank: usize, slot: (SortKey, SlotIndex), heat: u16) {
         self.slots.insert(rank, slot);
         self.heats.insert(rank, heat);
         self.total_heat += u64::from(heat);
@@ -348,11 +349,27 @@ impl SlotList {
     }
 }
 
-/// The first 8 bytes of `id`, padded with zeros. Ids with different keys compare as their keys do.
-#[inline]
-fn get_sort_key(id: &[u8]) -> u64 {
-    match id.first_chunk() {
-        Some(bytes) => u64::from_be_bytes(*bytes),
-        None => id.iter().zip((0..8).rev()).map(|(&byte, index)| u64::from(byte) << (index * 8)).sum(),
+/// The start of an id, padded with zeros, and its length up to one more. Ids with different keys compare as their
+/// keys do, and short ids with equal keys are equal.
+#[derive(Clone, Copy, PartialEq)]
+#[repr(C, packed(4))]
+struct SortKey(u64, u32);
+
+impl SortKey {
+    /// Integers compare without a branch.
+    #[inline]
+    fn to_integer(self) -> u128 {
+        u128::from(self.0) << 64 | u128::from(self.1)
     }
+}
+
+const SORT_KEY_LENGTH: usize = size_of::<u64>();
+
+#[inline]
+fn get_sort_key(id: &[u8]) -> SortKey {
+    let prefix = match id.first_chunk() {
+        Some(bytes) => u64::from_be_bytes(*bytes),
+        None => id.iter().rfold(0, |prefix, &byte| prefix >> 8 | u64::from(byte) << 56),
+    };
+    SortKey(prefix, id.len().min(SORT_KEY_LENGTH + 1) as u32)
 }

@@ -24,7 +24,7 @@ pub struct Target {
     /// A slot of the same item that was known before.
     pub payload_slot: Option<SlotIndex>,
     /// The class and the rank, if the slot is known.
-    position: Option<(SlotClass, usize)>,
+    pub position: Option<(SlotClass, usize)>,
 }
 
 /// The targets of one run of operations.

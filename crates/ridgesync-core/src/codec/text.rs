@@ -4,7 +4,7 @@ use super::counts::{DenseCounts, SparseCounts, UNIT};
 use super::limits::{MAX_MODELLED_LENGTH, TOO_LONG};
 use super::mixer::Mixer;
 use super::numbers::{BitModel, get_half_octave};
-use super::phrases::PhraseHistory;
+use super::phrases::{PhraseHistory, SearchCredit};
 use super::range_coder::{Coder, Trainer};
 use super::spelling::SpellingModel;
 use super::tokens::{append_token, split_tokens};
@@ -53,6 +53,7 @@ pub struct TextStyle {
     /// The new tokens among about the last 500.
     novelty: f32,
     text_count: u32,
+    search_credit: SearchCredit,
     frequencies: DenseCounts,
     context_mixer: Mixer<2, 2>,
     frequency_mixer: Mixer<2, 0>,
@@ -70,6 +71,7 @@ impl TextModel {
             start: self.add_token(&[]),
             novelty: 10.0,
             text_count: 0,
+            search_credit: SearchCredit::default(),
             frequencies,
             context_mixer,
             frequency_mixer,
@@ -90,7 +92,7 @@ impl TextModel {
         let uses_contexts = style.context_mixer.dense_fraction() < MAX_DENSE_FRACTION
             || style.text_count.is_multiple_of(PROBE_INTERVAL);
         // The contexts of the last two tokens, the latest first.
-        let mut contexts = uses_contexts.then(|| [self.enter_context(style.start); 2]);
+        let mut contexts = uses_contexts.then(|| [self.enter_context(style.start, style); 2]);
         let (mut tokens, style_memory) = (split_tokens(text), style.frequencies.get_memory_usage());
         let (start, mut follows_word) = (output.len(), false);
         for position in 0..=MAX_MODELLED_LENGTH {
@@ -105,7 +107,7 @@ impl TextModel {
                 return Ok(());
             }
             let symbol = self.code_token(coder, token.unwrap_or_default(), style, contexts, output)?;
-            contexts = contexts.map(|[latest, _]| [self.enter_context(symbol), latest]);
+            contexts = contexts.map(|[latest, _]| [self.enter_context(symbol, style), latest]);
             if !C::IS_ENCODER {
                 let token = self.tokens.get(symbol);
                 append_token(output, token, &mut follows_word);
@@ -191,8 +193,8 @@ impl TextModel {
 
     /// Makes `symbol` the latest token, and returns the index of its context.
     #[inline]
-    fn enter_context(&mut self, symbol: u32) -> usize {
-        self.phrases.push(symbol);
+    fn enter_context(&mut self, symbol: u32, style: &mut TextStyle) -> usize {
+        self.phrases.push(symbol, &mut style.search_credit);
         // The next tokens may add a cell to each of its lists.
         self.memory_usage += 12;
         let index = &mut self.context_indices[symbol as usize];
