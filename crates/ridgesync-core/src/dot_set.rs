@@ -34,7 +34,11 @@ impl DotRange {
     }
 
     fn precedes(self, other: Self) -> bool {
-        (self.writer, self.last) < (other.writer, other.first)
+        self.writer < other.writer || (self.writer == other.writer && self.last < other.first)
+    }
+
+    fn includes(self, other: Self) -> bool {
+        self.writer == other.writer && self.first <= other.first && other.last <= self.last
     }
 }
 
@@ -114,20 +118,21 @@ impl DotSet {
 
     /// Whether every dot is also in `other`.
     pub fn is_subset(&self, other: &Self) -> bool {
-        let mut others = other.ranges();
-        Arc::ptr_eq(&self.ranges, &other.ranges)
-            || self.ranges.iter().all(|&range| {
-                if others.first() == Some(&range) {
-                    others = &others[1..];
-                    return true;
-                }
-                split_while(&mut others, |candidate| candidate.precedes(range));
-                others.first().is_some_and(|candidate| {
-                    candidate.writer == range.writer
-                        && candidate.first <= range.first
-                        && range.last <= candidate.last
-                })
-            })
+        if Arc::ptr_eq(&self.ranges, &other.ranges) {
+            return true;
+        }
+        let (mut ranges, mut others) = (self.ranges(), other.ranges());
+        while let Some(&range) = ranges.first() {
+            split_while(&mut others, |candidate| candidate.precedes(range));
+            // Vectors have mostly the same writers, so both sides advance together for long runs.
+            let run_length =
+                ranges.iter().zip(others).take_while(|(range, other)| other.includes(**range)).count();
+            if run_length == 0 {
+                return false;
+            }
+            (ranges, others) = (&ranges[run_length..], &others[run_length - 1..]);
+        }
+        true
     }
 
     /// The dots in either set.
@@ -144,6 +149,13 @@ impl DotSet {
         }
         let mut ranges = Vec::with_capacity(longer.len() + shorter.len().min(16));
         for range in shorter {
+            if let [other, rest @ ..] = longer
+                && (other.writer, other.first) == (range.writer, range.first)
+            {
+                append_range(&mut ranges, DotRange { last: range.last.max(other.last), ..*range });
+                longer = rest;
+                continue;
+            }
             append_ranges(&mut ranges, split_while(&mut longer, |candidate| candidate <= range));
             append_range(&mut ranges, *range);
         }
@@ -167,7 +179,10 @@ impl DotSet {
         if self.is_subset(other) {
             return self.clone();
         }
-        let mut ranges = Vec::new();
+        if other.is_subset(self) {
+            return other.clone();
+        }
+        let mut ranges = Vec::with_capacity(self.ranges.len());
         self.visit_overlaps(other, |range, overlaps| {
             ranges.extend(overlaps.iter().map(|overlap| DotRange {
                 first: range.first.max(overlap.first),
@@ -210,9 +225,13 @@ impl DotSet {
     fn visit_overlaps(&self, other: &Self, mut visit: impl FnMut(DotRange, &[DotRange])) {
         let mut others = other.ranges();
         for &range in self.ranges.iter() {
-            if others.first() == Some(&range) {
-                visit(range, &others[..1]);
+            if let [previous, only, next, ..] = others
+                && previous.writer < range.writer
+                && (only.writer, only.first) == (range.writer, range.first)
+                && next.writer != range.writer
+            {
                 others = &others[1..];
+                visit(range, &others[..1]);
                 continue;
             }
             split_while(&mut others, |candidate| candidate.precedes(range));
