@@ -40,6 +40,11 @@ impl Coverage {
         }
     }
 
+    /// The dots of each record, to be replaced by equal sets.
+    pub fn list_sets_mut(&mut self) -> impl Iterator<Item = &mut DotSet> {
+        self.records.iter_mut().map(|(_, dots)| dots)
+    }
+
     pub fn remove_dots(&mut self, removed: &DotSet) {
         self.records.retain_mut(|(_, dots)| {
             *dots = dots.difference(removed);

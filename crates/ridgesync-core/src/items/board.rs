@@ -179,6 +179,12 @@ impl BoardState {
         }
     }
 
+    /// An equal state that uses the memory of `other` for equal slots, or `None` if this one already does.
+    pub(crate) fn share_slots(&self, other: &Self) -> Option<Self> {
+        let slots = self.slots.share_slots(&other.slots);
+        (!slots.is_same_allocation(&self.slots)).then(|| Self { slots, due_ids: self.due_ids.clone() })
+    }
+
     /// The disk form: each slot with a length prefix.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(self.slots().map(|slot| slot.as_bytes().len() + 2).sum());

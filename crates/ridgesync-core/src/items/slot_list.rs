@@ -124,6 +124,31 @@ impl SlotList {
             .map(|keyed| &keyed.slot)
     }
 
+    /// An equal list that uses the memory of `other` for equal slots.
+    pub fn share_slots(&self, other: &Self) -> Self {
+        if self.is_same_allocation(other) {
+            return self.clone();
+        }
+        let (mut shared, mut equal_count) = (self.clone(), 0);
+        let mut others = other.chunks.iter().flat_map(|chunk| chunk.iter()).peekable();
+        for (chunk_index, chunk) in self.chunks.iter().enumerate() {
+            for (slot_index, KeyedSlot { prefix, slot }) in chunk.iter().enumerate() {
+                let is_same = |other: &&KeyedSlot| std::ptr::eq(other.slot.as_bytes(), slot.as_bytes());
+                let is_lower = |other: &KeyedSlot| {
+                    other.prefix.cmp(prefix).then_with(|| other.slot.id_bytes().cmp(slot.id_bytes())).is_lt()
+                };
+                while others.next_if(|other| !is_same(other) && is_lower(other)).is_some() {}
+                if others.next_if(is_same).is_some() {
+                    equal_count += 1;
+                } else if let Some(equal) = others.next_if(|other| other.slot == *slot) {
+                    equal_count += 1;
+                    shared.put(Position { chunk_index, slot_index, is_occupied: true }, equal.slot.clone());
+                }
+            }
+        }
+        if equal_count == self.length.max(other.length) { other.clone() } else { shared }
+    }
+
     pub fn is_same_allocation(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.chunks, &other.chunks)
     }

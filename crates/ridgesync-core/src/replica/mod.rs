@@ -6,6 +6,7 @@ mod ingest;
 mod local_writes;
 mod persistence;
 mod repair;
+mod sharing;
 
 use std::sync::Arc;
 
@@ -135,14 +136,6 @@ impl<S: Store> Replica<S> {
     pub fn open(config: ReplicaConfig, store: S) -> Result<Self, StoreError> {
         let state = persistence::load_state(&config, &store)?;
         Ok(Self::from_state(config, store, state))
-    }
-
-    /// A replica with the last flushed state, as [`Replica::open`] would recover it from `store`, which must be
-    /// a copy of this one's. Both share their memory. `seed` must be new. For simulations.
-    pub fn fork(&self, store: S, seed: u64) -> Self {
-        let fork =
-            Self::from_state(ReplicaConfig { seed, ..self.config }, store, State::clone(&self.flushed.0));
-        Self { unchecked_boards: self.unchecked_boards.clone(), ..fork }
     }
 
     fn from_state(config: ReplicaConfig, store: S, state: State) -> Self {
