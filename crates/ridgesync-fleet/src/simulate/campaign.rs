@@ -73,8 +73,8 @@ fn draw_options(seed: u64) -> SimulationOptions {
         disk_faults: choose(&[0, 0, 2, 10]) as usize,
         retention_s: choose(&[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s]),
         silent_cuts: rng.random(),
-        storage_report: None,
         thread_count: NonZero::<usize>::MIN,
+        ..defaults
     }
 }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use ridgesync_core::DeviceId;
 
 use super::contact::{Micros, NEVER, SECOND};
+use super::sampling_codec::Content;
 
 /// One direction of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,8 +32,9 @@ pub struct Packet {
 pub enum Payload {
     /// The flight with this index of the TCP and TLS handshakes, and the sender's id.
     Handshake(usize, DeviceId),
-    /// A TLS record. The last record of a write carries the sender's statistics for that write.
-    Record { plaintext: Bytes, entry_count: u64, operation_bytes: u64 },
+    /// A TLS record. The last record of a write carries the sender's statistics for that write, and the
+    /// first one the contents of its placeholders.
+    Record { plaintext: Bytes, contents: Vec<Content>, entry_count: u64, operation_bytes: u64 },
     /// The sender has closed the connection, or refuses it.
     Reset,
 }

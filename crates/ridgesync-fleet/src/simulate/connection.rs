@@ -1,6 +1,7 @@
 //! One end of a connection: a model of TCP and TLS around the engine's real [`Session`].
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use ridgesync_core::{Delivery, DeviceId, Hub, Session, SessionConfig, SessionError, View};
@@ -8,6 +9,7 @@ use ridgesync_core::{Delivery, DeviceId, Hub, Session, SessionConfig, SessionErr
 use super::channel::{Flow, Packet, Payload};
 use super::contact::{Contact, Micros, NEVER, SECOND, to_seconds};
 use super::host::Host;
+use super::sampling_codec::SamplingCodec;
 use crate::history::{CatchUp, Traffic};
 
 /// The bytes of each flight: SYN, SYN-ACK, and the three flights of mutual TLS 1.3 (journal/tls.md).
@@ -31,6 +33,8 @@ pub struct Connection {
     /// Whether no other connection uses `hub`, so that this one can be served in parallel with others.
     pub has_own_hub: bool,
     session: Option<Box<Session>>,
+    /// The codec of `session`, unless that is the wire codec.
+    codec: Option<SamplingCodec>,
     /// When the dialer connects next.
     dial_at: Micros,
     inbox: VecDeque<(Micros, Packet)>,
@@ -68,6 +72,7 @@ impl Connection {
             hub: shared_hub.cloned().unwrap_or_default(),
             has_own_hub: shared_hub.is_none(),
             session: None,
+            codec: None,
             dial_at: if is_dialer(flow, contact) { contact.interval.start } else { NEVER },
             inbox: VecDeque::new(),
             acknowledgements: VecDeque::new(),
@@ -151,7 +156,7 @@ impl Connection {
     pub fn cut(&mut self, host: &mut Host) {
         let contact = self.get_contact(host);
         let at = to_seconds(contact.interval.end);
-        host.recorder.record_traffic(at, self.traffic);
+        host.record_traffic(self.traffic);
         let duration_s = at - to_seconds(contact.interval.start);
         let incomplete =
             CatchUp { link: contact.link, duration_s, bytes: self.count_bytes(), is_complete: false };
@@ -174,7 +179,10 @@ impl Connection {
                 _ if packet.attempt != self.attempt => {}
                 (Payload::Reset, _) => self.drop_session(host),
                 (Payload::Handshake(flight, peer), _) => self.continue_handshake(services, flight, peer),
-                (Payload::Record { plaintext, .. }, Some(session)) => {
+                (Payload::Record { plaintext, contents, .. }, Some(session)) => {
+                    if let Some(codec) = &self.codec {
+                        codec.insert_contents(contents);
+                    }
                     session.receive(&plaintext, &host.create_context(services.view))?;
                     self.deliveries = session.take_deliveries();
                 }
@@ -199,12 +207,16 @@ impl Connection {
             };
             let config = SessionConfig {
                 peer,
-                is_peer_archive: scenario.devices[self.flow.receiver].archive,
+                is_peer_archive: host.environment.is_archive(self.flow.receiver),
                 relay: true,
                 round_trip_ms: 2 * contact.latency / 1000,
                 link_group: address as u64,
             };
-            let session = Session::new(config, &self.hub, &host.create_context(services.view));
+            let mut session = Session::new(config, &self.hub, &host.create_context(services.view));
+            if host.environment.sample_interval > 0 {
+                let codec = self.codec.insert(SamplingCodec::new(host.environment.sample_interval));
+                session = session.with_codec(Arc::new(codec.clone()));
+            }
             (self.session, self.reported, self.dial_at) = (Some(Box::new(session)), (0, 0), NEVER);
         }
     }
@@ -231,7 +243,12 @@ impl Connection {
                 let previous = std::mem::replace(&mut self.reported, totals);
                 let (entry_count, operation_bytes) = (totals.0 - previous.0, totals.1 - previous.1);
                 let length = plaintext.len() as u64 + RECORD_OVERHEAD;
-                self.send_packet(host, length, Payload::Record { plaintext, entry_count, operation_bytes });
+                let contents = self.codec.as_ref().map(SamplingCodec::take_contents).unwrap_or_default();
+                self.send_packet(
+                    host,
+                    length,
+                    Payload::Record { plaintext, contents, entry_count, operation_bytes },
+                );
             }
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Delivery, Hub, SessionError};
+use ridgesync_core::{Delivery, DotSet, Hub, SessionError};
 
 use super::channel::{Flow, Packet};
 use super::connection::{Connection, Services};
@@ -27,10 +27,14 @@ const MAX_ROUND_COUNT: usize = 100_000;
 const MAX_COORDINATED_COUNT: usize = 16;
 
 pub struct Device<'a> {
+    /// The index by which contacts name the device. A fork's differs from its host's.
+    index: usize,
     pub host: Host<'a>,
     pub storage_rows: String,
     /// The failures of sessions that no injected fault explains.
     pub errors: Vec<String>,
+    /// While a fork has its archive's host: the cut that the archive must reach, and the deadline for that.
+    pub awaited_uploads: Option<(DotSet, Micros)>,
     hub: Hub,
     script: Script,
     /// By contact and peer.
@@ -44,11 +48,13 @@ pub struct Device<'a> {
 }
 
 impl<'a> Device<'a> {
-    pub fn new(host: Host<'a>, script: Script) -> Self {
+    pub fn new(index: usize, host: Host<'a>, script: Script) -> Self {
         Self {
+            index,
             host,
             storage_rows: String::new(),
             errors: Vec::new(),
+            awaited_uploads: None,
             hub: Hub::default(),
             script,
             connections: BTreeMap::new(),
@@ -70,7 +76,7 @@ impl<'a> Device<'a> {
 
     /// Adds a connection to each other device of the contact with `index`.
     pub fn open_contact(&mut self, index: usize) {
-        let (contact, sender) = (&self.host.environment.contacts[index], self.host.index);
+        let (contact, sender) = (&self.host.environment.contacts[index], self.index);
         let is_shared = self.host.environment.scenario.links[contact.link].shared;
         for &receiver in contact.devices.iter().filter(|&&device| device != sender) {
             let is_crowded =
@@ -112,8 +118,9 @@ impl<'a> Device<'a> {
         self.next_time = self.next_time.min(connection.get_next_time().max(arrival));
     }
 
-    /// Plays the events before `end`, and those before `earliest` at `earliest`.
-    pub fn run_until(&mut self, earliest: Micros, end: Micros, is_parallel: bool) {
+    /// Plays the events before `end`, and those before `earliest` at `earliest`. Returns `false` if it has
+    /// stopped early because the awaited uploads have arrived.
+    pub fn run_until(&mut self, earliest: Micros, end: Micros, is_parallel: bool) -> bool {
         while self.next_time < end {
             let batch_delay = if earliest > 0 { BATCH_INTERVAL } else { 0 };
             self.host.now = self.host.now.max(self.next_time).max(earliest);
@@ -126,6 +133,9 @@ impl<'a> Device<'a> {
                 self.serve_connections(batch_delay, is_parallel);
                 self.start_process();
             }
+            if self.has_awaited_uploads() {
+                return false;
+            }
             let own_time = match self.is_running() {
                 true => self.connections.values().map(Connection::get_next_time).min().unwrap_or(NEVER),
                 false => self.down_until,
@@ -133,6 +143,13 @@ impl<'a> Device<'a> {
             let script_time = self.script.front().map_or(NEVER, |(at, _)| *at);
             self.next_time = own_time.min(script_time).max(self.host.now + 1);
         }
+        true
+    }
+
+    fn has_awaited_uploads(&self) -> bool {
+        self.awaited_uploads.as_ref().is_some_and(|(cut, deadline)| {
+            self.host.now >= *deadline || cut.is_subset(self.host.replica.view().visible_cut())
+        })
     }
 
     /// Follows a power loss, ends the downtime if it is over, and runs the periodic work.
@@ -256,6 +273,9 @@ impl<'a> Device<'a> {
                 self.reset_connection(key);
             }
             failures.into_iter().for_each(|(key, error)| self.handle_session_error(key, error));
+            if self.has_awaited_uploads() {
+                break;
+            }
         }
         let (contacts, now) = (&self.host.environment.contacts, self.host.now);
         self.connections.retain(|(contact, _), connection| {

@@ -7,6 +7,7 @@ use ridgesync_core::{BoardId, DeviceId};
 use super::SimulationOptions;
 use super::channel::{Channel, Packet};
 use super::contact::{Contact, Micros, list_contacts, to_micros};
+use super::fork::{Fork, create_forks};
 use super::lock;
 use super::reader::BoardReader;
 use super::shared_log::SharedLog;
@@ -17,6 +18,12 @@ use crate::scenario::{EventKind, Fault, Scenario};
 /// The Unix time of every simulation's time 0: 2027-01-15.
 pub const START_WALL_S: u64 = 1_800_000_000;
 
+/// By default, a scenario with more devices is played with shortcuts (docs/simulator.md).
+const MAX_EXACT_DEVICE_COUNT: usize = 1_000;
+
+const LARGE_FLEET_REORDER_WINDOW_S: u32 = 1_800;
+const LARGE_FLEET_SAMPLE_INTERVAL: u32 = 16;
+
 pub struct Environment<'a> {
     pub scenario: &'a Scenario,
     pub options: &'a SimulationOptions,
@@ -25,6 +32,9 @@ pub struct Environment<'a> {
     /// By board index. Ascending.
     pub board_ids: Vec<BoardId>,
     pub contacts: Vec<Contact>,
+    pub forks: Vec<Fork>,
+    /// 0 if sessions use the wire codec.
+    pub sample_interval: u32,
     pub channels: Vec<Mutex<Channel>>,
     pub shared_log: Arc<SharedLog>,
     /// Later than every event and contact.
@@ -35,7 +45,13 @@ pub struct Environment<'a> {
 
 impl<'a> Environment<'a> {
     pub fn new(scenario: &'a Scenario, options: &'a SimulationOptions, initial: &InitialBoards) -> Self {
-        let contacts = list_contacts(scenario);
+        let mut contacts = list_contacts(scenario);
+        let is_large = scenario.devices.len() > MAX_EXACT_DEVICE_COUNT && options.disk_faults == 0;
+        let choose_default = |large_fleet_value| if is_large { large_fleet_value } else { 0 };
+        let forks = match options.reorder_window_s.unwrap_or(choose_default(LARGE_FLEET_REORDER_WINDOW_S)) {
+            0 => Vec::new(),
+            window_s => create_forks(scenario, &mut contacts, to_micros(window_s.into())),
+        };
         let mut channels = Vec::new();
         for contact in &contacts {
             if contact.channel == channels.len() {
@@ -50,9 +66,6 @@ impl<'a> Environment<'a> {
         };
         let wipes: Vec<usize> = (0..scenario.events.len()).filter(is_wipe).collect();
         let shared_log = Arc::new(SharedLog::new(scenario.devices.len() + 1 + wipes.len()));
-        for entry in &initial.entries {
-            shared_log.append_entry(entry.as_ref());
-        }
         let ends = contacts.iter().map(|contact| contact.interval.end);
         let catalog = Arc::new(Catalog::new(scenario).with_indexed_devices());
         Self {
@@ -63,10 +76,17 @@ impl<'a> Environment<'a> {
             board_ids: initial.board_ids.clone(),
             end: ends.fold(to_micros(scenario.duration_s), Micros::max) + 1,
             contacts,
+            forks,
+            sample_interval: options.sample_interval.unwrap_or(choose_default(LARGE_FLEET_SAMPLE_INTERVAL)),
             channels,
             shared_log,
             wipes,
         }
+    }
+
+    /// Whether the device with `index` is an archive or a fork of one.
+    pub fn is_archive(&self, index: usize) -> bool {
+        self.scenario.devices.get(index).is_none_or(|device| device.archive)
     }
 
     /// The id that the wipe with `event_index` enrolls. The id before the first is the initial boards' author.

@@ -4,15 +4,12 @@
 //! that only its slowest links connect run independently within each window, and each part is divided
 //! again by its faster links, down to single devices.
 
-use std::sync::Mutex;
-
 use rayon::prelude::*;
 
 use super::contact::{Micros, NEVER};
-use super::device::Device;
-use super::environment::Environment;
 use super::lock;
-use super::schedule::{Component, Task, split_component};
+use super::schedule::{Component, split_component};
+use super::world::World;
 
 /// A group with more parts than this handles its events in batches, every `BATCH_INTERVAL`.
 const MAX_EXACT_PART_COUNT: usize = 256;
@@ -20,44 +17,24 @@ const MAX_EXACT_PART_COUNT: usize = 256;
 /// Long enough to give each core work when an archive serves a whole fleet on Wi-Fi.
 pub const BATCH_INTERVAL: Micros = 50_000;
 
-/// The devices, with what they share.
-pub struct World<'a> {
-    pub environment: &'a Environment<'a>,
-    pub devices: Vec<Mutex<Device<'a>>>,
-}
-
 enum Group {
     Device(usize),
     Network { parts: Vec<Group>, channels: Vec<usize>, latency: Micros },
 }
 
 impl World<'_> {
-    /// Plays `task`. Its devices must have played their earlier tasks.
-    pub fn run_task(&self, task: &Task) {
-        let (contacts, component) = (&self.environment.contacts, &task.component);
-        let visit_members = |is_selected: &dyn Fn(usize) -> bool, visit: &dyn Fn(&mut Device, usize)| {
-            for &contact in component.contacts.iter().filter(|&&contact| is_selected(contact)) {
-                contacts[contact]
-                    .devices
-                    .iter()
-                    .for_each(|&device| visit(&mut lock(&self.devices[device]), contact));
-            }
-        };
-        visit_members(&|index| contacts[index].interval.start == task.start, &|device, index| {
-            device.open_contact(index)
-        });
+    /// Plays the events of `component` before `end`.
+    pub fn run_component(&self, component: &Component, end: Micros) {
         let group = self.create_group(component);
-        // Most of the fleet waits for the tasks of an archive, so these get several threads each.
+        // Most of the fleet waits for the tasks of an archive without forks, so these get several threads each.
+        let devices = &self.environment.scenario.devices;
         let has_archive =
-            component.devices.iter().any(|&device| self.environment.scenario.devices[device].archive);
+            component.devices.iter().any(|&index| devices.get(index).is_some_and(|device| device.archive));
         if has_archive && self.environment.options.thread_count.get() > 1 {
-            rayon::scope(|_| self.run_group(&group, 0, task.end, true));
+            rayon::scope(|_| self.run_group(&group, 0, end, true));
         } else {
-            self.run_group(&group, 0, task.end, false);
+            self.run_group(&group, 0, end, false);
         }
-        visit_members(&|index| contacts[index].interval.end == task.end, &|device, index| {
-            device.cut_contact(index)
-        });
     }
 
     fn create_group(&self, component: &Component) -> Group {
@@ -93,7 +70,12 @@ impl World<'_> {
     /// Plays the events of `group` before `end`. Devices handle those before `earliest` at `earliest`.
     fn run_group(&self, group: &Group, earliest: Micros, end: Micros, is_parallel: bool) {
         let (parts, channels, latency) = match group {
-            Group::Device(index) => return lock(&self.devices[*index]).run_until(earliest, end, is_parallel),
+            Group::Device(index) => {
+                while !lock(&self.devices[*index]).run_until(earliest, end, is_parallel) {
+                    self.detach_fork(*index);
+                }
+                return;
+            }
             Group::Network { parts, channels, latency } => (parts, channels, *latency),
         };
         let is_batched = parts.len() > MAX_EXACT_PART_COUNT && latency < BATCH_INTERVAL;

@@ -7,11 +7,12 @@ use ridgesync_core::{
     BoardId, Change, Context, Delivery, DeviceId, DotSet, Replica, ReplicaConfig, ReplicaError, Time, View,
 };
 
-use super::contact::{Micros, SECOND, to_seconds};
+use super::contact::{Micros, NEVER, SECOND, to_seconds};
 use super::disk_faults::DiskEvent;
 use super::environment::{Environment, START_WALL_S};
+use super::shared_log::ORIGINAL;
 use super::store::SimulatedStore;
-use crate::history::{BoardContent, Detail, Disk, Outcome, Recorder};
+use crate::history::{BoardContent, Detail, Disk, Outcome, Recorder, Traffic};
 use crate::scenario::{Operation, resolve_picks};
 
 /// The interval of `Replica::maintain`, which runs at the device's next event.
@@ -44,6 +45,15 @@ pub struct Host<'a> {
     start_count: u64,
     read_count: usize,
     next_maintenance: Micros,
+    /// Present if `replica` is a fork.
+    fork_log: Option<ForkLog>,
+}
+
+/// What an archive must take over from one of its forks.
+#[derive(Default)]
+pub struct ForkLog {
+    deliveries: Vec<Delivery>,
+    traffic: Vec<Traffic>,
 }
 
 /// Opens the `start_count`th run of the scenario's device `index`.
@@ -88,6 +98,46 @@ impl<'a> Host<'a> {
             start_count: 0,
             read_count: 0,
             next_maintenance: 0,
+            fork_log: None,
+        }
+    }
+
+    /// What a fork of the archive with `index` has before its start and after its end.
+    pub fn create_placeholder(environment: &'a Environment<'a>, index: usize) -> Self {
+        let id = DeviceId(index as u32);
+        let store = SimulatedStore::new(environment.shared_log.clone(), false);
+        let replica = open_replica(environment, (index, 0), id, store).expect("an empty store has no faults");
+        Self::new(environment, index, replica, &[])
+    }
+
+    /// Repairs what is due, and returns the host of the fork with `device_index`.
+    pub fn create_fork(&mut self, device_index: usize) -> Self {
+        self.ingest_deliveries(vec![Delivery::Streaming(false)]);
+        let seed = self.environment.derive_seed((device_index, 0));
+        let replica = self.replica.fork(self.replica.store().fork(), seed);
+        // The receipt for the repairs reaches only the fork. Without it, later responses would all repeat them.
+        self.ingest_deliveries(vec![Delivery::PeerStores(self.replica.view().visible_cut().clone())]);
+        let fork = Self::new(self.environment, self.index, replica, &[]);
+        Self { now: self.now, next_maintenance: NEVER, fork_log: Some(ForkLog::default()), ..fork }
+    }
+
+    /// Drops the replica of this fork.
+    pub fn finish_fork(&mut self) -> ForkLog {
+        let placeholder = Self::create_placeholder(self.environment, self.index);
+        std::mem::replace(self, placeholder).fork_log.expect("a fork is detached in its first task")
+    }
+
+    pub fn merge_fork(&mut self, mut log: ForkLog) {
+        log.deliveries.push(Delivery::Streaming(false));
+        self.ingest_deliveries(log.deliveries);
+        log.traffic.into_iter().for_each(|traffic| self.record_traffic(traffic));
+        self.record_read();
+    }
+
+    pub fn record_traffic(&mut self, traffic: Traffic) {
+        match &mut self.fork_log {
+            Some(log) => log.traffic.push(traffic),
+            None => self.recorder.record_traffic(to_seconds(self.now), traffic),
         }
     }
 
@@ -142,6 +192,11 @@ impl<'a> Host<'a> {
 
     /// Stores and applies `deliveries`. Returns whether they are durable.
     pub fn ingest_deliveries(&mut self, mut deliveries: Vec<Delivery>) -> bool {
+        if let Some(log) = &mut self.fork_log {
+            log.deliveries.extend(deliveries.iter().cloned());
+            // This defers all repairs, so only the archive itself writes them.
+            deliveries.push(Delivery::Streaming(true));
+        }
         let can_fail = self.environment.options.disk_faults > 0;
         let ingest = |replica: &mut SimulatedReplica, now| {
             let attempt = if can_fail { deliveries.clone() } else { std::mem::take(&mut deliveries) };
@@ -206,7 +261,7 @@ impl<'a> Host<'a> {
 
     /// Makes the next start find an empty disk that is enrolled as `id`.
     pub fn wipe_disk(&mut self, id: DeviceId) {
-        (self.id, self.next_disk) = (id, Some((Disk::Wiped, self.replica.store().create_empty(id))));
+        (self.id, self.next_disk) = (id, Some((Disk::Wiped, self.replica.store().create_empty())));
     }
 
     /// Starts a new process, on a disk that works.
@@ -280,8 +335,7 @@ impl<'a> Host<'a> {
         let mut boards = BTreeSet::new();
         for dot in dots.iter() {
             let log = self.environment.shared_log.read_device(dot.writer.device());
-            let entry =
-                log.get_writer(dot.writer).get_entry(dot).expect("its author has committed the entry");
+            let entry = log.get_writer(dot.writer).get_entry(dot, ORIGINAL);
             boards.extend(entry.slices().map(|(board, _)| board));
         }
         if !dots.is_empty() {

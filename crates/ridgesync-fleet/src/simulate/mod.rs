@@ -9,15 +9,19 @@ mod contact;
 mod device;
 mod disk_faults;
 mod environment;
+mod fork;
 mod group;
 mod host;
 mod reader;
+mod sampling_codec;
 mod schedule;
 mod script;
 mod setup;
 mod shared_log;
 mod storage_report;
 mod store;
+mod world;
+mod writer_index;
 
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -31,7 +35,9 @@ use ridgesync_core::ReplicaConfig;
 pub use self::campaign::{CampaignArguments, run_campaign};
 use self::device::Device;
 use self::environment::{Environment, START_WALL_S};
-use self::group::World;
+use self::host::Host;
+use self::schedule::Scheduler;
+use self::world::World;
 use crate::check::check_history;
 use crate::history::{Catalog, Segment};
 use crate::prepare::InitialBoards;
@@ -66,6 +72,14 @@ pub struct SimulationOptions {
     /// How long devices keep archived history.
     #[arg(long, value_name = "SECONDS", default_value_t = ReplicaConfig::DEFAULT_RETENTION_S)]
     pub retention_s: u64,
+    /// Let the meetings of an archive overlap: what arrives after a meeting's first uploads reaches the other
+    /// meetings up to this long after its end. 0 keeps the exact order. [default: 0, or 1800 above 1,000 devices]
+    #[arg(long, value_name = "SECONDS", conflicts_with = "disk_faults")]
+    pub reorder_window_s: Option<u32>,
+    /// Encode one frame of relay data in this many, extrapolate the lengths of the others, and decode no
+    /// entries. 0 encodes and decodes all. [default: 0, or 16 above 1,000 devices]
+    #[arg(long, value_name = "FRAMES")]
+    pub sample_interval: Option<u32>,
     /// Write what each device stores on each day to this file.
     #[arg(long, value_name = "FILE.csv")]
     pub storage_report: Option<PathBuf>,
@@ -81,6 +95,8 @@ impl Default for SimulationOptions {
             disk_faults: 0,
             silent_cuts: false,
             retention_s: ReplicaConfig::DEFAULT_RETENTION_S,
+            reorder_window_s: None,
+            sample_interval: None,
             storage_report: None,
             thread_count: count_cores(),
         }
@@ -128,15 +144,27 @@ fn record_simulation(
     let environment = Environment::new(scenario, options, &initial);
     let hosts = setup::create_hosts(&environment, &initial).context("cannot set the devices up")?;
     drop(initial);
-    let devices = hosts.into_iter().zip(script::write_scripts(&environment));
-    let devices = devices.map(|(host, script)| Mutex::new(Device::new(host, script))).collect();
-    let world = World { environment: &environment, devices };
-    let tasks = schedule::plan_tasks(&environment.contacts, scenario.devices.len(), environment.end);
+    let Environment { contacts, forks, end, .. } = &environment;
+    let placeholders = forks.iter().map(|fork| Host::create_placeholder(&environment, fork.archive));
+    let scripts =
+        script::write_scripts(&environment).into_iter().chain(std::iter::repeat_with(Default::default));
+    let devices = hosts.into_iter().chain(placeholders).zip(scripts).enumerate();
+    let devices: Vec<_> =
+        devices.map(|(index, (host, script))| Mutex::new(Device::new(index, host, script))).collect();
+    let mut tasks = schedule::plan_tasks(contacts, devices.len(), *end);
+    let waiting_tasks = fork::order_fork_tasks(forks, scenario.devices.len(), &mut tasks);
+    let scheduler = &Scheduler::new(&tasks);
+    let mut world = World { environment: &environment, devices, scheduler, waiting_tasks };
     progress.set_length(tasks.len() as u64);
-    schedule::run_tasks(&tasks, options.thread_count.get(), |task| {
+    scheduler.run_tasks(options.thread_count.get(), |task| {
         world.run_task(task);
         progress.inc(1);
     });
+    let fork_errors = world
+        .devices
+        .drain(scenario.devices.len()..)
+        .flat_map(|fork| std::mem::take(&mut lock(&fork).errors));
+    let fork_errors: Vec<String> = fork_errors.collect();
     progress.finish_and_clear();
     if let Some(path) = &options.storage_report {
         let rows: String =
@@ -153,7 +181,11 @@ fn record_simulation(
         (device.host.recorder.take_segment(), device.errors)
     };
     let (segments, errors): (Vec<_>, Vec<_>) = world.devices.into_par_iter().map(finish_device).unzip();
-    Ok(Recording { catalog: environment.catalog.clone(), segments, errors: errors.concat() })
+    Ok(Recording {
+        catalog: environment.catalog.clone(),
+        segments,
+        errors: [errors.concat(), fork_errors].concat(),
+    })
 }
 
 fn count_cores() -> NonZero<usize> {

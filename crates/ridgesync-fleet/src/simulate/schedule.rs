@@ -24,8 +24,17 @@ pub struct Task {
     pub component: Component,
     pub start: Micros,
     pub end: Micros,
-    /// The indexes of the tasks that depend on this one, all higher than its own.
-    successors: Vec<usize>,
+    /// The indexes of the tasks that depend on this one.
+    pub successors: Vec<usize>,
+    /// The calls of [`Scheduler::release_task`] that the task also waits for.
+    pub awaited_release_count: usize,
+}
+
+impl Task {
+    /// The indexes of the task's forks, which follow the `device_count` devices of the scenario.
+    pub fn list_forks(&self, device_count: usize) -> impl Iterator<Item = usize> {
+        self.component.devices.iter().filter_map(move |device| device.checked_sub(device_count))
+    }
 }
 
 /// Splits `whole` into its connected components. Its contacts name only its devices.
@@ -60,7 +69,8 @@ pub fn split_component(whole: &Component, contacts: &[Contact]) -> Vec<Component
 
 /// The tasks that play `contacts` among `device_count` devices until `end`, in order of their start.
 pub fn plan_tasks(contacts: &[Contact], device_count: usize, end: Micros) -> Vec<Task> {
-    let create_task = |start, component| Task { component, start, end, successors: Vec::new() };
+    let create_task =
+        |start, component| Task { component, start, end, successors: Vec::new(), awaited_release_count: 0 };
     let mut tasks: Vec<Task> = (0..device_count)
         .map(|device| create_task(0, Component { devices: vec![device], contacts: Vec::new() }))
         .collect();
@@ -100,38 +110,11 @@ pub fn plan_tasks(contacts: &[Contact], device_count: usize, end: Micros) -> Vec
     tasks
 }
 
-/// Calls `run` for each of `tasks` on `thread_count` threads, the earliest ready task first.
-pub fn run_tasks(tasks: &[Task], thread_count: usize, run: impl Fn(&Task) + Sync) {
-    if thread_count == 1 {
-        return tasks.iter().for_each(run);
-    }
-    let mut predecessor_counts = vec![0; tasks.len()];
-    tasks.iter().flat_map(|task| &task.successors).for_each(|&index| predecessor_counts[index] += 1);
-    let ready = (0..tasks.len()).filter(|&index| predecessor_counts[index] == 0).map(Reverse).collect();
-    let queue = Mutex::new(TaskQueue { ready, predecessor_counts, unfinished_count: tasks.len() });
-    let changed = Condvar::new();
-    let take_task = || {
-        let is_idle = |queue: &mut TaskQueue| queue.ready.is_empty() && queue.unfinished_count > 0;
-        let mut queue = changed.wait_while(lock(&queue), is_idle).ok()?;
-        queue.ready.pop().filter(|_| queue.unfinished_count > 0)
-    };
-    let run_worker = || {
-        while let Some(Reverse(index)) = take_task() {
-            let result = catch_unwind(AssertUnwindSafe(|| run(&tasks[index])));
-            if let Err(panic) = result {
-                lock(&queue).unfinished_count = 0;
-                changed.notify_all();
-                resume_unwind(panic);
-            }
-            lock(&queue).finish_task(&tasks[index]);
-            changed.notify_all();
-        }
-    };
-    std::thread::scope(|scope| {
-        for _ in 0..thread_count {
-            scope.spawn(run_worker);
-        }
-    });
+/// Runs tasks in dependency order, the earliest ready one first.
+pub struct Scheduler<'a> {
+    tasks: &'a [Task],
+    queue: Mutex<TaskQueue>,
+    changed: Condvar,
 }
 
 struct TaskQueue {
@@ -141,14 +124,57 @@ struct TaskQueue {
     unfinished_count: usize,
 }
 
-impl TaskQueue {
-    fn finish_task(&mut self, task: &Task) {
-        self.unfinished_count = self.unfinished_count.saturating_sub(1);
-        for &successor in &task.successors {
-            self.predecessor_counts[successor] -= 1;
-            if self.predecessor_counts[successor] == 0 {
-                self.ready.push(Reverse(successor));
+impl<'a> Scheduler<'a> {
+    pub fn new(tasks: &'a [Task]) -> Self {
+        let mut predecessor_counts: Vec<usize> =
+            tasks.iter().map(|task| task.awaited_release_count).collect();
+        tasks.iter().flat_map(|task| &task.successors).for_each(|&index| predecessor_counts[index] += 1);
+        let ready = (0..tasks.len()).filter(|&index| predecessor_counts[index] == 0).map(Reverse).collect();
+        let queue = Mutex::new(TaskQueue { ready, predecessor_counts, unfinished_count: tasks.len() });
+        Self { tasks, queue, changed: Condvar::new() }
+    }
+
+    /// Calls `run` for each task on `thread_count` threads.
+    pub fn run_tasks(&self, thread_count: usize, run: impl Fn(&Task) + Sync) {
+        let run_worker = || {
+            while let Some(task) = self.take_task() {
+                if let Err(panic) = catch_unwind(AssertUnwindSafe(|| run(task))) {
+                    self.count_finished(usize::MAX);
+                    resume_unwind(panic);
+                }
+                task.successors.iter().for_each(|&index| self.release_task(index));
+                self.count_finished(1);
             }
+        };
+        std::thread::scope(|scope| {
+            for _ in 1..thread_count {
+                scope.spawn(run_worker);
+            }
+            run_worker();
+        });
+    }
+
+    /// Satisfies one dependency of the task with `index`.
+    pub fn release_task(&self, index: usize) {
+        let mut queue = lock(&self.queue);
+        queue.predecessor_counts[index] -= 1;
+        if queue.predecessor_counts[index] == 0 {
+            queue.ready.push(Reverse(index));
+            self.changed.notify_one();
+        }
+    }
+
+    fn take_task(&self) -> Option<&'a Task> {
+        let is_idle = |queue: &mut TaskQueue| queue.ready.is_empty() && queue.unfinished_count > 0;
+        let mut queue = self.changed.wait_while(lock(&self.queue), is_idle).ok()?;
+        queue.ready.pop().filter(|_| queue.unfinished_count > 0).map(|Reverse(index)| &self.tasks[index])
+    }
+
+    fn count_finished(&self, task_count: usize) {
+        let mut queue = lock(&self.queue);
+        queue.unfinished_count = queue.unfinished_count.saturating_sub(task_count);
+        if queue.unfinished_count == 0 {
+            self.changed.notify_all();
         }
     }
 }
@@ -172,7 +198,7 @@ mod tests {
             create_contact(25..50, 1, [4, 5]),
         ];
         let log = Mutex::new(Vec::new());
-        run_tasks(&plan_tasks(&contacts, 6, 99), 4, |task| {
+        Scheduler::new(&plan_tasks(&contacts, 6, 99)).run_tasks(4, |task| {
             if task.component.devices.contains(&2) {
                 lock(&log).push((task.end, task.component.devices.len()));
             }

@@ -20,17 +20,16 @@ pub fn create_hosts<'a>(environment: &'a Environment<'a>, initial: &InitialBoard
             persistence[device] = true;
         }
     }
-    let create_store =
-        |id, is_persistent| SimulatedStore::new(id, environment.shared_log.clone(), is_persistent);
-    let mut source =
-        Replica::open(ReplicaConfig::new(DeviceId::MAX, true, 0), create_store(DeviceId::MAX, false))?;
+    let create_store = |is_persistent| SimulatedStore::new(environment.shared_log.clone(), is_persistent);
+    let mut source = Replica::open(ReplicaConfig::new(DeviceId::MAX, true, 0), create_store(false))?;
     initial.load_archive(scenario, &mut source)?;
     let source = source.view();
     let create_host = |(index, boards): (usize, &Vec<usize>)| {
         let id = DeviceId(index as u32);
-        let mut replica = open_replica(environment, (index, 0), id, create_store(id, persistence[index]))?;
+        let mut replica = open_replica(environment, (index, 0), id, create_store(persistence[index]))?;
         if scenario.devices[index].archive {
             initial.load_archive(scenario, &mut replica)?;
+            replica.share_memory(&source);
         } else {
             initial.load_tablet(scenario, &mut replica, boards, &source)?;
         }

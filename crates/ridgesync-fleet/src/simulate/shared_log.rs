@@ -1,11 +1,18 @@
-//! The one copy of each whole entry, which the stores of all simulated devices refer to.
+//! The one copy of each entry, which the stores of all simulated devices refer to.
 
 use std::collections::BTreeMap;
 use std::sync::{PoisonError, RwLock, RwLockReadGuard};
 
 use ridgesync_core::{DeviceId, Dot, EntryRef, Stamp, WriterId};
 
-/// Append-only. Only an entry's author appends it, and other devices read it causally later.
+/// Tells the stored forms of one dot apart, such as its trimmed ones. The numbers other than [`ORIGINAL`]
+/// depend on the timing of threads.
+pub type Variant = u32;
+
+/// The form that was stored first: the author's.
+pub const ORIGINAL: Variant = 0;
+
+/// Append-only.
 pub struct SharedLog {
     /// By device id.
     devices: Vec<RwLock<DeviceLog>>,
@@ -15,12 +22,23 @@ pub struct SharedLog {
 #[derive(Default)]
 pub struct DeviceLog(BTreeMap<WriterId, WriterLog>);
 
-/// The entries of one writer, from sequence number 1 without holes.
+/// The entries of one writer. The originals are apart, so that a scan of them reads consecutive memory.
 #[derive(Default)]
 pub struct WriterLog {
-    bodies: Vec<u8>,
-    /// The stamp of each entry, and the bounds of its body in `bodies`.
-    index: Vec<(Stamp, usize, usize)>,
+    /// By sequence number.
+    originals: Vec<Option<Span>>,
+    original_bodies: Vec<u8>,
+    /// By sequence number, then from variant 1 on.
+    others: Vec<Vec<Span>>,
+    other_bodies: Vec<u8>,
+}
+
+/// An entry's stamp, and the bounds of its body.
+#[derive(Clone, Copy)]
+struct Span {
+    stamp: Stamp,
+    start: u32,
+    end: u32,
 }
 
 impl SharedLog {
@@ -34,33 +52,67 @@ impl SharedLog {
         self.devices[device.0 as usize].read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Appends `entry` if it is whole and the next one of its writer. Returns whether it was appended.
-    pub fn append_entry(&self, entry: EntryRef<'_>) -> bool {
+    /// Adds `entry` unless the log has an equal one.
+    pub fn intern_entry(&self, entry: EntryRef<'_>) -> Variant {
         let device = &self.devices[entry.dot.writer.device().0 as usize];
         let mut device = device.write().unwrap_or_else(PoisonError::into_inner);
         let log = device.0.entry(entry.dot.writer).or_default();
-        let is_next = entry.is_whole() && entry.dot.sequence as usize == log.index.len() + 1;
-        if is_next {
-            log.index.push((entry.stamp, log.bodies.len(), log.bodies.len() + entry.body.len()));
-            log.bodies.extend_from_slice(entry.body);
-        }
-        is_next
+        log.find_variant(entry).unwrap_or_else(|| log.append_entry(entry))
     }
 }
 
 impl DeviceLog {
     /// The entries of `writer`.
     pub fn get_writer(&self, writer: WriterId) -> &WriterLog {
-        static EMPTY: WriterLog = WriterLog { bodies: Vec::new(), index: Vec::new() };
+        static EMPTY: WriterLog = WriterLog {
+            originals: Vec::new(),
+            original_bodies: Vec::new(),
+            others: Vec::new(),
+            other_bodies: Vec::new(),
+        };
         self.0.get(&writer).unwrap_or(&EMPTY)
     }
 }
 
 impl WriterLog {
-    /// The entry `dot`, whose writer is this log's.
+    /// The entry that was interned as `variant` of `dot`.
     #[inline]
-    pub fn get_entry(&self, dot: Dot) -> Option<EntryRef<'_>> {
-        let &(stamp, start, end) = self.index.get(dot.sequence as usize - 1)?;
-        Some(EntryRef { dot, stamp, body: &self.bodies[start..end] })
+    pub fn get_entry(&self, dot: Dot, variant: Variant) -> EntryRef<'_> {
+        self.find_entry(dot, variant).expect("a store refers only to entries that it has interned")
+    }
+
+    /// The variant that equals `entry`, whose writer is this log's.
+    pub fn find_variant(&self, entry: EntryRef<'_>) -> Option<Variant> {
+        let mut variants = (ORIGINAL..).map_while(|variant| self.find_entry(entry.dot, variant));
+        variants.position(|variant| variant == entry).map(|index| index as Variant)
+    }
+
+    #[inline]
+    fn find_entry(&self, dot: Dot, variant: Variant) -> Option<EntryRef<'_>> {
+        let sequence = dot.sequence as usize;
+        let (span, bodies) = match variant {
+            ORIGINAL => (self.originals.get(sequence)?.as_ref()?, &self.original_bodies),
+            _ => (self.others.get(sequence)?.get(variant as usize - 1)?, &self.other_bodies),
+        };
+        Some(EntryRef { dot, stamp: span.stamp, body: &bodies[span.start as usize..span.end as usize] })
+    }
+
+    fn append_entry(&mut self, entry: EntryRef<'_>) -> Variant {
+        let append_body = |bodies: &mut Vec<u8>| {
+            bodies.extend_from_slice(entry.body);
+            let end = u32::try_from(bodies.len()).expect("the entries of one writer exceed 4 GiB");
+            Span { stamp: entry.stamp, start: end - entry.body.len() as u32, end }
+        };
+        let sequence = entry.dot.sequence as usize;
+        if self.originals.len() <= sequence {
+            self.originals.resize(sequence + 1, None);
+            self.others.resize(sequence + 1, Vec::new());
+        }
+        if self.originals[sequence].is_none() {
+            self.originals[sequence] = Some(append_body(&mut self.original_bodies));
+        } else {
+            self.others[sequence].push(append_body(&mut self.other_bodies));
+        }
+        self.others[sequence].len() as Variant
     }
 }

@@ -1,44 +1,34 @@
 //! A simulated device's disk. It records which entries of the [`SharedLog`] it holds, and can fail.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use foldhash::HashMap;
+use imbl::OrdMap;
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
-use ridgesync_core::{DeviceId, Dot, DotRange, DotSet, Entry, EntryRef};
+use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef, WriterId};
 
 use super::disk_faults::DiskFaults;
-use super::shared_log::{SharedLog, WriterLog};
+use super::shared_log::{ORIGINAL, SharedLog, Variant};
+use super::writer_index::WriterIndex;
 
 /// A [`Store`] that returns exactly the bytes that it was given. A clone is a backup.
 #[derive(Clone)]
 pub struct SimulatedStore {
     pub faults: Arc<DiskFaults>,
-    device: DeviceId,
     is_persistent: bool,
     shared_log: Arc<SharedLog>,
-    /// The entries that equal those of `shared_log`.
-    shared: DotSet,
-    /// The other entries. No key is in `shared`.
-    private: BTreeMap<Dot, PrivateEntry>,
-    tables: BTreeMap<(Table, Vec<u8>), Vec<u8>>,
+    indexes: HashMap<WriterId, WriterIndex>,
+    tables: OrdMap<(Table, Vec<u8>), Arc<[u8]>>,
     removal_count: u64,
     /// Reverts the writes since the last commit, when applied last to first.
     undo_log: Vec<Undo>,
 }
 
 #[derive(Clone)]
-enum PrivateEntry {
-    /// The shared entry, trimmed to the slices whose index is a set bit.
-    Trimmed(u64),
-    /// An entry that is not committed yet, or that differs from the author's.
-    Literal(Box<Entry>),
-}
-
-#[derive(Clone)]
 enum Undo {
-    Sets { shared: DotSet, damaged: DotSet },
-    Private(Dot, Option<PrivateEntry>),
-    Value((Table, Vec<u8>), Option<Vec<u8>>),
+    Damaged(DotSet),
+    Index(WriterId, WriterIndex),
+    Tables(OrdMap<(Table, Vec<u8>), Arc<[u8]>>),
 }
 
 /// What a store holds.
@@ -52,15 +42,13 @@ pub struct StoreUsage {
 }
 
 impl SimulatedStore {
-    pub fn new(device: DeviceId, shared_log: Arc<SharedLog>, is_persistent: bool) -> Self {
+    pub fn new(shared_log: Arc<SharedLog>, is_persistent: bool) -> Self {
         Self {
             faults: Arc::default(),
-            device,
             is_persistent,
             shared_log,
-            shared: DotSet::new(),
-            private: BTreeMap::new(),
-            tables: BTreeMap::new(),
+            indexes: HashMap::default(),
+            tables: OrdMap::new(),
             removal_count: 0,
             undo_log: Vec::new(),
         }
@@ -68,12 +56,22 @@ impl SimulatedStore {
 
     /// The dots of all stored entries.
     pub fn list_dots(&self) -> DotSet {
-        self.shared.union(&self.private.keys().copied().collect())
+        let ranges = self.indexes.keys().map(|&writer| DotRange::up_to(Dot::new(writer, Dot::MAX_SEQUENCE)));
+        ranges
+            .flat_map(|range| {
+                self.list_variants(range).map(move |(sequence, _)| Dot::new(range.writer, sequence))
+            })
+            .collect()
     }
 
-    /// A new disk for `device`, with the same settings.
-    pub fn create_empty(&self, device: DeviceId) -> Self {
-        Self::new(device, self.shared_log.clone(), self.is_persistent)
+    /// A new disk with the same settings.
+    pub fn create_empty(&self) -> Self {
+        Self::new(self.shared_log.clone(), self.is_persistent)
+    }
+
+    /// A copy that has no faults.
+    pub fn fork(&self) -> Self {
+        Self { faults: Arc::default(), ..self.clone() }
     }
 
     /// Reads every entry to measure it.
@@ -88,105 +86,48 @@ impl SimulatedStore {
     }
 
     fn visit_entries(&self, ranges: &[DotRange], visit: &mut dyn FnMut(EntryRef<'_>)) {
-        let mut shared_ranges = self.shared.ranges();
-        for writer_ranges in ranges.chunk_by(|left, right| left.writer == right.writer) {
-            let writer = writer_ranges[0].writer;
-            shared_ranges = &shared_ranges[shared_ranges.partition_point(|held| held.writer < writer)..];
-            let held_count = shared_ranges.iter().take_while(|held| held.writer == writer).count();
-            let held_ranges = &shared_ranges[..held_count];
-            let mut private = self.private.range(Dot::new(writer, writer_ranges[0].first)..).peekable();
-            if held_ranges.is_empty() && private.peek().is_none_or(|(dot, _)| dot.writer != writer) {
-                continue;
-            }
-            let device_log = self.shared_log.read_device(writer.device());
-            let log = device_log.get_writer(writer);
-            for range in writer_ranges {
-                while private.next_if(|(dot, _)| **dot < Dot::new(writer, range.first)).is_some() {}
-                let skipped_count = held_ranges.partition_point(|held| held.last < range.first);
-                for held in held_ranges[skipped_count..].iter().take_while(|held| held.first <= range.last) {
-                    while let Some((dot, entry)) = private.next_if(|(dot, _)| **dot < held.last_dot()) {
-                        entry.visit(*dot, log, visit);
-                    }
-                    for sequence in held.first.max(range.first)..=held.last.min(range.last) {
-                        visit(get_shared_entry(log, Dot::new(writer, sequence)));
-                    }
-                }
-                while let Some((dot, entry)) = private.next_if(|(dot, _)| **dot <= range.last_dot()) {
-                    entry.visit(*dot, log, visit);
-                }
+        for &range in ranges {
+            let mut variants = self.list_variants(range).peekable();
+            if variants.peek().is_some() {
+                let device_log = self.shared_log.read_device(range.writer.device());
+                let log = device_log.get_writer(range.writer);
+                variants.for_each(|(sequence, variant)| {
+                    visit(log.get_entry(Dot::new(range.writer, sequence), variant))
+                });
             }
         }
     }
 
-    /// Removes the entries in `dots`, except that those in `shared` now equal the shared log's.
-    fn replace_dots(&mut self, dots: &DotSet, shared: &DotSet) {
-        let damaged = self.faults.change_damaged(|damaged| damaged.difference(dots));
-        self.undo_log.push(Undo::Sets { shared: self.shared.clone(), damaged });
-        self.shared = self.shared.difference(&dots.difference(shared)).union(shared);
-        for range in dots.ranges() {
-            let bounds = Dot::new(range.writer, range.first)..=range.last_dot();
-            let removed = self.private.extract_if(bounds, |_, _| true);
-            self.undo_log.extend(removed.map(|(dot, entry)| Undo::Private(dot, Some(entry))));
-        }
+    fn list_variants(&self, range: DotRange) -> impl Iterator<Item = (u32, Variant)> {
+        let index = self.indexes.get(&range.writer);
+        index.into_iter().flat_map(move |index| index.list_variants(range.first..=range.last))
     }
 
-    /// Moves this device's new entries to the shared log.
-    fn share_own_entries(&mut self) {
-        let mut appended = Vec::new();
-        for undo in &self.undo_log {
-            if let Undo::Private(dot, None) = undo
-                && dot.writer.device() == self.device
-                && let Some(PrivateEntry::Literal(entry)) = self.private.get(dot)
-                && self.shared_log.append_entry(Entry::as_ref(entry))
-            {
-                self.private.remove(dot);
-                appended.push(*dot);
-            }
+    /// Adds `entries`, which have one writer, to the shared log. Returns the changes that store them.
+    fn intern_entries(&self, entries: &[Entry]) -> Vec<(u32, Option<Variant>)> {
+        let writer = entries[0].dot.writer;
+        let device_log = self.shared_log.read_device(writer.device());
+        let log = device_log.get_writer(writer);
+        let mut changes: Vec<_> =
+            entries.iter().map(|entry| (entry.dot.sequence, log.find_variant(entry.as_ref()))).collect();
+        drop(device_log);
+        for ((_, variant), entry) in changes.iter_mut().zip(entries) {
+            variant.get_or_insert_with(|| self.shared_log.intern_entry(entry.as_ref()));
         }
-        if !appended.is_empty() {
-            self.shared.insert_all(&appended.into_iter().collect());
-        }
+        changes
     }
-}
 
-impl PrivateEntry {
-    /// The smallest form of `entry`, whose author wrote `original`.
-    fn new(entry: &Entry, original: Option<EntryRef<'_>>) -> Self {
-        let find_mask = || {
-            let original = original.filter(|_| !entry.as_ref().is_whole())?;
-            let is_kept = |board| entry.as_ref().slices().any(|(kept, _)| kept == board);
-            let slices = original.slices().zip(0..u64::BITS);
-            let mask = slices.map(|((board, _), index)| u64::from(is_kept(board)) << index).sum();
-            (trim_entry(original, mask) == *entry).then_some(mask)
+    fn change_index(&mut self, writer: WriterId, changes: &[(u32, Option<Variant>)]) {
+        let index = self.indexes.entry(writer).or_default();
+        self.undo_log.push(Undo::Index(writer, std::mem::replace(index, index.apply_changes(changes))));
+    }
+
+    /// Entries that are replaced or removed are no longer damaged.
+    fn clear_damage(&mut self, ranges: impl Iterator<Item = DotRange>) {
+        let subtract_ranges = |damaged: &DotSet| {
+            if damaged.is_empty() { damaged.clone() } else { damaged.difference(&ranges.collect()) }
         };
-        find_mask().map_or_else(|| Self::Literal(Box::new(entry.as_ref().to_entry())), Self::Trimmed)
-    }
-
-    fn visit(&self, dot: Dot, log: &WriterLog, visit: &mut dyn FnMut(EntryRef<'_>)) {
-        match self {
-            Self::Trimmed(mask) => visit(trim_entry(get_shared_entry(log, dot), *mask).as_ref()),
-            Self::Literal(entry) => visit(Entry::as_ref(entry)),
-        }
-    }
-}
-
-fn get_shared_entry(log: &WriterLog, dot: Dot) -> EntryRef<'_> {
-    log.get_entry(dot).expect("a store refers only to entries that it has found in the shared log")
-}
-
-fn trim_entry(entry: EntryRef<'_>, mask: u64) -> Entry {
-    let mut bits = (0..u64::BITS).map(|index| mask >> index & 1 == 1);
-    entry.trim(|_| bits.next().unwrap_or(false))
-}
-
-fn set_or_remove<Key: Ord, Value>(
-    map: &mut BTreeMap<Key, Value>,
-    key: Key,
-    value: Option<Value>,
-) -> Option<Value> {
-    match value {
-        Some(value) => map.insert(key, value),
-        None => map.remove(&key),
+        self.undo_log.push(Undo::Damaged(self.faults.change_damaged(subtract_ranges)));
     }
 }
 
@@ -206,7 +147,7 @@ impl StoreReader for SimulatedStore {
 
     fn get_value(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
         self.faults.check_read()?;
-        Ok(self.tables.get(&(table, key.to_vec())).cloned())
+        Ok(self.tables.get(&(table, key.to_vec())).map(|value| value.to_vec()))
     }
 
     fn get_removal_count(&self) -> u64 {
@@ -218,36 +159,32 @@ impl Store for SimulatedStore {
     fn put_entries(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
         assert!(entries.is_sorted_by(|left, right| left.dot < right.dot), "entries must be ascending by dot");
         self.faults.check_write(entries.len() as u64, 0)?;
-        let (mut shared, mut private) = (Vec::with_capacity(entries.len()), Vec::new());
-        for writer_entries in entries.chunk_by(|left, right| left.dot.writer == right.dot.writer) {
-            let writer = writer_entries[0].dot.writer;
-            let device_log = self.shared_log.read_device(writer.device());
-            let log = device_log.get_writer(writer);
-            for entry in writer_entries {
-                match log.get_entry(entry.dot) {
-                    Some(original) if original == entry.as_ref() => shared.push(entry.dot),
-                    original => private.push((entry.dot, PrivateEntry::new(entry, original))),
-                }
-            }
+        self.clear_damage(entries.iter().map(|entry| entry.dot.into()));
+        for entries in entries.chunk_by(|left, right| left.dot.writer == right.dot.writer) {
+            self.change_index(entries[0].dot.writer, &self.intern_entries(entries));
         }
-        self.replace_dots(&entries.iter().map(|entry| entry.dot).collect(), &shared.into_iter().collect());
-        self.undo_log.extend(private.iter().map(|(dot, _)| Undo::Private(*dot, None)));
-        self.private.extend(private);
         Ok(())
     }
 
     fn remove_entries(&mut self, ranges: &[DotRange]) -> Result<(), StoreError> {
         self.removal_count += 1;
-        let dots: DotSet = ranges.iter().copied().collect();
-        self.faults.check_write(0, dots.intersection(&self.shared).count_dots())?;
-        self.replace_dots(&dots, &DotSet::new());
+        let removed = ranges.iter().flat_map(|&range| self.list_variants(range));
+        self.faults.check_write(0, removed.filter(|(_, variant)| *variant == ORIGINAL).count() as u64)?;
+        self.clear_damage(ranges.iter().copied());
+        for &range in ranges {
+            let changes: Vec<_> = self.list_variants(range).map(|(sequence, _)| (sequence, None)).collect();
+            self.change_index(range.writer, &changes);
+        }
         Ok(())
     }
 
     fn put_value(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError> {
         self.faults.check_write(0, 0)?;
-        let previous = set_or_remove(&mut self.tables, (table, key.to_vec()), value.map(<[u8]>::to_vec));
-        self.undo_log.push(Undo::Value((table, key.to_vec()), previous));
+        self.undo_log.push(Undo::Tables(self.tables.clone()));
+        match value {
+            Some(value) => self.tables.insert((table, key.to_vec()), value.into()),
+            None => self.tables.remove(&(table, key.to_vec())),
+        };
         Ok(())
     }
 
@@ -260,14 +197,15 @@ impl Store for SimulatedStore {
 
     fn clear_table(&mut self, table: Table) -> Result<(), StoreError> {
         self.faults.check_write(0, 0)?;
-        let removed = self.tables.extract_if((table, Vec::new()).., |(other, _), _| *other == table);
-        self.undo_log.extend(removed.map(|(key, value)| Undo::Value(key, Some(value))));
+        let previous = self.tables.clone();
+        let rows = previous.range((table, Vec::new())..).take_while(|((other, _), _)| *other == table);
+        rows.for_each(|(key, _)| drop(self.tables.remove(key)));
+        self.undo_log.push(Undo::Tables(previous));
         Ok(())
     }
 
     fn commit(&mut self) -> Result<(), StoreError> {
         self.faults.check_write(0, 0)?;
-        self.share_own_entries();
         self.undo_log = Vec::new();
         Ok(())
     }
@@ -275,12 +213,9 @@ impl Store for SimulatedStore {
     fn roll_back(&mut self) {
         while let Some(undo) = self.undo_log.pop() {
             match undo {
-                Undo::Sets { shared, damaged } => {
-                    self.shared = shared;
-                    self.faults.change_damaged(|_| damaged);
-                }
-                Undo::Private(dot, entry) => drop(set_or_remove(&mut self.private, dot, entry)),
-                Undo::Value(key, value) => drop(set_or_remove(&mut self.tables, key, value)),
+                Undo::Damaged(damaged) => drop(self.faults.change_damaged(|_| damaged)),
+                Undo::Index(writer, index) => drop(self.indexes.insert(writer, index)),
+                Undo::Tables(tables) => self.tables = tables,
             }
         }
     }

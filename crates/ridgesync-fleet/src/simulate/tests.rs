@@ -45,25 +45,73 @@ fn a_meeting_resumes_after_an_outage_a_kill_and_a_pause() {
     }
 }
 
-#[test]
-fn the_history_does_not_depend_on_the_thread_count() {
+fn generate_small_fleet(faults_per_day: f64) -> Scenario {
     let options = GenerateOptions {
         tablets: 40,
         hours: 12.0,
         items_per_board: 8,
         boards_per_tablet: Some(20),
-        faults_per_day: 0.5,
+        faults_per_day,
         ..GenerateOptions::default()
     };
-    let scenario = generate_scenario(&options).unwrap();
-    let record_history = |thread_count, seed| {
-        let thread_count = NonZero::new(thread_count).unwrap();
-        let options = SimulationOptions { thread_count, seed, ..SimulationOptions::default() };
-        record_simulation(&scenario, &options, &ProgressBar::hidden()).unwrap().segments
+    generate_scenario(&options).unwrap()
+}
+
+fn enable_shortcuts() -> SimulationOptions {
+    SimulationOptions { reorder_window_s: Some(1_800), sample_interval: Some(16), ..Default::default() }
+}
+
+#[test]
+fn the_history_does_not_depend_on_the_thread_count() {
+    for (faults_per_day, options) in [(0.5, SimulationOptions::default()), (0.0, enable_shortcuts())] {
+        let scenario = generate_small_fleet(faults_per_day);
+        let record_history = |thread_count, seed| {
+            let thread_count = NonZero::new(thread_count).unwrap();
+            let options = SimulationOptions { thread_count, seed, ..options.clone() };
+            record_simulation(&scenario, &options, &ProgressBar::hidden()).unwrap().segments
+        };
+        let expected = record_history(1, 1);
+        assert!(record_history(4, 1) == expected, "4 threads change the history");
+        assert!(record_history(4, 2) != expected, "another seed gives the same history");
+    }
+}
+
+#[test]
+fn the_shortcuts_keep_the_promises_and_change_the_figures_little() {
+    let scenario = generate_small_fleet(0.0);
+    let [exact, actual] = [SimulationOptions::default(), enable_shortcuts()].map(|options| {
+        let report = simulate_scenario(&scenario, &options).unwrap();
+        report.ensure_success().unwrap();
+        report
+    });
+    let delay_ratio = actual.delay_s.mean / exact.delay_s.mean;
+    assert!((0.99..1.01).contains(&delay_ratio), "delay_ratio {delay_ratio}");
+    for (link, &bytes) in &exact.bytes_by_link {
+        let byte_ratio = actual.bytes_by_link[link] as f64 / bytes as f64;
+        assert!((0.9..1.1).contains(&byte_ratio), "byte_ratio {byte_ratio} on link {link}");
+    }
+}
+
+#[test]
+fn first_uploads_reach_the_archive_at_once_and_later_ones_after_the_reorder_window() {
+    let measure_delay_s = |upload_at: f64, reorder_window_s| {
+        let meetings = [(upload_at, "a"), (300.0, "b"), (1000.0, "b")].map(|(at, tablet)| {
+            format!(r#"{{"type":"meeting","at":{at},"duration_s":90,"link":"satellite","devices":["{tablet}","hq"]}}"#)
+        });
+        let (declarations, transaction) = DECLARATIONS.rsplit_once('\n').unwrap();
+        let mut events = meetings.to_vec();
+        events.insert(usize::from(upload_at < 50.0), transaction.replace(r#""at":1"#, r#""at":50"#));
+        let archive = r#"{"type":"device","name":"hq","archive":true}"#;
+        let scenario =
+            Scenario::parse([declarations, archive, &events.join("\n")].join("\n").as_bytes()).unwrap();
+        let options = SimulationOptions { reorder_window_s: Some(reorder_window_s), ..Default::default() };
+        let report = simulate_scenario(&scenario, &options).unwrap();
+        report.ensure_success().unwrap();
+        (report.delay_s.mean / 10.0).floor() * 10.0
     };
-    let expected = record_history(1, 1);
-    assert!(record_history(4, 1) == expected, "4 threads change the history");
-    assert!(record_history(4, 2) != expected, "another seed gives the same history");
+    assert_eq!(measure_delay_s(60.0, 500), 250.0);
+    assert_eq!(measure_delay_s(10.0, 100), 250.0);
+    assert_eq!(measure_delay_s(10.0, 500), 950.0);
 }
 
 #[test]
@@ -109,9 +157,9 @@ proptest! {
     ) {
         let shared_log = Arc::new(SharedLog::new(2));
         for sequence in 1..9 {
-            shared_log.append_entry(create_entry(Dot::new(WriterId::new(DeviceId(1), 0), sequence), 0).as_ref());
+            shared_log.intern_entry(create_entry(Dot::new(WriterId::new(DeviceId(1), 0), sequence), 0).as_ref());
         }
-        let (mut actual, mut expected) = (SimulatedStore::new(DeviceId(0), shared_log, true), MemoryStore::default());
+        let (mut actual, mut expected) = (SimulatedStore::new(shared_log, true), MemoryStore::default());
         for operation in &operations {
             prop_assert_eq!(apply_store_operation(&mut actual, operation), apply_store_operation(&mut expected, operation));
         }
