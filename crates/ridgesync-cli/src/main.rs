@@ -1,5 +1,6 @@
 //! The `ridgesync` command: runs a device, and works with a running one through its local API.
 
+mod allocator;
 mod client;
 mod commands;
 mod directory;
@@ -74,6 +75,9 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
+    if matches!(command, Command::Fleet(FleetCommand::Simulate(_) | FleetCommand::Campaign(_))) {
+        allocator::enable_mimalloc();
+    }
     let Some(result) = output::catch_print_panic(|| run_command(command)) else {
         // The command did not finish, so this is the status of a process that SIGPIPE has ended.
         return ExitCode::from(141);
