@@ -43,7 +43,8 @@ struct CodecState {
     outgoing: Vec<Content>,
     incoming: HashMap<PlaceholderId, Content>,
     incoming_bulk: VecDeque<Vec<Entry>>,
-    bulk_sample: Sample,
+    /// By whether the entries are whole, and by the logarithm of their length. Both change the ratio.
+    bulk_samples: HashMap<(bool, u32), Sample>,
 }
 
 /// The latest encoded frames of one stream, or of a session's bulk frames.
@@ -124,14 +125,13 @@ impl EntryCodec for SamplingCodec {
     }
 
     fn encode_bulk(&self, entries: &[Entry]) -> Vec<u8> {
-        let CodecState { outgoing, bulk_sample: sample, .. } = &mut *lock(&self.state);
+        let CodecState { outgoing, bulk_samples, .. } = &mut *lock(&self.state);
         outgoing.push(Content::Bulk(entries.to_vec()));
         let body_length = sum_body_lengths(entries);
+        let is_whole = entries.first().is_some_and(|entry| entry.as_ref().is_whole());
+        let sample = bulk_samples.entry((is_whole, body_length.max(1).ilog2())).or_default();
         // The frame of a large entry must be the same in every session, so that its transfer resumes.
-        if sample.count_frame(1, self.sample_interval)
-            || entries.len() == 1
-            || body_length > 4 * sample.body_length
-        {
+        if sample.count_frame(1, self.sample_interval) || entries.len() == 1 {
             let frame = WireCodec.encode_bulk(entries);
             sample.record_frame(body_length, frame.len(), 0);
             return frame;

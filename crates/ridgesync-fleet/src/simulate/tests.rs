@@ -107,7 +107,7 @@ fn first_uploads_reach_the_archive_at_once_and_later_ones_after_the_reorder_wind
         let options = SimulationOptions { reorder_window_s: Some(reorder_window_s), ..Default::default() };
         let report = simulate_scenario(&scenario, &options).unwrap();
         report.ensure_success().unwrap();
-        (report.delay_s.mean / 10.0).floor() * 10.0
+        (report.delay_s.max / 10.0).floor() * 10.0
     };
     assert_eq!(measure_delay_s(60.0, 500), 250.0);
     assert_eq!(measure_delay_s(10.0, 100), 250.0);
