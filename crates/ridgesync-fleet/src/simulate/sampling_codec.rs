@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
 use ridgesync_core::codec::{SenderDictionary, StreamContext};
-use ridgesync_core::items::BoardMap;
+use ridgesync_core::items::{BoardMap, Difference};
 use ridgesync_core::{DecodeError, DotSet, Entry, EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
 
 use super::lock;
@@ -24,6 +24,8 @@ type PlaceholderId = u16;
 #[derive(Clone, Debug, PartialEq)]
 pub enum Content {
     Frame(PlaceholderId, Vec<Entry>),
+    /// Only the last frame of a difference has it.
+    Difference(PlaceholderId, Option<Difference>),
     Cut(PlaceholderId, DotSet),
     /// Bulk frames arrive in the order of their encoding.
     Bulk(Vec<Entry>),
@@ -63,6 +65,8 @@ struct SamplingEncoder {
     sample_interval: u32,
     sample: Sample,
     operation_length: usize,
+    /// The started difference, with the entry count and the length of each frame that is encoded and not sent.
+    difference: (Difference, VecDeque<(usize, usize)>),
 }
 
 impl SamplingCodec {
@@ -80,7 +84,9 @@ impl SamplingCodec {
         let mut state = lock(&self.state);
         for content in contents {
             match content {
-                Content::Frame(id, _) | Content::Cut(id, _) => drop(state.incoming.insert(id, content)),
+                Content::Frame(id, _) | Content::Difference(id, _) | Content::Cut(id, _) => {
+                    drop(state.incoming.insert(id, content))
+                }
                 Content::Bulk(entries) => state.incoming_bulk.push_back(entries),
             }
         }
@@ -117,6 +123,7 @@ impl EntryCodec for SamplingCodec {
             sample_interval: if dictionary.is_some() { 1 } else { self.sample_interval },
             sample: Sample::default(),
             operation_length: 0,
+            difference: Default::default(),
         })
     }
 
@@ -152,6 +159,13 @@ impl FrameDecoder for SamplingCodec {
         Ok(entries)
     }
 
+    fn decode_difference_frame(&mut self, placeholder: &[u8]) -> Result<Option<Difference>, DecodeError> {
+        let Some(Content::Difference(_, difference)) = self.take_content(placeholder) else {
+            return Err(UNKNOWN_PLACEHOLDER);
+        };
+        Ok(difference)
+    }
+
     fn decode_cut(&mut self, placeholder: &[u8], _: &DotSet) -> Result<DotSet, DecodeError> {
         let Some(Content::Cut(_, cut)) = self.take_content(placeholder) else {
             return Err(UNKNOWN_PLACEHOLDER);
@@ -175,6 +189,21 @@ impl FrameEncoder for SamplingEncoder {
         self.operation_length += operation_length;
         let create_content = |id| Content::Frame(id, entries[..entry_count].to_vec());
         (entry_count, self.codec.create_placeholder(length, create_content))
+    }
+
+    fn start_difference(&mut self, difference: &Difference, entry_count: usize) {
+        self.encoder.start_difference(difference, entry_count);
+        self.difference.0.clone_from(difference);
+    }
+
+    fn encode_difference_frame(&mut self, target_length: usize) -> Option<(usize, Vec<u8>)> {
+        let (difference, frames) = &mut self.difference;
+        while let Some((entry_count, frame)) = self.encoder.encode_difference_frame(target_length) {
+            frames.push_back((entry_count, frame.len()));
+        }
+        let (entry_count, length) = frames.pop_front()?;
+        let difference = frames.is_empty().then(|| std::mem::take(difference));
+        Some((entry_count, self.codec.create_placeholder(length, |id| Content::Difference(id, difference))))
     }
 
     fn encode_cut(&mut self, cut: &DotSet, reference: &DotSet) -> Vec<u8> {
