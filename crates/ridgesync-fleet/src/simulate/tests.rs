@@ -79,16 +79,18 @@ fn the_history_does_not_depend_on_the_thread_count() {
 #[test]
 fn the_shortcuts_keep_the_promises_and_change_the_figures_little() {
     let scenario = generate_small_fleet(0.0);
-    let [exact, actual] = [SimulationOptions::default(), enable_shortcuts()].map(|options| {
-        let report = simulate_scenario(&scenario, &options).unwrap();
-        report.ensure_success().unwrap();
-        report
-    });
-    let delay_ratio = actual.delay_s.mean / exact.delay_s.mean;
+    let sampling = SimulationOptions { reorder_window_s: None, ..enable_shortcuts() };
+    let [exact, sampled, forked] =
+        [SimulationOptions::default(), sampling, enable_shortcuts()].map(|options| {
+            let report = simulate_scenario(&scenario, &options).unwrap();
+            report.ensure_success().unwrap();
+            report
+        });
+    let delay_ratio = forked.delay_s.mean / exact.delay_s.mean;
     assert!((0.99..1.01).contains(&delay_ratio), "delay_ratio {delay_ratio}");
     for (link, &bytes) in &exact.bytes_by_link {
-        let byte_ratio = actual.bytes_by_link[link] as f64 / bytes as f64;
-        assert!((0.9..1.1).contains(&byte_ratio), "byte_ratio {byte_ratio} on link {link}");
+        let byte_ratio = sampled.bytes_by_link[link] as f64 / bytes as f64;
+        assert!((0.95..1.05).contains(&byte_ratio), "byte_ratio {byte_ratio} on link {link}");
     }
 }
 
