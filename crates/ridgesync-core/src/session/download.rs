@@ -86,6 +86,11 @@ impl Download {
         })
     }
 
+    /// Whether this device downloads for the tablets on its fast links.
+    pub fn is_leading(&self) -> bool {
+        self.lead.is_some_and(|(phase, _)| phase > Phase::Claimed)
+    }
+
     pub fn get_ack_interval(&self) -> u64 {
         if self.is_awaiting_urgent() { URGENT_ACK_INTERVAL_BYTES } else { ACK_INTERVAL_BYTES }
     }
@@ -157,11 +162,7 @@ impl Session {
         state: &State,
         now_ms: u64,
     ) -> ControlFlow<(), Option<Request<DotSet>>> {
-        if stage.is_relay()
-            && !self.relay
-            && (stage != Stage::LocalPeers
-                || self.download.lead.is_none_or(|(phase, _)| phase < Phase::Urgent))
-        {
+        if stage.is_relay() && !self.relay && (stage != Stage::LocalPeers || !self.download.is_leading()) {
             return ControlFlow::Continue(None);
         }
         self.wait_for_leader(stage, state, now_ms)?;
@@ -200,7 +201,7 @@ impl Session {
 
     /// Tablets that share a fast network and a slow link download once: one leads, and serves the others.
     fn wait_for_leader(&mut self, stage: Stage, state: &State, now_ms: u64) -> ControlFlow<()> {
-        let is_leading = self.download.lead.is_some_and(|(phase, _)| phase > Phase::Claimed);
+        let is_leading = self.download.is_leading();
         if !self.is_slow || state.is_archive {
             return ControlFlow::Continue(());
         }

@@ -89,6 +89,11 @@ impl Gossip {
         self.due_announcement = None;
     }
 
+    /// The response that starts at `now_ms` leaves entries out, so a live session must ask again later.
+    pub fn announce_later(&mut self, now_ms: u64) {
+        (self.due_announcement, self.last_announcement_ms) = (Some(Urgency::Low), now_ms);
+    }
+
     /// The peer ignored the inventory.
     pub fn forget_sent_inventory(&mut self) {
         self.sent_inventory = None;
@@ -118,6 +123,9 @@ impl Session {
         }
         if state.is_archive && self.config.is_peer_archive && self.gossip.sent_inventory.is_none() {
             self.send_inventory(state, true);
+        }
+        if let Some(hash) = self.registration.take_cut_to_offer().and_then(|cut| self.offers.offer_cut(cut)) {
+            self.send(Message::CutOffered(hash));
         }
         self.acknowledge_entries(context)?;
         if !self.upload.is_serving_own
@@ -180,6 +188,9 @@ impl Session {
             };
             self.send(Message::Inventory(coded));
             self.gossip.sent_inventory = Some(inventory);
+            if state.is_archive && self.is_slow {
+                self.registration.share_cut(&state.archived);
+            }
         }
     }
 
@@ -202,14 +213,23 @@ impl Session {
         if !inventory.archived.is_subset(&state.archived) {
             self.deliveries.push(Delivery::Archived(inventory.archived.clone()));
         }
-        let stored = inventory.unarchived.union(&inventory.archived);
-        if state.find_forwarded(&stored).is_some() {
-            self.deliveries.push(Delivery::PeerStores(stored));
-        }
+        self.record_peer_stores(inventory.unarchived.union(&inventory.archived), state);
         self.download.is_restart_due |= coded.has_updates || state.is_archive;
         self.download.has_peer_steps |= coded.has_steps;
         self.gossip.peer_inventory = Some(inventory);
         Ok(())
+    }
+
+    /// Tells the replica which of its unforwarded entries have a second copy, now that the peer stores `dots`.
+    pub(super) fn record_peer_stores(&mut self, mut dots: DotSet, state: &State) {
+        if state.is_archive {
+            let stored = &mut self.registration.lock().stored_elsewhere;
+            stored.insert_all(&state.select_own_dots(&dots));
+            dots = stored.clone();
+        }
+        if state.find_forwarded(&dots).is_some() {
+            self.deliveries.push(Delivery::PeerStores(dots));
+        }
     }
 
     /// Sends what the peer needs before it plans a response on the active boards.
@@ -219,6 +239,10 @@ impl Session {
         let is_first = self.config.is_peer_archive && self.gossip.announced.is_none();
         if is_first && unforwarded.count_dots() <= MAX_EARLY_UPLOAD_COUNT {
             self.push_entries(&unforwarded, &BoardFilter::All, context)?;
+        }
+        if is_first && let Some(hash) = self.offers.find_hash(&state.archived) {
+            self.outgoing.set(Register::Archived, &state.archived);
+            self.send(Message::OfferAdopted(hash));
         }
         self.send_inventory(state, false);
         if let Some((_, has_asked)) = &mut self.gossip.unpublished_uplink {

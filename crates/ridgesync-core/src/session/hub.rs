@@ -1,5 +1,5 @@
 //! Coordinates the sessions of one device, so that they neither download the same data twice nor delay
-//! each other's urgent data. Nothing here affects safety, and every wait is bounded.
+//! each other's urgent data. Forgetting any of this state is safe, and every wait is bounded.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -55,6 +55,10 @@ pub(super) struct Shared {
     pub is_dictionary_suspect: bool,
     /// The long responses on a peer's active boards that this device has planned.
     pub catch_up_count: u64,
+    /// This archive's own entries that are known to be repairs.
+    pub known_repairs: DotSet,
+    /// This archive's own entries that a peer stores. Each is archived once all earlier ones are.
+    pub stored_elsewhere: DotSet,
 }
 
 #[derive(Debug, Default)]
@@ -71,6 +75,10 @@ pub(super) struct Link {
     pub phase: Option<Phase>,
     /// Whether urgent data is on its way to the peer.
     pub is_sending_urgent: bool,
+    /// The repairs that the current response hands to the peer.
+    pub claimed_repairs: DotSet,
+    /// An archived cut to offer to the peer.
+    pub cut_to_offer: Option<DotSet>,
 }
 
 impl Hub {
@@ -111,7 +119,7 @@ impl Registration {
     /// Changes this session's link, and wakes the other sessions if they may wait for the change.
     pub fn update_link(&self, update: impl FnOnce(&mut Link)) {
         let mut shared = self.lock();
-        let link = shared.links.get_mut(&self.id).expect("a registration has a link");
+        let link = shared.get_link(self.id);
         let (before, group) = ((link.peer_uplink, link.phase, link.is_sending_urgent), link.group);
         update(link);
         let has_ended_urgent = before.2 && !link.is_sending_urgent;
@@ -122,6 +130,37 @@ impl Registration {
         {
             shared.version += 1;
         }
+    }
+
+    /// Replaces this session's claim by the result of `select`. Its arguments are the repairs that other peers
+    /// store or are receiving, and the number of sessions that can share them: the slow ones, if this is one.
+    pub fn claim_repairs(&self, select: impl FnOnce(&DotSet, usize) -> DotSet) {
+        let mut shared = self.lock();
+        let own = &shared.links[&self.id];
+        let (mut claimed, mut session_count) = (shared.stored_elsewhere.ranges().to_vec(), 1);
+        for (id, link) in &shared.links {
+            if *id != self.id && own.last_received_ms < link.last_received_ms + LINK_SILENCE_MS {
+                claimed.extend(link.claimed_repairs.ranges());
+                session_count += usize::from(own.is_slow && link.is_slow);
+            }
+        }
+        shared.get_link(self.id).claimed_repairs = select(&claimed.into_iter().collect(), session_count);
+    }
+
+    /// Has the other slow sessions of this link group offer `cut`, if their peers have made no request yet.
+    pub fn share_cut(&self, cut: &DotSet) {
+        let shared = &mut *self.lock();
+        let group = shared.links[&self.id].group;
+        for (id, link) in &mut shared.links {
+            if *id != self.id && link.group == group && link.is_slow && link.peer_cut.is_empty() {
+                link.cut_to_offer = Some(cut.clone());
+                shared.version += 1;
+            }
+        }
+    }
+
+    pub fn take_cut_to_offer(&self) -> Option<DotSet> {
+        self.lock().get_link(self.id).cut_to_offer.take()
     }
 
     /// Queues for a turn to download. Returns the time to ask again, or `None` if the turn has come.
@@ -216,6 +255,10 @@ impl Shared {
             .filter(|link| !link.peer_scope.is_empty())
             .map(|link| (link.peer_scope.clone(), link.peer_cut.clone()));
         needs.reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))
+    }
+
+    fn get_link(&mut self, id: u64) -> &mut Link {
+        self.links.get_mut(&id).expect("a registration has a link")
     }
 
     fn end_turn(&mut self, id: u64, now_ms: u64) {

@@ -12,6 +12,7 @@ mod history;
 mod hub;
 mod plan;
 mod relay;
+mod repairs;
 mod schedule;
 mod sets;
 mod snapshots;
@@ -29,7 +30,7 @@ use self::flow::Flow;
 use self::gossip::{Gossip, compute_notice_digest};
 pub use self::hub::Hub;
 use self::hub::{Link, Registration};
-use self::sets::{Baseline, Direction, Register, Registers, load_baselines};
+use self::sets::{Baseline, Direction, Offers, Register, Registers, load_baselines};
 use self::upload::Upload;
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Hello, Message, read_frame, write_frame};
@@ -140,6 +141,7 @@ pub struct Session {
     /// What each direction started with.
     baseline: Baseline,
     peer_baseline: Option<Baseline>,
+    offers: Offers,
     has_hello: bool,
     /// Set if the peer's first request precedes its receipt of this side's notices.
     has_other_notices: bool,
@@ -192,6 +194,7 @@ impl Session {
             own_registers: Registers::default(),
             baseline: baseline.clone().unwrap_or_default(),
             peer_baseline: None,
+            offers: Offers::default(),
             has_hello: false,
             has_other_notices: false,
             is_ignoring_sets: false,
@@ -315,8 +318,11 @@ impl Session {
                 self.download.cancel_request();
             }
             Message::Restart => self.is_ignoring_sets = false,
-            Message::Inventory(_) | Message::Request(_) | Message::Push(_) if self.is_ignoring_sets => {}
+            Message::Inventory(_) | Message::Request(_) | Message::Push(_) | Message::OfferAdopted(_)
+                if self.is_ignoring_sets => {}
             Message::CutAdopted => self.incoming.set(Register::From, &self.upload.last_cut),
+            Message::CutOffered(hash) => self.offers.receive(hash),
+            Message::OfferAdopted(hash) => self.incoming.set(Register::Archived, self.offers.get_cut(hash)?),
             Message::Notices(notices) => self.deliveries.push(Delivery::Notices(notices)),
             Message::Inventory(coded) => self.receive_inventory(&coded, &context.view.0)?,
             Message::Neighbors(coded) => self.receive_neighbors(&coded)?,
@@ -338,7 +344,7 @@ impl Session {
                 self.deliver_whole_entries(entries, false, false)?;
             }
             Message::Receipt(bytes) => {
-                self.deliveries.push(Delivery::PeerStores(decode_dot_set(&bytes, &DotSet::new())?))
+                self.record_peer_stores(decode_dot_set(&bytes, &DotSet::new())?, &context.view.0)
             }
             Message::Ack(byte_count) => self.flow.record_ack(byte_count, context.now.monotonic_ms),
             Message::Interrupt => self.receive_interrupt(),

@@ -2,15 +2,17 @@
 
 use foldhash::HashSet;
 
+use super::SessionError;
 use super::history::History;
 use super::hub::Registration;
+use super::repairs::RepairShare;
 use super::wire::{CatchUp, Purpose};
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
-use crate::items::{BoardMap, Difference, Effect, coalesce_entries, parse_slice};
+use crate::items::{BoardMap, Difference, coalesce_entries};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, DotRange, DotSet, Entry, Stamp};
+use crate::{BoardId, BoardSet, DotSet, Entry, Stamp};
 
 /// The omitted boards are named up to this count, so that the receiver can vouch for all others.
 const MAX_OMITTED_BOARD_COUNT: usize = 64;
@@ -18,15 +20,14 @@ const MAX_OMITTED_BOARD_COUNT: usize = 64;
 /// A response is coalesced only if it has a writer for this many of the least number of entries.
 const ENTRIES_PER_WRITER: usize = 16;
 
+/// A coalesced response repeats what the receiver has above its cut, which may be one in this many entries.
+const MAX_KNOWN_SHARE: u64 = 16;
+
 /// The uncompressed length of a coalesced step, for each of the least number of entries. By default that is
 /// 32 MiB. It is long because only a value that is overwritten within its step is left out.
 const COALESCED_STEP_LENGTH_PER_ENTRY: usize = 8 << 10;
 
-/// One tablet's upload causes fewer repair entries than the first count. Of more, a response has the second.
-const MAX_REPAIR_COUNT: u32 = 48;
-const BURST_REPAIR_COUNT: usize = 4;
-
-/// A response that spans fewer archived entries is short. It has all repairs, so a second meeting brings them.
+/// A response that spans this many archived entries is long: it can take seconds on a slow link.
 const MIN_LONG_SPAN: u64 = 2_048;
 
 /// An archive shares its history from this catch-up on. For a single one, reading only the scope is cheaper.
@@ -38,6 +39,9 @@ pub(super) struct Plan {
     pub omitted: Option<BoardSet>,
     /// Ascending cuts from above `base` to the target. Empty if there is nothing to vouch for.
     pub segments: Vec<Segment>,
+    /// The archive's own entries that precede the steps. See [`RepairShare`].
+    pub handed_over: Vec<Entry>,
+    pub has_deferred_repairs: bool,
     /// Segment by segment, and in stamp order within each.
     pub entries: Vec<Entry>,
     /// The entries above `base`, unless the response needs none of their slices.
@@ -69,13 +73,14 @@ impl Plan {
         state: &State,
         store: &dyn StoreReader,
         request: &CatchUp<DotSet>,
-        scope: BoardSet,
         peer_whole: &DotSet,
         hub: &Registration,
-    ) -> Result<Self, StoreError> {
+    ) -> Result<Self, SessionError> {
         let is_own = request.purpose == Purpose::Own;
         let base = if is_own { request.from.clone() } else { request.from.union(&state.expired) };
         let have = request.have.union(&base).union(peer_whole);
+        let shown = BoardSet::from_dots(request.scope.clone())?;
+        let scope = shown.union(&BoardSet::from_dots(request.local_peer_scope.clone())?);
         let (scope, covered) = match request.purpose {
             Purpose::Own | Purpose::Joining => (scope.clone(), state.find_covered(&scope)),
             Purpose::LocalPeers | Purpose::Neighborhood => narrow_scope(state, scope, &have),
@@ -83,6 +88,12 @@ impl Plan {
         let filter = BoardFilter::new(&scope);
         // An archive has all history, but past the retention period snapshots are smaller.
         let prefers_snapshots = state.is_archive && !scope.is_empty() && !state.expired.is_subset(&base);
+        let is_long = state.is_archive && state.archived.difference(&base).count_dots() >= MIN_LONG_SPAN;
+        let repairs = match is_own && state.is_archive && !prefers_snapshots {
+            true => RepairShare::new(state, store, &base.union(peer_whole), is_long, hub)?,
+            false => RepairShare::default(),
+        };
+        let (have, peer_whole) = (have.union(&repairs.handed_over), &peer_whole.union(&repairs.handed_over));
         let target =
             if prefers_snapshots || (!is_own && covered.intersection(&state.archived).is_subset(&have)) {
                 base.clone()
@@ -91,12 +102,16 @@ impl Plan {
                 let walkable =
                     if is_own { state.whole.clone() } else { state.whole.intersection(&state.archived) };
                 let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
-                let is_catch_up =
-                    reachable.intersection(&state.archived).difference(&base).count_dots() >= MIN_LONG_SPAN;
-                let deferred = if is_catch_up { find_deferred_repairs(state, store)? } else { DotSet::new() };
-                let reachable = reachable.difference(&deferred.difference(&base));
+                let reachable = reachable.difference(&repairs.deferred);
                 let checked = if is_own { &base } else { &reachable };
-                state.select_needed_cut(store, checked, &base, &reachable, &filter, &request.required)?
+                state.select_needed_cut(
+                    store,
+                    checked,
+                    &base,
+                    &reachable,
+                    &BoardFilter::new(&shown),
+                    &request.required,
+                )?
             };
         // A tablet that lacks the history of its own boards can still give snapshots of them.
         let has_snapshots = is_own && !state.is_archive && scope.is_subset(&state.active);
@@ -111,11 +126,16 @@ impl Plan {
             scope,
             omitted: None,
             segments: Vec::new(),
+            handed_over: Vec::new(),
+            has_deferred_repairs: !repairs.deferred.is_empty(),
             entries: Vec::new(),
             history: None,
             is_coalesced: false,
             dictionary: None,
         };
+        store.scan_entries(repairs.handed_over.ranges(), &mut |entry| {
+            plan.handed_over.push(entry.to_entry())
+        })?;
         if target == plan.base {
             return Ok(plan);
         }
@@ -131,7 +151,8 @@ impl Plan {
             request.min_coalesced_count.map(|count| count.max(1) as usize).filter(|count| {
                 state.is_archive
                     && has_dictionary
-                    && request.have == request.from
+                    && request.have.difference(&request.from).count_dots()
+                        <= added.count_dots() / MAX_KNOWN_SHARE
                     && added.ranges().len() >= count / ENTRIES_PER_WRITER
                     && added.is_subset(&state.whole)
             });
@@ -139,7 +160,7 @@ impl Plan {
             if min_coalesced_count.is_some() { peer_whole.difference(&state.archived) } else { have };
         let later = if has_dictionary { state.visible.difference(&plan.base) } else { added.clone() };
         if !plan.scope.is_empty() && (is_own || !added.is_subset(&skipped)) {
-            hub.lock().catch_up_count += u64::from(is_own && added.count_dots() >= MIN_LONG_SPAN);
+            hub.lock().catch_up_count += u64::from(is_own && is_long);
             plan.history = Some(read_history(state, store, &later, &filter, hub)?);
         }
         let needed_whole = added.difference(&state.archived).difference(peer_whole);
@@ -151,7 +172,7 @@ impl Plan {
             if has_dictionary && !plan.entries.is_empty() {
                 let get_board = |board| (board, state.boards.get(&board).cloned().unwrap_or_default());
                 let unsent = history.select_entries(&later.difference(&sent), &filter);
-                plan.dictionary = Some((plan.scope.iter().map(get_board).collect(), unsent));
+                plan.dictionary = Some((shown.iter().map(get_board).collect(), unsent));
             }
         }
         plan.divide_into_segments(state, &target);
@@ -298,28 +319,6 @@ fn find_omitted_boards(
         MAX_OMITTED_BOARD_COUNT,
     );
     (boards.len() <= MAX_OMITTED_BOARD_COUNT).then(|| boards.into_iter().collect())
-}
-
-/// The archive's latest repairs that a response leaves to a later one.
-///
-/// Until another device stores them, each must be sent whole with all before it. When hundreds of tablets
-/// return at once, every one of them would otherwise download the repairs for all the others.
-fn find_deferred_repairs(state: &State, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
-    let mut repairs = Vec::new();
-    let is_long = |range: &&DotRange| state.is_archive && range.last - range.first >= MAX_REPAIR_COUNT;
-    if let Some(&range) = state.unforwarded.last().filter(is_long) {
-        store.scan_entries(&[range], &mut |entry| {
-            let mut operations = entry.slices().flat_map(|(_, slice)| parse_slice(slice));
-            match operations.next().is_some_and(|operation| matches!(operation.effect, Effect::Repair { .. }))
-            {
-                true => repairs.push(entry.dot),
-                false => repairs.clear(),
-            }
-        })?;
-    }
-    let sent_count =
-        if repairs.len() > MAX_REPAIR_COUNT as usize { BURST_REPAIR_COUNT } else { repairs.len() };
-    Ok(repairs.into_iter().skip(sent_count).collect())
 }
 
 /// The class of `scope`, with its coverage, for which this device has the most that the receiver lacks.

@@ -140,10 +140,7 @@ impl Session {
                 self.request_entries(dots, Some(free_bytes))
             }
             LocalPeers if self.is_slow => {
-                let (boards, cut) = self
-                    .registration
-                    .lock()
-                    .collect_local_peer_boards((!self.relay).then_some(self.config.peer))?;
+                let (boards, cut) = self.collect_local_peer_boards()?;
                 self.request_neighborhood(
                     Purpose::LocalPeers,
                     (boards, cut.intersection(&state.archived)),
@@ -200,17 +197,37 @@ impl Session {
             (self.is_slow || !self.relay) && !has_local_peers && !self.download.has_lost_coalesced_step;
         // Without boards nothing is covered in particular, and `find_covered` would name every known cut.
         let covered = if state.active.is_empty() { DotSet::new() } else { state.find_covered(&state.active) };
+        // The inventory already names the unarchived entries.
+        let have = state.visible.union(&covered.difference(&state.whole.difference(&state.archived)));
         Request::CatchUp(CatchUp {
             purpose: Purpose::Own,
             scope: state.active.as_dots().clone(),
+            local_peer_scope: self
+                .select_local_peer_scope(state, &have)
+                .unwrap_or_default()
+                .as_dots()
+                .clone(),
             from: state.visible.clone(),
-            // The inventory already names the unarchived entries.
-            have: state.visible.union(&covered.difference(&state.whole.difference(&state.archived))),
+            have,
             required: state.find_required_dots(),
             dependencies: state.dependencies.clone(),
             allows_dictionary,
             min_coalesced_count: state.volatile.min_coalesced_count.filter(|_| prefers_coalesced),
         })
+    }
+
+    /// The boards of waiting tablets that join the request on the active boards. One response sends each entry's
+    /// header once, and a move between the two sets by reference. It may at most double in scope.
+    fn select_local_peer_scope(&self, state: &State, have: &DotSet) -> Option<BoardSet> {
+        let is_leader =
+            self.config.is_peer_archive && self.download.is_leading() && !self.progress.is_current;
+        let boards = is_leader.then(|| self.collect_local_peer_boards())??.0.difference(&state.active);
+        let is_covered = || have.difference(&state.visible).is_subset(&state.find_covered(&boards));
+        ((1..=state.active.len()).contains(&boards.len()) && is_covered()).then_some(boards)
+    }
+
+    fn collect_local_peer_boards(&self) -> Option<(BoardSet, DotSet)> {
+        self.registration.lock().collect_local_peer_boards((!self.relay).then_some(self.config.peer))
     }
 
     /// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut. Nobody needs
@@ -330,6 +347,7 @@ fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &Do
     Request::CatchUp(CatchUp {
         purpose,
         scope: boards.as_dots().clone(),
+        local_peer_scope: DotSet::new(),
         have: covered.union(&from),
         from,
         required: DotSet::new(),

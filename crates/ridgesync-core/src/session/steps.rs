@@ -59,13 +59,14 @@ impl StepSender {
         let bulk_length = bulk_length.filter(|_| !plan.is_coalesced);
         let begin = Begin {
             base: encode_dot_set(&plan.base, &request.from),
-            scope: encode_dot_set(plan.scope.as_dots(), &request.scope),
+            scope: encode_dot_set(plan.scope.as_dots(), &request.scope.union(&request.local_peer_scope)),
             omitted: plan.omitted.as_ref().map(|boards| encode_dot_set(boards.as_dots(), &DotSet::new())),
             uses_dictionary: dictionary.is_some(),
             is_coalesced: plan.is_coalesced,
-            entry_count: entry_count as u64,
+            entry_count: (plan.handed_over.len() + entry_count) as u64,
+            handed_over_count: plan.handed_over.len() as u32,
         };
-        let encoder = (entry_count > 0 && bulk_length.is_none()).then(|| {
+        let encoder = (begin.entry_count > 0 && bulk_length.is_none()).then(|| {
             let context = create_context(&plan.base, &plan.scope);
             let Some((boards, mut unsent)) = dictionary else { return codec.create_encoder(&context, None) };
             let (large, sent): (Vec<Entry>, Vec<Entry>) = plan.entries.iter().cloned().partition(is_large);
@@ -96,6 +97,13 @@ impl StepSender {
 
     /// The next responses, or `None` if only the last step remains.
     pub fn encode_next(&mut self, progress: &mut Progress) -> Option<Vec<Response>> {
+        if let Some(encoder) = self.encoder.as_mut().filter(|_| !self.plan.handed_over.is_empty()) {
+            let entries = &mut self.plan.handed_over;
+            let (entry_count, response) =
+                encode_entries(&*self.codec, encoder.as_mut(), entries, FIRST_FRAME_LENGTH, progress);
+            entries.drain(..entry_count);
+            return Some(vec![response]);
+        }
         if self.plan.is_coalesced {
             return self.encode_next_coalesced(progress).map(|response| vec![response]);
         }
@@ -255,13 +263,18 @@ pub(super) struct StepReceiver {
     entries: Vec<Entry>,
     /// The complete difference of the open coalesced step.
     difference: Option<Difference>,
+    /// How many of `entries`, and of those that follow, precede the steps.
+    handed_over_count: usize,
 }
 
 impl StepReceiver {
     /// `state` is the one from which the request was made.
     pub fn new(begin: &Begin, request: &CatchUp<DotSet>, state: &State) -> Result<Self, DecodeError> {
         let base = decode_vector(&begin.base, &request.from)?;
-        let scope = BoardSet::from_dots(decode_dot_set(&begin.scope, &request.scope)?)?;
+        let scope = BoardSet::from_dots(decode_dot_set(
+            &begin.scope,
+            &request.scope.union(&request.local_peer_scope),
+        )?)?;
         let (covered_scope, known) = match &begin.omitted {
             Some(bytes) => {
                 (Scope::Except(BoardSet::from_dots(decode_dot_set(bytes, &DotSet::new())?)?), DotSet::new())
@@ -283,6 +296,7 @@ impl StepReceiver {
             delivered: DotSet::new(),
             entries: Vec::new(),
             difference: None,
+            handed_over_count: begin.handed_over_count as usize,
         })
     }
 
@@ -305,6 +319,7 @@ impl StepReceiver {
 
     /// Hands over the entries so far. Each writer's come in order, so they cover all its earlier dots.
     pub fn deliver_entries(&mut self, deliveries: &mut Vec<Delivery>) {
+        self.take_handed_over(deliveries);
         if !self.is_coalesced && self.take_entries(deliveries) {
             self.deliver_coverage(&self.delivered.clone(), deliveries);
         }
@@ -316,6 +331,7 @@ impl StepReceiver {
         step: &Step,
         deliveries: &mut Vec<Delivery>,
     ) -> Result<DotSet, DecodeError> {
+        self.take_handed_over(deliveries);
         self.take_entries(deliveries);
         let reference = self.previous_cut.union(&self.delivered);
         let cut = check_vector(match &mut self.decoder {
@@ -364,6 +380,16 @@ impl StepReceiver {
         let create_decoder =
             || codec.create_decoder(&create_context(&self.base, &self.scope), self.dictionary.take());
         self.decoder.get_or_insert_with(create_decoder)
+    }
+
+    fn take_handed_over(&mut self, deliveries: &mut Vec<Delivery>) {
+        let count = self.handed_over_count.min(self.entries.len());
+        if count > 0 {
+            self.handed_over_count -= count;
+            deliveries.push(Delivery::NeededEntries(
+                self.entries.drain(..count).filter(|entry| entry.as_ref().is_whole()).collect(),
+            ));
+        }
     }
 
     fn take_entries(&mut self, deliveries: &mut Vec<Delivery>) -> bool {

@@ -196,19 +196,15 @@ impl Session {
         // Only a request on the active boards comes with a fresh inventory.
         let inventory = self.gossip.get_peer_inventory().filter(|_| request.purpose == Purpose::Own);
         let peer_whole = inventory.map(|inventory| inventory.unarchived.clone()).unwrap_or_default();
-        let plan = Plan::new(
-            state,
-            context.store,
-            request,
-            BoardSet::from_dots(request.scope.clone())?,
-            &peer_whole,
-            &self.registration,
-        )?;
+        let plan = Plan::new(state, context.store, request, &peer_whole, &self.registration)?;
         if context.store.get_removal_count() != state.volatile.removal_count {
             return Ok(None);
         }
         if request.purpose == Purpose::Own {
             self.gossip.mark_announced(state);
+        }
+        if plan.has_deferred_repairs {
+            self.gossip.announce_later(context.now.monotonic_ms);
         }
         // The active boards always get the compact encoding, since a short round trip can hide a low rate.
         let bulk_length =

@@ -25,6 +25,10 @@ pub(super) enum Message {
     Restart,
     /// The sender's cut register now holds the last cut that it received.
     CutAdopted,
+    /// The hash of the archived cut that the sender has sent to another tablet on the receiver's link.
+    CutOffered(u64),
+    /// The sender's register for the archived cut now holds the offered cut with this hash.
+    OfferAdopted(u64),
     Notices(Vec<SignedNotice>),
     Inventory(CodedInventory),
     /// The boards of the tablets that are one and two meetings away from the sender.
@@ -99,6 +103,8 @@ pub(super) enum Request<Set> {
 pub(super) struct CatchUp<Set> {
     pub purpose: Purpose,
     pub scope: Set,
+    /// Further boards, of the tablets that wait for the requester. Only an archive is asked for them.
+    pub local_peer_scope: Set,
     pub from: Set,
     /// Includes `from`, and the dots whose slices on the scope the requester already has.
     pub have: Set,
@@ -180,6 +186,8 @@ pub(super) struct Begin {
     /// Whether each step has a difference in place of its trimmed entries.
     pub is_coalesced: bool,
     pub entry_count: u64,
+    /// This many entries come first and out of stamp order. They are whole, and imply no coverage.
+    pub handed_over_count: u32,
 }
 
 /// Every slice on the scope up to `cut` has been sent.
