@@ -20,6 +20,9 @@ use crate::{BoardSet, Delivery, DotSet, View};
 /// After claiming a slow link, a device waits this long for the claims of its neighbors.
 const CLAIM_DELAY_MS: u64 = 100;
 
+/// The same without `relay`, while a neighbor has not dialed: its boards join the request only if it has.
+const INCOMPLETE_CLAIM_DELAY_MS: u64 = 250;
+
 /// On a slow link, a round that is busy with relay data restarts for updates at most this often.
 const SLOW_RESTART_INTERVAL_MS: u64 = 30_000;
 
@@ -148,6 +151,9 @@ impl Session {
                 (self.download.stage_index + 1, 0);
         }
         self.registration.end_turn(now_ms);
+        if self.download.is_leading() {
+            self.registration.lock().finished_peer = Some(self.config.peer);
+        }
         self.set_lead(None, now_ms);
         if !std::mem::replace(&mut self.download.has_finished_round, true) {
             self.send(Message::Synced);
@@ -214,15 +220,24 @@ impl Session {
                         || (self.progress.is_current && state.list_needed_snapshots().is_empty())));
             return self.wait_until((!may_proceed).then_some(deadline_ms));
         }
+        let phases: Vec<_> = self.registration.lock().list_neighbor_phases(self.config.peer).collect();
+        let was_following = self.download.lead.is_some_and(|(phase, _)| phase == Phase::Following);
+        // The leader has served all followers, so they check for themselves at the same time.
+        if was_following && !stage.is_relay() && phases.contains(&Some(Phase::Finished)) {
+            return ControlFlow::Continue(());
+        }
         let can_lead = state.count_free_relay_bytes() > 0;
-        if can_lead && !is_leading && self.registration.lock().has_fast_link() {
+        if can_lead && !is_leading && !phases.is_empty() {
             let claimed_ms = self
                 .download
                 .lead
                 .filter(|(phase, _)| *phase == Phase::Claimed)
                 .map_or(now_ms, |(_, since_ms)| since_ms);
             self.set_lead(Some(Phase::Claimed), claimed_ms);
-            self.wait_until(Some(claimed_ms + CLAIM_DELAY_MS).filter(|deadline_ms| now_ms < *deadline_ms))?;
+            let has_all =
+                self.relay || phases.iter().all(|phase| phase.is_some_and(|phase| phase < Phase::Finished));
+            let delay_ms = if has_all { CLAIM_DELAY_MS } else { INCOMPLETE_CLAIM_DELAY_MS };
+            self.wait_until(Some(claimed_ms + delay_ms).filter(|deadline_ms| now_ms < *deadline_ms))?;
         }
         let is_urgent = !stage.is_relay() || matches!(stage, Stage::Unarchived | Stage::LocalPeers);
         let phase = if is_urgent { Phase::Urgent } else { Phase::Relaying };
@@ -249,7 +264,7 @@ impl Session {
         let state = &*context.view.0;
         let receiver = match &request {
             Request::CatchUp(request) if request.purpose == Purpose::Own => {
-                self.start_own_request(context)?;
+                self.start_own_request(request.have != request.from, context)?;
                 self.download.round.required = request.required.clone();
                 Receiver::None
             }

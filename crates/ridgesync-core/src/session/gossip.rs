@@ -17,6 +17,10 @@ const MAX_PUSH_COUNT: u64 = 64;
 /// Up to this many unforwarded entries go to an archive before it has answered, which saves a round trip.
 const MAX_EARLY_UPLOAD_COUNT: u64 = 8_192;
 
+/// On a slow link, all unarchived visible entries go ahead if their bodies have at most this many bytes.
+/// Compressed, that takes about as long as the round trip in which the archive would ask for them.
+const MAX_SPECULATIVE_UPLOAD_LENGTH: usize = 192 << 10;
+
 const PUSH_FRAME_LENGTH: usize = 8 << 10;
 
 /// The least time between two announcements: of updates for the peer's boards, and of other relay data.
@@ -232,13 +236,18 @@ impl Session {
         }
     }
 
-    /// Sends what the peer needs before it plans a response on the active boards.
-    pub(super) fn start_own_request(&mut self, context: &Context<'_>) -> Result<(), StoreError> {
+    /// Sends what the peer needs before it plans a response on the active boards. `is_resumed` says
+    /// that an earlier response was interrupted.
+    pub(super) fn start_own_request(
+        &mut self,
+        is_resumed: bool,
+        context: &Context<'_>,
+    ) -> Result<(), StoreError> {
         let state = &*context.view.0;
-        let unforwarded = state.collect_unforwarded();
         let is_first = self.config.is_peer_archive && self.gossip.announced.is_none();
-        if is_first && unforwarded.count_dots() <= MAX_EARLY_UPLOAD_COUNT {
-            self.push_entries(&unforwarded, &BoardFilter::All, context)?;
+        if is_first {
+            let dots = self.select_early_upload(self.is_slow && !is_resumed, context)?;
+            self.push_entries(&dots, &BoardFilter::All, context)?;
         }
         if is_first && let Some(hash) = self.offers.find_hash(&state.archived) {
             self.outgoing.set(Register::Archived, &state.archived);
@@ -249,6 +258,22 @@ impl Session {
             *has_asked = true;
         }
         Ok(())
+    }
+
+    /// The entries that go to an archive unasked. If `is_speculative`, also those that it may have from others.
+    fn select_early_upload(&self, is_speculative: bool, context: &Context<'_>) -> Result<DotSet, StoreError> {
+        let state = &*context.view.0;
+        let is_short = |dots: &DotSet| dots.count_dots() <= MAX_EARLY_UPLOAD_COUNT;
+        let unarchived = state.visible.difference(&state.archived);
+        let unarchived = unarchived.difference(&self.select_peer_dots(&unarchived));
+        if is_speculative && is_short(&unarchived) {
+            let mut length = 0;
+            context.store.scan_entries(unarchived.ranges(), &mut |entry| length += entry.body.len())?;
+            if length <= MAX_SPECULATIVE_UPLOAD_LENGTH {
+                return Ok(unarchived.union(&state.collect_unforwarded()));
+            }
+        }
+        Ok(Some(state.collect_unforwarded()).filter(is_short).unwrap_or_default())
     }
 
     pub(super) fn finish_own_request(&mut self) {

@@ -34,6 +34,8 @@ pub(super) enum Phase {
     Urgent,
     /// Downloading relay data.
     Relaying,
+    /// It has led a whole round. It says so until it starts on a slow link again.
+    Finished,
 }
 
 /// The state that the sessions of one device share. Clones refer to the same state.
@@ -51,6 +53,8 @@ pub(super) struct Shared {
     links: BTreeMap<u64, Link>,
     /// The fast sessions that have a request to make, each with the time since when. The first has its turn.
     turns: VecDeque<(u64, u64)>,
+    /// The peer of the last round that this device led.
+    pub finished_peer: Option<DeviceId>,
     /// Set after a dictionary failed its checksum, until a catch-up without one completes.
     pub is_dictionary_suspect: bool,
     /// The long responses on a peer's active boards that this device has planned.
@@ -91,6 +95,7 @@ impl Hub {
         let mut shared = self.lock();
         shared.next_id += 1;
         let id = shared.next_id;
+        shared.finished_peer.take_if(|_| link.is_slow);
         shared.links.insert(id, link);
         Registration { hub: self.clone(), id }
     }
@@ -210,7 +215,9 @@ impl Registration {
         let leaders = shared.links.values().filter_map(|link| {
             let phase = link
                 .peer_uplink
-                .filter(|uplink| uplink.peer == own.peer && uplink.phase > Phase::Following)?
+                .filter(|uplink| {
+                    uplink.peer == own.peer && (Phase::Claimed..Phase::Finished).contains(&uplink.phase)
+                })?
                 .phase;
             let is_ahead = match own.phase {
                 Some(Phase::Claimed) => phase > Phase::Claimed || link.peer < device,
@@ -229,7 +236,14 @@ impl Shared {
     pub fn find_uplink(&self) -> Option<Uplink> {
         let uplinks =
             self.links.values().filter_map(|link| Some(Uplink { peer: link.peer, phase: link.phase? }));
-        uplinks.max_by_key(|uplink| uplink.phase)
+        let finished = self.finished_peer.map(|peer| Uplink { peer, phase: Phase::Finished });
+        uplinks.max_by_key(|uplink| uplink.phase).or(finished)
+    }
+
+    /// For each fast link, the neighbor's phase on its slow link to `peer`.
+    pub fn list_neighbor_phases(&self, peer: DeviceId) -> impl Iterator<Item = Option<Phase>> {
+        let uplinks = self.links.values().filter(|link| !link.is_slow).map(|link| link.peer_uplink);
+        uplinks.map(move |uplink| Some(uplink.filter(|uplink| uplink.peer == peer)?.phase))
     }
 
     /// Whether this device or a neighbor downloads relay data on a slow link.
@@ -246,11 +260,11 @@ impl Shared {
     /// The boards of the tablets on fast links: of all, or of those that wait to download from `peer`. Also
     /// the cut that they all show.
     pub fn collect_local_peer_boards(&self, peer: Option<DeviceId>) -> Option<(BoardSet, DotSet)> {
-        let following = peer.map(|peer| Uplink { peer, phase: Phase::Following });
+        let is_waiting = |uplink: Uplink| Some(uplink.peer) == peer && uplink.phase <= Phase::Claimed;
         let local_peers = self
             .links
             .values()
-            .filter(|link| !link.is_slow && (peer.is_none() || link.peer_uplink == following));
+            .filter(|link| !link.is_slow && (peer.is_none() || link.peer_uplink.is_some_and(is_waiting)));
         let needs = local_peers
             .filter(|link| !link.peer_scope.is_empty())
             .map(|link| (link.peer_scope.clone(), link.peer_cut.clone()));

@@ -27,7 +27,7 @@ const ENCODE_AHEAD_LENGTH: usize = 1 << 20;
 const MAX_SLOW_RELAY_LENGTH: u64 = 192 << 10;
 
 /// While other sessions of the link group send urgent data, relay data gets one frame in this time.
-const TRICKLE_INTERVAL_MS: u64 = 5_000;
+const TRICKLE_INTERVAL_MS: u64 = 10_000;
 
 /// A live session renews its baseline this often.
 const BASELINE_INTERVAL_MS: u64 = 600_000;
@@ -84,6 +84,9 @@ impl Session {
             Request::Snapshots { limit, .. } | Request::Entries { limit, .. } => limit.is_urgent,
             Request::Names { .. } => false,
         };
+        // The link's queue of relay data drains while the response is planned.
+        let is_urgent = self.is_slow && self.upload.is_urgent;
+        self.registration.update_link(|link| link.is_sending_urgent |= is_urgent);
         self.upload.request = Some(request);
         Ok(())
     }
