@@ -151,6 +151,7 @@ impl Plan {
             request.min_coalesced_count.map(|count| count.max(1) as usize).filter(|count| {
                 state.is_archive
                     && has_dictionary
+                    && !plan.scope.is_empty()
                     && request.have.difference(&request.from).count_dots()
                         <= added.count_dots() / MAX_KNOWN_SHARE
                     && added.ranges().len() >= count / ENTRIES_PER_WRITER
