@@ -221,7 +221,7 @@ impl Stream {
         entries: &[Entry],
         target_length: usize,
     ) -> Result<Frame, DecodeError> {
-        if self.difference.is_some() {
+        if !C::IS_ENCODER && self.difference.is_some() {
             return Err(DecodeError("a frame of entries interrupts a difference"));
         }
         self.code_priming(coder)?;

@@ -97,6 +97,12 @@ impl StepSender {
 
     /// The next responses, or `None` if only the last step remains.
     pub fn encode_next(&mut self, progress: &mut Progress) -> Option<Vec<Response>> {
+        // The first frame primes the models, to an extent that follows the length of the first difference.
+        let difference =
+            self.plan.segments.get_mut(self.segment_index).and_then(|segment| segment.difference.take());
+        if let Some((encoder, (entry_count, difference))) = self.encoder.as_mut().zip(difference) {
+            encoder.start_difference(&difference, entry_count);
+        }
         if let Some(encoder) = self.encoder.as_mut().filter(|_| !self.plan.handed_over.is_empty()) {
             let entries = &mut self.plan.handed_over;
             let (entry_count, response) =
@@ -139,10 +145,7 @@ impl StepSender {
 
     /// Each segment is its difference, its whole entries, and a step.
     fn encode_next_coalesced(&mut self, progress: &mut Progress) -> Option<Response> {
-        let (encoder, segment) = (self.encoder.as_mut()?, &mut self.plan.segments[self.segment_index]);
-        if let Some((entry_count, difference)) = segment.difference.take() {
-            encoder.start_difference(&difference, entry_count);
-        }
+        let (encoder, segment) = (self.encoder.as_mut()?, &self.plan.segments[self.segment_index]);
         if let Some((entry_count, bytes)) = encoder.encode_difference_frame(MAX_FRAME_LENGTH) {
             progress.count_sent(entry_count, bytes.len());
             return Some(Response::Difference { bytes, entry_count: entry_count as u32 });
