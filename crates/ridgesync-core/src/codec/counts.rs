@@ -190,29 +190,6 @@ impl SparseCounts {
         usize::from(repetition * 5 + LENGTHS[length.min(12)] - b'0') + usize::from(length >= 48)
     }
 
-    /// Whether its symbols have recurred so often that mixing in other counts gains little. Such counts have
-    /// classes of their own.
-    #[inline]
-    pub fn is_saturated(&self) -> bool {
-        self.total() > 16 * UNIT * self.cells.len() as u32
-    }
-
-    /// Codes the symbol at `position` in proportion to its count, and counts it.
-    #[inline]
-    pub fn code<C: Coder>(&mut self, coder: &mut C, position: CellPosition) -> u32 {
-        let part = coder.divide_interval(self.total());
-        let index = if C::IS_ENCODER {
-            position.index
-        } else {
-            self.cells.partition_point(|cell| cell.end() <= part)
-        };
-        let symbol = self.cells[index].symbol();
-        let position = CellPosition::new(&self.cells, index, symbol);
-        coder.select_parts(position.start, position.count);
-        self.observe_at(position, symbol);
-        symbol
-    }
-
     /// Records one observation of `symbol`.
     #[inline]
     pub fn observe(&mut self, symbol: u32) {
