@@ -20,7 +20,7 @@ pub const MAX_MODEL_MEMORY: usize = 8 << 20;
 /// The same for a stream that ends: a catch-up with a dictionary, or snapshots.
 pub const MAX_LARGE_MODEL_MEMORY: usize = 32 << 20;
 
-/// No entry within the other limits takes the models of values and names beyond this.
+/// No entry within the other limits takes the tables of values and names beyond this.
 pub const MAX_PEAK_MEMORY: usize = 192 << 20;
 
 /// The error of [`check_length`].

@@ -3,7 +3,7 @@
 //! Every encoding is lossless and deterministic. Every decoder takes untrusted bytes: it does not panic, its
 //! output is bounded, and it is unusable after an error. Decoded entries still need [`EntryRef::validate`].
 //!
-//! From the bottom up: `range_coder`; the general models `numbers`, `counts`, `mixer` and `vocabulary`; the
+//! From the bottom up: `range_coder`; the general models `numbers`, `counts`, `shares`, `mixer` and `vocabulary`; the
 //! models of one column each, such as `writers`, `boards`, `ranks` and `text`; `entries` and `snapshot_slots`,
 //! which combine them; and `stream` and `snapshot`, which cut frames. Each model is written once for both
 //! directions, so any change to one changes the wire format.

@@ -147,7 +147,7 @@ impl SignatureModel {
                     let name = values.code_name(coder, names.next().unwrap_or_default())?;
                     length += values.get_name(name).len();
                     check_length(length)?;
-                    if self.memory_usage + values.get_memory_usage() > MAX_PEAK_MEMORY {
+                    if self.memory_usage + values.get_table_memory_usage() > MAX_PEAK_MEMORY {
                         return Err(DecodeError("the names of an entry exceed MAX_PEAK_MEMORY"));
                     }
                     list.push(name);

@@ -186,7 +186,7 @@ impl TextModel {
     }
 
     fn add_token(&mut self, token: &[u8]) -> u32 {
-        self.memory_usage += 32 + token.len();
+        self.memory_usage += 40 + token.len();
         self.context_indices.push(0);
         self.tokens.push(token)
     }

@@ -200,6 +200,12 @@ impl ValueModel {
             + self.name_spelling.get_memory_usage()
     }
 
+    /// The part of [`ValueModel::get_memory_usage`] for the names and values themselves. Unlike that of the text
+    /// models, what one entry adds to it does not depend on the earlier ones.
+    pub fn get_table_memory_usage(&self) -> usize {
+        self.memory_usage
+    }
+
     fn add_name(&mut self, name: &[u8]) -> NameSymbol {
         self.memory_usage += 2000 + name.len();
         self.fields.push(FieldModel::default());

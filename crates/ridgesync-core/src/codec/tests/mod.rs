@@ -3,6 +3,7 @@
 mod differences;
 mod history;
 mod malformed;
+mod models;
 mod snapshots;
 mod stateless;
 mod streams;
