@@ -121,6 +121,8 @@ The first four rows keep a value that a move carries on before it is overwritten
 
 ## Misses
 
+These are the figures of wire version 2. text-model.md and codec-cpu.md continue from them.
+
 - **Free text.** With every entry sent, the open workload took 0.74 to 0.81 times Yrs, against a target of 0.6. Values and UUIDs are 80% of the stream. On tablet 00338 a known
   word takes 10.4 bits, and a new one took 30.9 before the end-of-word change, where the generator spends up to 27.7.
 - **Hot boards.** With every entry sent, the hot workload took 2.0 to 2.2 times Yrs. The last row above shows where the bytes are: tasks that pass through a board and values that do not last. Only

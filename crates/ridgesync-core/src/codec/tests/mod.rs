@@ -1,4 +1,4 @@
-//! Round trips and malformed input for the public encoders and decoders.
+//! Round trips and malformed input for the models, encoders and decoders.
 
 mod differences;
 mod history;
