@@ -132,7 +132,9 @@ impl Session {
             self.download.refreshed_boards = self.download.refreshed_boards.difference(&blocked);
             self.download.is_restart_due = true;
         }
+        // The first round is reported before another starts, or steady updates would keep a meeting incomplete.
         if self.download.stage_index == stages.len()
+            && self.download.has_finished_round
             && (self.download.is_restart_due || self.download.demand != find_demand(state, self.relay))
         {
             self.download.stage_index = 0;
@@ -397,6 +399,8 @@ impl Session {
             (Response::Step(step), Request::CatchUp(request), Receiver::Steps(receiver)) => {
                 self.deliveries.push(Delivery::Streaming(true));
                 let cut = receiver.receive_step(&step, &mut self.deliveries)?;
+                self.gossip.known_step_count +=
+                    u64::from(matches!(self.deliveries.last(), Some(Delivery::Cut(_))));
                 if !step.is_last {
                     return Ok(());
                 }

@@ -63,8 +63,8 @@ pub(super) struct Gossip {
     sent_uplink: Option<Uplink>,
     /// The whole entries, the visible cut, and the counts of updates and steps that the peer has been told about.
     announced: Option<(DotSet, DotSet, u64, u64)>,
-    /// The step count at the last inventory.
-    sent_step_count: u64,
+    /// The step count at the last inventory, plus the steps from the peer since, which are no news to it.
+    pub known_step_count: u64,
     due_announcement: Option<Urgency>,
     last_announcement_ms: u64,
     checked_view: Option<View>,
@@ -175,7 +175,7 @@ impl Session {
         if self.config.is_peer_archive && self.gossip.sent_inventory.is_none() {
             self.gossip.mark_announced(state);
         }
-        let has_steps = std::mem::replace(&mut self.gossip.sent_step_count, state.volatile.step_count)
+        let has_steps = std::mem::replace(&mut self.gossip.known_step_count, state.volatile.step_count)
             != state.volatile.step_count;
         if has_updates || has_steps || self.gossip.sent_inventory.as_ref() != Some(&inventory) {
             let registers = &mut self.outgoing;

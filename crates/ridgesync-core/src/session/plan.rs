@@ -83,7 +83,9 @@ impl Plan {
         let scope = shown.union(&BoardSet::from_dots(request.local_peer_scope.clone())?);
         let (scope, covered) = match request.purpose {
             Purpose::Own | Purpose::Joining => (scope.clone(), state.find_covered(&scope)),
-            Purpose::LocalPeers | Purpose::Neighborhood => narrow_scope(state, scope, &have),
+            Purpose::LocalPeers | Purpose::Neighborhood => {
+                narrow_scope(state, scope, &have, &request.lead_counts)
+            }
         };
         let filter = BoardFilter::new(&scope);
         // An archive has all history, but past the retention period snapshots are smaller.
@@ -323,17 +325,25 @@ fn find_omitted_boards(
 }
 
 /// The class of `scope`, with its coverage, for which this device has the most that the receiver lacks.
-fn narrow_scope(state: &State, scope: BoardSet, have: &DotSet) -> (BoardSet, DotSet) {
-    let count_new = |(boards, covered): &(BoardSet, DotSet)| {
-        covered
-            .intersection(&state.archived)
-            .difference(have)
-            .count_dots()
-            .saturating_mul(boards.len() as u64)
-    };
-    let classes = state.coverage.partition(&scope, &state.whole);
+///
+/// Boards on which this device is not ahead are left out. Steps on them would bring nothing, and yet make the
+/// receiver announce steps, so two tablets could exchange them for ever.
+fn narrow_scope(state: &State, scope: BoardSet, have: &DotSet, lead_counts: &[u64]) -> (BoardSet, DotSet) {
+    let count_new = |covered: &DotSet| covered.intersection(&state.archived).difference(have).count_dots();
+    let mut classes = state.coverage.partition(&scope, &state.whole);
+    for (boards, covered) in &mut classes {
+        let new_count = count_new(covered);
+        let current = scope
+            .iter()
+            .zip(lead_counts)
+            .filter(|(_, lead_count)| **lead_count >= new_count)
+            .map(|(board, _)| board);
+        *boards = boards.difference(&current.collect());
+    }
+    let score_class =
+        |(boards, covered): &(BoardSet, DotSet)| count_new(covered).saturating_mul(boards.len() as u64);
     let Some((_, best)) =
-        classes.iter().max_by_key(|class| count_new(class)).filter(|class| count_new(class) > 0)
+        classes.iter().max_by_key(|class| score_class(class)).filter(|class| score_class(class) > 0)
     else {
         return (scope, DotSet::new());
     };

@@ -209,6 +209,7 @@ impl Session {
                 .clone(),
             from: state.visible.clone(),
             have,
+            lead_counts: Vec::new(),
             required: state.find_required_dots(),
             dependencies: state.dependencies.clone(),
             allows_dictionary,
@@ -260,13 +261,21 @@ impl Session {
         let is_last_request = round.request_count + 1 == MAX_NEIGHBORHOOD_REQUEST_COUNT;
         let (boards, covered) = match is_last_request {
             true => classes
-                .into_iter()
+                .iter()
+                .cloned()
                 .reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))?,
-            false => classes.into_iter().max_by_key(|(boards, _)| boards.len())?,
+            false => classes.iter().max_by_key(|(boards, _)| boards.len())?.clone(),
         };
         let covered = covered.union(&floor);
         let from = state.join_known_cuts(&floor, &covered);
-        Some(request_steps(purpose, &boards, from, &covered.intersection(&state.archived)))
+        let mut request = request_steps(purpose, &boards, from, &covered.intersection(&state.archived));
+        if is_last_request
+            && !self.config.is_peer_archive
+            && let Request::CatchUp(request) = &mut request
+        {
+            request.lead_counts = count_leads(&classes, &state.archived.difference(&request.have));
+        }
+        Some(request)
     }
 
     /// `relay_bytes` is the budget for relay data, or `None` for data that the own boards need.
@@ -350,11 +359,21 @@ fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &Do
         local_peer_scope: DotSet::new(),
         have: covered.union(&from),
         from,
+        lead_counts: Vec::new(),
         required: DotSet::new(),
         dependencies: DotSet::new(),
         allows_dictionary: false,
         min_coalesced_count: None,
     })
+}
+
+/// For each board of `classes`, in ascending order, how many of `dots` its class covers.
+fn count_leads(classes: &[(BoardSet, DotSet)], dots: &DotSet) -> Vec<u64> {
+    let mut counts = std::collections::BTreeMap::new();
+    for (boards, covered) in classes {
+        counts.extend(boards.iter().zip(std::iter::repeat(covered.intersection(dots).count_dots())));
+    }
+    counts.into_values().collect()
 }
 
 /// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.

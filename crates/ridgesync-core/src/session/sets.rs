@@ -129,6 +129,7 @@ impl<Set> Request<Set> {
                 local_peer_scope: convert(Register::Required, &request.local_peer_scope)?,
                 from: convert(Register::From, &request.from)?,
                 have: convert(Register::Dots, &request.have)?,
+                lead_counts: request.lead_counts.clone(),
                 required: convert(Register::Required, &request.required)?,
                 dependencies: convert(Register::Dependencies, &request.dependencies)?,
                 allows_dictionary: request.allows_dictionary,

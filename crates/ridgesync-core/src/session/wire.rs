@@ -108,6 +108,8 @@ pub(super) struct CatchUp<Set> {
     pub from: Set,
     /// Includes `from`, and the dots whose slices on the scope the requester already has.
     pub have: Set,
+    /// For each board of the scope, how many dots beyond `have` the requester covers. Missing ones are 0.
+    pub lead_counts: Vec<u64>,
     /// Unarchived dots that the requester needs although they are not on the scope.
     pub required: Set,
     /// The requester's pending dependencies, to be reduced together with the delivered entries.

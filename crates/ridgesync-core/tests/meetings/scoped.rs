@@ -1,5 +1,7 @@
 //! Scoped catch-up, omissions and joins.
 
+use rand::Rng;
+use ridgesync_core::local::run_meeting_over;
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -118,4 +120,27 @@ fn a_burst_of_repairs_is_deferred_and_still_arrives() {
     assert_ne!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
     fleet.run_meeting(2, 3, false);
     assert_eq!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
+}
+
+#[test]
+fn relays_with_the_same_uneven_coverage_exchange_no_steps() {
+    let mut fleet = Fleet::new(&["ABCDEF", "*", "P", "P", "A", "B", "C", "D", "E", "F"]);
+    for holder in 4..10 {
+        for _ in 0..200 {
+            fleet.now.wall_s += fleet.random.random_range(0..100);
+            fleet.add(0, "ABCDEF");
+        }
+        fleet.run_meeting(0, 1, false);
+        fleet.run_meeting(holder, 1, false);
+    }
+    for (relay, holder) in [2, 3].into_iter().flat_map(|relay| (4..10).map(move |holder| (relay, holder))) {
+        fleet.run_meeting(holder, relay, false);
+    }
+    let [dialer, listener] = fleet.replicas.get_disjoint_mut([2, 3]).unwrap();
+    let mut byte_count = 0;
+    let count_bytes = |bytes: &mut Vec<u8>| {
+        byte_count += bytes.len();
+        assert!(byte_count < 1_500, "byte_count {byte_count}");
+    };
+    assert!(run_meeting_over(dialer, listener, true, fleet.now, count_bytes).unwrap());
 }
