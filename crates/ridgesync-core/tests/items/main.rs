@@ -3,5 +3,6 @@
 mod conflicts;
 mod formats;
 mod network;
+mod released_rules;
 mod repair_model;
 mod transactions;

@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Item, Operation, OperationError, Value, build_repair, build_slices, validate_slice,
+    BoardMap, BoardState, Item, Operation, OperationError, Value, build_repair, build_slices,
+    coalesce_entries, validate_slice,
 };
-use ridgesync_core::{BoardId, Stamp};
+use ridgesync_core::{BoardId, Dot, Entry, Stamp};
+
+use crate::released_rules::{apply_released_slice, convert_to_released_slice};
 
 pub const X: BoardId = BoardId(1);
 pub const Y: BoardId = BoardId(2);
@@ -13,7 +16,6 @@ pub const Z: BoardId = BoardId(3);
 
 pub type Slices = Vec<(BoardId, Vec<u8>)>;
 pub type RepairRule = fn(&BoardMap) -> Slices;
-pub type MergeRule = fn(&mut BoardState, BoardId, Stamp, &[u8]);
 
 #[derive(Debug)]
 pub struct LoggedEntry {
@@ -36,7 +38,8 @@ pub struct Network {
     pub devices: Vec<Device>,
     pub log: Vec<LoggedEntry>,
     pub repair_count: usize,
-    pub merge_rule: MergeRule,
+    /// Whether the devices write and apply slices as release 0.1 does.
+    pub is_released: bool,
 }
 
 impl Network {
@@ -47,12 +50,7 @@ impl Network {
             applied: BTreeSet::new(),
             last_stamp: Stamp(0),
         });
-        Self {
-            devices: devices.collect(),
-            log: Vec::new(),
-            repair_count: 0,
-            merge_rule: BoardState::apply_slice,
-        }
+        Self { devices: devices.collect(), log: Vec::new(), repair_count: 0, is_released: false }
     }
 
     pub fn try_commit(&mut self, device: usize, operations: &[Operation]) -> Result<Stamp, OperationError> {
@@ -71,6 +69,7 @@ impl Network {
 
     /// Applies the entry at `index` and its causal past.
     pub fn deliver(&mut self, device: usize, index: usize) {
+        let apply_slice = if self.is_released { apply_released_slice } else { BoardState::apply_slice };
         let device = &mut self.devices[device];
         for &index in self.log[index].past.iter().chain([&index]) {
             if device.applied.insert(index) {
@@ -78,11 +77,43 @@ impl Network {
                 device.last_stamp = device.last_stamp.max(entry.stamp);
                 for (board, slice) in &entry.slices {
                     if let Some(state) = device.boards.get_mut(board) {
-                        (self.merge_rule)(state, *board, entry.stamp, slice);
+                        apply_slice(state, *board, entry.stamp, slice);
                     }
                 }
             }
         }
+    }
+
+    /// Brings `device` up to date with `archive` by one coalesced step, after `archive` has received those of its
+    /// entries whose index is below `upload_end`.
+    pub fn deliver_coalesced(&mut self, device: usize, archive: usize, upload_end: usize) {
+        for index in self.devices[device].applied.clone().range(..upload_end) {
+            self.deliver(archive, *index);
+        }
+        let [device, archive] = self.devices.get_disjoint_mut([device, archive]).unwrap();
+        let to_entry = |&index: &usize| {
+            let LoggedEntry { stamp, slices, .. } = &self.log[index];
+            Entry::new(Dot::default(), *stamp, None, slices.iter().map(|(board, slice)| (*board, &slice[..])))
+        };
+        let entries: Vec<Entry> = archive.applied.difference(&device.applied).map(to_entry).collect();
+        for (board, bytes) in coalesce_entries(&entries, [], &archive.boards) {
+            device.boards.get_mut(&board).into_iter().for_each(|state| state.apply_difference(board, &bytes));
+        }
+        device.applied.extend(&archive.applied);
+        device.last_stamp = device.last_stamp.max(archive.last_stamp);
+    }
+
+    /// Whether `device` shows what its entries give when they are applied one by one, in the order of the log.
+    pub fn is_deterministic(&self, device: usize) -> bool {
+        let Device { boards, applied, .. } = &self.devices[device];
+        boards.iter().all(|(&board, state)| {
+            let mut expected = BoardState::default();
+            for entry in applied.iter().map(|&index| &self.log[index]) {
+                let slices = entry.slices.iter().filter(|(other, _)| *other == board);
+                slices.for_each(|(_, slice)| expected.apply_slice(board, entry.stamp, slice));
+            }
+            state.items(board).eq(expected.items(board))
+        })
     }
 
     /// Even devices receive the oldest entry first, and odd ones the newest.
@@ -147,7 +178,10 @@ impl Network {
         Stamp::from_seconds(device.time_s).max(Stamp(device.last_stamp.0 + 1))
     }
 
-    fn append_entry(&mut self, device: usize, slices: Slices) {
+    fn append_entry(&mut self, device: usize, mut slices: Slices) {
+        if self.is_released {
+            slices.iter_mut().for_each(|(_, slice)| convert_to_released_slice(slice));
+        }
         slices.iter().for_each(|(_, slice)| validate_slice(slice).unwrap());
         let past = self.devices[device].applied.clone();
         self.log.push(LoggedEntry { stamp: self.next_stamp(device), slices, past });

@@ -1,13 +1,10 @@
 //! Random executions on one task and several partial replicas, judged against the clients' operations.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::items::{
-    BoardMap, BoardState, Effect, Location, Operation, SliceOperation, SlotData, Value, parse_slice,
-};
+use ridgesync_core::items::{BoardMap, Effect, Operation, SliceOperation, SlotData, Value, parse_slice};
 use ridgesync_core::{BoardId, Stamp};
 
 use crate::network::*;
@@ -17,7 +14,7 @@ const BOARDS: [BoardId; 5] = [X, Y, Z, BoardId(4), BoardId(5)];
 /// The seeds from this one on have twice the boards, more devices, and eight times the steps.
 const FIRST_LARGE_SEED: u64 = 1 << 32;
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 enum Workload {
     Sequential,
     Concurrent,
@@ -26,9 +23,18 @@ enum Workload {
     ConcurrentAcrossUpgrade,
 }
 
+/// How devices receive entries.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Transport {
+    Entries,
+    /// Also coalesced steps from an archive, which is lost before the final repairs.
+    CoalescedSteps,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Failure {
     Unterminated,
+    Nondeterministic,
     Duplicate,
     WrongBoard,
     LostEdit,
@@ -48,10 +54,11 @@ struct Execution {
     network: Network,
     oracle: Oracle,
     rng: ChaCha8Rng,
+    is_deterministic: bool,
 }
 
 impl Execution {
-    fn run(seed: u64, workload: Workload, rule: RepairRule) -> Self {
+    fn run(seed: u64, (workload, transport): (Workload, Transport), rule: RepairRule) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let scale: i32 = if seed >= FIRST_LARGE_SEED { 2 } else { 1 };
         let boards: Vec<BoardId> = (1..=scale as u64 * BOARDS.len() as u64).map(BoardId).collect();
@@ -61,17 +68,22 @@ impl Execution {
             let count = *[2, 2, 2, 3, 5].choose(&mut rng).unwrap();
             replica_sets.push(boards.choose_multiple(&mut rng, count).copied().collect());
         }
-        let mut execution = Self { network: Network::new(&replica_sets), oracle: Oracle::default(), rng };
+        let archive = (transport == Transport::CoalescedSteps).then_some(replica_sets.len());
+        replica_sets.extend(archive.map(|_| boards));
+        let network = Network::new(&replica_sets);
+        let mut execution = Self { network, oracle: Oracle::default(), rng, is_deterministic: true };
         execution.commit(0, create_task(X, ID, &[("a", 0)]));
         execution.network.deliver_all();
         let step_count = execution.rng.random_range(5..80) * scale.pow(3);
         for index in 0..step_count {
-            execution.network.merge_rule = match workload {
-                Workload::ConcurrentAcrossUpgrade if index < step_count * 2 / 3 => apply_released_slice,
-                _ => BoardState::apply_slice,
-            };
+            let is_released = workload == Workload::ConcurrentAcrossUpgrade && index < step_count * 2 / 3;
+            execution.network.is_released = is_released;
             execution.run_step(workload, rule);
+            if let Some(archive) = archive.filter(|_| !is_released) {
+                execution.run_coalesced_step(archive, workload);
+            }
         }
+        execution.network.devices.truncate(archive.unwrap_or(usize::MAX));
         execution
     }
 
@@ -101,6 +113,17 @@ impl Execution {
             _ => return,
         };
         self.commit(device, operation);
+    }
+
+    fn run_coalesced_step(&mut self, archive: usize, workload: Workload) {
+        let (rng, network) = (&mut self.rng, &mut self.network);
+        let (device, log_length) = (rng.random_range(0..archive), network.log.len());
+        if rng.random_bool(0.4) {
+            network.deliver(archive, rng.random_range(log_length * 3 / 4..log_length));
+            network.deliver_coalesced(device, archive, rng.random_range(0..2 * log_length));
+        }
+        self.is_deterministic &=
+            workload == Workload::ConcurrentAcrossUpgrade || network.is_deterministic(device);
     }
 
     fn commit(&mut self, device: usize, operation: Operation) {
@@ -156,6 +179,7 @@ impl Execution {
         };
         let checks = [
             (!is_terminated, Failure::Unterminated),
+            (!self.is_deterministic, Failure::Nondeterministic),
             (copies.len() > 1, Failure::Duplicate),
             (copies.keys().next().copied() != self.oracle.location.1, Failure::WrongBoard),
             (copies.values().any(|item| is_wrong(&item.fields)), Failure::LostEdit),
@@ -165,8 +189,12 @@ impl Execution {
     }
 }
 
-fn find_failures(seed_count: u64, workload: Workload, rule: RepairRule) -> Vec<(u64, Failure)> {
-    let find_failure = |seed| Some((seed, Execution::run(seed, workload, rule).judge(workload, rule).err()?));
+fn find_failures(
+    seed_count: u64,
+    mode @ (workload, _): (Workload, Transport),
+    rule: RepairRule,
+) -> Vec<(u64, Failure)> {
+    let find_failure = |seed| Some((seed, Execution::run(seed, mode, rule).judge(workload, rule).err()?));
     (0..seed_count)
         .chain(FIRST_LARGE_SEED..FIRST_LARGE_SEED + seed_count / 10)
         .filter_map(find_failure)
@@ -180,46 +208,30 @@ fn count_failures(failures: &[(u64, Failure)], kind: Failure) -> usize {
 }
 
 fn assert_no_failures(seed_count: u64) {
-    for workload in [
-        Workload::Sequential,
-        Workload::Concurrent,
-        Workload::ConcurrentWithCreates,
-        Workload::ConcurrentAcrossUpgrade,
-    ] {
-        assert_eq!(find_failures(seed_count, workload, repair_due_slots), []);
-    }
-}
-
-/// The rule of release 0.1: a repair removes no location key, and states only a map that equals its own.
-fn apply_released_slice(state: &mut BoardState, board: BoardId, stamp: Stamp, slice: &[u8]) {
-    let before = state.clone();
-    state.apply_slice(board, stamp, slice);
-    let after = state.clone();
-    let Some(SliceOperation { effect: Effect::Repair { locations, fields, .. }, .. }) =
-        parse_slice(slice).next()
-    else {
-        return;
-    };
-    let [before, mut after] = [&before, &after].map(|state| state.get_slot(ID.as_bytes()).unwrap().parse());
-    after.locations = before.locations.iter().chain(&locations).copied().collect();
-    after.locations.sort_by_key(|key| (key.board, Reverse((key.stamp, key.is_superseded))));
-    after.locations.dedup_by_key(|key| key.board);
-    let has_keys = |keys: &[Location]| {
-        let get_rank = |key: &Location| (key.stamp, key.board);
-        after.locations.iter().map(get_rank).eq(keys.iter().map(get_rank))
-    };
-    let is_shown = after.is_shown(board);
-    let is_stated = has_keys(&locations) && (is_shown || after.content.fields == fields);
-    let has_changed = !has_keys(&before.locations) || (!is_shown && after.content != before.content);
-    after.is_due = !is_stated && (has_changed || before.is_due);
-    *state = BoardState::default();
-    state.push_slot(after.to_slot(board, &mut Vec::new())).unwrap();
+    std::thread::scope(|scope| {
+        for workload in [
+            Workload::Sequential,
+            Workload::Concurrent,
+            Workload::ConcurrentWithCreates,
+            Workload::ConcurrentAcrossUpgrade,
+        ] {
+            for transport in [Transport::Entries, Transport::CoalescedSteps] {
+                scope.spawn(move || {
+                    assert_eq!(
+                        find_failures(seed_count, (workload, transport), repair_due_slots),
+                        [],
+                        "{workload:?}, {transport:?}"
+                    )
+                });
+            }
+        }
+    });
 }
 
 /// The bytes of the repairs in the second and in the last of four periods of conflicting moves over 60 boards.
-fn measure_repair_growth(merge_rule: MergeRule) -> [usize; 2] {
+fn measure_repair_growth(is_released: bool) -> [usize; 2] {
     let boards: Vec<BoardId> = (1..=60).map(BoardId).collect();
-    let mut network = Network { merge_rule, ..Network::new(&[&boards, &boards]) };
+    let mut network = Network { is_released, ..Network::new(&[&boards, &boards]) };
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     network.commit(0, &[create_task(X, ID, &[("a", 0)])]);
     let mut run_period = || {
@@ -268,29 +280,29 @@ fn repair_leaves_one_copy_with_every_edit() {
 }
 
 #[test]
-#[ignore = "1,320,000 executions"]
+#[ignore = "2,640,000 executions, or 8.8 times RIDGESYNC_SEED_COUNT"]
 fn repair_leaves_one_copy_with_every_edit_on_many_seeds() {
-    assert_no_failures(300_000);
+    assert_no_failures(std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap()));
 }
 
 #[test]
 fn repairs_do_not_grow_with_the_age_of_a_task() {
-    let [early_length, late_length] = measure_repair_growth(BoardState::apply_slice);
+    let [early_length, late_length] = measure_repair_growth(false);
     assert!(late_length < early_length * 3 / 2, "{early_length} B, then {late_length} B");
-    let [_, released_length] = measure_repair_growth(apply_released_slice);
-    assert!(released_length > 10 * late_length, "{released_length} B against {late_length} B");
+    let [_, released_length] = measure_repair_growth(true);
+    assert!(released_length > 5 * late_length, "{released_length} B against {late_length} B");
 }
 
 #[test]
 fn forwarding_along_the_location_leaves_duplicates_and_loses_edits() {
-    let failures = find_failures(2_000, Workload::Concurrent, forward_along_location);
+    let failures = find_failures(2_000, (Workload::Concurrent, Transport::Entries), forward_along_location);
     assert!(count_failures(&failures, Failure::Duplicate) > 0);
     assert!(count_failures(&failures, Failure::LostEdit) > 0);
 }
 
 #[test]
 fn merging_differing_slots_writes_without_a_conflict() {
-    let failures = find_failures(200, Workload::Sequential, merge_differing_slots);
+    let failures = find_failures(200, (Workload::Sequential, Transport::Entries), merge_differing_slots);
     assert!(count_failures(&failures, Failure::NeedlessRepair) > 0);
 }
 
@@ -298,7 +310,7 @@ fn merging_differing_slots_writes_without_a_conflict() {
 fn undoing_later_slices_gives_the_tallies_of_any_earlier_cut() {
     for seed in 0..500 {
         let Execution { mut network, .. } =
-            Execution::run(seed, Workload::ConcurrentWithCreates, repair_due_slots);
+            Execution::run(seed, (Workload::ConcurrentWithCreates, Transport::Entries), repair_due_slots);
         network.deliver_all();
         let cut_length = network.log.len() / 2;
         let mut receiver = Network::new(&[BOARDS]);
