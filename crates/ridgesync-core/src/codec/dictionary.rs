@@ -5,8 +5,6 @@
 //! - **Which slots existed, and their tallies**, exactly, by undoing the later slices. Tallies commute.
 //! - **Some fields.** A slot only grows, so the receiver's field is at most the sender's. If no later slice
 //!   carries the sender's field to that slot, a slice in `from` did, so the receiver's field is at least that.
-//!   A coalesced step leaves out the values of a task that has moved on, so this holds only for a slot that was shown
-//!   at `from` or that no task has left.
 //!
 //! Neither argument depends on the entry being encoded, or on what was concurrent with what.
 
@@ -38,18 +36,6 @@ struct LaterSlices {
     task_balance: i32,
     supply_balance: i32,
     has_content: bool,
-    moves: LaterMoves,
-}
-
-/// The later slices of a slot that change its location map.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum LaterMoves {
-    #[default]
-    None,
-    /// The first is a departure, and each is stated if the slot had this slice count at `from`. Then the author of
-    /// the first had applied all of `from`, and showed the item.
-    Sequential(u32),
-    Other,
 }
 
 /// The content of a slot at `from`.
@@ -69,9 +55,7 @@ impl Dictionary {
     /// `boards` is the state at `from` with the slices of `later_entries` applied.
     pub fn new(boards: BoardMap, later_entries: [&[Entry]; 2]) -> Self {
         let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
-        let mut later_entries: Vec<&Entry> = later_entries.into_iter().flatten().collect();
-        later_entries.sort_by_key(|entry| entry.stamp);
-        for entry in later_entries {
+        for entry in later_entries.into_iter().flatten() {
             for (board, slice) in entry.as_ref().slices() {
                 let later = later.entry(board).or_default();
                 parse_slice(slice).for_each(|operation| later.record_operation(entry.stamp, &operation));
@@ -109,35 +93,14 @@ impl Dictionary {
         let is_shared = |name, stamp| {
             later.is_none_or(|(later, id_hash)| !later.writes.contains(&hash_write(id_hash, name, stamp)))
         };
-        let slices = later.and_then(|(later, id_hash)| later.slots.get(&id_hash));
-        let has_shared_fields = slices.copied().unwrap_or_default().has_shared_fields(slot);
-        let data = slot.parse();
+        let content = slot.parse().content;
         // A new incarnation resets `created` to 0 without writing it. Any other shared value proves that both
         // sides have the same incarnation, within which fields are never removed.
-        let created =
-            Some(data.content.created).filter(|&created| created.0 != 0 && is_shared(CREATED, created));
+        let created = Some(content.created).filter(|&created| created.0 != 0 && is_shared(CREATED, created));
         Base {
             created,
-            fields: data
-                .list_shown_fields()
-                .map(|field| (field, has_shared_fields && is_shared(field.name, field.stamp)))
-                .collect(),
+            fields: content.fields.iter().map(|&field| (field, is_shared(field.name, field.stamp))).collect(),
         }
-    }
-}
-
-impl LaterSlices {
-    /// Whether the receiver has those shown fields of `slot` that no later slice carries.
-    #[inline]
-    fn has_shared_fields(&self, slot: &Slot) -> bool {
-        let was_shown = match self.moves {
-            LaterMoves::None => slot.shown_kind().is_some(),
-            LaterMoves::Sequential(count) => {
-                u64::from(count) + u64::from(self.slice_count) == slot.tallies().slice_count
-            }
-            LaterMoves::Other => false,
-        };
-        (was_shown || !slot.has_departure()) && (self.slice_count == 0 || !slot.has_arrival_fields())
     }
 }
 
@@ -148,16 +111,6 @@ impl LaterBoard {
         let mut tallies = Tallies::default();
         tallies.apply(effect);
         let later = self.slots.entry(id_hash).or_default();
-        let base_count = operation
-            .stated_count
-            .and_then(|count| u32::try_from(count).ok()?.checked_sub(later.slice_count));
-        let stated = base_count.map_or(LaterMoves::Other, LaterMoves::Sequential);
-        later.moves = match (effect, later.moves) {
-            (Effect::Update { .. }, moves) => moves,
-            (Effect::MoveOut { .. } | Effect::Delete { .. }, LaterMoves::None) => stated,
-            (_, moves) if moves == stated => stated,
-            _ => LaterMoves::Other,
-        };
         later.slice_count += tallies.slice_count as u32;
         later.task_balance += tallies.task_balance as i32;
         later.supply_balance += tallies.supply_balance as i32;
@@ -193,7 +146,7 @@ fn undo_later_slices(slot: &Slot, later_board: Option<&LaterBoard>) -> Option<(T
         task_balance: current.task_balance.wrapping_sub(later.task_balance.into()),
         supply_balance: current.supply_balance.wrapping_sub(later.supply_balance.into()),
     };
-    (tallies.slice_count != 0).then_some((tallies, !later.has_content && later.has_shared_fields(slot)))
+    (tallies.slice_count != 0).then_some((tallies, !later.has_content))
 }
 
 #[inline]

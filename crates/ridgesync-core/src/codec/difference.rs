@@ -238,7 +238,6 @@ impl DifferenceModel {
         let (source, output) = (parse_difference(bytes), &mut self.output[board as usize]);
         let change = &source.change;
         let is_raw = bytes.len() > MAX_MODELLED_LENGTH
-            || !change.arrival_fields.is_empty()
             || change.content.fields.len() + change.counters.len() + change.locations.len()
                 > MAX_ELEMENT_COUNT;
         if !self.is_raw.code(coder, is_raw) {

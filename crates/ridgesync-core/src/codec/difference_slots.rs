@@ -9,7 +9,6 @@ use super::difference_stamps::{StampContext, StampRole, StepStampModel};
 use super::item_stamps::CreatedStampModel;
 use super::knowledge::Knowledge;
 use super::limits::{check_count, check_length};
-use super::locations::DepartureModel;
 use super::numbers::{BitModel, NumberModel, SignedModel};
 use super::payloads::resolve_field;
 use super::range_coder::Coder;
@@ -17,7 +16,7 @@ use super::shapes::{Kind, SignatureModel, write_signature_key};
 use super::slots::{KnownField, KnownFields, SlotClass};
 use super::stamps::{AgeModel, StoredStampModel};
 use super::values::{AmountKind, NAME_CLASS_COUNT, NameSymbol, ValueModel};
-use crate::items::{Content, Counter, Location, SlotData, SlotDifference, StampedField, Tallies, ValueRef};
+use crate::items::{Content, Counter, Location, SlotData, SlotDifference, Tallies, ValueRef};
 use crate::{BoardId, DecodeError, Stamp};
 
 const MISSING_REFERENCE: DecodeError = DecodeError("a difference refers to data that the dictionary lacks");
@@ -62,9 +61,6 @@ impl ItemHistory {
     }
 }
 
-/// Each field of a slot, or the name of a placeholder.
-type CodedFields = SmallVec<[Result<KnownField, NameSymbol>; 6]>;
-
 /// The slot being coded.
 #[derive(Clone, Copy)]
 struct SlotContext {
@@ -102,7 +98,6 @@ pub struct SlotDifferenceModel {
     /// By whether the item has had a slot, and whether that one's winner names this board.
     is_arrival_known: [BitModel; 4],
     key_flags: [[BitModel; 2]; 2],
-    departures: DepartureModel,
 
     signatures: [SignatureModel; OUTCOME_COUNT + 1],
     fields: [FieldModel; NAME_CLASS_COUNT],
@@ -121,8 +116,6 @@ pub struct SlotDifferenceModel {
 
 #[derive(Default)]
 struct FieldModel {
-    /// By whether the slot ends hidden, and whether the field before it is a placeholder.
-    is_placeholder: [[BitModel; 2]; 2],
     is_known: BitModel,
     is_in_base: [BitModel; 2],
     /// By whether the slot has a create stamp, and by whether the field before it has a stamp of its own.
@@ -167,7 +160,6 @@ impl SlotDifferenceModel {
         );
         let locations = self.code_locations(coder, &change.locations, (slot, created), item, boards)?;
         let mut data = SlotData { locations, ..SlotData::default() };
-        data.departure = self.departures.code(coder, change.departure, &data, board_id);
         let (winner, is_shown) = (data.location(), data.is_shown(board_id));
         let outcome = winner.map_or(0, |_| 2 - usize::from(is_shown)) * 2 + usize::from(has_created);
 
@@ -188,7 +180,10 @@ impl SlotDifferenceModel {
         let context = StampContext {
             role: if has_created { StampRole::CarriedWrite } else { StampRole::Write },
             board,
-            lower: created,
+            lower: item
+                .location
+                .filter(|_| class == CLASS_COUNT - 1)
+                .map_or(created, |previous| previous.stamp),
             upper: winner.filter(|_| !is_shown).map(|winner| winner.stamp),
             neighbor: winner_stamp,
         };
@@ -217,7 +212,7 @@ impl SlotDifferenceModel {
         }
         let data = &mut difference.change;
         data.id = &item.id;
-        let fields = fields.iter().map(|&field| resolve_coded_field(field, values)).collect();
+        let fields = fields.iter().map(|&field| resolve_field(field, values)).collect();
         data.content = Content { incarnation: item.incarnation, created, fields };
         data.counters
             .iter_mut()
@@ -338,22 +333,14 @@ impl SlotDifferenceModel {
         (context, created, base): (StampContext, Stamp, &Base<'_>),
         item: &mut ItemHistory,
         values: &mut ValueModel,
-    ) -> Result<(CodedFields, usize), DecodeError> {
-        let (mut fields, mut length, mut write_count) = (CodedFields::new(), 0, 0);
+    ) -> Result<(KnownFields, usize), DecodeError> {
+        let (mut fields, mut length, mut write_count) = (KnownFields::new(), 0, 0);
         let (has_created, mut previous_write, mut has_base) = (created.0 != 0, None, false);
-        let mut has_placeholder = false;
         for (index, &name) in names.iter().enumerate() {
             coder.check_input()?;
             coder.set_column(Column::PayloadReferences);
             let (source, model) =
                 (source.fields.get(index).copied(), &mut self.fields[name as usize % NAME_CLASS_COUNT]);
-            let is_placeholder =
-                &mut model.is_placeholder[usize::from(context.upper.is_some())][usize::from(has_placeholder)];
-            if is_placeholder.code(coder, source.is_some_and(|field| field.is_placeholder())) {
-                has_placeholder = true;
-                fields.push(Err(name));
-                continue;
-            }
             let known = item.fields.binary_search_by_key(&name, |field| field.name);
             let find_shared = |values: &ValueModel| {
                 let index =
@@ -407,7 +394,7 @@ impl SlotDifferenceModel {
             }
             length += values.get_field_length(name, field.value);
             check_length(length)?;
-            fields.push(Ok(field));
+            fields.push(field);
         }
         Ok((fields, write_count))
     }
@@ -487,11 +474,4 @@ impl SlotDifferenceModel {
         [_, result.change.tallies.task_balance, result.change.tallies.supply_balance] = numbers;
         [result.change.is_due, result.has_stated_move, result.starts_with_departure] = flags;
     }
-}
-
-fn resolve_coded_field(field: Result<KnownField, NameSymbol>, values: &ValueModel) -> StampedField<'_> {
-    field.map_or_else(
-        |name| StampedField::create_placeholder(values.get_name(name)),
-        |field| resolve_field(field, values),
-    )
 }

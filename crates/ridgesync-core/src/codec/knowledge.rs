@@ -126,7 +126,7 @@ impl Knowledge {
                     && is_used[usize::from(tallies.slice_count > 1)].code(coder, is_chosen)
                 {
                     let token_count = self.values.count_tokens();
-                    for field in slot.parse().list_shown_fields() {
+                    for field in slot.parse().content.fields {
                         let name = self.values.observe_name(field.name);
                         self.values.observe_value(name, field.value);
                     }

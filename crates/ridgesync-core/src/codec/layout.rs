@@ -109,7 +109,7 @@ impl<'a> SourceEntry<'a> {
             let is_free = |&other: &usize| self.operations[other].implied_by.is_none();
             let find_free = |board| self.find_operation(board, operation.item).filter(is_free);
             let implied: smallvec::SmallVec<[usize; 4]> = match &operation.effect {
-                Effect::MoveOut { to, .. } => {
+                Effect::MoveOut { to } => {
                     let is_move_in = |&other: &usize| {
                         matches!(self.operations[other].operation.effect, Effect::MoveIn { .. })
                     };

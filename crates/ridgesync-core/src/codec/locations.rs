@@ -6,7 +6,7 @@ use super::limits::check_count;
 use super::numbers::{BitModel, NumberModel};
 use super::range_coder::Coder;
 use super::stamps::{AgeModel, StoredStampModel, Timeline};
-use crate::items::{Location, SlotData};
+use crate::items::Location;
 use crate::{BoardId, DecodeError, Stamp};
 
 /// The models of one kind of location map.
@@ -26,37 +26,6 @@ pub struct LocationModel {
     /// By whether the key is the own board, and whether it is the only one.
     stamps: [[StoredStampModel; 2]; 2],
     ages: AgeModel,
-}
-
-/// The stamp of a slot's latest move out, which is usually in its location map.
-#[derive(Default)]
-pub struct DepartureModel {
-    /// By whether the map names another board.
-    models: [StoredStampModel; 2],
-    ages: AgeModel,
-}
-
-impl DepartureModel {
-    /// Codes `departure` for `slot` on `board`, of which the location map is known.
-    pub fn code<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        departure: Stamp,
-        slot: &SlotData<'_>,
-        board: BoardId,
-    ) -> Stamp {
-        let other_keys = slot.locations.iter().filter(|key| key.board.is_some_and(|id| id != board));
-        let expected = other_keys.map(|key| key.stamp).max();
-        let timeline =
-            Timeline { latest: slot.location().map_or(Stamp(0), |winner| winner.stamp), likely_stamps: &[] };
-        let candidates = [expected.unwrap_or_default(), Stamp(0)];
-        self.models[usize::from(expected.is_some())].code(
-            coder,
-            departure,
-            &candidates,
-            (&mut self.ages, timeline),
-        )
-    }
 }
 
 impl LocationModel {

@@ -19,7 +19,7 @@ use super::targets::Target;
 use super::values::AmountKind;
 use super::versions::{Version, VersionModel};
 use crate::items::{Amount, Effect, Field, SliceOperation, ValueRef};
-use crate::{DecodeError, Stamp};
+use crate::{BoardId, DecodeError, Stamp};
 
 /// An operation whose slot and version have been coded.
 #[derive(Clone, Copy)]
@@ -38,7 +38,6 @@ pub struct OperationModel {
     payloads: PayloadModel,
     locations: LocationModel,
     versions: VersionModel,
-    takes_values: BitModel,
     is_destination_listed: BitModel,
     /// By whether the entry is whole or the board is in the scope.
     has_move_in: [BitModel; 2],
@@ -181,11 +180,11 @@ impl OperationModel {
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
         let Target { source: index, slot, .. } = target;
-        let (to, takes_values) = match source.map(|source| &source.effect) {
-            Some(&Effect::MoveOut { to, takes_values }) => (to, takes_values),
-            _ => Default::default(),
+        let to = if let Some(Effect::MoveOut { to }) = source.map(|source| &source.effect) {
+            *to
+        } else {
+            BoardId(0)
         };
-        let takes_values = self.takes_values.code(coder, takes_values);
         coder.set_column(Column::Destinations);
         let listed = context.source.slices.iter().take(MAX_LISTED_COUNT).position(|slice| slice.board == to);
         let board = if context.boards.len() > 1 && self.is_destination_listed.code(coder, listed.is_some()) {
@@ -196,7 +195,7 @@ impl OperationModel {
         };
         let to = knowledge.boards.get_id(board);
         knowledge.slots.set_class(slot, SlotClass::Hidden)?;
-        self.emit::<C>(slot, version, knowledge, || Effect::MoveOut { to, takes_values })?;
+        self.emit::<C>(slot, version, knowledge, || Effect::MoveOut { to })?;
 
         let move_in = context.source.find_implied(index, to);
         if self.has_move_in[usize::from(context.may_have_slice(board, knowledge))]

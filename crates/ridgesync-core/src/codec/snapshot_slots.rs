@@ -7,7 +7,7 @@ use super::columns::Column;
 use super::item_ids::ItemIdModel;
 use super::item_stamps::{CreatedStampModel, FieldStampModel};
 use super::limits::{MAX_ELEMENT_COUNT, MAX_MODELLED_LENGTH, check_length};
-use super::locations::{DepartureModel, LocationModel};
+use super::locations::LocationModel;
 use super::numbers::{BitModel, NumberModel, SignedModel};
 use super::payloads::resolve_field;
 use super::range_coder::Coder;
@@ -67,7 +67,6 @@ pub struct SlotModel {
     boards: BoardModel,
     /// For supplies, and for tasks by whether the id is a successor.
     locations: [LocationModel; 3],
-    departures: DepartureModel,
     counter_stamps: [StoredStampModel; 2],
     ages: AgeModel,
     sum_overflows: SignedModel,
@@ -92,7 +91,6 @@ impl SlotModel {
             slot.as_bytes().len() > MAX_MODELLED_LENGTH
                 || source.content.fields.len() + source.counters.len() + source.locations.len()
                     > MAX_ELEMENT_COUNT
-                || slot.has_arrival_fields()
                 || source.validate().is_err()
                 || source.to_slot(board, &mut self.buffer) != *slot
         });
@@ -160,7 +158,6 @@ impl SlotModel {
         coder.set_column(Column::SlotVersions);
         data.tallies =
             self.code_tallies(coder, source.tallies, (data.is_shown(board), is_supply), write_count);
-        data.departure = self.departures.code(coder, source.departure, &data, board);
         data.is_due = self.is_due.code(coder, source.is_due);
         if data.locations.iter().any(|location| location.board != Some(board) || location.stamp != created) {
             let locations = data.locations.iter().copied().take(MAX_KNOWN_KEY_COUNT).collect();

@@ -99,7 +99,7 @@ impl BoardState {
             let data = slot.parse();
             buffer.clear();
             write_prefixed(&mut buffer, data.id);
-            for field in data.list_shown_fields().filter(|field| field.value != ValueRef::Null) {
+            for field in data.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
                 buffer.push(0);
                 Field { name: field.name, value: field.value }.write(Stamp(0), &mut buffer);
             }

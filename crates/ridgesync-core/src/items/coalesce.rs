@@ -100,11 +100,6 @@ fn coalesce_slot<'a>(
     // A board's own key matters only while it wins.
     if !change.is_shown(board) {
         change.locations.retain(|key| key.board != Some(board) || key.is_superseded);
-        change.arrival_fields.clear();
-    }
-    // A due slot keeps its values, so that the receiver can repair it.
-    if is_stated {
-        change.drop_departed_values(board);
     }
     difference
 }

@@ -65,11 +65,12 @@ pub enum Conflict {
 
 impl SlotData<'_> {
     pub(super) fn to_item(&self) -> Item {
-        let stamps = (self.list_shown_fields().map(|field| field.stamp))
+        let fields = &self.content.fields;
+        let stamps = (fields.iter().map(|field| field.stamp))
             .chain(self.counters.iter().map(|counter| counter.changed))
             .chain(self.location().map(|location| location.stamp));
         Item {
-            fields: (self.list_shown_fields())
+            fields: (fields.iter())
                 .filter_map(|field| Some((to_str(field.name).to_owned(), field.value.to_value()?)))
                 .collect(),
             counters: (self.counters.iter())

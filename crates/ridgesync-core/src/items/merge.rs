@@ -1,7 +1,7 @@
 //! How an operation changes a slot, and when the slot becomes due for repair.
 //!
 //! A slot's *digest* is its location map, plus its content if the board does not show the item. A slot is
-//! *due* from a change of its digest until a slice states the result, and while it holds a value that the shown item lacks.
+//! *due* from a change of its digest until a slice states the result.
 
 use smallvec::{Array, SmallVec};
 
@@ -16,23 +16,13 @@ impl<'a> SlotData<'a> {
     pub fn apply<'b: 'a>(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'b>) {
         let mut is_stated = operation.stated_count == Some(self.tallies.slice_count);
         self.tallies.apply(&operation.effect);
-        if self.may_strand_field(stamp, &operation.effect) {
-            let mut change = SlotData::default();
-            change.apply(board, stamp, operation);
-            self.merge_arrival(board, &change);
-        }
         let has_content_changed = self.merge_values(stamp, operation);
         let has_location_changed = match &operation.effect {
             Effect::Update { .. } => false,
             Effect::Create { .. } | Effect::MoveIn { .. } => {
                 self.relocate(board, Some(board), stamp, is_stated)
             }
-            Effect::MoveOut { to, takes_values } => {
-                if *takes_values {
-                    self.departure = self.departure.max(stamp);
-                }
-                self.relocate(board, Some(*to), stamp, is_stated)
-            }
+            Effect::MoveOut { to } => self.relocate(board, Some(*to), stamp, is_stated),
             Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
             Effect::Repair { created, fields, locations } => {
                 let has_changed = self.merge_locations(locations);
@@ -54,11 +44,9 @@ impl<'a> SlotData<'a> {
 
     /// Applies the run of slices on `board` that `difference` stands for.
     pub fn apply_difference<'b: 'a>(&mut self, board: BoardId, difference: &SlotDifference<'b>) {
-        let SlotData { is_due, tallies, content, locations, counters, departure, .. } = &difference.change;
+        let SlotData { is_due, tallies, content, locations, counters, .. } = &difference.change;
         let is_base = self.tallies.slice_count == difference.base_count;
         self.tallies.merge(*tallies);
-        self.departure = self.departure.max(*departure);
-        self.merge_arrival(board, &difference.change);
         if self.admit_incarnation(content.incarnation) {
             counters.iter().for_each(|counter| self.merge_counter(*counter));
         }
@@ -89,19 +77,6 @@ impl<'a> SlotData<'a> {
         } else if has_location_changed || (has_content_changed && !self.is_shown(board)) {
             // A slot that names no other board has nobody to inform.
             self.is_due = self.names_other_board(board);
-        }
-        self.is_due |= self.has_stranded_field(board);
-    }
-
-    /// Whether `effect` with `stamp` can change `arrival_fields`.
-    #[inline]
-    fn may_strand_field(&self, stamp: Stamp, effect: &Effect<'_>) -> bool {
-        match effect {
-            Effect::MoveOut { .. } | Effect::Delete { .. } => false,
-            Effect::Update { .. } => {
-                !self.arrival_fields.is_empty() || self.locations.iter().any(|key| key.stamp > stamp)
-            }
-            _ => !self.content.fields.is_empty() || !self.locations.is_empty(),
         }
     }
 

@@ -4,7 +4,6 @@
 //! [`SliceOperation`] per item, and applies to a [`BoardState`] without the entry's other slices. The shown
 //! items are a function of the set of applied slices. See `docs/items.md` for the semantics and layouts.
 
-mod arrival;
 mod board;
 mod coalesce;
 mod difference;

@@ -44,7 +44,8 @@ fn build_item_repair<'a>(
             targets.insert(board);
             continue;
         };
-        let has_moved_on = slot.has_moved_on(board);
+        let has_moved_on =
+            slot.location().and_then(|winner| winner.board).is_some_and(|winner| winner != board);
         let SlotData { is_due, content, mut locations, .. } = slot;
         locations.retain(|key| !key.is_settled);
         payload.content.merge(content.incarnation, content.created, content.fields);

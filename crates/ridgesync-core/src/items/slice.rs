@@ -51,8 +51,6 @@ pub enum Effect<'a> {
     MoveOut {
         /// The destination.
         to: BoardId,
-        /// Whether it sets [`SlotData::departure`](super::SlotData::departure). Only the moves of release 0.1 do not.
-        takes_values: bool,
     },
     /// The destination half of a move.
     MoveIn {
@@ -92,11 +90,10 @@ impl<'a> SliceOperation<'a> {
         let kind = match self.effect {
             Effect::Create { .. } => 0,
             Effect::Update { .. } => 1,
-            Effect::MoveOut { takes_values: false, .. } => 2,
+            Effect::MoveOut { .. } => 2,
             Effect::MoveIn { .. } => 3,
             Effect::Delete { is_supply } => 4 + u8::from(is_supply),
             Effect::Repair { .. } => 6,
-            Effect::MoveOut { takes_values: true, .. } => 7,
         };
         let incarnation = (self.incarnation.0 != 0).then_some(self.incarnation.0);
         output.push(
@@ -112,7 +109,7 @@ impl<'a> SliceOperation<'a> {
                 write_list(output, fields, Stamp(0));
                 write_list(output, amounts, Stamp(0));
             }
-            Effect::MoveOut { to, .. } => output.extend_from_slice(&to.0.to_le_bytes()),
+            Effect::MoveOut { to } => output.extend_from_slice(&to.0.to_le_bytes()),
             Effect::MoveIn { created, fields } | Effect::Repair { created, fields, .. } => {
                 write_stamp(output, *created, Stamp(0));
                 write_list(output, fields, *created);
@@ -135,17 +132,18 @@ impl<'a> SliceOperation<'a> {
         let effect = match head & KIND_MASK {
             0 => Effect::Create { fields: read_list(reader, zero)?, counters: read_list(reader, zero)? },
             1 => Effect::Update { fields: read_list(reader, zero)?, deltas: read_list(reader, zero)? },
-            kind @ (2 | 7) => Effect::MoveOut { to: BoardId(reader.read_u64()?), takes_values: kind == 7 },
+            2 => Effect::MoveOut { to: BoardId(reader.read_u64()?) },
             3 => {
                 let created = read_stamp(reader, zero)?;
                 Effect::MoveIn { created, fields: read_list(reader, created)? }
             }
             kind @ (4 | 5) => Effect::Delete { is_supply: kind == 5 },
-            _ => {
+            6 => {
                 let created = read_stamp(reader, zero)?;
                 let fields = read_list(reader, created)?;
                 Effect::Repair { created, fields, locations: read_list(reader, created)? }
             }
+            _ => return Err(DecodeError("unknown operation kind")),
         };
         Ok(Self { item, incarnation, stated_count, effect })
     }

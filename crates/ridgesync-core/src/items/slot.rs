@@ -18,8 +18,6 @@ const IS_SHOWN: u8 = 1;
 const IS_SUPPLY: u8 = 2;
 const IS_DUE: u8 = 4;
 const MAY_HAVE_CONFLICT: u8 = 8;
-const HAS_DEPARTURE: u8 = 16;
-const HAS_ARRIVAL_FIELDS: u8 = 32;
 
 /// An encoded slot in one shared allocation. It always parses.
 #[derive(Clone, PartialEq, Eq)]
@@ -40,11 +38,6 @@ pub struct SlotData<'a> {
     pub locations: SmallVec<[Location; 2]>,
     /// Not empty exactly if the item is a supply. Counters never leave their board.
     pub counters: SmallVec<[Counter<'a>; 1]>,
-    /// The stamp of the latest move out of this board, or 0. See [`SlotData::list_shown_fields`].
-    pub departure: Stamp,
-    /// For each field that is older than the item's arrival and differs from what that arrival and its repairs
-    /// carried, the carried version. Empty without conflicts.
-    pub arrival_fields: Vec<StampedField<'a>>,
 }
 
 /// The fields of one incarnation of an item.
@@ -169,18 +162,6 @@ impl Slot {
         self.0[0] & MAY_HAVE_CONFLICT != 0
     }
 
-    /// Whether [`SlotData::departure`] is set, without parsing the slot.
-    #[inline]
-    pub fn has_departure(&self) -> bool {
-        self.0[0] & HAS_DEPARTURE != 0
-    }
-
-    /// Whether there are [`SlotData::arrival_fields`], without parsing the slot.
-    #[inline]
-    pub fn has_arrival_fields(&self) -> bool {
-        self.0[0] & HAS_ARRIVAL_FIELDS != 0
-    }
-
     /// The tallies, without parsing the rest.
     #[inline]
     pub fn tallies(&self) -> Tallies {
@@ -207,16 +188,10 @@ impl<'a> SlotData<'a> {
         self.location().is_some_and(|location| location.board == Some(board))
     }
 
-    /// Whether the winning key names another board than `board`, which holds this slot.
-    pub(super) fn has_moved_on(&self, board: BoardId) -> bool {
-        self.location().and_then(|winner| winner.board).is_some_and(|winner| winner != board)
-    }
-
     /// Checks text, limits and order. Call it before [`SlotData::to_slot`] on data from a peer.
     pub fn validate(&self) -> Result<(), DecodeError> {
         let is_valid = is_valid_id(self.id)
             && is_valid_list(&self.content.fields)
-            && is_valid_list(&self.arrival_fields)
             && is_valid_list(&self.locations)
             && is_valid_list(&self.counters);
         if is_valid { Ok(()) } else { Err(DecodeError("slot has an invalid or unordered id, name or value")) }
@@ -237,9 +212,7 @@ impl<'a> SlotData<'a> {
             get_flag(self.is_shown(board), IS_SHOWN)
                 | get_flag(!self.counters.is_empty(), IS_SUPPLY)
                 | get_flag(self.is_due, IS_DUE)
-                | get_flag(may_have_conflict, MAY_HAVE_CONFLICT)
-                | get_flag(self.departure.0 != 0, HAS_DEPARTURE)
-                | get_flag(!self.arrival_fields.is_empty(), HAS_ARRIVAL_FIELDS),
+                | get_flag(may_have_conflict, MAY_HAVE_CONFLICT),
         );
         write_prefixed(buffer, self.id);
         write_varint(buffer, self.tallies.slice_count);
@@ -251,12 +224,6 @@ impl<'a> SlotData<'a> {
         write_list(buffer, &self.content.fields, created);
         write_list(buffer, &self.locations, created);
         write_list(buffer, &self.counters, created);
-        if self.departure.0 != 0 {
-            write_stamp(buffer, self.departure, created);
-        }
-        if !self.arrival_fields.is_empty() {
-            write_list(buffer, &self.arrival_fields, created);
-        }
     }
 
     #[inline]
@@ -271,11 +238,6 @@ impl<'a> SlotData<'a> {
             content: Content { incarnation, created, fields: read_list(reader, created)? },
             locations: read_list(reader, created)?,
             counters: read_list(reader, created)?,
-            departure: if flags & HAS_DEPARTURE == 0 { Stamp(0) } else { read_stamp(reader, created)? },
-            arrival_fields: match flags & HAS_ARRIVAL_FIELDS {
-                0 => Vec::new(),
-                _ => read_list::<[_; 0]>(reader, created)?.into_vec(),
-            },
         })
     }
 }

@@ -180,7 +180,7 @@ impl<'a> ItemTransaction<'a> {
         let (incarnation, effect) = match (&copy.draft, copy.slot.and_then(Slot::shown_kind)) {
             (None, None) => return Ok(None),
             (None, Some(kind)) => match self.find_destination(copy.board) {
-                Some(to) => (Stamp(0), Effect::MoveOut { to, takes_values: true }),
+                Some(to) => (Stamp(0), Effect::MoveOut { to }),
                 None => (Stamp(0), Effect::Delete { is_supply: kind == ItemKind::Supply }),
             },
             (Some(draft), _) => {

@@ -56,32 +56,26 @@ fn edits_and_removals_follow_a_concurrent_move() {
 }
 
 #[test]
-fn an_edit_during_a_round_trip_is_stranded_until_its_repair() {
+fn edits_during_a_round_trip_show_without_a_repair() {
     let mut network = create_network();
-    network.commit(2, &[set_field(X, "t", "a", Some(2)), set_field(X, "t", "b", Some(2))]);
+    network.commit(2, &[set_field(X, "t", "a", Some(2))]);
     network.commit(0, &[move_task(X, "t", Y)]);
     network.commit(0, &[move_task(Y, "t", X)]);
+    network.commit(2, &[set_field(X, "t", "b", Some(3))]);
     network.deliver_all();
-    network.assert_task("t", X, json!({"a": 1}));
-    network.converge();
-    network.assert_task("t", X, json!({"a": 2, "b": 2}));
+    network.assert_task("t", X, json!({"a": 2, "b": 3}));
 }
 
 #[test]
-fn a_task_that_comes_back_after_a_coalesced_step_shows_alike_everywhere() {
-    let mut network = Network::new(&[&[X, Y][..], &[X, Z], &[X]]);
-    network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
-    network.converge();
-    network.commit(0, &[set_field(X, "t", "a", Some("left with the task"))]);
+fn a_copy_that_comes_back_after_a_coalesced_step_shows_the_edits_of_the_hidden_slot() {
+    let mut network = create_network();
+    network.commit(0, &[set_field(X, "t", "a", Some(2))]);
     network.commit(0, &[move_task(X, "t", Y)]);
     network.deliver_coalesced(2, 0, 0);
-    assert!(!String::from_utf8_lossy(&network.devices[2].boards[&X].to_bytes()).contains("left with"));
     network.commit(1, &[move_task(X, "t", Z)]);
     network.commit(1, &[move_task(Z, "t", X)]);
     network.deliver_all();
-    assert_eq!(json!(network.find_copies("t")[&X].fields), json!({"a": 1}));
-    network.converge();
-    network.assert_task("t", X, json!({"a": "left with the task"}));
+    assert_eq!(json!(network.find_copies("t")[&X].fields), json!({"a": 2}));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use ridgesync_core::items::{
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
-use crate::released_rules::{apply_released_slice, convert_to_released_slice};
+use crate::released_rules::apply_released_slice;
 
 pub const X: BoardId = BoardId(1);
 pub const Y: BoardId = BoardId(2);
@@ -38,7 +38,7 @@ pub struct Network {
     pub devices: Vec<Device>,
     pub log: Vec<LoggedEntry>,
     pub repair_count: usize,
-    /// Whether the devices write and apply slices as release 0.1 does.
+    /// Whether the devices apply slices as release 0.1 does.
     pub is_released: bool,
 }
 
@@ -178,10 +178,7 @@ impl Network {
         Stamp::from_seconds(device.time_s).max(Stamp(device.last_stamp.0 + 1))
     }
 
-    fn append_entry(&mut self, device: usize, mut slices: Slices) {
-        if self.is_released {
-            slices.iter_mut().for_each(|(_, slice)| convert_to_released_slice(slice));
-        }
+    fn append_entry(&mut self, device: usize, slices: Slices) {
         slices.iter().for_each(|(_, slice)| validate_slice(slice).unwrap());
         let past = self.devices[device].applied.clone();
         self.log.push(LoggedEntry { stamp: self.next_stamp(device), slices, past });

@@ -1,28 +1,17 @@
-//! The slices and slots of release 0.1, for boards with one task.
+//! The slots of release 0.1, for boards with one task.
 
 use std::cmp::Reverse;
 
 use ridgesync_core::items::{BoardState, Effect, Location, parse_slice};
 use ridgesync_core::{BoardId, Stamp};
 
-/// Rewrites `slice` so that its moves leave the values on their source.
-pub fn convert_to_released_slice(slice: &mut Vec<u8>) {
-    for mut operation in parse_slice(&std::mem::take(slice)) {
-        if let Effect::MoveOut { takes_values, .. } = &mut operation.effect {
-            *takes_values = false;
-        }
-        operation.write(slice);
-    }
-}
-
-/// Applies `slice` without arrival fields. A repair removes no location key, and states only a map that equals its own.
+/// Applies `slice`. A repair removes no location key, and states only a map that equals its own.
 pub fn apply_released_slice(state: &mut BoardState, board: BoardId, stamp: Stamp, slice: &[u8]) {
     let (previous_state, Some(operation)) = (state.clone(), parse_slice(slice).next()) else { return };
     let mut before = previous_state.get_slot(operation.item).map(|slot| slot.parse()).unwrap_or_default();
     before.id = operation.item;
     let mut after = before.clone();
     after.apply(board, stamp, &operation);
-    after.arrival_fields.clear();
     if let Effect::Repair { locations, fields, .. } = &operation.effect {
         after.locations = before.locations.iter().chain(locations).copied().collect();
         after.locations.sort_by_key(|key| (key.board, Reverse((key.stamp, key.is_superseded))));

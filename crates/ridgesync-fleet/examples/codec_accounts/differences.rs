@@ -5,7 +5,8 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use ridgesync_core::Entry;
 use ridgesync_core::codec::{ColumnBits, EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
-use ridgesync_core::items::{BoardMap, Difference, coalesce_entries};
+use ridgesync_core::items::{BoardMap, Difference, SlotDifference, coalesce_entries};
+use ridgesync_core::varint::Reader;
 
 use crate::{FRAME_LENGTH, Table};
 
@@ -50,5 +51,23 @@ pub fn measure_coalesced_step(
     for (phase, times) in ["coalesce", "encode", "decode", "apply"].iter().zip(times.windows(2)) {
         table.add_cell(format!("  ms to {phase} it"), (times[1] - times[0]).as_secs_f64() * 1e3);
     }
+    let lossy_frames = encode_frames(&remove_hidden_fields(&difference), None);
+    table.add_cell("  without hidden fields (lossy)", lossy_frames.concat().len() as f64);
     Ok(())
+}
+
+/// Empties the slots that end hidden. A concurrent move back would then show other values than on other devices.
+fn remove_hidden_fields(difference: &Difference) -> Difference {
+    let mut result = Difference::new();
+    for (board, bytes) in difference {
+        let (mut reader, mut output) = (Reader::new(bytes), Vec::new());
+        while let Ok(mut slot) = SlotDifference::read(&mut reader) {
+            if slot.change.location().is_some() && !slot.change.is_shown(*board) {
+                slot.change.content.fields.clear();
+            }
+            slot.write(*board, &mut output);
+        }
+        result.push((*board, output.into()));
+    }
+    result
 }

@@ -71,8 +71,6 @@ impl<'a> ItemModel<'a> {
         if self.is_sequential {
             // A move carries the effects of all earlier operations.
             certain.clone().ones().for_each(|index| certain.union_with(&self.log[index].past));
-        } else {
-            certain.difference_with(&self.select_stranded_edits(board, &certain));
         }
         let possible = if self.needs_repair() { self.select_operations(|_| true) } else { certain.clone() };
         let is_initial_location_certain =
@@ -143,23 +141,6 @@ impl<'a> ItemModel<'a> {
             return Ok(());
         }
         Err("it has a value that is overwritten, or that no shown transaction wrote".to_owned())
-    }
-
-    /// The `set`s on `board` that the task may lack there until a repair. It may have left after such an edit, by one
-    /// of the `shown` moves, and have come back along moves that did not carry the edit.
-    fn select_stranded_edits(&self, board: usize, shown: &FixedBitSet) -> FixedBitSet {
-        let (log, moves) = (self.log, self.select_operations(LoggedOperation::is_move));
-        let races_with_move =
-            |index: usize| moves.ones().any(|other| other != index && are_concurrent(log, index, other));
-        let has_duplicates = moves.ones().any(races_with_move);
-        let departures: Vec<usize> =
-            moves.intersection(shown).filter(|&index| log[index].operation.board == board).collect();
-        let is_stranded = |&index: &usize| {
-            matches!(log[index].operation.action, Action::Set { .. })
-                && departures.iter().any(|&departure| !log[index].past.contains(departure))
-                && (has_duplicates || races_with_move(index))
-        };
-        shown.ones().filter(is_stranded).collect()
     }
 
     /// The values that each counter may have: a winning create's, plus every addition.
