@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::boards::{BoardIndex, BoardRole, Member};
 use super::columns::Column;
-use super::difference_slots::{ItemHistory, SlotDifferenceModel};
+use super::difference_slots::{Anchor, ItemHistory, SlotDifferenceModel};
 use super::difference_source::DifferenceSource;
 use super::item_ids::ItemIdModel;
 use super::knowledge::Knowledge;
@@ -36,8 +36,8 @@ pub struct DifferenceModel {
     content: Option<Box<ContentModel>>,
     /// The first board of the scope whose anchors have not been coded.
     next_board: usize,
-    /// The anchors on the board before it whose items are still to come, each with its heat.
-    anchors: VecDeque<(Slot, usize)>,
+    /// The anchors on the board before it whose items are still to come.
+    anchors: VecDeque<(Slot, Anchor)>,
     board_gaps: NumberModel,
     activities: [BitModel; 1 << ACTIVITY_BITS],
     /// By the board's activity, the slot's class, whether it has changed before, and its rank in the class.
@@ -128,7 +128,7 @@ impl DifferenceModel {
     pub fn limit_memory(&mut self, knowledge: &Knowledge) -> bool {
         let is_exceeded = self.content.take_if(|content| content.exceeds_memory(knowledge)).is_some();
         if is_exceeded {
-            self.item.reset(None, 0);
+            self.item.reset(None);
         }
         is_exceeded
     }
@@ -150,8 +150,8 @@ impl DifferenceModel {
         while self.anchors.is_empty() && self.next_board < knowledge.boards.scope().len() {
             self.code_anchors(coder, source, knowledge)?;
         }
-        if let Some((slot, heat)) = self.anchors.pop_front() {
-            self.item.reset(Some(self.next_board as BoardIndex - 1), heat);
+        if let Some((slot, anchor)) = self.anchors.pop_front() {
+            self.item.reset(Some(anchor));
             slot.id_bytes().clone_into(&mut self.item.id);
             return Ok(true);
         }
@@ -159,7 +159,7 @@ impl DifferenceModel {
         if !self.has_new_item.code(coder, !source.slots.is_empty()) {
             return Ok(false);
         }
-        self.item.reset(None, 0);
+        self.item.reset(None);
         let id = parse_difference(source.slots.front().map_or(&[], |slot| &slot.bytes)).change.id;
         content.ids.code(coder, id, &[&content.previous_id], |_, hash| hash, &mut self.item.id)?;
         content.previous_id.clone_from(&self.item.id);
@@ -197,7 +197,7 @@ impl DifferenceModel {
             let heat = model.get_class();
             let anchor = source.anchors.pop_front_if(|anchor| *anchor == (board as BoardIndex, index));
             if model.code(coder, anchor.is_some()) {
-                self.anchors.push_back((slot.clone(), heat));
+                self.anchors.push_back((slot.clone(), Anchor { board: board as BoardIndex, tallies, heat }));
             }
         }
         Ok(())

@@ -27,14 +27,21 @@ const HEAT_COUNT: usize = BitModel::CLASS_COUNT;
 /// A slot that has no location key, that ends shown, or that ends hidden; without and with a create stamp.
 const OUTCOME_COUNT: usize = 6;
 
+/// The receiver's slot by which an item is named. An item without one has no slot on the receiver.
+#[derive(Clone, Copy)]
+pub struct Anchor {
+    pub board: BoardIndex,
+    pub tallies: Tallies,
+    /// How likely the slot was to change, as a class of [`BitModel`].
+    pub heat: usize,
+}
+
 /// What the earlier slots of the current item have told.
 #[derive(Default)]
 pub struct ItemHistory {
     pub id: Vec<u8>,
-    /// A board on which the receiver has a slot of the item.
-    pub anchor: Option<BoardIndex>,
-    /// How likely that slot was to change, as a class of [`BitModel`].
-    pub heat: usize,
+    anchor: Option<Anchor>,
+    heat: usize,
     /// Boards of the scope on which the item has probably changed too.
     pub expected_boards: Vec<BoardIndex>,
     incarnation: Stamp,
@@ -47,12 +54,12 @@ pub struct ItemHistory {
 
 impl ItemHistory {
     /// Starts the next item. `id` stays.
-    pub fn reset(&mut self, anchor: Option<BoardIndex>, heat: usize) {
-        (self.anchor, self.heat) = (anchor, heat);
+    pub fn reset(&mut self, anchor: Option<Anchor>) {
+        (self.anchor, self.heat) = (anchor, anchor.map_or(0, |anchor| anchor.heat));
         (self.incarnation, self.created, self.location) = Default::default();
         self.fields.clear();
         self.expected_boards.clear();
-        self.expected_boards.extend(anchor);
+        self.expected_boards.extend(anchor.map(|anchor| anchor.board));
     }
 
     /// Whether the item is known to be elsewhere than on `board`.
@@ -134,7 +141,10 @@ impl SlotDifferenceModel {
     ) -> Result<(), DecodeError> {
         let Knowledge { boards, values, dictionary, .. } = knowledge;
         let (board_id, change) = (boards.get_id(board), &source.change);
-        let tallies = dictionary.as_ref().and_then(|dictionary| dictionary.get_tallies(board_id, &item.id));
+        let tallies = item.anchor.and_then(|anchor| match anchor.board == board {
+            true => Some(anchor.tallies),
+            false => dictionary.as_ref()?.get_tallies(board_id, &item.id),
+        });
         let class = tallies.map_or(CLASS_COUNT - 1, |tallies| SlotClass::from_tallies(tallies) as usize);
         let slot = SlotContext { board, tallies: tallies.unwrap_or_default(), class };
 
@@ -142,7 +152,9 @@ impl SlotDifferenceModel {
         let model = &mut self.has_created[class][usize::from(item.location.is_some())][item.heat];
         let has_created = model.code(coder, change.content.created.0 != 0);
         let base = match dictionary.as_ref().zip(item.anchor) {
-            Some((dictionary, anchor)) if has_created => dictionary.get_base(boards.get_id(anchor), &item.id),
+            Some((dictionary, anchor)) if has_created => {
+                dictionary.get_base(boards.get_id(anchor.board), &item.id)
+            }
             _ => Base::default(),
         };
         let mut created = Stamp(0);
@@ -242,7 +254,8 @@ impl SlotDifferenceModel {
         if item.created.0 != 0 && self.is_created_known.code(coder, created == item.created) {
             return Ok(item.created);
         }
-        let is_in_base = &mut self.is_created_in_base[usize::from(item.anchor == Some(board))];
+        let is_in_base = &mut self.is_created_in_base
+            [usize::from(item.anchor.is_some_and(|anchor| anchor.board == board))];
         if item.anchor.is_some() && is_in_base.code(coder, base_created == Some(created)) {
             return base_created.ok_or(MISSING_REFERENCE);
         }

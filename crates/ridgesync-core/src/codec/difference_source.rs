@@ -13,15 +13,15 @@ use crate::Stamp;
 use crate::items::{Difference, SlotDifference};
 use crate::varint::Reader;
 
-/// The receiver's slot by which an item is named: a board of the scope, and an index among its slots.
-pub type Anchor = (BoardIndex, u32);
+/// A board of the scope, and an index among the receiver's slots on it.
+pub type AnchorPosition = (BoardIndex, u32);
 
 /// What an encoder has left to code. A decoder has an empty one.
 #[derive(Default)]
 pub struct DifferenceSource {
     pub span: Span,
     /// The anchors of the first items, ascending. The other items follow by the length and the bytes of their id.
-    pub anchors: VecDeque<Anchor>,
+    pub anchors: VecDeque<AnchorPosition>,
     pub slots: VecDeque<SourceSlot>,
     /// The entries that the whole difference stands for, and its slots.
     entry_count: usize,
@@ -64,7 +64,7 @@ impl DifferenceSource {
             }
         }
         // A shown slot has more of the item's fields than a hidden one.
-        let mut anchors: Vec<Option<(bool, Anchor)>> = vec![None; item_indices.len()];
+        let mut anchors: Vec<Option<(bool, AnchorPosition)>> = vec![None; item_indices.len()];
         for (&id, board) in scope.iter().zip(0..) {
             let known_slots = knowledge.dictionary.iter().flat_map(|dictionary| dictionary.get_slots(id));
             for ((slot, tallies, _), index) in known_slots.zip(0..) {

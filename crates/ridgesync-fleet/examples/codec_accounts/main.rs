@@ -96,14 +96,6 @@ fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table:
         .cloned()
         .collect();
     let trimmed: Vec<Entry> = whole.iter().map(|entry| entry.as_ref().trim(is_in_scope)).collect();
-    if std::env::var("ONLY").is_ok() {
-        return differences::measure_coalesced_step(
-            &context,
-            [&tablet.boards, &apply_entries(&tablet.boards, &trimmed)],
-            &trimmed,
-            table,
-        );
-    } // TEMP
     let count = trimmed.len() as f64;
     let catch_up = measure_stream(&context, Some(&tablet.boards), &trimmed, FRAME_LENGTH)?;
     table.add_cell("entry count", count);
