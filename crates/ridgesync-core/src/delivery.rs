@@ -61,3 +61,10 @@ pub enum Delivery {
     /// A session found these log entries damaged.
     Damaged(DotRange),
 }
+
+impl Delivery {
+    /// Whether its session can go on before the replica has ingested it.
+    pub fn is_advisory(&self) -> bool {
+        matches!(self, Self::PeerStores(_) | Self::Met { .. } | Self::Cache(..))
+    }
+}

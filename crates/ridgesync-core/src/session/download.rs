@@ -7,6 +7,7 @@ use super::flow::{ACK_INTERVAL_BYTES, URGENT_ACK_INTERVAL_BYTES};
 use super::gossip::Inventory;
 use super::hub::Phase;
 use super::relay::decode_names;
+use super::resumption::{LostResponses, ResumePoint};
 use super::schedule::{ARCHIVE_STAGES, Round, Stage, TABLET_STAGES};
 use super::sets::{Direction, Register, store_baselines};
 use super::snapshots::SnapshotReceiver;
@@ -14,7 +15,7 @@ use super::steps::StepReceiver;
 use super::wire::{Message, Purpose, Request, Response, decode_vector};
 use super::{Context, Session, SessionError};
 use crate::state::State;
-use crate::store::{StoreError, StoreReader, Table};
+use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, Delivery, DotSet, View};
 
 /// After claiming a slow link, a device waits this long for the claims of its neighbors.
@@ -32,23 +33,20 @@ const MIN_RELAY_RESPONSE_MS: u64 = 500;
 /// A live session replaces a blocked snapshot at most this often: from most peers, and from a tablet on a slow link.
 const REFRESH_INTERVAL_MS: [u64; 2] = [10_000, 300_000];
 
-const LOST_COALESCED_STEP_KEY: &[u8] = b"lost difference";
-
 #[derive(Default)]
 pub(super) struct Download {
     /// An index into the stages; their length once the round is over.
     stage_index: usize,
     pub round: Round,
     round_start_ms: u64,
-    outstanding: Option<Outstanding>,
+    pub outstanding: Option<Outstanding>,
     /// The request whose response has ended, until its deliveries are in the view.
     ended: Option<(Outstanding, bool)>,
     pub is_restart_due: bool,
     /// Whether the peer has received steps since it was last asked for the neighborhood.
     pub has_peer_steps: bool,
     pub has_finished_round: bool,
-    /// Whether the last coalesced response was interrupted or discarded. It is stored across sessions.
-    pub has_lost_coalesced_step: bool,
+    pub lost_responses: LostResponses,
     /// The boards whose snapshots this session has asked for again, and when they may be again.
     pub refreshed_boards: BoardSet,
     refresh_again_ms: u64,
@@ -60,14 +58,25 @@ pub(super) struct Download {
     lead: Option<(Phase, u64)>,
 }
 
-struct Outstanding {
+pub(super) struct Outstanding {
     stage: Stage,
-    request: Request<DotSet>,
+    pub request: Request<DotSet>,
     /// The state when the request was made.
-    view: View,
+    pub view: View,
     receiver: Receiver,
     /// The time from which the response may be interrupted, until it has been.
     interruptible_ms: Option<u64>,
+    /// Set while the rest of a response that the peer has stored is missing.
+    pub resume_point: Option<ResumePoint>,
+    /// Whether an earlier session began the response.
+    is_resumed: bool,
+}
+
+impl Outstanding {
+    /// The cut that the steps so far reach.
+    pub fn get_cut(&self) -> Option<&DotSet> {
+        if let Receiver::Steps(receiver) = &self.receiver { Some(&receiver.previous_cut) } else { None }
+    }
 }
 
 enum Receiver {
@@ -78,9 +87,7 @@ enum Receiver {
 
 impl Download {
     pub fn new(store: &dyn StoreReader) -> Self {
-        let has_lost_coalesced_step =
-            matches!(store.get_value(Table::Baselines, LOST_COALESCED_STEP_KEY), Ok(Some(_)));
-        Self { has_lost_coalesced_step, ..Self::default() }
+        Self { lost_responses: LostResponses::load(store), ..Self::default() }
     }
 
     pub fn is_awaiting_urgent(&self) -> bool {
@@ -264,6 +271,16 @@ impl Session {
         context: &Context<'_>,
     ) -> Result<(), StoreError> {
         let state = &*context.view.0;
+        if stage == Stage::Own
+            && let Some(outstanding) = self.take_suspended_response(context)
+            && let Some(point) = outstanding.resume_point
+        {
+            self.send(Message::Request(Request::Resume { id: point.id, frame_count: point.frame_count }));
+            let resume_point = Some(ResumePoint { attempt_count: point.attempt_count + 1, ..point });
+            self.download.outstanding =
+                Some(Outstanding { stage, resume_point, is_resumed: true, ..outstanding });
+            return Ok(());
+        }
         let receiver = match &request {
             Request::CatchUp(request) if request.purpose == Purpose::Own => {
                 self.start_own_request(request.have != request.from, context)?;
@@ -295,8 +312,15 @@ impl Session {
         let is_interruptible =
             !self.is_slow && stage.is_relay() && matches!(request, Request::Entries { .. });
         let interruptible_ms = is_interruptible.then_some(context.now.monotonic_ms + MIN_RELAY_RESPONSE_MS);
-        self.download.outstanding =
-            Some(Outstanding { stage, request, view: context.view.clone(), receiver, interruptible_ms });
+        self.download.outstanding = Some(Outstanding {
+            stage,
+            request,
+            view: context.view.clone(),
+            receiver,
+            interruptible_ms,
+            resume_point: None,
+            is_resumed: false,
+        });
         Ok(())
     }
 
@@ -311,6 +335,9 @@ impl Session {
             if request.purpose >= Purpose::LocalPeers {
                 self.download.round.served_boards = self.download.round.served_boards.union(&receiver.scope);
                 is_repeated = true;
+            } else if ended.is_resumed {
+                // The response had the peer's state of an earlier session, or was no longer stored.
+                is_repeated = true;
             } else if receiver.is_coalesced && !self.download.own_cut.is_subset(&state.visible) {
                 is_repeated = true;
             } else if state.volatile.removal_count != before.volatile.removal_count {
@@ -318,8 +345,8 @@ impl Session {
                 is_repeated = true;
             } else if request.purpose == Purpose::Own {
                 self.finish_own_request();
-                if self.config.is_peer_archive && std::mem::take(&mut self.download.has_lost_coalesced_step) {
-                    self.deliveries.push(Delivery::Cache(LOST_COALESCED_STEP_KEY.to_vec(), None));
+                if self.config.is_peer_archive {
+                    self.deliveries.extend(self.download.lost_responses.reset());
                 }
                 if !state.needs_rebase() {
                     self.mark_current(context);
@@ -337,21 +364,35 @@ impl Session {
         }
     }
 
-    pub(super) fn receive_response(&mut self, response: Response) -> Result<(), SessionError> {
+    pub(super) fn receive_response(&mut self, mut response: Response) -> Result<(), SessionError> {
+        if let (Response::Chunk { hash, total_length, offset, bytes }, Some(_)) =
+            (&response, &self.download.outstanding)
+        {
+            let header = (*hash, *total_length, *offset);
+            let Some(whole) = self.reassembly.insert_chunk(header, bytes, &mut self.deliveries)? else {
+                return Ok(());
+            };
+            response = whole;
+        }
+        // A response is not resumed after an error, nor after its last step.
+        let resume_point = self.download.outstanding.as_mut().and_then(|open| open.resume_point.take());
+        let resume_point =
+            resume_point.filter(|_| !matches!(&response, Response::Step(step) if step.is_last));
+        self.receive_frame(response)?;
+        if let Some((outstanding, point)) = self.download.outstanding.as_mut().zip(resume_point) {
+            outstanding.resume_point = Some(ResumePoint {
+                frame_count: point.frame_count.saturating_add(1),
+                attempt_count: 0,
+                ..point
+            });
+        }
+        Ok(())
+    }
+
+    fn receive_frame(&mut self, response: Response) -> Result<(), SessionError> {
         let unexpected = SessionError::Protocol("a response does not fit the outstanding request");
         let Some(outstanding) = &mut self.download.outstanding else { return Err(unexpected) };
         match (response, &outstanding.request, &mut outstanding.receiver) {
-            (Response::Chunk { hash, total_length, offset, bytes }, ..) => {
-                match self.reassembly.insert_chunk(
-                    (hash, total_length, offset),
-                    &bytes,
-                    &mut self.deliveries,
-                )? {
-                    Some(Response::Chunk { .. }) => return Err(unexpected),
-                    Some(response) => return self.receive_response(response),
-                    None => {}
-                }
-            }
             (Response::End { has_more }, ..) => {
                 self.deliver_buffered();
                 self.deliveries.push(Delivery::Streaming(false));
@@ -361,8 +402,9 @@ impl Session {
                 *receiver =
                     Receiver::Steps(Box::new(StepReceiver::new(&begin, request, &outstanding.view.0)?));
                 if begin.is_coalesced {
-                    self.download.has_lost_coalesced_step = true;
-                    self.deliveries.push(Delivery::Cache(LOST_COALESCED_STEP_KEY.to_vec(), Some(Vec::new())));
+                    self.deliveries.push(self.download.lost_responses.increment());
+                    outstanding.resume_point =
+                        begin.resume_id.map(|id| ResumePoint { id, frame_count: 0, attempt_count: 0 });
                 }
                 if request.purpose == Purpose::Own {
                     self.progress.expected_entries =

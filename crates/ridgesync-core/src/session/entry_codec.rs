@@ -21,6 +21,11 @@ pub trait EntryCodec: Send + Sync {
 
     /// See [`decode_bulk`].
     fn decode_bulk(&self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError>;
+
+    /// Whether a decoder can continue in a later session, with frames that were stored meanwhile.
+    fn is_resumable(&self) -> bool {
+        false
+    }
 }
 
 /// Writes the frames of one stream.
@@ -58,6 +63,10 @@ pub trait FrameDecoder: Send + Sync {
 pub struct WireCodec;
 
 impl EntryCodec for WireCodec {
+    fn is_resumable(&self) -> bool {
+        true
+    }
+
     fn create_encoder(
         &self,
         context: &StreamContext,

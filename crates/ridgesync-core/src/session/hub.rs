@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use serde::{Deserialize, Serialize};
 
 use super::history::SharedHistory;
+use super::resumption::SuspendedResponse;
 use crate::{BoardSet, DeviceId, DotSet};
 
 /// A session waits for its turn to download while the one before it has received data this recently...
@@ -57,6 +58,7 @@ pub(super) struct Shared {
     pub finished_peer: Option<DeviceId>,
     /// Set after a dictionary failed its checksum, until a catch-up without one completes.
     pub is_dictionary_suspect: bool,
+    pub suspended_response: Option<Box<SuspendedResponse>>,
     /// The long responses on a peer's active boards that this device has planned.
     pub catch_up_count: u64,
     /// This archive's own entries that are known to be repairs.

@@ -13,6 +13,7 @@ mod hub;
 mod plan;
 mod relay;
 mod repairs;
+mod resumption;
 mod schedule;
 mod sets;
 mod snapshots;
@@ -121,6 +122,7 @@ impl Progress {
 ///
 /// After every [`Session::receive`] or [`Session::poll_transmit`], failed ones included, the host ingests
 /// [`Session::take_deliveries`], advances and flushes the replica, and only then polls the session again.
+/// It need not wait for deliveries that are all [`Delivery::is_advisory`].
 /// It may call `receive` meanwhile, and must drop the session if an ingest fails.
 /// It polls until `None`, and again when bytes arrive, the view or [`Hub::version`] changes, or
 /// [`Session::next_deadline_ms`] passes. [`crate::local`] is the smallest such host.
@@ -225,8 +227,9 @@ impl Session {
     }
 
     /// Replaces the [`WireCodec`] of a new session. The peer needs a matching `codec`.
-    pub fn with_codec(self, codec: Arc<dyn EntryCodec>) -> Self {
-        Self { codec, ..self }
+    pub fn with_codec(mut self, codec: Arc<dyn EntryCodec>) -> Self {
+        self.codec = codec;
+        self
     }
 
     /// Processes the next bytes of the stream, in any chunking.
@@ -315,12 +318,13 @@ impl Session {
                 (self.outgoing, self.baseline, self.encoder) = Default::default();
                 self.send(Message::Restart);
                 self.gossip.forget_sent_inventory();
+                self.suspend_response();
                 self.download.cancel_request();
             }
             Message::Restart => self.is_ignoring_sets = false,
             Message::Inventory(_) | Message::Request(_) | Message::Push(_) | Message::OfferAdopted(_)
                 if self.is_ignoring_sets => {}
-            Message::CutAdopted => self.incoming.set(Register::From, &self.upload.last_cut),
+            Message::CutAdopted => self.receive_cut_adoption(),
             Message::CutOffered(hash) => self.offers.receive(hash),
             Message::OfferAdopted(hash) => self.incoming.set(Register::Archived, self.offers.get_cut(hash)?),
             Message::Notices(notices) => self.deliveries.push(Delivery::Notices(notices)),

@@ -192,9 +192,10 @@ impl Session {
             let hub = self.registration.lock();
             (!hub.is_dictionary_suspect && state.written_off.is_empty(), self.is_slow && hub.has_fast_link())
         };
-        // A coalesced response can neither be passed on nor resumed.
-        let prefers_coalesced =
-            (self.is_slow || !self.relay) && !has_local_peers && !self.download.has_lost_coalesced_step;
+        // A coalesced response cannot be passed on.
+        let prefers_coalesced = (self.is_slow || !self.relay)
+            && !has_local_peers
+            && self.download.lost_responses.allows_coalescing();
         // Without boards nothing is covered in particular, and `find_covered` would name every known cut.
         let covered = if state.active.is_empty() { DotSet::new() } else { state.find_covered(&state.active) };
         // The inventory already names the unarchived entries.

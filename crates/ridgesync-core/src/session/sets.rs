@@ -147,6 +147,7 @@ impl<Set> Request<Set> {
                 is_exclusion: *is_exclusion,
                 limit: *limit,
             },
+            &Self::Resume { id, frame_count } => Request::Resume { id, frame_count },
             Self::Names { boards, is_exclusion } => {
                 Request::Names { boards: convert(Register::Boards, boards)?, is_exclusion: *is_exclusion }
             }

@@ -46,13 +46,13 @@ pub(super) struct StepSender {
 }
 
 impl StepSender {
-    /// Returns the sender and the first responses. With `bulk_length`, entries go in bulk frames of that length.
+    /// With `bulk_length`, entries go in bulk frames of that length.
     pub fn new(
         mut plan: Plan,
         request: &CatchUp<DotSet>,
         bulk_length: Option<usize>,
         codec: Arc<dyn EntryCodec>,
-    ) -> (Self, Vec<Response>) {
+    ) -> (Self, Begin) {
         let dictionary = plan.dictionary.take();
         let differences = plan.segments.iter().flat_map(|segment| &segment.difference);
         let entry_count = plan.entries.len() + differences.map(|(count, _)| count).sum::<usize>();
@@ -65,6 +65,7 @@ impl StepSender {
             is_coalesced: plan.is_coalesced,
             entry_count: (plan.handed_over.len() + entry_count) as u64,
             handed_over_count: plan.handed_over.len() as u32,
+            resume_id: None,
         };
         let encoder = (begin.entry_count > 0 && bulk_length.is_none()).then(|| {
             let context = create_context(&plan.base, &plan.scope);
@@ -76,7 +77,6 @@ impl StepSender {
                 Some(SenderDictionary { boards: &boards, sent: &sent, unsent: &unsent }),
             )
         });
-        let stale = plan.expired.as_ref().map(|cut| Response::Stale(encode_dot_set(cut, &request.from)));
         let writer_count = plan.get_target().difference(&plan.base).ranges().len();
         let is_resumed = request.purpose == Purpose::Own && request.have != request.from;
         let max_step_length = if is_resumed { STEP_LENGTH } else { usize::MAX };
@@ -92,7 +92,7 @@ impl StepSender {
             frame_length: bulk_length.unwrap_or(FIRST_FRAME_LENGTH),
             segment_index: 0,
         };
-        (sender, [Response::Begin(begin)].into_iter().chain(stale).collect())
+        (sender, begin)
     }
 
     /// The next responses, or `None` if only the last step remains.
@@ -259,7 +259,8 @@ pub(super) struct StepReceiver {
     dependencies: DotSet,
     dictionary: Option<BoardMap>,
     decoder: Option<Box<dyn FrameDecoder>>,
-    previous_cut: DotSet,
+    /// The cut of the last step; at first the base.
+    pub previous_cut: DotSet,
     /// The smallest vector that has every entry of the response so far.
     delivered: DotSet,
     /// The entries that have not been handed to the replica.
@@ -323,7 +324,7 @@ impl StepReceiver {
     /// Hands over the entries so far. Each writer's come in order, so they cover all its earlier dots.
     pub fn deliver_entries(&mut self, deliveries: &mut Vec<Delivery>) {
         self.take_handed_over(deliveries);
-        if !self.is_coalesced && self.take_entries(deliveries) {
+        if self.take_entries(deliveries) && !self.is_coalesced {
             self.deliver_coverage(&self.delivered.clone(), deliveries);
         }
     }

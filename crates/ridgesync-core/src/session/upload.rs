@@ -6,11 +6,14 @@ use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
 use super::flow::ACK_INTERVAL_BYTES;
 use super::plan::Plan;
 use super::relay::{EntrySelection, encode_names};
+use super::resumption::MAX_STORED_LENGTH;
 use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
 use super::snapshots::SnapshotSender;
 use super::steps::{StepSender, encode_bulk_frame, encode_entries, is_large};
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Step, check_vector, write_frame};
 use super::{Context, Session, SessionError};
+use crate::codec::encode_dot_set;
+use crate::state::serialize;
 use crate::{BoardSet, DecodeError, DotSet, Entry};
 
 /// Data is written in parts of about one TLS record.
@@ -48,10 +51,14 @@ pub(super) struct Upload {
     urgent_end: u64,
     last_relay_write_ms: u64,
     /// The last cut of the last response to `CatchUp`.
-    pub last_cut: DotSet,
+    last_cut: DotSet,
     /// The incoming registers as of the last request on the peer's active boards.
     own_registers: Registers,
+    /// The last baseline that this session has stored, and the time of the next.
+    last_baseline: Option<Baseline>,
     next_baseline_ms: u64,
+    /// Whether the store may have a response for the peer to resume.
+    has_stored_response: bool,
 }
 
 /// What remains of the current response once `frames` is empty.
@@ -64,6 +71,11 @@ enum Source {
 }
 
 impl Session {
+    /// Whether encoded frames that the peer's boards need are waiting for the link.
+    pub fn has_urgent_frames(&self) -> bool {
+        self.upload.is_urgent && !self.upload.frames.is_empty()
+    }
+
     pub(super) fn receive_request(&mut self, request: Request<DotSet>) -> Result<(), SessionError> {
         if self.upload.request.is_some() || self.upload.source.is_some() {
             return Err(SessionError::Protocol("a request arrived before the previous response ended"));
@@ -83,12 +95,21 @@ impl Session {
             }
             Request::Snapshots { limit, .. } | Request::Entries { limit, .. } => limit.is_urgent,
             Request::Names { .. } => false,
+            Request::Resume { .. } => true,
         };
         // The link's queue of relay data drains while the response is planned.
         let is_urgent = self.is_slow && self.upload.is_urgent;
         self.registration.update_link(|link| link.is_sending_urgent |= is_urgent);
         self.upload.request = Some(request);
         Ok(())
+    }
+
+    /// The peer has received the last step of the response to `CatchUp`.
+    pub(super) fn receive_cut_adoption(&mut self) {
+        self.incoming.set(Register::From, &self.upload.last_cut);
+        if std::mem::take(&mut self.upload.has_stored_response) {
+            self.remove_response();
+        }
     }
 
     pub(super) fn receive_interrupt(&mut self) {
@@ -172,6 +193,11 @@ impl Session {
                 let dots = if self.config.is_peer_archive { dots } else { dots.difference(&state.expired) };
                 Source::Entries(Box::new(EntrySelection::new(state, dots, limit.byte_count)))
             }
+            Request::Resume { id, frame_count } => {
+                self.queue_responses(self.load_response(context.store, id, frame_count));
+                self.upload.has_stored_response = true;
+                Source::End { has_more: false }
+            }
             Request::Names { boards, is_exclusion } => {
                 let boards = BoardSet::from_dots(boards)?;
                 let boards = if is_exclusion {
@@ -212,14 +238,23 @@ impl Session {
         // The active boards always get the compact encoding, since a short round trip can hide a low rate.
         let bulk_length =
             self.flow.get_bulk_frame_length().filter(|_| request.purpose == Purpose::Neighborhood);
-        let (sender, responses) = StepSender::new(
+        let is_stored = plan.is_coalesced && self.is_slow && self.codec.is_resumable();
+        let stale = plan.expired.as_ref().map(|cut| Response::Stale(encode_dot_set(cut, &request.from)));
+        let (sender, mut begin) = StepSender::new(
             plan,
             request,
             bulk_length.map(|length| length.min(LARGE_ENTRY_LENGTH)),
             self.codec.clone(),
         );
-        self.queue_responses(responses);
-        Ok(Some(self.encode_steps(Box::new(sender))))
+        let max_length = if is_stored { MAX_STORED_LENGTH } else { ENCODE_AHEAD_LENGTH };
+        let (responses, source) = self.encode_steps(Box::new(sender), max_length, context.now.monotonic_ms);
+        let responses: Vec<Response> = stale.into_iter().chain(responses).collect();
+        if is_stored && let Source::LastStep(step, _) = &source {
+            (begin.resume_id, self.upload.has_stored_response) =
+                (Some(self.store_response(&responses, step)), true);
+        }
+        self.queue_responses([Response::Begin(begin)].into_iter().chain(responses));
+        Ok(Some(source))
     }
 
     /// Refills `frames`, or ends the response.
@@ -227,7 +262,12 @@ impl Session {
         let response_length = self.flow.sent_bytes - self.upload.response_start;
         let is_overlong = self.is_slow && !self.upload.is_urgent && response_length > MAX_SLOW_RELAY_LENGTH;
         self.upload.source = match self.upload.source.take().expect("the caller checked the source") {
-            Source::Steps(sender) => Some(self.encode_steps(sender)),
+            Source::Steps(sender) => {
+                let (responses, source) =
+                    self.encode_steps(sender, ENCODE_AHEAD_LENGTH, context.now.monotonic_ms);
+                self.queue_responses(responses);
+                Some(source)
+            }
             Source::LastStep(step, cut) => {
                 self.send_last_step(step, cut, context);
                 Some(Source::End { has_more: false })
@@ -262,32 +302,46 @@ impl Session {
         Ok(())
     }
 
-    fn encode_steps(&mut self, mut sender: Box<StepSender>) -> Source {
-        let mut encoded_length = 0;
-        while encoded_length < ENCODE_AHEAD_LENGTH {
-            let Some(responses) = sender.encode_next(&mut self.progress) else {
+    /// Encodes about `max_length` bytes, and returns them with what remains.
+    fn encode_steps(
+        &mut self,
+        mut sender: Box<StepSender>,
+        max_length: usize,
+        now_ms: u64,
+    ) -> (Vec<Response>, Source) {
+        let (mut responses, mut length) = (Vec::new(), 0);
+        while length < max_length {
+            let Some(next) = sender.encode_next(&mut self.progress) else {
                 let (step, cut) = sender.finish();
-                return Source::LastStep(step, cut);
+                let is_baseline = self.renew_baseline(&cut, now_ms);
+                return (responses, Source::LastStep(Step { is_baseline, ..step }, cut));
             };
-            encoded_length += self.queue_responses(responses);
+            length += serialize(&next).len();
+            responses.extend(next);
         }
-        Source::Steps(sender)
+        (responses, Source::Steps(sender))
+    }
+
+    /// Stores `cut` and the peer's sets as a baseline, if one is due. This precedes the transmission of the
+    /// response, so that a crash does not lose a baseline that the peer has.
+    fn renew_baseline(&mut self, cut: &DotSet, now_ms: u64) -> bool {
+        if !self.upload.is_serving_own || now_ms < self.upload.next_baseline_ms {
+            return false;
+        }
+        self.upload.next_baseline_ms = now_ms + BASELINE_INTERVAL_MS;
+        let baseline = self.upload.own_registers.create_baseline(cut);
+        let previous = self.upload.last_baseline.replace(baseline.clone()).or(self.peer_baseline.clone());
+        if previous.as_ref() == Some(&baseline) {
+            return false;
+        }
+        // The previous baseline stays, in case the link is cut before the peer receives the last step.
+        let baselines: Vec<Baseline> = [baseline].into_iter().chain(previous).collect();
+        self.deliveries.push(store_baselines(Direction::Incoming, self.config.peer, &baselines));
+        true
     }
 
     /// The last step changes the registers, so it is written in order with the other messages that do.
-    fn send_last_step(&mut self, mut step: Step, cut: DotSet, context: &Context<'_>) {
-        let now_ms = context.now.monotonic_ms;
-        if self.upload.is_serving_own && now_ms >= self.upload.next_baseline_ms {
-            self.upload.next_baseline_ms = now_ms + BASELINE_INTERVAL_MS;
-            let baseline = self.upload.own_registers.create_baseline(&cut);
-            step.is_baseline = self.peer_baseline.as_ref() != Some(&baseline);
-            if step.is_baseline {
-                // The older baseline stays, in case the link is cut before the peer receives this step.
-                let baselines: Vec<Baseline> =
-                    [baseline].into_iter().chain(self.peer_baseline.clone()).collect();
-                self.deliveries.push(store_baselines(Direction::Incoming, self.config.peer, &baselines));
-            }
-        }
+    fn send_last_step(&mut self, step: Step, cut: DotSet, context: &Context<'_>) {
         self.send(Message::Response(Response::Step(step)));
         self.outgoing.set(Register::From, &cut);
         self.upload.last_cut = cut;
@@ -315,17 +369,13 @@ impl Session {
         entry_count
     }
 
-    /// Returns the number of bytes queued.
-    fn queue_responses(&mut self, responses: Vec<Response>) -> usize {
-        let mut length = 0;
+    fn queue_responses(&mut self, responses: impl IntoIterator<Item = Response>) {
         for part in
             responses.into_iter().flat_map(|response| split_response(response, self.peer_partial_frame))
         {
             let mut frame = Vec::new();
             write_frame(&mut frame, &Message::Response(part));
-            length += frame.len();
             self.upload.frames.push_back(frame);
         }
-        length
     }
 }

@@ -97,6 +97,8 @@ pub(super) enum Request<Set> {
     Entries { dots: Set, is_exclusion: bool, limit: Limit },
     /// Asks for the names of the boards that are in `boards`, or that are not.
     Names { boards: Set, is_exclusion: bool },
+    /// Asks for the stored response `id` without `Begin` and the next `frame_count` frames.
+    Resume { id: u64, frame_count: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -190,6 +192,8 @@ pub(super) struct Begin {
     pub entry_count: u64,
     /// This many entries come first and out of stamp order. They are whole, and imply no coverage.
     pub handed_over_count: u32,
+    /// Set if the sender stores the response for `Resume`.
+    pub resume_id: Option<u64>,
 }
 
 /// Every slice on the scope up to `cut` has been sent.

@@ -6,7 +6,10 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::Operation;
 use ridgesync_core::local::{apply_deliveries, run_meeting, run_meeting_over};
-use ridgesync_core::{BoardId, DeviceId, Dot, MemoryStore, Replica, ReplicaConfig, ReplicaStatus, Time};
+use ridgesync_core::store::StoreReader;
+use ridgesync_core::{
+    BoardId, Delivery, DeviceId, Dot, MemoryStore, Replica, ReplicaConfig, ReplicaStatus, Time,
+};
 use serde_json::json;
 
 pub struct Fleet {
@@ -87,6 +90,16 @@ impl Fleet {
     pub fn add(&mut self, device: usize, boards: &str) -> Dot {
         let create_add = |name| json!({"op": "add", "board": self.boards[&name], "item": "supply", "counter": "count", "delta": 1});
         self.commit(device, boards.chars().map(create_add).collect())
+    }
+
+    /// Hands one whole entry from `holder` to `receiver` without a meeting.
+    pub fn copy_entry(&mut self, dot: Dot, holder: usize, receiver: usize) {
+        let mut entries = Vec::new();
+        self.replicas[holder]
+            .store()
+            .scan_entries(&[dot.into()], &mut |entry| entries.push(entry.to_entry()))
+            .unwrap();
+        apply_deliveries(&mut self.replicas[receiver], vec![Delivery::Entries(entries)], self.now).unwrap();
     }
 
     pub fn compact(&mut self, device: usize) {

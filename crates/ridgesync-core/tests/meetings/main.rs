@@ -3,7 +3,9 @@
 mod coalescing;
 mod field_cases;
 mod fleet;
+mod links;
 mod malformed;
 mod relaying;
+mod satellite;
 mod scoped;
 mod season;

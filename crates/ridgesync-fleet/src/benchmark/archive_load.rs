@@ -55,8 +55,9 @@ pub(super) fn measure_archive_load(testbed: &Testbed, tablet_names: &[String]) -
         usage.peak_memory_bytes as f64 / MEGABYTE,
         archive.start_duration
     ));
-    let rows: [(&str, Vec<f64>); 5] = [
+    let rows: [(&str, Vec<f64>); 6] = [
         ("bytes", meetings.iter().map(|meeting| meeting.bytes).collect()),
+        ("s to current", meetings.iter().map(|meeting| meeting.get_current_after_s()).collect()),
         ("s", meetings.iter().map(|meeting| meeting.duration_s).collect()),
         ("s to the first step", sessions.iter().map(|session| session.find_transfer().0.0).collect()),
         (

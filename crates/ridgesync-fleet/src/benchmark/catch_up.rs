@@ -27,7 +27,7 @@ pub(super) fn measure_catch_ups(testbed: &Testbed, tablet_names: &[String], rela
             ("uploaded", meeting.report.bytes_sent as f64),
             ("entries received", meeting.report.entries_received as f64),
             ("s", meeting.duration_s),
-            ("s to current", meeting.report.current_after_ms.map_or(f64::NAN, |time| time as f64 / 1e3)),
+            ("s to current", meeting.get_current_after_s()),
             ("s at link rate", meeting.bytes / SATELLITE_BYTES_PER_S as f64),
             ("tablet CPU ms", to_milliseconds(after[0].cpu_time - before[0].cpu_time)),
             ("tablet peak MB", after[0].peak_memory_bytes as f64 / MEGABYTE),

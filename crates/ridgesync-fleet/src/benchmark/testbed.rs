@@ -49,6 +49,13 @@ pub(super) struct Meeting {
     pub duration_s: f64,
 }
 
+impl Meeting {
+    /// The time from dialing until the dialer's boards were current.
+    pub fn get_current_after_s(&self) -> f64 {
+        self.report.current_after_ms.map_or(f64::NAN, |time| time as f64 / 1e3)
+    }
+}
+
 impl Testbed {
     pub fn new(
         executable: &Path,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgesync_core::SessionError;
+use ridgesync_core::{Delivery, SessionError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -67,6 +67,8 @@ struct Driver<'a> {
     entries_sent: u64,
     /// Whether it has sent entries since it last had nothing to send.
     is_streaming: bool,
+    /// Whether it has ever sent entries or a stored response.
+    is_admitted: bool,
     /// The earliest time at which a change of the view or the hub causes a step.
     next_update_time: Instant,
     /// The bytes of the stream, in both directions, when input was last taken.
@@ -88,6 +90,7 @@ impl<'a> Driver<'a> {
             is_relay_suspended: is_disk_full && handle.options.relay,
             entries_sent: 0,
             is_streaming: false,
+            is_admitted: false,
             next_update_time: Instant::now(),
             byte_count: 0,
         }
@@ -110,7 +113,9 @@ impl<'a> Driver<'a> {
             let is_drained = step.result.map_err(|error| self.report_error(&error))?;
             let has_sent_entries =
                 std::mem::replace(&mut self.entries_sent, step.progress.entries_sent) < self.entries_sent;
-            self.is_streaming = !is_drained && (self.is_streaming || has_sent_entries);
+            self.is_streaming =
+                !is_drained && (self.is_streaming || has_sent_entries || step.has_urgent_frames);
+            self.is_admitted |= has_sent_entries || step.has_urgent_frames;
 
             if completion.update(step.progress.is_complete, is_drained && !has_delivered) {
                 let _ = timeout(COMPLETION_TIMEOUT, self.output.wait_for_backlog_below(1)).await;
@@ -163,6 +168,10 @@ impl<'a> Driver<'a> {
         };
         let (mut engine, mut step) = self.run_step(engine, true).await?;
         let has_delivered = !step.deliveries.is_empty();
+        // A busy writer takes seconds, and the link would be idle meanwhile.
+        if step.has_urgent_frames && has_delivered && step.deliveries.iter().all(Delivery::is_advisory) {
+            host.writer.schedule_ingest(std::mem::take(&mut step.deliveries), Some(generation));
+        }
         while !step.deliveries.is_empty() {
             if step.result.is_ok() && self.input.count_bytes() >= MIN_OVERLAP_LENGTH {
                 let byte_count = self.byte_count;
@@ -179,7 +188,7 @@ impl<'a> Driver<'a> {
 
     async fn run_step(&mut self, mut engine: Engine, may_transmit: bool) -> Result<(Engine, Step), String> {
         let queues = [
-            (&self.host.admission_permits, self.entries_sent == 0),
+            (&self.host.admission_permits, !self.is_admitted),
             (&self.host.planning_permits, !self.is_streaming),
         ];
         let mut permits = Vec::new();

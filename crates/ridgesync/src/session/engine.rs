@@ -35,6 +35,7 @@ pub(super) struct Step {
     pub deliveries: Vec<Delivery>,
     /// Whether the session has nothing more to send.
     pub result: Result<bool, SessionError>,
+    pub has_urgent_frames: bool,
     pub progress: Progress,
     pub deadline_ms: u64,
 }
@@ -83,7 +84,13 @@ impl Engine {
             }
         }
         self.host.publish_hub_version();
-        Step { deliveries, result, progress: session.progress(), deadline_ms: session.next_deadline_ms() }
+        Step {
+            deliveries,
+            result,
+            has_urgent_frames: session.has_urgent_frames(),
+            progress: session.progress(),
+            deadline_ms: session.next_deadline_ms(),
+        }
     }
 }
 

@@ -83,6 +83,12 @@ impl Writer {
         .await
     }
 
+    /// Queues `deliveries` like [`Writer::ingest`], without waiting for the result.
+    pub(crate) fn schedule_ingest(&self, deliveries: Vec<Delivery>, generation: Option<u64>) {
+        let job = IngestJob { units: split_deliveries(deliveries), generation, reply: oneshot::channel().0 };
+        let _ = self.requests.send(Request::Ingest(job));
+    }
+
     pub(crate) async fn maintain(&self, is_compaction: bool) -> Result<()> {
         self.call(|reply| Request::Maintain { is_compaction, reply: Some(reply) }).await
     }

@@ -1,0 +1,110 @@
+//! Concurrent connections between the devices of a [`Fleet`]. Each device keeps its hub between them.
+
+use ridgesync_core::local::apply_deliveries;
+use ridgesync_core::{Context, DeviceId, Hub, Progress, Session, SessionConfig};
+
+use crate::fleet::Fleet;
+
+pub const SATELLITE_ROUND_TRIP_MS: u64 = 700;
+const TICK_MS: u64 = 20;
+
+pub struct Network {
+    pub fleet: Fleet,
+    pub hubs: Vec<Hub>,
+    pub links: Vec<Link>,
+    archive: usize,
+}
+
+pub struct Link {
+    devices: [usize; 2],
+    sessions: [Session; 2],
+    /// The bytes on their way to each side.
+    in_flight: [Vec<u8>; 2],
+    /// The bytes delivered in both directions.
+    pub byte_count: usize,
+}
+
+impl Link {
+    pub fn get_dialer_progress(&self) -> Progress {
+        self.sessions[0].progress()
+    }
+}
+
+impl Network {
+    pub fn new(fleet: Fleet, archive: usize) -> Self {
+        Self {
+            hubs: fleet.replicas.iter().map(|_| Hub::default()).collect(),
+            fleet,
+            links: Vec::new(),
+            archive,
+        }
+    }
+
+    /// Neither side downloads relay data, unless it is the archive.
+    pub fn connect(&mut self, devices: [usize; 2], round_trip_ms: u64) {
+        let sessions = [0, 1].map(|side| {
+            let (replica, peer) = (&self.fleet.replicas[devices[side]], devices[1 - side]);
+            let (is_peer_archive, peer) = (peer == self.archive, DeviceId(peer as u32));
+            let config = SessionConfig { peer, is_peer_archive, relay: false, round_trip_ms, link_group: 0 };
+            let context = Context { view: &replica.view(), store: replica.store(), now: self.fleet.now };
+            Session::new(config, &self.hubs[devices[side]], &context)
+        });
+        self.links.push(Link { devices, sessions, in_flight: Default::default(), byte_count: 0 });
+    }
+
+    pub fn dial_archive(&mut self, device: usize) {
+        self.connect([device, self.archive], SATELLITE_ROUND_TRIP_MS);
+    }
+
+    /// Cuts all links, and reopens the archive from its store.
+    pub fn restart_archive(&mut self) {
+        self.links.clear();
+        let store = self.fleet.replicas[self.archive].store().clone();
+        self.fleet.replicas[self.archive] = self.fleet.open_replica(self.archive, true, store);
+        self.hubs[self.archive] = Hub::default();
+    }
+
+    /// Delivers up to `byte_limit` bytes to each end of each link in every tick, until `condition` holds.
+    pub fn run_until(&mut self, byte_limit: usize, condition: impl Fn(&Self) -> bool) {
+        let deadline_ms = self.fleet.now.monotonic_ms + 90_000;
+        while !condition(self) {
+            self.fleet.now.monotonic_ms += TICK_MS;
+            let now = self.fleet.now;
+            assert!(now.monotonic_ms < deadline_ms, "the condition did not hold within 90 s");
+            // A dialer's last bytes are still in flight when it reports completion.
+            for side in [1, 0] {
+                for link in &mut self.links {
+                    let (replica, session) =
+                        (&mut self.fleet.replicas[link.devices[side]], &mut link.sessions[side]);
+                    let length = byte_limit.min(link.in_flight[side].len());
+                    let input: Vec<u8> = link.in_flight[side].drain(..length).collect();
+                    link.byte_count += length;
+                    session
+                        .receive(&input, &Context { view: &replica.view(), store: replica.store(), now })
+                        .unwrap();
+                    let mut output = Some(Vec::new());
+                    while let Some(bytes) = output {
+                        link.in_flight[1 - side].extend(bytes);
+                        apply_deliveries(replica, session.take_deliveries(), now).unwrap();
+                        let context = Context { view: &replica.view(), store: replica.store(), now };
+                        output = session.poll_transmit(&context).unwrap();
+                    }
+                }
+            }
+        }
+    }
+
+    /// Runs until every dialer reports completion, and cuts the links before their last bytes arrive.
+    pub fn complete_meetings(&mut self) -> Vec<Link> {
+        self.run_until(400, |network| {
+            network.links.iter().all(|link| link.get_dialer_progress().is_complete)
+        });
+        std::mem::take(&mut self.links)
+    }
+
+    /// Returns the bytes of a complete meeting of `device` with the archive on a slow link.
+    pub fn meet_archive(&mut self, device: usize) -> usize {
+        self.dial_archive(device);
+        self.complete_meetings()[0].byte_count
+    }
+}

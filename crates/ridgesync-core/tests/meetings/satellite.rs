@@ -1,0 +1,171 @@
+//! Catch-ups from an archive on slow links: interrupted, many at once, and by a crew.
+
+use ridgesync_core::{DeviceId, Hub, Replica, ReplicaConfig};
+use serde_json::json;
+
+use crate::fleet::Fleet;
+use crate::links::Network;
+
+const ARCHIVE: usize = 0;
+const AUTHOR: usize = 1;
+const TABLETS: [usize; 3] = [2, 3, 4];
+
+/// The archive has 2,100 entries on A and 100 each on B and C that `TABLETS` lack: about 100 kB on the link.
+fn create_backlog(replica_sets: [&str; 3]) -> Network {
+    let mut fleet = Fleet::new(&[&["*", "ABCXY"], &replica_sets[..], &["XY"]].concat());
+    for index in 0..2_300 {
+        let board = ['B', 'C'].get(index % 23).unwrap_or(&'A');
+        fleet.create_large_item(AUTHOR, *board, &index.to_string(), 1, 60);
+    }
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    for tablet in TABLETS {
+        let config = ReplicaConfig::new(DeviceId(tablet as u32), false, 0);
+        let config = ReplicaConfig { min_coalesced_count: Some(16), ..config };
+        fleet.replicas[tablet] = Replica::open(config, fleet.replicas[tablet].store().clone()).unwrap();
+    }
+    Network::new(fleet, ARCHIVE)
+}
+
+/// Makes the archive write `count` repair entries on X and Y that no other device receives.
+fn create_repairs(fleet: &mut Fleet, count: usize) {
+    let (source, destination, editor) = (fleet.boards[&'X'], fleet.boards[&'Y'], 5);
+    let items: Vec<String> = (0..count).map(|index| format!("task-{index}")).collect();
+    items.iter().for_each(|item| fleet.create_large_item(ARCHIVE, 'X', item, 1, 500));
+    fleet.run_meeting(editor, ARCHIVE, false);
+    for item in &items {
+        fleet.commit(ARCHIVE, json!([{"op": "move", "board": source, "item": item, "to": destination}]));
+    }
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    for item in &items {
+        let dot =
+            fleet.commit(editor, json!([{"op": "set", "board": source, "item": item, "fields": {"a": 1}}]));
+        fleet.copy_entry(dot, editor, ARCHIVE);
+    }
+    assert_eq!(count_unarchived(fleet), count as u64);
+}
+
+fn count_unarchived(fleet: &Fleet) -> u64 {
+    let view = fleet.replicas[ARCHIVE].view();
+    view.visible_cut().difference(view.archived_cut()).count_dots()
+}
+
+fn assert_current(fleet: &Fleet, tablet: usize, boards: &str) {
+    boards
+        .chars()
+        .for_each(|board| assert_eq!(fleet.hash_board(tablet, board), fleet.hash_board(ARCHIVE, board)));
+}
+
+fn interrupt_meeting(network: &mut Network, tablet: usize, byte_count: usize) {
+    network.dial_archive(tablet);
+    network.run_until(400, |network| {
+        network.links[0].byte_count >= byte_count || network.links[0].get_dialer_progress().is_complete
+    });
+    network.links.clear();
+}
+
+#[test]
+fn a_coalesced_step_resumes_after_a_restart_of_the_archive_and_further_writes() {
+    let mut network = create_backlog(["A"; 3]);
+    let whole_bytes = network.meet_archive(2);
+    interrupt_meeting(&mut network, 3, whole_bytes * 3 / 4);
+    network.restart_archive();
+    network.fleet.add(3, "A");
+    network.fleet.add(ARCHIVE, "A");
+    let resumed_bytes = network.meet_archive(3);
+    assert!(resumed_bytes < whole_bytes / 4 + 10_000, "{resumed_bytes} of {whole_bytes}");
+    assert_eq!(network.fleet.get_count(3, 'A'), Some(2));
+    assert_current(&network.fleet, 3, "A");
+}
+
+#[test]
+fn an_interrupted_coalesced_step_that_cannot_resume_is_replaced() {
+    let changes: [fn(&mut Network); 3] = [
+        |network| network.hubs[3] = Hub::default(),
+        |network| _ = network.fleet.run_meeting(3, AUTHOR, false),
+        |network| {
+            // A copy of the tablet replaces the stored response by a later one.
+            let hub = std::mem::take(&mut network.hubs[3]);
+            network.fleet.add(ARCHIVE, "A");
+            interrupt_meeting(network, 3, 2_000);
+            network.hubs[3] = hub;
+        },
+    ];
+    for change in changes {
+        let mut network = create_backlog(["A"; 3]);
+        interrupt_meeting(&mut network, 3, 30_000);
+        change(&mut network);
+        network.meet_archive(3);
+        assert_current(&network.fleet, 3, "A");
+    }
+}
+
+#[test]
+fn windows_of_about_one_frame_complete_a_catch_up() {
+    for window_bytes in [7_000, 12_000] {
+        let mut network = create_backlog(["A"; 3]);
+        (0..30).for_each(|_| interrupt_meeting(&mut network, 3, window_bytes));
+        assert_current(&network.fleet, 3, "A");
+    }
+}
+
+#[test]
+fn repairs_are_archived_early_in_a_catch_up_and_outlive_the_archive() {
+    let mut network = create_backlog(["AY"; 3]);
+    create_repairs(&mut network.fleet, 10);
+    let expected_cut = network.fleet.replicas[ARCHIVE].view().visible_cut().clone();
+    interrupt_meeting(&mut network, 2, 20_000);
+    let fleet = &mut network.fleet;
+    assert_eq!(count_unarchived(fleet), 0);
+
+    fleet.run_meeting(2, ARCHIVE, false);
+    fleet.compact(2);
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, Default::default());
+    fleet.meet_all();
+    assert!(expected_cut.is_subset(fleet.replicas[ARCHIVE].view().visible_cut()));
+}
+
+#[test]
+fn simultaneous_catch_ups_divide_a_backlog_of_repairs() {
+    let mut network = create_backlog(["AY"; 3]);
+    create_repairs(&mut network.fleet, 60);
+    network.restart_archive();
+    TABLETS.into_iter().for_each(|tablet| network.dial_archive(tablet));
+    network.run_until(400, |network| network.links.iter().all(|link| link.byte_count > 20_000));
+    assert_eq!(count_unarchived(&network.fleet), 60 - 3 * 8);
+
+    // Live sessions go on until they have all repairs.
+    let expected = network.fleet.hash_board(ARCHIVE, 'Y');
+    network.run_until(400, |network| {
+        TABLETS.iter().all(|&tablet| network.fleet.hash_board(tablet, 'Y') == expected)
+    });
+}
+
+#[test]
+fn a_share_of_repairs_counts_only_after_the_shares_before_it() {
+    let mut network = create_backlog(["AY"; 3]);
+    create_repairs(&mut network.fleet, 60);
+    TABLETS.into_iter().for_each(|tablet| network.dial_archive(tablet));
+    network.run_until(400, |network| network.links.iter().all(|link| link.byte_count > 1_000));
+    network.links.remove(0);
+    network.run_until(400, |network| network.links.iter().all(|link| link.byte_count > 20_000));
+    assert_eq!(count_unarchived(&network.fleet), 60);
+    network.links.clear();
+    interrupt_meeting(&mut network, 2, 20_000);
+    assert_eq!(count_unarchived(&network.fleet), 60 - 3 * 8);
+}
+
+#[test]
+fn a_crew_downloads_its_boards_in_one_response() {
+    let replica_sets = ["AX", "AB", "AC"];
+    let mut network = create_backlog(replica_sets);
+    [[2, 3], [2, 4], [3, 4]].into_iter().for_each(|devices| network.connect(devices, 1));
+    network.run_until(400, |network| network.links.iter().all(|link| link.get_dialer_progress().is_complete));
+    TABLETS.into_iter().for_each(|tablet| network.dial_archive(tablet));
+    let links = network.complete_meetings().split_off(3);
+    assert_eq!(links[0].get_dialer_progress().expected_entries, 2_300);
+    assert_eq!(links.iter().map(|link| link.get_dialer_progress().entries_received).sum::<u64>(), 2_300);
+    TABLETS
+        .into_iter()
+        .zip(replica_sets)
+        .for_each(|(tablet, boards)| assert_current(&network.fleet, tablet, boards));
+}
