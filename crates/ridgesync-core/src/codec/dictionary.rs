@@ -48,6 +48,16 @@ pub struct Base<'a> {
     pub fields: SmallVec<[(StampedField<'a>, bool); 6]>,
 }
 
+impl<'a> Base<'a> {
+    /// The field called `name`, if the receiver has it.
+    #[inline]
+    pub fn find_shared_field(&self, name: &[u8]) -> Option<StampedField<'a>> {
+        let (field, is_shared) =
+            self.fields[self.fields.binary_search_by_key(&name, |(field, _)| field.name).ok()?];
+        is_shared.then_some(field)
+    }
+}
+
 /// The name under which a create stamp is recorded. No valid name is equal to it.
 const CREATED: &[u8] = b"\xff";
 

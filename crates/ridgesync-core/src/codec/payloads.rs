@@ -131,9 +131,7 @@ impl PayloadModel {
             let source = payload.fields.get(index).copied();
             let [is_known, is_in_base] = &mut self.is_field_known[name as usize % NAME_CLASS_COUNT];
             let known = known.iter().copied().find(|field| field.name == name);
-            let position = base.fields.binary_search_by_key(&values.get_name(name), |(field, _)| field.name);
-            let shared =
-                position.ok().map(|index| base.fields[index]).filter(|field| field.1).map(|field| field.0);
+            let shared = base.find_shared_field(values.get_name(name));
             let field = if let Some(known) = known
                 && is_known.code(coder, source == Some(resolve_field(known, values)))
             {

@@ -5,8 +5,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::columns::{Accountant, Column, ColumnBits};
 use super::dictionary::Dictionary;
-use super::difference::DifferenceModel;
-use super::difference_source::DifferenceSource;
+use super::difference::{DifferenceModel, DifferenceSource};
 use super::dot_sets::{decode_with_predictor, encode_with_predictor};
 use super::entries::EntryModel;
 use super::layout::SourceEntry;

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use foldhash::HashMap;
 
-use super::boards::BoardIndex;
-use super::difference_stamps::Span;
-use super::knowledge::Knowledge;
-use super::slots::SlotClass;
+use super::stamps::Span;
 use crate::Stamp;
+use crate::codec::boards::BoardIndex;
+use crate::codec::knowledge::Knowledge;
+use crate::codec::slots::SlotClass;
 use crate::items::{Difference, SlotDifference};
 use crate::varint::Reader;
 

@@ -3,11 +3,11 @@
 
 use foldhash::HashMap;
 
-use super::boards::BoardIndex;
-use super::numbers::{BitModel, NumberModel, SignedModel};
-use super::range_coder::Coder;
-use super::stamps::{AgeModel, Timeline};
 use crate::Stamp;
+use crate::codec::boards::BoardIndex;
+use crate::codec::numbers::{BitModel, NumberModel, SignedModel};
+use crate::codec::range_coder::Coder;
+use crate::codec::stamps::{AgeModel, Timeline};
 
 /// The span has this many equal bins, whose frequencies follow the fleet's activity.
 const BIN_COUNT: usize = 48;

@@ -3,29 +3,40 @@
 //! Board by board, one bit for each of the receiver's slots says whether it is the *anchor* of a changed item. The
 //! items that the receiver lacks follow by id. All slots of an item are consecutive, so they share its values.
 
+mod context;
+mod fields;
+mod keys;
+mod slots;
+mod source;
+mod stamps;
+
 use std::collections::VecDeque;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::boards::{BoardIndex, BoardRole, Member};
-use super::columns::Column;
-use super::difference_slots::{Anchor, ItemHistory, SlotDifferenceModel};
-use super::difference_source::DifferenceSource;
-use super::item_ids::ItemIdModel;
-use super::knowledge::Knowledge;
-use super::limits::{
+use self::context::{Anchor, ItemHistory};
+use self::slots::SlotDifferenceModel;
+pub use self::source::DifferenceSource;
+use crate::DecodeError;
+use crate::codec::boards::{BoardIndex, BoardRole, Member};
+use crate::codec::columns::Column;
+use crate::codec::item_ids::ItemIdModel;
+use crate::codec::knowledge::Knowledge;
+use crate::codec::limits::{
     ELEMENT_OVERHEAD, MAX_ELEMENT_COUNT, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODELLED_LENGTH,
 };
-use super::numbers::{BitModel, NumberModel, code_tree, get_half_octave};
-use super::range_coder::Coder;
-use super::slots::SlotClass;
-use crate::DecodeError;
+use crate::codec::numbers::{BitModel, NumberModel, code_tree, get_half_octave};
+use crate::codec::range_coder::Coder;
+use crate::codec::slots::SlotClass;
 use crate::items::{Difference, Slot, SlotDifference};
 use crate::varint::Reader;
 
 /// A board's share of anchors is coded in this many bits.
 const ACTIVITY_BITS: u32 = 3;
 const RANK_CLASS_COUNT: usize = 16;
+
+/// A decoder refuses a longer difference. It is several times what the entries of the longest step give.
+const MAX_DIFFERENCE_LENGTH: usize = 256 << 20;
 
 /// The models of one step, and the position in it.
 #[derive(Default)]
@@ -118,6 +129,9 @@ impl DifferenceModel {
             {
                 break;
             }
+        }
+        if self.output.iter().map(Vec::len).sum::<usize>() > MAX_DIFFERENCE_LENGTH {
+            return Err(DecodeError("a difference exceeds MAX_DIFFERENCE_LENGTH"));
         }
         self.content = Some(content);
         Ok(checksum)

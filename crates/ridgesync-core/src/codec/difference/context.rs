@@ -1,0 +1,63 @@
+//! What both sides know when they code the difference of a slot.
+
+use crate::codec::boards::BoardIndex;
+use crate::codec::numbers::BitModel;
+use crate::codec::slots::{KnownFields, SlotClass};
+use crate::items::{Location, Tallies};
+use crate::{BoardId, Stamp};
+
+/// The classes of the receiver's slots, and one for a slot that it lacks.
+pub const CLASS_COUNT: usize = SlotClass::ALL.len() + 1;
+pub const HEAT_COUNT: usize = BitModel::CLASS_COUNT;
+/// The receiver's slot by which an item is named. An item without one has no slot on the receiver.
+#[derive(Clone, Copy)]
+pub struct Anchor {
+    pub board: BoardIndex,
+    pub tallies: Tallies,
+    /// How likely the slot was to change, as a class of [`BitModel`].
+    pub heat: usize,
+}
+
+/// What the earlier slots of the current item have told.
+#[derive(Default)]
+pub struct ItemHistory {
+    pub id: Vec<u8>,
+    pub anchor: Option<Anchor>,
+    pub heat: usize,
+    /// Boards of the scope on which the item has probably changed too.
+    pub expected_boards: Vec<BoardIndex>,
+    pub incarnation: Stamp,
+    pub created: Stamp,
+    /// The latest version of each field.
+    pub fields: KnownFields,
+    /// The winning key of the previous slot.
+    pub location: Option<Location>,
+}
+
+impl ItemHistory {
+    /// Starts the next item. `id` stays.
+    pub fn reset(&mut self, anchor: Option<Anchor>) {
+        (self.anchor, self.heat) = (anchor, anchor.map_or(0, |anchor| anchor.heat));
+        (self.incarnation, self.created, self.location) = Default::default();
+        self.fields.clear();
+        self.expected_boards.clear();
+        self.expected_boards.extend(anchor.map(|anchor| anchor.board));
+    }
+
+    /// Whether the item is known to be elsewhere than on `board`.
+    pub fn has_left(&self, board: BoardId) -> bool {
+        self.location.is_some_and(|key| key.board != Some(board))
+    }
+}
+
+/// The slot being coded.
+#[derive(Clone, Copy)]
+pub struct SlotContext {
+    pub board: BoardIndex,
+    /// The receiver's tallies.
+    pub tallies: Tallies,
+    /// Below [`CLASS_COUNT`].
+    pub class: usize,
+    /// The create stamp in the difference, or 0.
+    pub created: Stamp,
+}

@@ -1,0 +1,159 @@
+//! The create stamp and the fields in the difference of a slot. Each is that of the item's previous slot, that of the
+//! receiver's copy of the item, or explicit.
+
+use super::context::ItemHistory;
+use super::stamps::{StampContext, StampRole, StepStampModel};
+use crate::codec::boards::{BoardIndex, BoardModel, Member};
+use crate::codec::columns::Column;
+use crate::codec::dictionary::Base;
+use crate::codec::item_stamps::CreatedStampModel;
+use crate::codec::limits::check_length;
+use crate::codec::numbers::BitModel;
+use crate::codec::payloads::resolve_field;
+use crate::codec::range_coder::Coder;
+use crate::codec::slots::{KnownField, KnownFields};
+use crate::codec::values::{NAME_CLASS_COUNT, NameSymbol, ValueModel};
+use crate::items::{StampedField, ValueRef};
+use crate::{DecodeError, Stamp};
+
+const MISSING_REFERENCE: DecodeError = DecodeError("a difference refers to data that the dictionary lacks");
+
+/// The models of create stamps and fields.
+#[derive(Default)]
+pub struct FieldModel {
+    is_created_known: BitModel,
+    /// By whether the slot is on the anchor.
+    is_created_in_base: [BitModel; 2],
+    /// By whether the previous one was.
+    is_created_in_span: [BitModel; 2],
+    previous_created: Stamp,
+    created_stamps: CreatedStampModel,
+    names: [NameModel; NAME_CLASS_COUNT],
+}
+
+#[derive(Default)]
+struct NameModel {
+    is_known: BitModel,
+    /// By whether an earlier field was.
+    is_in_base: [BitModel; 2],
+    /// By whether the slot has a create stamp, and by whether an earlier field has a stamp of its own.
+    is_candidate: [[[BitModel; 3]; 2]; 2],
+}
+
+impl FieldModel {
+    /// Codes the create stamp of a slot on `board`. `base_created` is that of the anchor, if both sides have it.
+    pub fn code_created<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        created: Stamp,
+        (board, base_created): (BoardIndex, Option<Stamp>),
+        item: &ItemHistory,
+        boards: &mut BoardModel,
+        stamps: &mut StepStampModel,
+    ) -> Result<Stamp, DecodeError> {
+        coder.set_column(Column::PayloadReferences);
+        if item.created.0 != 0 && self.is_created_known.code(coder, created == item.created) {
+            return Ok(item.created);
+        }
+        let is_in_base = &mut self.is_created_in_base
+            [usize::from(item.anchor.is_some_and(|anchor| anchor.board == board))];
+        if item.anchor.is_some() && is_in_base.code(coder, base_created == Some(created)) {
+            return base_created.ok_or(MISSING_REFERENCE);
+        }
+        coder.set_column(Column::PayloadStamps);
+        let neighbor = self.previous_created;
+        let is_in_span = &mut self.is_created_in_span[usize::from(stamps.is_in_span(neighbor))];
+        self.previous_created = if is_in_span.code(coder, stamps.is_in_span(created)) {
+            let context =
+                StampContext { role: StampRole::Create, board, lower: Stamp(0), upper: None, neighbor };
+            stamps.code(coder, created, context)
+        } else {
+            let group = boards.find_group(Member::Board(board));
+            self.created_stamps.code(coder, created, (&item.id, group), stamps.get_timeline())
+        };
+        Ok(self.previous_created)
+    }
+
+    /// Codes the fields called `names`. Also returns how many of their stamps stand for slices on the slot.
+    pub fn code_fields<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (sources, names): (&[StampedField<'_>], &[NameSymbol]),
+        (context, created, base): (StampContext, Stamp, &Base<'_>),
+        item: &mut ItemHistory,
+        values: &mut ValueModel,
+        stamps: &mut StepStampModel,
+    ) -> Result<(KnownFields, usize), DecodeError> {
+        let (mut fields, mut length, mut write_count) = (KnownFields::new(), 0, 0);
+        let (has_created, mut first_write, mut has_base) = (created.0 != 0, None, false);
+        for (index, &name) in names.iter().enumerate() {
+            coder.check_input()?;
+            coder.set_column(Column::PayloadReferences);
+            let (source, model) =
+                (sources.get(index).copied(), &mut self.names[name as usize % NAME_CLASS_COUNT]);
+            let position = item.fields.binary_search_by_key(&name, |field| field.name);
+            let may_be_in_base = has_created && position.is_err() && item.anchor.is_some();
+            let is_in_base = &mut model.is_in_base[usize::from(has_base)];
+            let field = if let Ok(known) = position.map(|index| item.fields[index])
+                && model.is_known.code(coder, C::IS_ENCODER && source == Some(resolve_field(known, values)))
+            {
+                known
+            } else if may_be_in_base
+                && is_in_base
+                    .code(coder, C::IS_ENCODER && source == base.find_shared_field(values.get_name(name)))
+            {
+                let shared = base.find_shared_field(values.get_name(name)).ok_or(MISSING_REFERENCE)?;
+                has_base = true;
+                KnownField { name, value: values.observe_value(name, shared.value), stamp: shared.stamp }
+            } else {
+                coder.set_column(if has_created { Column::PayloadValues } else { Column::SetValues });
+                let value =
+                    values.code_value(coder, name, source.map_or(ValueRef::Null, |field| field.value))?;
+                coder.set_column(Column::PayloadStamps);
+                let stamp = source.map_or(created, |field| field.stamp);
+                let stamp = model
+                    .code_candidate(coder, stamp, first_write, [created, context.neighbor])
+                    .unwrap_or_else(|| {
+                        let stamp = stamps.code(coder, stamp, context);
+                        let follows_arrival = context.upper.is_some() || stamp > context.neighbor;
+                        write_count += usize::from(stamps.is_in_span(stamp) && follows_arrival);
+                        stamp
+                    });
+                first_write = first_write.or((stamp != created).then_some(stamp));
+                KnownField { name, value, stamp }
+            };
+            match position {
+                Ok(index) => item.fields[index] = field,
+                Err(index) => item.fields.insert(index, field),
+            }
+            length += values.get_field_length(name, field.value);
+            check_length(length)?;
+            fields.push(field);
+        }
+        Ok((fields, write_count))
+    }
+
+    /// An estimate of the bytes allocated.
+    pub fn get_memory_usage(&self) -> usize {
+        self.created_stamps.get_memory_usage()
+    }
+}
+
+impl NameModel {
+    /// Codes whether `stamp` is that of an earlier field, of the create or of the winning key, and returns it if so.
+    #[inline]
+    fn code_candidate<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        stamp: Stamp,
+        first_write: Option<Stamp>,
+        [created, winner]: [Stamp; 2],
+    ) -> Option<Stamp> {
+        let candidates =
+            [first_write, (created.0 != 0).then_some(created), (winner != created).then_some(winner)];
+        let models = &mut self.is_candidate[usize::from(created.0 != 0)][usize::from(first_write.is_some())];
+        (candidates.into_iter().zip(models)).find_map(|(candidate, model)| {
+            candidate.filter(|&candidate| model.code(coder, stamp == candidate))
+        })
+    }
+}
