@@ -41,8 +41,17 @@ defect, none fails.
 The new check also fails the released engine (b39402b) in 38 of 3,000 seeds, each for dropping an entry on a joining board.
 In seed 20900 that was the last copy, so the review's verdict on that seed, a false positive, was too mild. e22a32b fixed it.
 
+## A wrong assumption
+
+The checker assumes less causality where a history is ambiguous, which cannot invent a safety violation. It can invent an
+undelivered pair. In seed 17563 a tablet with a budget of 0 took snapshots that included an archive's repair, wrote, met
+another tablet, and lost its disk. The message trace shows that neither tablet ever held that repair, so the chain lacked
+capacity. But no change stream had listed the repair, so the checker saw no dependency. For delivery only, an entry now
+also waits for the repairs in the cuts of its author's snapshots.
+
 ## What is still left out
 
+- Clients do not know a repair's boards, so that rule also waits for a repair that the snapshot did not show.
 - Delivery is judged at the end of a run. An entry that one chain fails to carry and a later chain delivers counts as delay.
 - A device with a small budget owes no peer an archived entry of another writer, since it may hold it trimmed.
 - A meeting does not count while a disk fault is pending on one of its devices, or after an interruption. What it makes

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use foldhash::HashMap;
 use rayon::prelude::*;
 
 use super::authorship::DiskEvent;
@@ -24,6 +25,15 @@ pub(super) struct Causality {
     /// Where each entry's `predecessors` start, so that those of a run of entries are one slice.
     offsets: Vec<usize>,
     predecessors: Vec<Prefix>,
+    /// By entry: [`Predecessors::possible`], where there are any.
+    possible_predecessors: HashMap<u32, Vec<Prefix>>,
+}
+
+/// The direct predecessors of one entry in other chains.
+struct Predecessors {
+    certain: Vec<Prefix>,
+    /// The repairs in the cuts of the author's snapshots. Clients cannot tell which of them a snapshot shows.
+    possible: Vec<Prefix>,
 }
 
 impl Causality {
@@ -32,9 +42,11 @@ impl Causality {
             |(timeline, boards): (&Timeline, &Vec<usize>)| list_predecessors(entries, timeline, boards);
         let by_device: Vec<_> =
             timelines.par_iter().zip(initial_boards).with_max_len(1).map(scan_device).collect();
-        let mut causality = Self { offsets: vec![0], predecessors: Vec::new() };
-        for predecessors in by_device.into_iter().flatten() {
-            causality.predecessors.extend(predecessors);
+        let mut causality =
+            Self { offsets: vec![0], predecessors: Vec::new(), possible_predecessors: HashMap::default() };
+        for (entry, Predecessors { certain, possible }) in (0..).zip(by_device.into_iter().flatten()) {
+            causality.possible_predecessors.extend((!possible.is_empty()).then_some((entry, possible)));
+            causality.predecessors.extend(certain);
             causality.offsets.push(causality.predecessors.len());
         }
         causality
@@ -65,13 +77,19 @@ impl Causality {
     }
 
     /// Extends `closed`, which is closed under happens-before, as far as it stays so within `frontier`.
+    /// An entry also waits for its possible predecessors.
     pub fn find_closed_frontier(&self, mut closed: Frontier, frontier: &Frontier) -> Frontier {
         let mut has_grown = true;
         while std::mem::take(&mut has_grown) {
             for chain in 0..closed.len() {
                 while closed[chain] < frontier[chain] {
                     let predecessors = self.get_predecessors(closed[chain]..closed[chain] + 1);
-                    if predecessors.iter().any(|prefix| closed[prefix.chain as usize] < prefix.end) {
+                    let possible = self.possible_predecessors.get(&closed[chain]).into_iter().flatten();
+                    if predecessors
+                        .iter()
+                        .chain(possible)
+                        .any(|prefix| closed[prefix.chain as usize] < prefix.end)
+                    {
                         break;
                     }
                     closed[chain] += 1;
@@ -87,20 +105,21 @@ impl Causality {
     }
 }
 
-/// The direct predecessors in other chains of each entry that the device wrote.
-fn list_predecessors(entries: &Entries, timeline: &Timeline, initial_boards: &[usize]) -> Vec<Vec<Prefix>> {
+/// The predecessors of each entry that the device wrote.
+fn list_predecessors(entries: &Entries, timeline: &Timeline, initial_boards: &[usize]) -> Vec<Predecessors> {
     let mut own_entries = entries.by_device[timeline.device].clone().peekable();
     let mut active_boards = create_board_set(entries, initial_boards);
     let (mut shown, mut backup) = (entries.create_empty_frontier(), None);
+    let (mut possible, mut possible_backup) = (Vec::new(), None);
     let mut changed_chains: Vec<u32> = Vec::new();
     let mut predecessors = Vec::new();
     for (position, record) in timeline.records().enumerate() {
         while let Some(entry) = own_entries.next_if(|&entry| entries.get_detail(entry).position == position) {
             changed_chains.sort_unstable();
             changed_chains.dedup();
-            predecessors.push(
-                changed_chains.drain(..).map(|chain| Prefix { chain, end: shown[chain as usize] }).collect(),
-            );
+            let certain = changed_chains.drain(..).map(|chain| Prefix { chain, end: shown[chain as usize] });
+            predecessors
+                .push(Predecessors { certain: certain.collect(), possible: std::mem::take(&mut possible) });
             shown[entries.get(entry).chain as usize] = entry + 1;
         }
         if own_entries.peek().is_none() {
@@ -108,18 +127,25 @@ fn list_predecessors(entries: &Entries, timeline: &Timeline, initial_boards: &[u
         }
         if let Some(event) = DiskEvent::from_record(&record.kind) {
             event.apply(&mut shown, &mut backup, || entries.create_empty_frontier());
+            event.apply(&mut possible, &mut possible_backup, Vec::new);
             if event != DiskEvent::Backup {
                 let is_shown =
                     |&chain: &u32| shown[chain as usize] > entries.chains[chain as usize].entries.start;
                 changed_chains = (0..shown.len() as u32).filter(is_shown).collect();
             }
         }
-        for entry in Step::new(entries, &record, &mut active_boards).shown_entries() {
+        let step = Step::new(entries, &record, &mut active_boards);
+        for entry in step.shown_entries() {
             let chain = entries.get(entry).chain;
             if shown[chain as usize] <= entry {
                 shown[chain as usize] = entry + 1;
                 changed_chains.push(chain);
             }
+        }
+        for &head in &step.snapshot_heads {
+            let chain = entries.get(head).chain;
+            let repair = (shown[chain as usize]..=head).rfind(|&entry| entries.get(entry).is_repair());
+            possible.extend(repair.map(|repair| Prefix { chain, end: repair + 1 }));
         }
     }
     predecessors

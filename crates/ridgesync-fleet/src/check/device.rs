@@ -385,6 +385,12 @@ impl DeviceChecker<'_> {
         for ((chain, &end), _) in chains.filter(|((_, end), previous_end)| end > previous_end) {
             self.result.holdings_events.push((at, HoldingsEvent::Shown(chain.entries.start..end)));
         }
+        if self.is_traced() {
+            for &head in &step.snapshot_heads {
+                let chain = &self.run.entries.chains[self.run.entries.get(head).chain as usize];
+                self.trace_event(at, HoldingsEvent::Shown(chain.entries.start..head + 1));
+            }
+        }
         if !(step.activated_boards.is_empty() && step.removed_boards.is_empty()) {
             self.trace_active_boards(at);
         }

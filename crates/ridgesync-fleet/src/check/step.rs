@@ -15,6 +15,8 @@ pub(super) struct Step {
     /// The transactions on `replaced_boards` that are in the visible cut, and those that are not.
     pub inside_cut: Vec<u32>,
     pub outside_cut: Vec<u32>,
+    /// The last entry of each writer in the cut of a snapshot. A restart has none.
+    pub snapshot_heads: Vec<u32>,
     pub replaced_boards: FixedBitSet,
     pub activated_boards: Vec<usize>,
     pub removed_boards: Vec<usize>,
@@ -48,6 +50,9 @@ impl Step {
         };
         step.listed = listed.filter(is_visible).collect();
 
+        if matches!(record.kind, RecordKind::Change { .. }) {
+            step.snapshot_heads = record.cut.iter().filter_map(|&dot| entries.find(dot)).collect();
+        }
         let cut: HashMap<WriterId, u32> = record.cut.iter().map(|dot| (dot.writer, dot.sequence)).collect();
         let candidates = step.replaced_boards.ones().flat_map(|board| &entries.by_board[board]);
         (step.inside_cut, step.outside_cut) = candidates.partition(|&&entry| {

@@ -105,12 +105,16 @@ impl Catalog {
         self.permanent_supplies.contains(item as usize)
     }
 
-    /// Whether `writer` might have committed a scripted transaction on one of `boards`.
+    /// Whether `writer` might have committed a scripted transaction on one of `boards`, or is one whose repairs
+    /// are followed into snapshots: an archive, or any device of a small fleet.
     pub(super) fn might_write(&self, writer: WriterId, boards: &[usize]) -> bool {
         let device = writer.device().0;
         !self.has_indexed_devices
             || device as usize >= self.device_count
-            || boards.iter().any(|&board| self.authors[board].binary_search(&device).is_ok())
+            || boards.iter().any(|&board| {
+                self.is_detailed_reader(device as usize, board)
+                    || self.authors[board].binary_search(&device).is_ok()
+            })
     }
 
     pub(super) fn is_detailed_reader(&self, device: usize, board: usize) -> bool {

@@ -3,7 +3,7 @@
 use ridgesync_core::{Dot, DotSet};
 use serde_json::Value;
 
-use super::script::{Script, build_meeting, build_write};
+use super::script::{Script, build_meeting, build_write, get_dot};
 use crate::check::Promise;
 use crate::history::Disk;
 
@@ -155,4 +155,20 @@ fn a_device_passes_on_what_a_short_meeting_delivered_after_the_author_has_lost_i
     script.show(B, 10.5, &[dot]);
     script.recorders[A].record_restart(20.0, Disk::Restored, &[X, Y], &DotSet::new());
     assert_eq!(script.count_undelivered(), 1);
+}
+
+#[test]
+fn a_transaction_is_due_only_with_the_repairs_in_its_authors_snapshots() {
+    for (has_repair, expected) in [(false, 0), (true, 1)] {
+        let mut script = Script::new(&[build_write(5, "a", &["y"]), build_wifi_meeting(10, ["a", "b"])])
+            .without_relay_budgets();
+        script.scenario.devices[C].archive = true;
+        let repair = get_dot(C as u32, 0);
+        script.show(C, 1.0, &[repair]);
+        for device in [A].into_iter().chain(has_repair.then_some(B)) {
+            script.recorders[device].record_change(2.0, &[], &[Y], &[], &DotSet::from_prefixes([repair]));
+        }
+        script.commit(0);
+        assert_eq!(script.count_undelivered(), expected, "has_repair {has_repair}");
+    }
 }
