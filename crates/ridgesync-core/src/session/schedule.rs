@@ -23,6 +23,9 @@ const MAX_CARRIED_AGE_S: u64 = 86_400;
 /// Up to this many ranges, listing the missing entries is shorter than listing the stored ones.
 const MAX_LISTED_RANGE_COUNT: usize = 256;
 
+/// The most archived entries above its visible cut that a tablet takes from another tablet as relay data.
+const MAX_UNSHOWN_COUNT: u64 = 2_048;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     /// The steps on the active boards.
@@ -109,7 +112,12 @@ impl Session {
                     .list_staged_cuts(&boards)
                     .cloned()
                     .reduce(|left, right| left.intersection(&right))?;
-                Some(request_steps(Purpose::Joining, &boards, from, &state.find_covered(&boards)))
+                Some(Request::CatchUp(request_steps(
+                    Purpose::Joining,
+                    &boards,
+                    from,
+                    &state.find_covered(&boards),
+                )))
             }
             Refresh => {
                 // A peer that shows the missing heads, and could not serve them, has only later ones.
@@ -173,8 +181,9 @@ impl Session {
                 } else {
                     state.whole.union(&state.relay_floor)
                 };
-                let missing = peer.archived.difference(&stored);
-                if missing.ranges().len() <= MAX_LISTED_RANGE_COUNT {
+                let ceiling = self.get_relay_ceiling(state);
+                let missing = apply_ceiling(&peer.archived, ceiling).difference(&stored);
+                if ceiling.is_some() || missing.ranges().len() <= MAX_LISTED_RANGE_COUNT {
                     return self.request_entries(missing, Some(spare_bytes));
                 }
                 Some(Request::Entries {
@@ -208,6 +217,7 @@ impl Session {
                 .unwrap_or_default()
                 .as_dots()
                 .clone(),
+            ceiling: None,
             from: state.visible.clone(),
             have,
             lead_counts: Vec::new(),
@@ -249,11 +259,12 @@ impl Session {
         {
             return None;
         }
+        let ceiling = self.get_relay_ceiling(state);
         // An archive moves on during a round. Reaching the own boards' cut is what lets this device serve others.
         let goal = if self.config.is_peer_archive {
             self.download.own_cut.intersection(&peer.archived)
         } else {
-            peer.archived.clone()
+            apply_ceiling(&peer.archived, ceiling)
         };
         let floor = floor.union(&state.relay_floor);
         let goal = goal.difference(&floor);
@@ -270,13 +281,17 @@ impl Session {
         let covered = covered.union(&floor);
         let from = state.join_known_cuts(&floor, &covered);
         let mut request = request_steps(purpose, &boards, from, &covered.intersection(&state.archived));
-        if is_last_request
-            && !self.config.is_peer_archive
-            && let Request::CatchUp(request) = &mut request
-        {
+        if is_last_request && !self.config.is_peer_archive {
             request.lead_counts = count_leads(&classes, &state.archived.difference(&request.have));
         }
-        Some(request)
+        Some(Request::CatchUp(CatchUp { ceiling: ceiling.cloned(), ..request }))
+    }
+
+    /// The visible cut, if the peer is a tablet: what that has above it, and could not make visible, would be
+    /// held back here.
+    fn get_relay_ceiling<'a>(&self, state: &'a State) -> Option<&'a DotSet> {
+        (!state.is_archive && !self.config.is_peer_archive && !state.active.is_empty())
+            .then_some(&state.visible)
     }
 
     /// `relay_bytes` is the budget for relay data, or `None` for data that the own boards need.
@@ -353,19 +368,28 @@ impl Session {
     }
 }
 
-fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &DotSet) -> Request<DotSet> {
-    Request::CatchUp(CatchUp {
+/// `cut`, or only its part within `ceiling` if it exceeds that by more than `MAX_UNSHOWN_COUNT` dots.
+pub(super) fn apply_ceiling(cut: &DotSet, ceiling: Option<&DotSet>) -> DotSet {
+    match ceiling.filter(|ceiling| cut.difference(ceiling).count_dots() > MAX_UNSHOWN_COUNT) {
+        Some(ceiling) => cut.intersection(ceiling),
+        None => cut.clone(),
+    }
+}
+
+fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &DotSet) -> CatchUp<DotSet> {
+    CatchUp {
         purpose,
         scope: boards.as_dots().clone(),
         local_peer_scope: DotSet::new(),
         have: covered.union(&from),
+        ceiling: None,
         from,
         lead_counts: Vec::new(),
         required: DotSet::new(),
         dependencies: DotSet::new(),
         allows_dictionary: false,
         min_coalesced_count: None,
-    })
+    }
 }
 
 /// For each board of `classes`, in ascending order, how many of `dots` its class covers.

@@ -84,6 +84,7 @@ impl Session {
         self.upload.is_urgent = match &request {
             Request::CatchUp(request) => {
                 check_vector(request.from.clone())?;
+                request.ceiling.clone().map(check_vector).transpose()?;
                 if !check_vector(request.dependencies.clone())?.is_subset(&request.from) {
                     return Err(DecodeError("dependencies are outside the cut").into());
                 }

@@ -144,3 +144,18 @@ fn relays_with_the_same_uneven_coverage_exchange_no_steps() {
     };
     assert!(run_meeting_over(dialer, listener, true, fleet.now, count_bytes).unwrap());
 }
+
+#[test]
+fn a_tablet_takes_no_large_backlog_that_it_cannot_show() {
+    let (archive, ahead, behind, author) = (0, 1, 2, 3);
+    for (backlog_count, expected_held_back_count) in [(100, 100), (3_000, 0)] {
+        let mut fleet = Fleet::new(&["*", "a", "ab", "ab"]);
+        (0..backlog_count).for_each(|_| _ = fleet.add(author, "ab"));
+        fleet.run_meeting(author, archive, false);
+        fleet.run_meeting(ahead, archive, false);
+        fleet.run_meeting(behind, ahead, true);
+        assert_eq!(fleet.get_status(behind).held_back_count, expected_held_back_count);
+        fleet.run_meeting(behind, archive, false);
+        assert_eq!(fleet.get_count(behind, 'a'), Some(backlog_count));
+    }
+}
