@@ -25,7 +25,7 @@ visible cut joins any known cut that is covered on the active boards. So:
 
 - Resumption is the request's `have` set. It needs no token and works with any peer.
 - Shrinking a gap is the same request, and cannot change the visible cut by construction.
-- "The base is visible and `omitted` names no active board" is one subset test, `can_join_cut`, which the
+- "The base is visible and `omitted` names no active board" is one subset test, against `find_joinable_dots`, which the
   sender uses too.
 
 Positive records replace gaps because forgetting one is safe, while forgetting a gap is not.
