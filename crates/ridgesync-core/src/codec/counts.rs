@@ -28,6 +28,9 @@ const SYMBOLS_PER_PENDING_OBSERVATION: usize = 8;
 /// [`SparseCounts`] with at most this many cells after a symbol count it at once.
 const MAX_IMMEDIATE_LENGTH: usize = 16;
 
+/// The mean count above which [`SparseCounts`] are saturated.
+const SATURATED_COUNT: u32 = 16 * UNIT;
+
 /// Counts for the symbols from 0.
 #[derive(Default)]
 pub struct DenseCounts {
@@ -188,6 +191,29 @@ impl SparseCounts {
         let half_counts = self.total() / (UNIT / 2 * length.max(1) as u32);
         let repetition = REPETITIONS[half_counts.min(32) as usize] - b'0';
         usize::from(repetition * 5 + LENGTHS[length.min(12)] - b'0') + usize::from(length >= 48)
+    }
+
+    /// Whether its symbols have recurred so often that mixing in other counts gains little. Such counts have
+    /// classes of their own.
+    #[inline]
+    pub fn is_saturated(&self) -> bool {
+        self.total() > SATURATED_COUNT * self.cells.len() as u32
+    }
+
+    /// Codes the symbol at `position` in proportion to its count, and counts it.
+    #[inline]
+    pub fn code<C: Coder>(&mut self, coder: &mut C, position: CellPosition) -> u32 {
+        let part = coder.divide_interval(self.total());
+        let index = if C::IS_ENCODER {
+            position.index
+        } else {
+            self.cells.partition_point(|cell| cell.end() <= part)
+        };
+        let symbol = self.cells[index].symbol();
+        let position = CellPosition::new(&self.cells, index, symbol);
+        coder.select_parts(position.start, position.count);
+        self.observe_at(position, symbol);
+        symbol
     }
 
     /// Records one observation of `symbol`.

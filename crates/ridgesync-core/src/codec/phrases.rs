@@ -26,6 +26,8 @@ pub struct PhraseHistory {
     tokens: Vec<u32>,
     /// By the hash of a phrase, the index after its last occurrence.
     indices: Vec<u32>,
+    /// The number of phrases that `indices` has. It catches up before a search.
+    indexed_count: usize,
     /// The index that continues a repeated phrase, and the number of tokens that it has predicted.
     repeat: Option<(usize, u32)>,
 }
@@ -42,20 +44,7 @@ impl PhraseHistory {
     #[inline]
     pub fn push(&mut self, token: u32, credit: &mut SearchCredit) {
         self.tokens.push(token);
-        if self.tokens.len() > self.indices.len() {
-            self.grow_index();
-        }
-        let Some(phrase) = self.tokens.last_chunk() else { return };
-        let key = hash_phrase(phrase, self.indices.len());
-        self.repeat = match self.repeat {
-            _ if credit.0 <= 0 => None,
-            Some((index, length)) if self.tokens[index] == token => Some((index + 1, length + 1)),
-            _ => {
-                let index = self.indices[key] as usize;
-                (self.tokens[..index].last_chunk() == Some(phrase)).then_some((index, 0))
-            }
-        };
-        self.indices[key] = self.tokens.len() as u32;
+        self.repeat = if credit.0 > 0 { self.find_repeat(token) } else { None };
         credit.0 = match self.repeat {
             Some((_, LONG_REPEAT_LENGTH..)) => MAX_CREDIT.min(credit.0 + CREDIT_PER_REPEAT),
             _ if credit.0 == -MAX_CREDIT => CREDIT_PER_REPEAT,
@@ -68,13 +57,22 @@ impl PhraseHistory {
         (self.tokens.len() + self.indices.len()) * size_of::<u32>()
     }
 
-    #[cold]
-    fn grow_index(&mut self) {
-        self.indices = vec![0; self.tokens.len().next_power_of_two()];
-        for (phrase, end) in self.tokens.array_windows().zip(PHRASE_LENGTH..self.tokens.len()) {
-            let key = hash_phrase(phrase, self.indices.len());
-            self.indices[key] = end as u32;
+    fn find_repeat(&mut self, token: u32) -> Option<(usize, u32)> {
+        if let Some((index, length)) = self.repeat.filter(|&(index, _)| self.tokens[index] == token) {
+            return Some((index + 1, length + 1));
         }
+        if self.tokens.len() > self.indices.len() {
+            (self.indices, self.indexed_count) = (vec![0; self.tokens.len().next_power_of_two()], 0);
+        }
+        // Every phrase but the last one.
+        for phrase in self.tokens[self.indexed_count..self.tokens.len() - 1].array_windows() {
+            let key = hash_phrase(phrase, self.indices.len());
+            self.indices[key] = (self.indexed_count + PHRASE_LENGTH) as u32;
+            self.indexed_count += 1;
+        }
+        let phrase = self.tokens.last_chunk()?;
+        let index = self.indices[hash_phrase(phrase, self.indices.len())] as usize;
+        (self.tokens[..index].last_chunk() == Some(phrase)).then_some((index, 0))
     }
 }
 

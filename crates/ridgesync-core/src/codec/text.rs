@@ -1,6 +1,6 @@
 //! Text as a sequence of tokens.
 
-use super::counts::{DenseCounts, SparseCounts, UNIT};
+use super::counts::{DenseCounts, SparseCounts, UNIT, find_cell};
 use super::limits::{MAX_MODELLED_LENGTH, TOO_LONG};
 use super::mixer::Mixer;
 use super::numbers::{BitModel, get_half_octave};
@@ -44,6 +44,8 @@ struct TokenContext {
     successors: SparseCounts,
     ends_text: BitModel,
     precedes_new: BitModel,
+    /// Once `successors` is saturated, whether it has the next token.
+    precedes_successor: BitModel,
 }
 
 /// What is learned for each field.
@@ -138,7 +140,7 @@ impl TextModel {
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
         self.memory_usage
-            + self.contexts.len() * 56
+            + self.contexts.len() * 64
             + self.phrases.get_memory_usage()
             + self.spelling.get_memory_usage()
     }
@@ -154,10 +156,36 @@ impl TextModel {
         scratch: &mut Vec<u8>,
     ) -> Result<u32, DecodeError> {
         let known = if C::IS_ENCODER { self.tokens.find(token) } else { None };
+        style.novelty = style.novelty.max(0.1) * 0.998;
+        let saturated = contexts
+            .map(|[latest, _]| latest)
+            .filter(|&latest| self.contexts[latest].successors.is_saturated());
+        if let Some(latest) = saturated {
+            let TokenContext { successors, precedes_successor, .. } = &mut self.contexts[latest];
+            let position = known.map(|symbol| find_cell(successors.cells(), symbol)).unwrap_or_default();
+            if precedes_successor.code(coder, position.count > 0) {
+                return Ok(successors.code(coder, position));
+            }
+        }
+        let symbol = self.code_by_mixture(coder, (token, known), style, contexts, scratch)?;
+        saturated.into_iter().for_each(|latest| self.contexts[latest].successors.observe(symbol));
+        Ok(symbol)
+    }
+
+    /// Codes `token`, whose symbol is `known` unless it is new.
+    #[inline]
+    fn code_by_mixture<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (token, known): (&[u8], Option<u32>),
+        style: &mut TextStyle,
+        contexts: Option<[usize; 2]>,
+        scratch: &mut Vec<u8>,
+    ) -> Result<u32, DecodeError> {
         let history = contexts.map(|[latest, _]| &mut self.contexts[latest].precedes_new);
         let is_new = code_flag(coder, known.is_none(), &mut style.is_new, history);
-        style.novelty = style.novelty.max(0.1) * 0.998 + f32::from(u8::from(is_new));
         if is_new {
+            style.novelty += 1.0;
             let start = scratch.len();
             if C::IS_TRAINER && !is_spelling_sample(self.tokens.len()) {
                 scratch.extend_from_slice(token);
