@@ -4,6 +4,8 @@ mod allocator;
 mod client;
 mod commands;
 mod directory;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod glibc_malloc;
 mod input;
 mod interchange;
 mod output;

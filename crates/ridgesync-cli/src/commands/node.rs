@@ -84,7 +84,8 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     config.retention_s = arguments.retention_s.unwrap_or(config.retention_s);
     config.clock_offset_s = arguments.clock_offset_s;
 
-    fix_mmap_threshold();
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    crate::glibc_malloc::configure_allocator(ridgesync::read_device_info(&config.data_directory)?.is_archive);
     ridgesync::build_runtime()?.block_on(async {
         let stop_signal = listen_for_stop_signal()?;
         let node = Node::start(config).await?;
@@ -92,16 +93,6 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         node.shutdown().await?;
         served
     })
-}
-
-/// By default glibc raises its threshold to 32 MiB, and each thread's arena then keeps the buffers of the
-/// last catch-up that it planned: an archive peaked at 835 MB after eight, against 612 MB with this call.
-fn fix_mmap_threshold() {
-    #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    // SAFETY: mallopt only sets a parameter of the allocator, and no other thread has started.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 512 << 10);
-    }
 }
 
 /// Prints the ready line, and serves until `stop_signal` or a fatal failure of the node.
