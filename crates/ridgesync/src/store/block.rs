@@ -64,17 +64,20 @@ impl<'a> Block<'a> {
 }
 
 /// Packs ascending entries and damaged ranges into blocks that partition one interval.
+#[derive(Default)]
 pub(super) struct BlockBuilder {
     blocks: Vec<(Dot, Vec<u8>)>,
     start: Dot,
     directory: Vec<u8>,
     payload: Vec<u8>,
     run: Option<Run>,
+    /// The allocation of the last run.
+    run_buffer: Vec<u8>,
 }
 
 impl BlockBuilder {
     pub(super) fn new(start: Dot) -> Self {
-        Self { blocks: Vec::new(), start, directory: Vec::new(), payload: Vec::new(), run: None }
+        Self { start, ..Self::default() }
     }
 
     pub(super) fn push_entry(&mut self, entry: EntryRef<'_>) {
@@ -86,7 +89,7 @@ impl BlockBuilder {
             Some(run) if run.range.writer == entry.dot.writer => run.push(entry),
             _ => {
                 self.close_run();
-                self.run = Some(Run::new(entry));
+                self.run = Some(Run::new(entry, std::mem::take(&mut self.run_buffer)));
             }
         }
     }
@@ -110,6 +113,7 @@ impl BlockBuilder {
     fn close_run(&mut self) {
         if let Some(run) = self.run.take() {
             self.append_run(run.range, &run.bytes);
+            self.run_buffer = run.bytes;
         }
     }
 

@@ -16,7 +16,7 @@ pub(super) const MIN_STORE_FORMAT_VERSION: u32 = 2;
 /// "Rdgs", which `file` and SQLite's tools show as the application id.
 const APPLICATION_ID: u32 = 0x5264_6773;
 
-const PAGE_SIZE: u64 = 4096;
+pub(super) const PAGE_SIZE: u64 = 4096;
 
 /// A byte of the header of a SQLite file.
 const WRITE_VERSION_OFFSET: usize = 18;
@@ -94,6 +94,9 @@ impl From<rusqlite::Error> for DiskError {
 }
 
 /// Opens the connection that writes. Each commit syncs the write-ahead log.
+///
+/// A transaction may keep 4 MiB of changed pages. If a spilled page changes again, SQLite reads the whole
+/// transaction back to recompute its checksums.
 pub(super) fn connect_writer(path: &Path) -> DiskResult<Connection> {
     // Creates the file, whose mode SQLite also gives to the write-ahead log.
     let mut header = Vec::new();
@@ -106,8 +109,16 @@ pub(super) fn connect_writer(path: &Path) -> DiskResult<Connection> {
     connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
-         PRAGMA journal_size_limit = 8388608; PRAGMA cache_size = -1024; PRAGMA temp_store = MEMORY;",
+         PRAGMA journal_size_limit = 16777216; PRAGMA cache_size = -1024; PRAGMA cache_spill = 1024;
+         PRAGMA wal_autocheckpoint = 0; PRAGMA temp_store = MEMORY;",
     )?;
+    Ok(connection)
+}
+
+/// Opens a connection that only copies the write-ahead log to the database.
+pub(super) fn connect_checkpointer(path: &Path) -> DiskResult<Connection> {
+    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;")?;
     Ok(connection)
 }
 

@@ -1,6 +1,7 @@
 //! The disk store: one SQLite database with checksums of its own. docs/storage.md gives the format.
 
 mod block;
+mod checkpoint;
 mod counter;
 mod database;
 mod lock;
@@ -22,6 +23,7 @@ use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef};
 use rusqlite::Connection;
 
+use self::checkpoint::Checkpointer;
 use self::counter::CommitCounter;
 pub use self::database::STORE_FORMAT_VERSION;
 use self::database::{DiskError, DiskResult};
@@ -57,6 +59,8 @@ pub struct DiskStore {
 }
 
 struct StoreWriter {
+    /// Dropped before `connection`, which must be the last to close.
+    checkpointer: Checkpointer,
     connection: Connection,
     transaction: TransactionState,
     staged: Contents,
@@ -132,8 +136,9 @@ impl DiskStore {
             }
         };
         let lost_commit_count = recorded_commit_count.saturating_sub(contents.recent.get_commit_count());
-        let reader = DiskReader::new(path, contents.recent.clone());
+        let reader = DiskReader::new(path.clone(), contents.recent.clone());
         let mut writer = StoreWriter {
+            checkpointer: Checkpointer::new(path),
             connection,
             transaction: TransactionState::Idle,
             staged: contents.clone(),
@@ -218,6 +223,8 @@ impl DiskStore {
     pub(crate) fn release_reserve(&self) -> Result<(), StoreError> {
         let mut writer = self.writer.borrow_mut();
         writer.is_full = true;
+        writer.checkpointer.wait_for_thread();
+        writer.checkpointer.log_length = 0;
         writer.reserve.release().map_err(DiskError::from)?;
         Ok(writer.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").map_err(DiskError::from)?)
     }
@@ -391,6 +398,9 @@ impl StoreWriter {
         reader.publish(self.staged.recent.clone());
         self.counter.write(self.staged.recent.get_commit_count());
         self.mirror.append(&std::mem::take(&mut self.staged_mirror_records));
+        if let Err(DiskError(error)) = self.checkpointer.checkpoint_if_due(&self.connection) {
+            tracing::debug!(%error, "a checkpoint failed");
+        }
         if !self.is_full {
             self.grow_reserve();
         }
@@ -409,7 +419,8 @@ impl StoreWriter {
     fn grow_reserve(&mut self) {
         if let Ok(database_length) = database::get_database_length(&self.connection) {
             let allocate = if self.is_full { Reserve::restore } else { Reserve::grow };
-            self.is_full = allocate(&mut self.reserve, database_length).is_err();
+            self.is_full =
+                allocate(&mut self.reserve, database_length, self.checkpointer.log_length).is_err();
         }
     }
 }

@@ -8,7 +8,7 @@ use crate::files::open_private_file;
 
 const MIN_LENGTH: u64 = 512 << 10;
 const MAX_LENGTH: u64 = 64 << 20;
-/// A checkpoint can grow the database by this much.
+/// A checkpoint can grow the database by this much, or by the length of a longer write-ahead log.
 const CHECKPOINT_LENGTH: u64 = 6 << 20;
 
 /// A file of allocated, unused blocks.
@@ -25,8 +25,8 @@ impl Reserve {
     }
 
     /// Grows to the space that deleting everything from a database of `database_length` bytes takes.
-    pub(super) fn grow(&mut self, database_length: u64) -> io::Result<()> {
-        let needed = compute_length(database_length);
+    pub(super) fn grow(&mut self, database_length: u64, log_length: u64) -> io::Result<()> {
+        let needed = compute_length(database_length, log_length);
         if self.length < needed {
             match fs4::FileExt::allocate(&self.file, needed) {
                 // Without `fallocate` the store works, with no reserve.
@@ -40,12 +40,12 @@ impl Reserve {
 
     /// Like [`Reserve::grow`], but leaves space for the write-ahead log, so that the next write does not
     /// fail and release the reserve again.
-    pub(super) fn restore(&mut self, database_length: u64) -> io::Result<()> {
-        let missing_length = compute_length(database_length).saturating_sub(self.length);
+    pub(super) fn restore(&mut self, database_length: u64, log_length: u64) -> io::Result<()> {
+        let missing_length = compute_length(database_length, log_length).saturating_sub(self.length);
         if fs4::available_space(&self.path)? < missing_length + CHECKPOINT_LENGTH {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.grow(database_length)
+        self.grow(database_length, log_length)
     }
 
     /// Gives up the part that only an open database needs, which keeps stopped directories small.
@@ -60,7 +60,7 @@ impl Reserve {
     }
 }
 
-fn compute_length(database_length: u64) -> u64 {
-    let length = MIN_LENGTH + database_length.min(CHECKPOINT_LENGTH) + database_length / 8;
+fn compute_length(database_length: u64, log_length: u64) -> u64 {
+    let length = MIN_LENGTH + database_length.min(CHECKPOINT_LENGTH.max(log_length)) + database_length / 8;
     length.min(MAX_LENGTH).next_multiple_of(MIN_LENGTH)
 }

@@ -19,14 +19,16 @@ impl Run {
     /// Encodes `entries`, which are ascending and of one writer. Returns `None` if there are none.
     pub(super) fn encode<'a>(entries: impl IntoIterator<Item = EntryRef<'a>>) -> Option<Self> {
         let mut entries = entries.into_iter();
-        let mut run = Self::new(entries.next()?);
+        let mut run = Self::new(entries.next()?, Vec::new());
         entries.for_each(|entry| run.push(entry));
         Some(run)
     }
 
-    pub(super) fn new(first_entry: EntryRef<'_>) -> Self {
+    /// Reuses the allocation of `buffer`.
+    pub(super) fn new(first_entry: EntryRef<'_>, mut buffer: Vec<u8>) -> Self {
+        buffer.clear();
         let range = DotRange { last: 0, ..first_entry.dot.into() };
-        let mut run = Self { range, bytes: Vec::new(), last_stamp: Stamp(0) };
+        let mut run = Self { range, bytes: buffer, last_stamp: Stamp(0) };
         run.push(first_entry);
         run
     }

@@ -161,6 +161,21 @@ fn scattered_writes_keep_the_replay_bounded() {
 }
 
 #[test]
+fn continuous_large_commits_keep_the_write_ahead_log_bounded() {
+    let directory = tempdir().unwrap();
+    let mut store = open_store(&directory);
+    let entries: Vec<_> =
+        (1..=6000).map(|sequence| build_entry(Dot::new(WriterId(1), sequence), 0, 10_000)).collect();
+    for entries in entries.chunks(200) {
+        store.put_entries(entries).and_then(|()| store.commit()).unwrap();
+        let log_length = fs::metadata(get_database_path(&directory).with_extension("db-wal")).unwrap().len();
+        assert!(log_length < 16 << 20, "log_length {log_length}");
+    }
+    drop(store);
+    assert!(scan(&open_store(&directory), &[DotRange::up_to(entries[5999].dot)]).unwrap() == entries);
+}
+
+#[test]
 fn concurrent_scans_miss_nothing_while_entries_move() {
     let directory = tempdir().unwrap();
     let mut store = open_store(&directory);
