@@ -1,4 +1,9 @@
 //! Save points and the journal. Recovery loads the last save point and replays the journal's events.
+//!
+//! Boards can be written ahead of a save point. Replay then resets each to its stored copy at every
+//! `BoardsSaved` that names it, so the board is right from the last of those events on.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -6,7 +11,7 @@ use super::{Replica, ReplicaConfig};
 use crate::items::BoardState;
 use crate::state::{Counters, Event, State, board_bytes, serialize};
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, DotSet};
+use crate::{BoardId, BoardSet, DotSet};
 
 const STATE_KEY: &[u8] = b"state";
 
@@ -18,6 +23,9 @@ const MAX_JOURNAL_BYTES: u64 = 4 << 20;
 const MIN_REPLAY_COUNT: u64 = 10_000;
 const REPLAY_COUNT_PER_BOARD: u64 = 16;
 
+/// One call of [`Replica::save_boards`] writes about this many bytes.
+const SAVED_BOARDS_LENGTH: usize = 256 << 10;
+
 #[derive(Serialize, Deserialize)]
 struct SavedBoard {
     heads: DotSet,
@@ -25,13 +33,38 @@ struct SavedBoard {
     slots: BoardState,
 }
 
+type SavedBoards = BTreeMap<BoardId, SavedBoard>;
+
 impl<S: Store> Replica<S> {
     /// Stages a save point, which shortens the next start.
     pub fn save(&mut self) -> Result<(), StoreError> {
         self.run_staged(Self::write_save_point)
     }
 
-    pub(super) fn is_save_point_due(&self) -> bool {
+    /// Stages some of the changed boards from `first_board` on, which shortens the next save point. Returns
+    /// the board to continue with, if any.
+    pub fn save_boards(&mut self, first_board: BoardId) -> Result<Option<BoardId>, StoreError> {
+        self.run_staged(|replica| {
+            let volatile = replica.state.volatile.clone();
+            // Replaying a leave takes a snapshot of the board, which needs its older copy.
+            let unsaved = volatile.unsaved_boards.range(first_board..).copied();
+            let mut unsaved = unsaved.filter(|board| !volatile.left_boards.contains(*board));
+            let (mut saved, mut length) = (Vec::new(), 0);
+            while length < SAVED_BOARDS_LENGTH
+                && let Some(board) = unsaved.next()
+            {
+                length += replica.write_board(board)?;
+                saved.push(board);
+            }
+            if !saved.is_empty() {
+                replica.record(Event::BoardsSaved(saved.into_iter().collect()))?;
+            }
+            Ok(unsaved.next())
+        })
+    }
+
+    /// Whether [`Replica::maintain`] would write a save point to keep the next start short.
+    pub fn is_save_point_due(&self) -> bool {
         let volatile = &self.state.volatile;
         let board_count = volatile.unsaved_boards.len() as u64;
         volatile.journal_bytes > MAX_JOURNAL_BYTES + board_count * 1024
@@ -42,21 +75,25 @@ impl<S: Store> Replica<S> {
         let unsaved_boards = std::mem::take(&mut self.state.volatile.unsaved_boards);
         let volatile = &mut self.state.volatile;
         (volatile.unsaved_entry_count, volatile.journal_length, volatile.journal_bytes) = (0, 0, 0);
+        volatile.left_boards = BoardSet::default();
         self.journal_record.clear();
         if !self.store.is_persistent() {
             return Ok(());
         }
         self.store.clear_table(Table::Journal)?;
         for board in unsaved_boards {
-            let heads = self.state.board_heads.get(&board).cloned().unwrap_or_default();
-            let saved = self
-                .state
-                .boards
-                .get(&board)
-                .map(|slots| serialize(&SavedBoard { heads, slots: slots.clone() }));
-            self.store.put_value(Table::Boards, &board.0.to_be_bytes(), saved.as_deref())?;
+            self.write_board(board)?;
         }
         self.store.put_value(Table::State, STATE_KEY, Some(&serialize(&self.state)))
+    }
+
+    /// Stores `board`, or removes it if it is not active. Returns the bytes written.
+    fn write_board(&mut self, board: BoardId) -> Result<usize, StoreError> {
+        let heads = self.state.board_heads.get(&board).cloned().unwrap_or_default();
+        let saved =
+            self.state.boards.get(&board).map(|slots| serialize(&SavedBoard { heads, slots: slots.clone() }));
+        self.store.put_value(Table::Boards, &board.0.to_be_bytes(), saved.as_deref())?;
+        Ok(saved.map_or(0, |bytes| bytes.len()))
     }
 
     /// A record is the counters after its events, then the events.
@@ -89,7 +126,8 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
     state.volatile.min_coalesced_count = config.min_coalesced_count;
     state.volatile.removal_count = store.get_removal_count();
     state.set_active_boards(state.active.clone());
-    load_boards(&mut state, store)?;
+    let (saved_boards, active) = (load_boards(store)?, state.active.clone());
+    reset_boards(&mut state, &active, &saved_boards)?;
     let mut records = Vec::new();
     store.scan_table(Table::Journal, &mut |key, record| records.push((key.to_vec(), record.to_vec())))?;
     for (key, record) in records {
@@ -101,7 +139,7 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
                 state.volatile.journal_length
             )));
         }
-        replay_record(&mut state, &record, store).map_err(|error| match error {
+        replay_record(&mut state, &record, &saved_boards, store).map_err(|error| match error {
             StoreError::DamagedEntries(_) => describe_damage(error),
             _ => error,
         })?;
@@ -109,25 +147,40 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
     Ok(state)
 }
 
-fn load_boards(state: &mut State, store: &impl Store) -> Result<(), StoreError> {
+/// Leaves out the boards that do not parse.
+fn load_boards(store: &impl Store) -> Result<SavedBoards, StoreError> {
+    let mut saved_boards = SavedBoards::new();
     store.scan_table(Table::Boards, &mut |key, value| {
-        if let (Ok(key), Ok(saved)) = (key.try_into(), postcard::from_bytes::<SavedBoard>(value)) {
-            let board = BoardId(u64::from_be_bytes(key));
-            state.boards.insert(board, saved.slots);
-            state.board_heads.insert(board, saved.heads);
+        if let (Ok(key), Ok(saved)) = (key.try_into(), postcard::from_bytes(value)) {
+            saved_boards.insert(BoardId(u64::from_be_bytes(key)), saved);
         }
     })?;
-    match state.active.iter().eq(state.boards.keys().copied()) {
-        true => Ok(()),
-        false => Err(describe_damage("the saved boards differ from the active boards")),
-    }
+    Ok(saved_boards)
 }
 
-fn replay_record(state: &mut State, record: &[u8], store: &impl Store) -> Result<(), StoreError> {
+fn reset_boards(state: &mut State, boards: &BoardSet, saved_boards: &SavedBoards) -> Result<(), StoreError> {
+    for board in boards.iter() {
+        let saved = saved_boards.get(&board);
+        let saved = saved.ok_or_else(|| describe_damage(format_args!("board {board} is not saved")))?;
+        state.boards.insert(board, saved.slots.clone());
+        state.board_heads.insert(board, saved.heads.clone());
+    }
+    Ok(())
+}
+
+fn replay_record(
+    state: &mut State,
+    record: &[u8],
+    saved_boards: &SavedBoards,
+    store: &impl Store,
+) -> Result<(), StoreError> {
     let (counters, mut remaining) = postcard::take_from_bytes::<Counters>(record).map_err(describe_damage)?;
     while !remaining.is_empty() {
         let event;
         (event, remaining) = postcard::take_from_bytes::<Event>(remaining).map_err(describe_damage)?;
+        if let Event::BoardsSaved(boards) = &event {
+            reset_boards(state, boards, saved_boards)?;
+        }
         state.apply_event(event, store)?;
     }
     // The log can hold more dependencies now than at first, and so lead to heads with later stamps.

@@ -371,6 +371,7 @@ impl StepReceiver {
                 scope: self.scope.clone(),
                 summary,
                 content,
+                prepared: Vec::new(),
             };
             deliveries.push(Delivery::CoalescedStep(Box::new(coalesced_step)));
         } else {

@@ -68,6 +68,8 @@ pub(crate) enum Event {
     /// Only release 0.1 writes this event.
     CoalescedEntriesApplied(CoalescedStep<CoalescedEntries>),
     CoalescedStepApplied(CoalescedStep),
+    /// These boards were written to the store, ahead of the next save point.
+    BoardsSaved(BoardSet),
 }
 
 impl State {
@@ -119,6 +121,9 @@ impl State {
                 return self.apply_coalesced_step(&coalesced_step, store).map(Some);
             }
             CoalescedEntriesApplied(step) => return self.apply_coalesced_entries(&step, store).map(Some),
+            BoardsSaved(boards) => {
+                boards.iter().for_each(|board| _ = self.volatile.unsaved_boards.remove(&board))
+            }
             FoundStale(cut) => self.stale_until = cut,
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {
@@ -215,6 +220,7 @@ impl State {
             self.volatile.unsaved_boards.insert(board);
         }
         self.set_active_boards(self.active.difference(&removed));
+        self.volatile.left_boards = self.volatile.left_boards.union(&removed);
         if self.active.is_empty() {
             self.written_off = DotSet::new();
         }

@@ -110,8 +110,10 @@ pub(crate) struct Volatile {
     pub update_count: u64,
     /// Counts the steps received. Trimmed entries can be served only once a step has followed them.
     pub step_count: u64,
-    /// The boards that differ from the last save point.
+    /// The boards that differ from their copy in the store.
     pub unsaved_boards: OrdSet<BoardId>,
+    /// The boards that were left since the last save point.
+    pub left_boards: BoardSet,
     /// The entries that a restart would replay.
     pub unsaved_entry_count: u64,
     pub journal_length: u64,

@@ -102,7 +102,10 @@ impl Execution {
                 }
             }
             910..930 => self.network.restart(device, self.network.devices[device].replica.store().clone()),
-            930..950 => self.network.devices[device].replica.maintain(now).unwrap(),
+            930..950 => {
+                self.network.devices[device].replica.save_boards(BoardId(0)).unwrap();
+                self.network.devices[device].replica.maintain(now).unwrap();
+            }
             950..956 => self.network.devices[device].replica.compact(now).unwrap(),
             956..960 => self.network.devices[device].replica.release_space().unwrap(),
             960..968 => self.network.devices[device].replica.save().unwrap(),

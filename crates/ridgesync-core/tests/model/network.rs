@@ -41,7 +41,13 @@ impl Network {
     pub fn settle(&mut self, index: usize, deliveries: Vec<Delivery>) {
         let now = self.get_time(index);
         let device = &mut self.devices[index];
-        deliveries.into_iter().for_each(|delivery| device.replica.ingest(delivery, now).unwrap());
+        for mut delivery in deliveries {
+            // The view is out of date if an earlier one of these deliveries has changed a board.
+            if let Delivery::CoalescedStep(step) = &mut delivery {
+                step.prepare_boards(&device.replica.view());
+            }
+            device.replica.ingest(delivery, now).unwrap();
+        }
         loop {
             let has_more = device.replica.advance(now).unwrap();
             if !device.replica.flush().unwrap().is_empty() {

@@ -10,7 +10,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Change, Delivery, DeviceId, Replica, ReplicaConfig};
+use ridgesync_core::{BoardId, Change, Delivery, DeviceId, Replica, ReplicaConfig};
 
 use super::WriterCounts;
 use super::request::{IngestJob, LocalWrite, Reply, Request, WriteContext};
@@ -53,6 +53,8 @@ pub(super) struct EventLoop {
     maintenance_requests: Vec<(bool, Option<Reply<()>>)>,
     reported_errors: Vec<StoreError>,
     unsaved_peer_names: Vec<(DeviceId, String)>,
+    /// Where the next maintenance continues to save boards, or `None` once it has passed them all.
+    next_saved_board: Option<BoardId>,
     needs_advance: bool,
     needs_merge: bool,
     is_stopping: bool,
@@ -79,6 +81,7 @@ impl EventLoop {
             maintenance_requests: Vec::new(),
             reported_errors: Vec::new(),
             unsaved_peer_names: Vec::new(),
+            next_saved_board: Some(BoardId(0)),
             needs_advance: true,
             needs_merge: false,
             is_stopping: false,
@@ -209,12 +212,15 @@ impl EventLoop {
             && self.staged_replies.is_empty()
             && self.maintenance_requests.is_empty()
         {
-            let generation = self.generation;
-            self.waiting_jobs.retain(|job| job.generation.is_none_or(|expected| expected == generation));
-            self.current_jobs = std::mem::take(&mut self.waiting_jobs);
+            self.start_waiting_jobs();
         }
         if let Some(job) = self.current_jobs.front_mut() {
             self.needs_advance = true;
+            if let Some(Delivery::CoalescedStep(step)) = job.units.front_mut()
+                && step.prepare_boards(&self.publisher.get_snapshot().view)
+            {
+                return Ok(());
+            }
             match job.units.pop_front() {
                 Some(delivery) => self.ingest(delivery)?,
                 None => self.staged_replies.extend(self.current_jobs.pop_front().map(|job| job.reply)),
@@ -236,7 +242,23 @@ impl EventLoop {
         Ok(())
     }
 
+    fn start_waiting_jobs(&mut self) {
+        let is_current = |job: &IngestJob| job.generation.is_none_or(|expected| expected == self.generation);
+        self.current_jobs.extend(self.waiting_jobs.drain(..).filter(is_current));
+    }
+
+    /// The boards of a save point come first, in units of their own.
     fn run_maintenance(&mut self) -> Result<(), StoreError> {
+        if let Some(first_board) = self.next_saved_board.take()
+            && self.replica().is_save_point_due()
+        {
+            let next_board = self.replica().save_boards(first_board)?;
+            self.flush()?;
+            self.next_saved_board = next_board;
+            self.start_waiting_jobs();
+            return Ok(());
+        }
+        self.next_saved_board = Some(BoardId(0));
         let requests = std::mem::take(&mut self.maintenance_requests);
         let is_compaction = requests.iter().any(|&(is_compaction, _)| is_compaction);
         self.staged_replies.extend(requests.into_iter().filter_map(|(_, reply)| reply));
