@@ -9,7 +9,8 @@ use anyhow::Result;
 
 use super::Table;
 use super::table::compute_quantile;
-use super::testbed::{MEGABYTE, Testbed, join_thread, to_milliseconds};
+use super::testbed::{Device, MEGABYTE, Testbed, join_thread, to_milliseconds};
+use crate::run::NodeCommand;
 
 const SAMPLE_COUNT: usize = 1000;
 const TASK_COUNT: usize = 100;
@@ -23,6 +24,7 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
     let mut table =
         Table::new(format!("Tablets; the catch-up is over {}", testbed.describe_satellite_link()));
     let archive = testbed.start_archive()?;
+    let empty_bytes = measure_empty_node(testbed, &archive)?;
     for (index, name) in tablet_names.iter().enumerate() {
         let tablet = testbed.start_device(name)?;
         let memory_bytes = tablet.process.read_usage().memory_bytes;
@@ -51,6 +53,7 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
         let cells = [
             ("ready ms", to_milliseconds(tablet.start_duration)),
             ("resident MB at start", memory_bytes as f64 / MEGABYTE),
+            ("of it, boards MB", memory_bytes.saturating_sub(empty_bytes) as f64 / MEGABYTE),
             ("fsync p99 ms", compute_quantile(fsync_ms, 0.99)),
             ("commit p50 ms", compute_quantile(idle_ms.clone(), 0.5)),
             ("commit p99 ms", compute_quantile(idle_ms, 0.99)),
@@ -60,6 +63,17 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
         table.add_row(name, &cells);
     }
     Ok(table.with_summary())
+}
+
+/// The resident bytes of a tablet without data, run by the same executable as `other`.
+fn measure_empty_node(testbed: &Testbed, other: &Device) -> Result<u64> {
+    let directory = tempfile::tempdir_in(testbed.work_directory())?;
+    let (fleet_directory, data_directory) = (directory.path().join("fleet"), directory.path().join("empty"));
+    ridgesync::init_fleet(&fleet_directory)?;
+    ridgesync::enroll_device(&fleet_directory, &data_directory, "empty", false)?;
+    let tablet = Device::start(&NodeCommand::new(&other.process.command().executable, data_directory))?;
+    tablet.client.get_status()?;
+    Ok(tablet.process.read_usage().memory_bytes)
 }
 
 fn measure_latency(action: impl FnOnce() -> Result<()>) -> Result<f64> {

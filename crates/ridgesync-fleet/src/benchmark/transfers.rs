@@ -49,7 +49,10 @@ pub(super) fn measure_relay_downloads(testbed: &Testbed, tablet_name: &str) -> R
     for (label, conditions) in [("Wi-Fi, 2.5 MB/s", wifi), ("loopback", LinkConditions::default())] {
         let (archive, tablet) = (testbed.start_archive()?, testbed.start_device(tablet_name)?);
         tablet.run_meeting(&archive, LinkConditions::default(), false)?;
+        let read_cpu_times = || [&tablet, &archive].map(|device| device.process.read_usage().cpu_time);
+        let start_cpu_times = read_cpu_times();
         let meeting = tablet.run_meeting(&archive, conditions, true)?;
+        let cpu_times = read_cpu_times();
         let (usage, entry_count) = (tablet.process.read_usage(), meeting.report.entries_received as f64);
         tablet.check_boards(&archive)?;
         let cells = [
@@ -58,6 +61,8 @@ pub(super) fn measure_relay_downloads(testbed: &Testbed, tablet_name: &str) -> R
             ("s", meeting.duration_s),
             ("MB/s", meeting.bytes / MEGABYTE / meeting.duration_s),
             ("entries/s", entry_count / meeting.duration_s),
+            ("tablet CPU s", (cpu_times[0] - start_cpu_times[0]).as_secs_f64()),
+            ("archive CPU s", (cpu_times[1] - start_cpu_times[1]).as_secs_f64()),
             ("tablet peak MB", usage.peak_memory_bytes as f64 / MEGABYTE),
         ];
         table.add_row(label, &cells);
