@@ -97,6 +97,29 @@ impl DotSet {
         self.ranges.iter().all(|range| range.first == 1)
     }
 
+    /// The ranges from `first_dot` on, in groups of `dot_count` dots. The last group can have fewer.
+    pub fn split_ranges(&self, first_dot: Dot, dot_count: u32) -> impl Iterator<Item = Vec<DotRange>> + '_ {
+        let first_index = self.ranges().partition_point(|range| range.last_dot() < first_dot);
+        let mut ranges = self.ranges()[first_index..].iter().copied();
+        let clip = |range: DotRange| DotRange {
+            first: Dot::new(range.writer, range.first).max(first_dot).sequence,
+            ..range
+        };
+        let mut remainder = ranges.next().map(clip);
+        std::iter::from_fn(move || {
+            let (mut group, mut free_count) = (Vec::new(), dot_count);
+            while free_count > 0
+                && let Some(range) = remainder.take().or_else(|| ranges.next())
+            {
+                let last = range.last.min(range.first.saturating_add(free_count - 1));
+                remainder = (last < range.last).then_some(DotRange { first: last + 1, ..range });
+                free_count -= last - range.first + 1;
+                group.push(DotRange { last, ..range });
+            }
+            (!group.is_empty()).then_some(group)
+        })
+    }
+
     /// The range that contains `dot`.
     pub fn find_range(&self, dot: Dot) -> Option<DotRange> {
         let index = self.ranges.partition_point(|range| range.precedes(dot.into()));

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::items::{BoardMap, BoardState, slice_item_ids};
+use crate::items::{BoardMap, BoardState};
 use crate::state::{KnownCut, State};
-use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Notice, ReplicaError, SignedNotice, Stamp};
+use crate::{BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Notice, ReplicaError, SignedNotice};
 
 /// An immutable state that has been synced to disk. Cloning is O(1).
 #[derive(Clone, Debug)]
@@ -124,30 +123,14 @@ impl View {
         self.0.notices.contains_key(&Notice::Revocation { device })
     }
 
-    /// The latest visible transaction in the retained history that changed `item` on `board`.
-    pub fn find_last_change(
-        &self,
-        store: &dyn StoreReader,
-        board: BoardId,
-        item: &str,
-    ) -> Result<Option<(Dot, Stamp)>, StoreError> {
-        let state = &self.0;
-        let mut newer = state.visible.clone();
-        // Most items changed recently, so the history is read backwards, one milestone at a time.
-        for older in state.milestones.iter().rev().map(|(_, cut)| cut).chain([&DotSet::new()]) {
-            let mut latest = None;
-            store.scan_entries(newer.difference(older).ranges(), &mut |entry| {
-                if entry.slices().any(|(id, slice)| id == board && slice_item_ids(slice).any(|id| id == item))
-                {
-                    latest = latest.max(Some((entry.stamp, entry.dot)));
-                }
-            })?;
-            if let Some((stamp, dot)) = latest {
-                return Ok(Some((dot, stamp)));
-            }
-            newer = newer.intersection(older);
-        }
-        Ok(None)
+    /// The visible cut divided at the milestones, latest period first.
+    pub fn list_history_periods(&self) -> impl Iterator<Item = DotSet> + '_ {
+        let milestones = self.0.milestones.iter().rev().map(|(_, cut)| cut.clone());
+        milestones.chain([DotSet::new()]).scan(self.0.visible.clone(), |newer, older| {
+            let period = newer.difference(&older);
+            *newer = newer.intersection(&older);
+            Some(period)
+        })
     }
 
     /// What an empty replica that has joined `boards` must ingest to show them as this view does,

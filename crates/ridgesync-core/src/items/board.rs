@@ -33,6 +33,8 @@ pub fn apply_entry(boards: &mut BoardMap, entry: &Entry) {
 pub struct BoardState {
     slots: SlotList,
     due_ids: imbl::OrdSet<Box<str>>,
+    /// The slots that may have a conflict.
+    conflict_count: usize,
 }
 
 thread_local! {
@@ -117,6 +119,7 @@ impl BoardState {
         self.slots
             .iter()
             .filter(|slot| slot.may_have_conflict())
+            .take(self.conflict_count)
             .for_each(|slot| slot.parse().collect_conflicts(board, &mut conflicts));
         conflicts
     }
@@ -155,6 +158,7 @@ impl BoardState {
         if slot.is_due() {
             self.due_ids.insert(slot.id().into());
         }
+        self.conflict_count += usize::from(slot.may_have_conflict());
         self.slots.push(slot);
         Ok(())
     }
@@ -182,7 +186,7 @@ impl BoardState {
     /// An equal state that uses the memory of `other` for equal slots, or `None` if this one already does.
     pub(crate) fn share_slots(&self, other: &Self) -> Option<Self> {
         let slots = self.slots.share_slots(&other.slots);
-        (!slots.is_same_allocation(&self.slots)).then(|| Self { slots, due_ids: self.due_ids.clone() })
+        (!slots.is_same_allocation(&self.slots)).then(|| Self { slots, ..self.clone() })
     }
 
     /// The disk form: each slot with a length prefix.
@@ -215,6 +219,8 @@ impl BoardState {
         } else if was_due && !slot.is_due() {
             self.due_ids.remove(slot.id());
         }
+        self.conflict_count += usize::from(slot.may_have_conflict());
+        self.conflict_count -= usize::from(self.slots.get(position).is_some_and(Slot::may_have_conflict));
         self.slots.put(position, slot);
     }
 

@@ -6,7 +6,7 @@ use super::wire::{Response, deserialize};
 use crate::entry::split_bodies;
 use crate::state::{State, serialize};
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, DecodeError, Dot, DotRange, DotSet, Entry, MAX_BOARD_NAME_LENGTH};
+use crate::{BoardId, BoardSet, DecodeError, Dot, DotSet, Entry, MAX_BOARD_NAME_LENGTH};
 
 /// The log is read in parts of this many dots.
 const SCAN_DOT_COUNT: u32 = 1_024;
@@ -85,7 +85,7 @@ impl EntrySelection {
         let max_length = MAX_BATCH_LENGTH.min(self.free_bytes);
         let target_length = if self.is_sorted { max_length } else { max_length.min(BATCH_LENGTH) };
         let (mut headers, mut bodies, mut length, mut next_dot) = (Vec::new(), Vec::new(), 0, None);
-        for ranges in split_ranges(&self.current_dots, first_dot) {
+        for ranges in self.current_dots.split_ranges(first_dot, SCAN_DOT_COUNT) {
             if length >= target_length {
                 next_dot.get_or_insert(Dot::new(ranges[0].writer, ranges[0].first));
                 break;
@@ -107,25 +107,6 @@ impl EntrySelection {
         }
         Ok(())
     }
-}
-
-/// The ranges of `dots` from its member `first_dot` on, in groups of at most `SCAN_DOT_COUNT` dots.
-fn split_ranges(dots: &DotSet, first_dot: Dot) -> impl Iterator<Item = Vec<DotRange>> + '_ {
-    let first_index = dots.ranges().partition_point(|range| range.last_dot() < first_dot);
-    let mut ranges = dots.ranges()[first_index..].iter().copied();
-    let mut remainder = ranges.next().map(|range| DotRange { first: first_dot.sequence, ..range });
-    std::iter::from_fn(move || {
-        let (mut group, mut free_count) = (Vec::new(), SCAN_DOT_COUNT);
-        while free_count > 0
-            && let Some(range) = remainder.take().or_else(|| ranges.next())
-        {
-            let last = range.last.min(range.first.saturating_add(free_count - 1));
-            remainder = (last < range.last).then_some(DotRange { first: last + 1, ..range });
-            free_count -= last - range.first + 1;
-            group.push(DotRange { last, ..range });
-        }
-        (!group.is_empty()).then_some(group)
-    })
 }
 
 /// The names of some of `boards`, and whether there are more.

@@ -166,7 +166,10 @@ pub(super) fn select_boards(
 
 /// Whether the id or a text field contains `pattern`, which is in lower case.
 fn contains_text(slot: &Slot, pattern: &str) -> bool {
-    let is_match = |text: &[u8]| String::from_utf8_lossy(text).to_lowercase().contains(pattern);
+    let is_match = |text: &[u8]| match text.is_ascii() && !pattern.is_empty() {
+        true => text.windows(pattern.len()).any(|window| window.eq_ignore_ascii_case(pattern.as_bytes())),
+        false => String::from_utf8_lossy(text).to_lowercase().contains(pattern),
+    };
     is_match(slot.id_bytes())
         || (slot.parse().content.fields.iter())
             .any(|field| matches!(field.value, ValueRef::Text(text) if is_match(text)))

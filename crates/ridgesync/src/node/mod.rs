@@ -22,6 +22,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::changes::Snapshot;
 use crate::clock::Clock;
 use crate::identity::Identity;
+use crate::last_change::find_last_change;
 use crate::net::{Discovery, Endpoint, bind_listener};
 use crate::session::SessionHost;
 use crate::store::{DirectoryLock, MirrorRecord};
@@ -279,7 +280,7 @@ impl Node {
 
     /// The latest transaction on `item` that the log still holds.
     pub async fn find_last_change(&self, board: BoardId, item: String) -> Result<Option<(Dot, Stamp)>> {
-        self.read_store(move |snapshot| snapshot.view.find_last_change(&snapshot.reader, board, &item)).await
+        self.read_store(move |snapshot| find_last_change(snapshot, board, &item)).await
     }
 
     /// Drops all history that an archive has, as if it were past the retention period.

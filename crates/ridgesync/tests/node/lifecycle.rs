@@ -115,3 +115,40 @@ async fn a_stalled_subscriber_is_told_to_read_again_and_delays_nobody() {
     let dots = commit_increments(&node, board, 1, 0).await;
     assert_eq!(resumed.next_change().await.unwrap().unwrap().transactions, dots);
 }
+
+#[tokio::test]
+async fn the_last_change_is_found_in_any_part_of_a_long_history() {
+    let fleet = Fleet::new();
+    let node = fleet.start("a").await;
+    let mut expected = Vec::new();
+    for _ in 0..3 {
+        let board = create_board(&node).await;
+        expected.push((board, commit_increments(&node, board, 1500, 0).await.into_iter().max()));
+    }
+    for (board, dot) in expected {
+        let item = node.view().boards()[&board].slots().next().unwrap().id().to_owned();
+        assert_eq!(node.find_last_change(board, item).await.unwrap().map(|(dot, _)| dot), dot);
+    }
+}
+
+#[tokio::test]
+async fn a_save_point_that_is_written_in_parts_keeps_concurrent_commits() {
+    let fleet = Fleet::new();
+    let node = fleet.start("a").await;
+    let mut boards = Vec::new();
+    for _ in 0..12 {
+        boards.push(create_board(&node).await);
+        commit_increments(&node, boards[boards.len() - 1], 1000, 0).await;
+        commit_increments(&node, boards[boards.len() - 1], 1, 100_000).await;
+    }
+    let commit_to_each = async {
+        for &board in &boards {
+            commit_increments(&node, board, 1, 100_000).await;
+        }
+    };
+    tokio::join!(node.maintain(), commit_to_each).0.unwrap();
+    node.shutdown().await.unwrap();
+    let node = fleet.start("a").await;
+    assert!(boards.iter().all(|&board| read_count(&node, board) == Some(1002)));
+    assert_eq!(node.get_status().await.unwrap().totals.damage_count, 0);
+}
