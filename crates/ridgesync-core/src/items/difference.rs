@@ -12,7 +12,7 @@ pub type Difference = Vec<(BoardId, Bytes)>;
 /// The net effect of a run of slices on one slot. It is valid once, on a slot that has their causal past.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SlotDifference<'a> {
-    /// The slot's slice count before the run. A slot with another count has slices that the sender did not weigh.
+    /// The slot's slice count before the run. A slot with another count has slices that are concurrent with it.
     pub base_count: u64,
     /// Whether a create, move or delete of the run is stated, which closes the earlier conflicts.
     pub has_stated_move: bool,

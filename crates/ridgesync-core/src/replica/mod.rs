@@ -30,7 +30,7 @@ pub struct ReplicaConfig {
     pub relay_budget_bytes: u64,
     /// How long archived history is kept and served.
     pub retention_s: u64,
-    /// From this many transactions on, a catch-up in a large fleet may arrive coalesced: in about a fifth
+    /// From this many transactions on, a catch-up in a large fleet may arrive coalesced: in about a quarter
     /// fewer bytes, but without transaction ids. `None` always downloads each transaction.
     pub min_coalesced_count: Option<u32>,
 }

@@ -71,7 +71,7 @@ fn a_copy_that_comes_back_after_a_coalesced_step_shows_the_edits_of_the_hidden_s
     let mut network = create_network();
     network.commit(0, &[set_field(X, "t", "a", Some(2))]);
     network.commit(0, &[move_task(X, "t", Y)]);
-    network.deliver_coalesced(2, 0, 0);
+    network.deliver_coalesced(2, 0, 0, 2);
     network.commit(1, &[move_task(X, "t", Z)]);
     network.commit(1, &[move_task(Z, "t", X)]);
     network.deliver_all();

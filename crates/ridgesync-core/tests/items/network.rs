@@ -84,9 +84,15 @@ impl Network {
         }
     }
 
-    /// Brings `device` up to date with `archive` by one coalesced step, after `archive` has received those of its
-    /// entries whose index is below `upload_end`.
-    pub fn deliver_coalesced(&mut self, device: usize, archive: usize, upload_end: usize) {
+    /// Brings `device` up to date with `archive` by coalesced steps of `step_length` entries, after `archive` has
+    /// received those of its entries whose index is below `upload_end`.
+    pub fn deliver_coalesced(
+        &mut self,
+        device: usize,
+        archive: usize,
+        upload_end: usize,
+        step_length: usize,
+    ) {
         for index in self.devices[device].applied.clone().range(..upload_end) {
             self.deliver(archive, *index);
         }
@@ -96,8 +102,15 @@ impl Network {
             Entry::new(Dot::default(), *stamp, None, slices.iter().map(|(board, slice)| (*board, &slice[..])))
         };
         let entries: Vec<Entry> = archive.applied.difference(&device.applied).map(to_entry).collect();
-        for (board, bytes) in coalesce_entries(&entries, [], &archive.boards) {
-            device.boards.get_mut(&board).into_iter().for_each(|state| state.apply_difference(board, &bytes));
+        for (index, step) in entries.chunks(step_length).enumerate() {
+            let later_entries = entries.iter().skip((index + 1) * step_length);
+            for (board, bytes) in coalesce_entries(step, later_entries, &archive.boards) {
+                device
+                    .boards
+                    .get_mut(&board)
+                    .into_iter()
+                    .for_each(|state| state.apply_difference(board, &bytes));
+            }
         }
         device.applied.extend(&archive.applied);
         device.last_stamp = device.last_stamp.max(archive.last_stamp);

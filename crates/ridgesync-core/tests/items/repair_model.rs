@@ -120,7 +120,8 @@ impl Execution {
         let (device, log_length) = (rng.random_range(0..archive), network.log.len());
         if rng.random_bool(0.4) {
             network.deliver(archive, rng.random_range(log_length * 3 / 4..log_length));
-            network.deliver_coalesced(device, archive, rng.random_range(0..2 * log_length));
+            let step_length = *[2, 5, log_length].choose(rng).unwrap();
+            network.deliver_coalesced(device, archive, rng.random_range(0..2 * log_length), step_length);
         }
         self.is_deterministic &=
             workload == Workload::ConcurrentAcrossUpgrade || network.is_deterministic(device);

@@ -67,6 +67,7 @@ fn a_coalesced_catch_up_is_smaller_and_reaches_a_crew_mate() {
     for board in ['A', 'B'].map(|name| fleet.boards[&name]) {
         let [coalesced, complete] =
             [3, 4].map(|device| fleet.replicas[device].view().boards()[&board].clone());
+        assert_eq!(coalesced.due_items().count(), 0);
         assert!(coalesced.slots().map(|slot| slot.tallies()).eq(complete.slots().map(|slot| slot.tallies())));
     }
 }
