@@ -79,5 +79,5 @@ second meeting brings all repairs.
 
 ## Left
 
-On hot boards with long text, every entry took 2.0 to 2.2 times Yrs's bytes, and coalescing removes a third at best.
-Yrs drops the content of tasks that have left a board; a hidden slot here keeps it, for repairs and for moves back.
+On hot boards with long text, every entry took 2.0 to 2.2 times Yrs's bytes, and rewritten entries removed a third at best.
+A net change for each slot has since replaced them (net-differences.md).

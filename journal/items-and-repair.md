@@ -76,3 +76,37 @@ used if X held a supply or a later incarnation, and there such an edit is lost.
 
 The sum of additions has 128 bits, and reads saturate. A wrapping 64-bit sum also converges, but shows two large deliveries as a
 negative count.
+
+## Repairs that grew with age
+
+Over 60 simulated days (`fleet generate --tablets 20 --hours 1440`), the archive's log grew by 320 B per entry in days 10 to 20 and by 680 B in the
+last nine. The number of repairs was steady. Each one carried every board that its task had ever been on, had a slice on each of them, and left that
+whole map in each of their slots: quadratic in the task's history.
+
+| rule | B per entry, days 10 to 20; 50 to 59 | mean tablet's log in MB, day 10; 59 | repairs |
+|---|---|---|--:|
+| Release (`b39402b`) | 323; 683 | 2.51; 8.64 | 5,221 |
+| A repair removes its losing keys (`180dc24`) | 250; 303 | 2.28; 4.01 | 5,253 |
+| **And skips the stored boards that the task only passed through** (`53293da`) | 231; 265 | 2.22; 3.54 | 5,303 |
+
+A removed key is replaced by the winner's greater one, so the keys still lead from every board to the last location, as in a union-find structure with
+path compression. Slices keep their layout, and a slot of the release shrinks at its next repair.
+
+What still grows, per transaction of the fleet, between days 10 and 59:
+
+| | log | boards |
+|---|--:|--:|
+| Tablet, with an archive | 22 B (was 102), mostly its own entries | 45 B (was 54), mostly hidden slots |
+| Archive | 271 B (was 546) | 95 B (was 116) |
+| Tablet, without an archive | 315 B | 45 B |
+
+A tablet's relay data stays between 0.45 and 0.56 MB.
+
+Wrong guesses:
+
+1. *A slot needs only its winning key.* If a copy passes through X to Y and another copy then arrives on X, X must still name Y, or the copy there is never found.
+2. *A repair can leave out the keys before the conflict's stamp.* On paper, a task that is always in conflict would inherit the oldest such stamp for ever.
+3. *Keys can also go when a delete wins.* A board that then creates the id anew no longer knew of the others, and chose the wrong incarnation. A test of the documented outcome found it.
+
+The model now also has 10 boards with up to 632 steps, slots and location maps of the release for the first two thirds of an execution, and coalesced steps from an
+archive that is lost before the final repairs. 880,000 executions found no failure.

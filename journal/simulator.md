@@ -49,7 +49,7 @@ Open:
   The entries are on disk. At full size it is probably higher.
 - On Wi-Fi, neighborhood steps are 2.0 of 5.5 GB, and the same entries then arrive whole.
 - Entries grow with age: over 60 days the archive's log grows by 220 B per entry in the first week and 590 B in the last
-  nine days. Repairs that repeat long location maps are the suspect.
+  nine days. Repairs repeated long location maps; items-and-repair.md has the fix.
 - With a nearly full relay budget, a tablet asked the archive 104 times for 69 B on average, one satellite round trip each.
 
 ## Mistakes in the simulator

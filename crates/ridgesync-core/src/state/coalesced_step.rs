@@ -1,7 +1,7 @@
 //! Coalesced steps: differences without dots, which go straight to the boards instead of the log.
 //!
-//! They are smaller than the entries that they stand for (journal/coalesced-catch-up.md), but
-//! leave a gap on the active boards, and are valid only on top of exactly their base.
+//! They are smaller than the entries that they stand for (journal/net-differences.md), but leave a gap on the
+//! active boards, and are valid only on top of exactly their base.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

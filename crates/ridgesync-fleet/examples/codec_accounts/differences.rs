@@ -56,7 +56,8 @@ pub fn measure_coalesced_step(
     Ok(())
 }
 
-/// Empties the slots that end hidden. A concurrent move back would then show other values than on other devices.
+/// Empties the slots that end hidden. A concurrent move back would then show other values than on other devices
+/// (journal/net-differences.md).
 fn remove_hidden_fields(difference: &Difference) -> Difference {
     let mut result = Difference::new();
     for (board, bytes) in difference {
