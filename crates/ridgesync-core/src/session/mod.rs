@@ -9,6 +9,7 @@ mod entry_codec;
 mod flow;
 mod gossip;
 mod history;
+mod hold_back;
 mod hub;
 mod plan;
 mod relay;

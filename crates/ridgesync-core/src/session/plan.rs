@@ -6,7 +6,6 @@ use super::SessionError;
 use super::history::History;
 use super::hub::Registration;
 use super::repairs::RepairShare;
-use super::schedule::apply_ceiling;
 use super::wire::{CatchUp, Purpose};
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
@@ -106,7 +105,6 @@ impl Plan {
                     if is_own { state.whole.clone() } else { state.whole.intersection(&state.archived) };
                 let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
                 let reachable = reachable.difference(&repairs.deferred);
-                let reachable = apply_ceiling(&reachable, request.ceiling.as_ref()).union(&base);
                 let checked = if is_own { &base } else { &reachable };
                 state.select_needed_cut(
                     store,

@@ -23,9 +23,6 @@ const MAX_CARRIED_AGE_S: u64 = 86_400;
 /// Up to this many ranges, listing the missing entries is shorter than listing the stored ones.
 const MAX_LISTED_RANGE_COUNT: usize = 256;
 
-/// The most archived entries above its visible cut that a tablet takes from another tablet as relay data.
-const MAX_UNSHOWN_COUNT: u64 = 2_048;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Stage {
     /// The steps on the active boards.
@@ -112,12 +109,7 @@ impl Session {
                     .list_staged_cuts(&boards)
                     .cloned()
                     .reduce(|left, right| left.intersection(&right))?;
-                Some(Request::CatchUp(request_steps(
-                    Purpose::Joining,
-                    &boards,
-                    from,
-                    &state.find_covered(&boards),
-                )))
+                Some(request_steps(Purpose::Joining, &boards, from, &state.find_covered(&boards)))
             }
             Refresh => {
                 // A peer that shows the missing heads, and could not serve them, has only later ones.
@@ -181,9 +173,8 @@ impl Session {
                 } else {
                     state.whole.union(&state.relay_floor)
                 };
-                let ceiling = self.get_relay_ceiling(state);
-                let missing = apply_ceiling(&peer.archived, ceiling).difference(&stored);
-                if ceiling.is_some() || missing.ranges().len() <= MAX_LISTED_RANGE_COUNT {
+                let missing = peer.archived.difference(&stored);
+                if missing.ranges().len() <= MAX_LISTED_RANGE_COUNT {
                     return self.request_entries(missing, Some(spare_bytes));
                 }
                 Some(Request::Entries {
@@ -217,7 +208,6 @@ impl Session {
                 .unwrap_or_default()
                 .as_dots()
                 .clone(),
-            ceiling: None,
             from: state.visible.clone(),
             have,
             lead_counts: Vec::new(),
@@ -259,12 +249,11 @@ impl Session {
         {
             return None;
         }
-        let ceiling = self.get_relay_ceiling(state);
         // An archive moves on during a round. Reaching the own boards' cut is what lets this device serve others.
         let goal = if self.config.is_peer_archive {
             self.download.own_cut.intersection(&peer.archived)
         } else {
-            apply_ceiling(&peer.archived, ceiling)
+            peer.archived.clone()
         };
         let floor = floor.union(&state.relay_floor);
         let goal = goal.difference(&floor);
@@ -281,17 +270,13 @@ impl Session {
         let covered = covered.union(&floor);
         let from = state.join_known_cuts(&floor, &covered);
         let mut request = request_steps(purpose, &boards, from, &covered.intersection(&state.archived));
-        if is_last_request && !self.config.is_peer_archive {
+        if is_last_request
+            && !self.config.is_peer_archive
+            && let Request::CatchUp(request) = &mut request
+        {
             request.lead_counts = count_leads(&classes, &state.archived.difference(&request.have));
         }
-        Some(Request::CatchUp(CatchUp { ceiling: ceiling.cloned(), ..request }))
-    }
-
-    /// The visible cut, if the peer is a tablet: what that has above it, and could not make visible, would be
-    /// held back here.
-    fn get_relay_ceiling<'a>(&self, state: &'a State) -> Option<&'a DotSet> {
-        (!state.is_archive && !self.config.is_peer_archive && !state.active.is_empty())
-            .then_some(&state.visible)
+        Some(request)
     }
 
     /// `relay_bytes` is the budget for relay data, or `None` for data that the own boards need.
@@ -368,28 +353,19 @@ impl Session {
     }
 }
 
-/// `cut`, or only its part within `ceiling` if it exceeds that by more than `MAX_UNSHOWN_COUNT` dots.
-pub(super) fn apply_ceiling(cut: &DotSet, ceiling: Option<&DotSet>) -> DotSet {
-    match ceiling.filter(|ceiling| cut.difference(ceiling).count_dots() > MAX_UNSHOWN_COUNT) {
-        Some(ceiling) => cut.intersection(ceiling),
-        None => cut.clone(),
-    }
-}
-
-fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &DotSet) -> CatchUp<DotSet> {
-    CatchUp {
+fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &DotSet) -> Request<DotSet> {
+    Request::CatchUp(CatchUp {
         purpose,
         scope: boards.as_dots().clone(),
         local_peer_scope: DotSet::new(),
         have: covered.union(&from),
-        ceiling: None,
         from,
         lead_counts: Vec::new(),
         required: DotSet::new(),
         dependencies: DotSet::new(),
         allows_dictionary: false,
         min_coalesced_count: None,
-    }
+    })
 }
 
 /// For each board of `classes`, in ascending order, how many of `dots` its class covers.

@@ -127,7 +127,6 @@ impl<Set> Request<Set> {
                     _ => convert(Register::Boards, &request.scope)?,
                 },
                 local_peer_scope: convert(Register::Required, &request.local_peer_scope)?,
-                ceiling: request.ceiling.as_ref().map(|cut| convert(Register::Dots, cut)).transpose()?,
                 from: convert(Register::From, &request.from)?,
                 have: convert(Register::Dots, &request.have)?,
                 lead_counts: request.lead_counts.clone(),

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
 use super::flow::ACK_INTERVAL_BYTES;
+use super::hold_back::PeerReplica;
 use super::plan::Plan;
 use super::relay::{EntrySelection, encode_names};
 use super::resumption::MAX_STORED_LENGTH;
@@ -52,6 +53,7 @@ pub(super) struct Upload {
     last_relay_write_ms: u64,
     /// The last cut of the last response to `CatchUp`.
     last_cut: DotSet,
+    peer_replica: PeerReplica,
     /// The incoming registers as of the last request on the peer's active boards.
     own_registers: Registers,
     /// The last baseline that this session has stored, and the time of the next.
@@ -84,13 +86,14 @@ impl Session {
         self.upload.is_urgent = match &request {
             Request::CatchUp(request) => {
                 check_vector(request.from.clone())?;
-                request.ceiling.clone().map(check_vector).transpose()?;
                 if !check_vector(request.dependencies.clone())?.is_subset(&request.from) {
                     return Err(DecodeError("dependencies are outside the cut").into());
                 }
                 if request.purpose == Purpose::Own {
                     (self.upload.is_serving_own, self.upload.own_registers) = (true, self.incoming.clone());
-                    self.learn_peer_scope(BoardSet::from_dots(request.scope.clone())?, &request.from);
+                    let active = BoardSet::from_dots(request.scope.clone())?;
+                    self.learn_peer_scope(active.clone(), &request.from);
+                    self.upload.peer_replica.active = active;
                 }
                 request.purpose <= Purpose::LocalPeers
             }
@@ -168,7 +171,7 @@ impl Session {
         let Some(request) = self.upload.request.clone() else { return Ok(()) };
         let state = &context.view.0;
         let source = match request {
-            Request::CatchUp(request) => {
+            Request::CatchUp(mut request) => {
                 // The tablet's entries go first: the archive then repairs their conflicts in the same
                 // response, and can use the tablet's boards as a dictionary.
                 if state.is_archive
@@ -177,6 +180,7 @@ impl Session {
                 {
                     return Ok(());
                 }
+                self.upload.peer_replica.restrict_steps(&mut request, context)?;
                 let Some(source) = self.plan_steps(&request, context)? else { return Ok(()) };
                 source
             }
@@ -192,6 +196,11 @@ impl Session {
                     state.whole.intersection(&dots)
                 };
                 let dots = if self.config.is_peer_archive { dots } else { dots.difference(&state.expired) };
+                let dots = if limit.is_urgent {
+                    dots
+                } else {
+                    self.upload.peer_replica.restrict_entries(dots, context)?
+                };
                 Source::Entries(Box::new(EntrySelection::new(state, dots, limit.byte_count)))
             }
             Request::Resume { id, frame_count } => {
@@ -345,8 +354,9 @@ impl Session {
     fn send_last_step(&mut self, step: Step, cut: DotSet, context: &Context<'_>) {
         self.send(Message::Response(Response::Step(step)));
         self.outgoing.set(Register::From, &cut);
-        self.upload.last_cut = cut;
+        self.upload.last_cut = cut.clone();
         if self.upload.is_serving_own {
+            self.upload.peer_replica.visible = cut;
             self.send_inventory(&context.view.0, false);
         }
     }

@@ -107,8 +107,6 @@ pub(super) struct CatchUp<Set> {
     pub scope: Set,
     /// Further boards, of the tablets that wait for the requester. Only an archive is asked for them.
     pub local_peer_scope: Set,
-    /// The requester's visible cut, if the response must not go far beyond it.
-    pub ceiling: Option<Set>,
     pub from: Set,
     /// Includes `from`, and the dots whose slices on the scope the requester already has.
     pub have: Set,

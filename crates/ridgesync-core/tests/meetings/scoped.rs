@@ -148,7 +148,7 @@ fn relays_with_the_same_uneven_coverage_exchange_no_steps() {
 #[test]
 fn a_tablet_takes_no_large_backlog_that_it_cannot_show() {
     let (archive, ahead, behind, author) = (0, 1, 2, 3);
-    for (backlog_count, expected_held_back_count) in [(100, 100), (3_000, 0)] {
+    for (backlog_count, expected_held_back_count) in [(3_000, 3_000), (3_001, 0)] {
         let mut fleet = Fleet::new(&["*", "a", "ab", "ab"]);
         (0..backlog_count).for_each(|_| _ = fleet.add(author, "ab"));
         fleet.run_meeting(author, archive, false);
@@ -158,4 +158,18 @@ fn a_tablet_takes_no_large_backlog_that_it_cannot_show() {
         fleet.run_meeting(behind, archive, false);
         assert_eq!(fleet.get_count(behind, 'a'), Some(backlog_count));
     }
+}
+
+#[test]
+fn a_courier_that_is_far_behind_still_carries_other_boards() {
+    let (archive, author, courier, holder, other) = (0, 1, 2, 3, 4);
+    let mut fleet = Fleet::new(&["*", "xa", "ab", "x", "xab"]);
+    (0..4_000).for_each(|_| _ = fleet.add(other, "ab"));
+    fleet.add(other, "x");
+    fleet.run_meeting(other, archive, false);
+    fleet.run_meeting(author, archive, false);
+    fleet.add(author, "x");
+    fleet.run_meeting(courier, author, true);
+    fleet.run_meeting(courier, holder, true);
+    assert_eq!((fleet.get_count(holder, 'x'), fleet.get_status(courier).held_back_count), (Some(2), 0));
 }
