@@ -189,8 +189,8 @@ impl<'a> SlotData<'a> {
 }
 
 impl Location {
-    /// The keys that a repair with the map `locations` settles: all but the winner. It reaches each of their boards,
-    /// and leaves them linked through the winner's board. A delete links nothing, so then it settles none.
+    /// The keys that a repair with the map `locations` settles: all but the winner. Afterwards each of their boards
+    /// leads to the winner's board. A delete links nothing, so then it settles none.
     pub(super) fn list_settled(locations: &[Self]) -> impl Iterator<Item = Self> {
         let link = locations.iter().map(Self::rank).max().filter(|(_, board)| board.is_some());
         let losers = locations.iter().filter(move |key| Some(key.rank()) < link);
