@@ -74,12 +74,6 @@ impl Dictionary {
         Self { boards, later }
     }
 
-    /// Whether `board` has had few enough later slices that naming its unchanged slots is cheap.
-    pub fn is_mostly_unchanged(&self, board: BoardId) -> bool {
-        let changed_count = self.later.get(&board).map_or(0, |later| later.slots.len());
-        self.boards.get(&board).is_some_and(|state| changed_count * 2 < state.slot_count())
-    }
-
     /// The receiver's slots on `board`, ascending by id. Each is this side's copy, with the receiver's tallies,
     /// and with whether its fields are certain to be the receiver's.
     pub fn get_slots(&self, board: BoardId) -> impl Iterator<Item = (&Slot, Tallies, bool)> {

@@ -4,22 +4,12 @@ use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::boards::{BoardIndex, BoardModel};
-use super::columns::Column;
 use super::dictionary::Dictionary;
-use super::numbers::{BitModel, NumberModel};
+use super::priming::{UnchangedSlots, code_priming};
 use super::range_coder::Coder;
 use super::slots::{BOARD_MEMORY, SlotClass, SlotIndex, SlotTable};
 use super::values::ValueModel;
 use crate::{BoardId, DecodeError};
-
-/// Priming stops when the value models have grown to this many bytes. A decoder accepts twice as much.
-const MAX_PRIMED_MEMORY: usize = 16 << 20;
-
-/// The bytes of slots that priming reads start as a fraction of the sent length, grow with each token that it
-/// learns, and end at a multiple of the sent length.
-const INITIAL_PRIMING_DIVISOR: usize = 50;
-const PRIMING_CREDIT_PER_TOKEN: usize = 200;
-const MAX_PRIMING_FACTOR: usize = 6;
 
 /// What both sides know about boards, slots and values.
 #[derive(Default)]
@@ -32,6 +22,8 @@ pub struct Knowledge {
     pub values: ValueModel,
     /// The receiver's boards.
     pub dictionary: Option<Dictionary>,
+    /// What priming has told of them.
+    pub unchanged_slots: UnchangedSlots,
     /// Only an encoder fills it: by the hash of an item id, the last board that the item is known to have left.
     departures: HashMap<u64, BoardIndex>,
     /// The part of the slot table that came from the dictionary. An encoder loads more boards than a decoder.
@@ -96,45 +88,12 @@ impl Knowledge {
         (class == SlotClass::Hidden).then_some((board, rank))
     }
 
-    /// Trains the value models on slots whose fields the encoder knows to be the receiver's. `sent_length`, which
-    /// a decoder ignores, is the uncompressed length of what the stream will carry.
+    /// Calls [`code_priming`] if there is a dictionary.
     pub fn code_priming<C: Coder>(&mut self, coder: &mut C, sent_length: usize) -> Result<(), DecodeError> {
         let Some(dictionary) = &self.dictionary else { return Ok(()) };
-        coder.set_column(Column::Priming);
-        let (mut gaps, mut is_used) = (NumberModel::default(), [BitModel::default(); 2]);
-        let mut boards = self.boards.scope();
-        let (mut length, mut credit) = (0, sent_length / INITIAL_PRIMING_DIVISOR);
-        let max_length = sent_length * MAX_PRIMING_FACTOR;
-        loop {
-            let has_room = C::IS_ENCODER
-                && length < credit.min(max_length)
-                && self.values.get_memory_usage() < MAX_PRIMED_MEMORY;
-            let next = boards.iter().position(|&board| has_room && dictionary.is_mostly_unchanged(board));
-            let Some(gap) = gaps.code_count(coder, next.map_or(0, |index| index + 1)).checked_sub(1) else {
-                return Ok(());
-            };
-            let skipped =
-                boards.split_off(..=gap).ok_or(DecodeError("a primed board is outside the scope"))?;
-            for (slot, tallies, is_unchanged) in dictionary.get_slots(skipped[gap]) {
-                let memory_usage = self.values.get_memory_usage();
-                if memory_usage > MAX_PRIMED_MEMORY * 2 {
-                    break;
-                }
-                let is_chosen =
-                    is_unchanged && length < credit.min(max_length) && memory_usage < MAX_PRIMED_MEMORY;
-                if tallies.supply_balance == 0
-                    && is_used[usize::from(tallies.slice_count > 1)].code(coder, is_chosen)
-                {
-                    let token_count = self.values.count_tokens();
-                    for field in slot.parse().content.fields {
-                        let name = self.values.observe_name(field.name);
-                        self.values.observe_value(name, field.value);
-                    }
-                    length += slot.as_bytes().len();
-                    credit += (self.values.count_tokens() - token_count) * PRIMING_CREDIT_PER_TOKEN;
-                }
-            }
-        }
+        self.unchanged_slots =
+            code_priming(coder, (dictionary, self.boards.scope()), sent_length, &mut self.values)?;
+        Ok(())
     }
 
     /// An estimate of the bytes allocated for slots, other than from the dictionary. It is the same on both sides.

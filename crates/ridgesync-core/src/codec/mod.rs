@@ -30,6 +30,7 @@ mod numbers;
 mod operations;
 mod payloads;
 mod phrases;
+mod priming;
 mod range_coder;
 mod ranks;
 mod shapes;

@@ -51,8 +51,9 @@ pub struct DifferenceModel {
     anchors: VecDeque<(Slot, Anchor)>,
     board_gaps: NumberModel,
     activities: [BitModel; 1 << ACTIVITY_BITS],
-    /// By the board's activity, the slot's class, whether it has changed before, and its rank in the class.
-    is_anchor: [[[[BitModel; RANK_CLASS_COUNT]; 2]; SlotClass::ALL.len()]; 1 << ACTIVITY_BITS],
+    /// By the board's activity, the slot's class, what priming has told of it or else whether it has changed before,
+    /// and its rank in the class.
+    is_anchor: [[[[BitModel; RANK_CLASS_COUNT]; 4]; SlotClass::ALL.len()]; 1 << ACTIVITY_BITS],
     has_room: BitModel,
     has_new_item: BitModel,
     item: ItemHistory,
@@ -206,7 +207,12 @@ impl DifferenceModel {
         for ((slot, tallies, _), index) in slots.into_iter().zip(0..) {
             let class = SlotClass::from_tallies(tallies) as usize;
             ranks[class] += 1;
-            let models = &mut self.is_anchor[activity as usize][class][usize::from(tallies.slice_count > 1)];
+            let history =
+                match knowledge.unchanged_slots.get(board).and_then(|slots| *slots.get(index as usize)?) {
+                    Some(is_unchanged) => 2 + usize::from(is_unchanged),
+                    None => usize::from(tallies.slice_count > 1),
+                };
+            let models = &mut self.is_anchor[activity as usize][class][history];
             let model = &mut models[get_half_octave(ranks[class], RANK_CLASS_COUNT - 1)];
             let heat = model.get_class();
             let anchor = source.anchors.pop_front_if(|anchor| *anchor == (board as BoardIndex, index));

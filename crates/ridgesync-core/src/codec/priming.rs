@@ -1,0 +1,104 @@
+//! Priming: before a stream's first value, both sides train the value models on fields that the encoder knows to be
+//! the receiver's.
+
+use super::columns::Column;
+use super::dictionary::{Base, Dictionary};
+use super::numbers::{BitModel, get_half_octave};
+use super::range_coder::Coder;
+use super::values::ValueModel;
+use crate::items::{StampedField, ValueRef};
+use crate::{BoardId, DecodeError};
+
+/// Priming stops when the value models have grown to this many bytes.
+const MAX_PRIMED_MEMORY: usize = 16 << 20;
+
+/// The bytes of slots that priming reads start as a fraction of the sent length, grow with each token that it
+/// learns, and end at a multiple of the sent length.
+const INITIAL_CREDIT_DIVISOR: usize = 50;
+const CREDIT_PER_TOKEN: usize = 200;
+const MAX_CREDIT_FACTOR: usize = 6;
+
+/// A shorter text does not repay the bits that name its field.
+const MIN_NAMED_TEXT_LENGTH: usize = 16;
+
+const RANK_CLASS_COUNT: usize = 8;
+
+/// For the first boards of the scope, by the index among a board's slots: whether the slot's fields are unchanged,
+/// if priming has told.
+pub type UnchangedSlots = Vec<Vec<Option<bool>>>;
+
+/// Codes which fields on `scope` train `values`. `sent_length`, which a decoder ignores, is the uncompressed length
+/// of what the stream will carry.
+pub fn code_priming<C: Coder>(
+    coder: &mut C,
+    (dictionary, scope): (&Dictionary, &[BoardId]),
+    sent_length: usize,
+    values: &mut ValueModel,
+) -> Result<UnchangedSlots, DecodeError> {
+    coder.set_column(Column::Priming);
+    let (mut has_room, mut has_field) = (BitModel::default(), [BitModel::default(); 3]);
+    let mut is_whole = [[[BitModel::default(); RANK_CLASS_COUNT]; BitModel::CLASS_COUNT]; 2];
+    let (mut length, mut result) = (0, UnchangedSlots::new());
+    for (board_index, &board) in scope.iter().enumerate() {
+        result.push(Vec::new());
+        let mut history = BitModel::default();
+        let tasks = dictionary
+            .get_slots(board)
+            .enumerate()
+            .filter(|(_, (_, tallies, _))| tallies.supply_balance == 0);
+        for ((index, (slot, tallies, is_unchanged)), rank) in tasks.zip(0..) {
+            coder.check_input()?;
+            let credit = sent_length / INITIAL_CREDIT_DIVISOR + values.count_tokens() * CREDIT_PER_TOKEN;
+            if values.get_memory_usage() > MAX_PRIMED_MEMORY
+                || !has_room.code(coder, length < credit.min(sent_length.saturating_mul(MAX_CREDIT_FACTOR)))
+            {
+                return Ok(result);
+            }
+            length += slot.as_bytes().len();
+            let models = &mut is_whole[usize::from(tallies.slice_count > 1)][history.get_class()];
+            let is_unchanged =
+                models[get_half_octave(rank / 4, RANK_CLASS_COUNT - 1)].code(coder, is_unchanged);
+            history.update(is_unchanged);
+            result[board_index].resize(index, None);
+            result[board_index].push(Some(is_unchanged));
+            if is_unchanged {
+                for field in slot.parse().content.fields {
+                    let name = values.observe_name(field.name);
+                    values.observe_value(name, field.value);
+                }
+            } else {
+                code_shared_texts(
+                    coder,
+                    &dictionary.get_base(board, slot.id_bytes()),
+                    &mut has_field,
+                    values,
+                )?;
+            }
+        }
+    }
+    Ok(result)
+}
+
+/// Names and observes the texts of a changed slot that are still the receiver's. `has_field` is by their index.
+fn code_shared_texts<C: Coder>(
+    coder: &mut C,
+    base: &Base<'_>,
+    has_field: &mut [BitModel],
+    values: &mut ValueModel,
+) -> Result<(), DecodeError> {
+    let is_useful = |&&(field, is_shared): &&(StampedField<'_>, bool)| {
+        is_shared && matches!(field.value, ValueRef::Text(text) if text.len() >= MIN_NAMED_TEXT_LENGTH)
+    };
+    let mut names = base.fields.iter().filter(is_useful).map(|(field, _)| field.name);
+    for model in has_field {
+        let name = names.next();
+        if !model.code(coder, name.is_some()) {
+            break;
+        }
+        let name = values.code_name(coder, name.unwrap_or_default())?;
+        let field = base.find_shared_field(values.get_name(name));
+        values
+            .observe_value(name, field.ok_or(DecodeError("a primed field is not in the dictionary"))?.value);
+    }
+    Ok(())
+}
