@@ -148,15 +148,17 @@ impl<'a> AssuredFlood<'a> {
     fn start_exchange(&mut self, at: f64, index: usize) {
         let (run, contact) = (self.run, &self.contacts[index]);
         self.archived.apply_events(self.archive_events.iter_mut().flat_map(|events| take_events(events, at)));
-        let archived = self.archived.collect_received();
+        let (archived, no_entries) = (self.archived.collect_received(), EntrySet::default());
         let mut offer = Offer { start: at, entries: EntrySet::default(), archive_times: HashMap::default() };
         for &device in &contact.devices {
             self.apply_events(device, at);
             let (knowledge, is_relay) = (&self.knowledge[device], self.is_relay[device]);
-            offer.entries = offer.entries.union(&knowledge.holdings.collect_retained(is_relay, &archived));
+            let is_archive = run.scenario.devices[device].archive;
+            let trimmed = if is_archive { &no_entries } else { &archived };
+            offer.entries = offer.entries.union(&knowledge.holdings.collect_retained(is_relay, trimmed));
             if is_relay {
                 join_times(&mut offer.archive_times, &knowledge.archive_times);
-                offer.archive_times.extend(run.scenario.devices[device].archive.then_some((device, at)));
+                offer.archive_times.extend(is_archive.then_some((device, at)));
             }
         }
         let count_bytes = |&device: &usize| {

@@ -104,7 +104,7 @@ pub(super) fn check_device(
             _ => checker.check_record(position, &record),
         }
     }
-    checker.measurements.add_held_back(run.scenario, &held_back);
+    checker.measurements.add_held_back(run.scenario, device, &held_back);
     if let Some(findings) = observed_findings {
         checker.result = DeviceResult { findings, is_sampled_out: true, ..checker.result };
     }

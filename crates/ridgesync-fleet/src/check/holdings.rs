@@ -58,9 +58,9 @@ impl Holdings {
         if is_relay { self.collect_received() } else { self.written.union(&self.visible) }
     }
 
-    /// The entries that the device must pass on. Those in `archived` may have reached it trimmed or omitted.
-    pub fn collect_retained(&self, is_relay: bool, archived: &EntrySet) -> EntrySet {
-        let custody = self.written.union(&self.visible.difference(archived));
+    /// The entries that the device must pass on. It may show those in `trimmed` without holding them whole.
+    pub fn collect_retained(&self, is_relay: bool, trimmed: &EntrySet) -> EntrySet {
+        let custody = self.written.union(&self.visible.difference(trimmed));
         if is_relay { self.offered.union(&custody) } else { custody }
     }
 

@@ -22,6 +22,8 @@ pub(crate) struct Measurements {
     pub(super) traffic_by_link: BTreeMap<usize, Traffic>,
     /// The largest `held_back_count` of any device, by interval. Intervals with 0 are left out.
     pub(super) held_back_peaks: BTreeMap<usize, u64>,
+    /// The largest `held_back_count` above 0, then its device and its second.
+    pub(super) max_held_back: Option<(u64, usize, u64)>,
 }
 
 impl Measurements {
@@ -47,11 +49,12 @@ impl Measurements {
         }
     }
 
-    /// Adds one device's `samples`, each a time and the count from then on.
-    pub fn add_held_back(&mut self, scenario: &Scenario, samples: &[(f64, u64)]) {
+    /// Adds the `samples` of `device`, each a time and the count from then on.
+    pub fn add_held_back(&mut self, scenario: &Scenario, device: usize, samples: &[(f64, u64)]) {
         let find_interval =
             |at: f64| ((at / scenario.duration_s * INTERVAL_COUNT as f64) as usize).min(INTERVAL_COUNT - 1);
         for (index, &(at, count)) in samples.iter().enumerate().filter(|(_, (_, count))| *count > 0) {
+            self.max_held_back = self.max_held_back.max(Some((count, device, at as u64)));
             let until = samples.get(index + 1).map_or(scenario.duration_s, |next| next.0).max(at);
             (find_interval(at)..=find_interval(until)).for_each(|interval| self.raise_peak(interval, count));
         }
@@ -64,6 +67,7 @@ impl Measurements {
         self.catch_up_durations.merge(&other.catch_up_durations);
         self.catch_up_sizes.merge(&other.catch_up_sizes);
         self.incomplete_catch_up_count += other.incomplete_catch_up_count;
+        self.max_held_back = self.max_held_back.max(other.max_held_back);
         other.traffic_by_link.values().for_each(|traffic| self.add_traffic(traffic));
         other.held_back_peaks.iter().for_each(|(&interval, &count)| self.raise_peak(interval, count));
     }

@@ -68,6 +68,10 @@ pub struct Report {
     pub join_s: Summary,
     /// The largest `held_back_count` on any device at any time.
     pub max_held_back_count: u64,
+    /// The name of a device that had that count, if it is not 0.
+    pub max_held_back_device: Option<String>,
+    /// When it had, in scenario seconds.
+    pub max_held_back_at_s: Option<u64>,
     /// Wire bytes other than operations, per transaction sent.
     pub metadata_bytes_per_transaction: f64,
     /// Bytes by link name.
@@ -171,6 +175,10 @@ impl Report {
             incomplete_catch_up_count: measurements.incomplete_catch_up_count,
             join_s: measurements.joins.summarize(),
             max_held_back_count: (0..INTERVAL_COUNT).map(get_peak).max().unwrap_or(0),
+            max_held_back_device: measurements
+                .max_held_back
+                .map(|(_, device, _)| scenario.devices[device].name.clone()),
+            max_held_back_at_s: measurements.max_held_back.map(|(_, _, at_s)| at_s),
             metadata_bytes_per_transaction: metadata_bytes
                 / sum_traffic(|traffic| traffic.transaction_count).max(1) as f64,
             bytes_by_link: scenario
@@ -210,6 +218,10 @@ impl Report {
             format!("mean {mean}, p50 {p50}, p99 {p99} (count {})", summary.count)
         };
         let placement = if ending.is_task_placement_checked { "checked" } else { "not checked" };
+        let held_back_location = (self.max_held_back_device.as_ref().zip(self.max_held_back_at_s))
+            .map_or_else(String::new, |(name, at_s)| {
+                format!(", on {name} at {}", format_duration(at_s as f64))
+            });
         let [p50_bytes, p99_bytes] =
             [self.catch_up_bytes.p50, self.catch_up_bytes.p99].map(|bytes| DecimalBytes(bytes as u64));
         vec![
@@ -254,7 +266,7 @@ impl Report {
             ),
             ("Catch-up size", format!("p50 {p50_bytes}, p99 {p99_bytes}")),
             ("Join time", format!("{}, {} open", format_durations(&self.join_s), ending.open_join_count)),
-            ("Held back", format!("at most {}", self.max_held_back_count)),
+            ("Held back", format!("at most {}{held_back_location}", self.max_held_back_count)),
             (
                 "Traffic",
                 format!(

@@ -145,16 +145,19 @@ fn without_a_budget_a_device_takes_the_transactions_on_its_boards() {
 
 #[test]
 fn a_device_passes_on_what_a_short_meeting_delivered_after_the_author_has_lost_it() {
-    let mut script = Script::new(&[
-        build_write(1, "a", &["x", "y"]),
-        build_meeting(10, 1, "wifi", ["a", "b"]),
-        build_wifi_meeting(40, ["b", "c"]),
-    ]);
-    script.recorders[A].record_backup(0.5);
-    let dot = script.commit(0);
-    script.show(B, 10.5, &[dot]);
-    script.recorders[A].record_restart(20.0, Disk::Restored, &[X, Y], &DotSet::new());
-    assert_eq!(script.count_undelivered(), 1);
+    for is_archive in [false, true] {
+        let mut script = Script::new(&[
+            build_write(1, "a", &["x", "y"]),
+            build_meeting(10, 1, "wifi", ["a", "b"]),
+            build_wifi_meeting(40, ["b", "c"]),
+        ]);
+        script.scenario.devices[B].archive = is_archive;
+        script.recorders[A].record_backup(0.5);
+        let dot = script.commit(0);
+        script.show(B, 10.5, &[dot]);
+        script.recorders[A].record_restart(20.0, Disk::Restored, &[X, Y], &DotSet::new());
+        assert_eq!(script.count_undelivered(), 1, "is_archive {is_archive}");
+    }
 }
 
 #[test]

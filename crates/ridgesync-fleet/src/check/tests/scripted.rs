@@ -114,6 +114,7 @@ fn measurements_reach_the_report_and_the_page_escapes_names() {
         (2, 2.0, 1)
     );
     assert_eq!((report.max_held_back_count, &report.held_back_over_time[..4]), (7, &[0, 7, 7, 0][..]));
+    assert!(report.to_string().contains("at most 7, on a at 6.00 s"), "{report}");
     let page = report.to_html();
     assert!(page.contains("&lt;slow&gt;") && !page.contains("<slow>") && !page.contains("<script>"));
 }
