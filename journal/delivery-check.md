@@ -41,13 +41,20 @@ defect, none fails.
 The new check also fails the released engine (b39402b) in 38 of 3,000 seeds, each for dropping an entry on a joining board.
 In seed 20900 that was the last copy, so the review's verdict on that seed, a false positive, was too mild. e22a32b fixed it.
 
-## A wrong assumption
+## What the first version got wrong
 
 The checker assumes less causality where a history is ambiguous, which cannot invent a safety violation. It can invent an
 undelivered pair. In seed 17563 a tablet with a budget of 0 took snapshots that included an archive's repair, wrote, met
 another tablet, and lost its disk. The message trace shows that neither tablet ever held that repair, so the chain lacked
 capacity. But no change stream had listed the repair, so the checker saw no dependency. For delivery only, an entry now
 also waits for the repairs in the cuts of its author's snapshots.
+
+In seed 38297 an injected fault damaged an author's own archived entry. Its only peer lacked that entry and had a budget
+of 2,000 B, and the author was then wiped. The flood still credited the author with the entry. The injector now records
+the dot that it damages, and only that dot is removed.
+
+An independent review found that an archive never owed what a short meeting had brought it, because the rule for trimmed
+entries applied to archives too. It no longer does.
 
 ## What is still left out
 

@@ -146,9 +146,17 @@ impl DeviceChecker<'_> {
             RecordKind::Identity(identity) => self.identity = *identity,
             RecordKind::EntriesDropped { boards } => {
                 match check_drop(self.run, &self.state, self.identity, record, boards) {
-                    Ok(dropped) => self.trace_event(record.at, HoldingsEvent::Dropped(dropped)),
+                    Ok(dropped) => self.trace_event(record.at, HoldingsEvent::Removed(dropped)),
                     Err(message) => self.report(Promise::Saved, record.at, || message),
                 }
+            }
+            RecordKind::EntriesDamaged => {
+                let damaged = record
+                    .transactions
+                    .iter()
+                    .filter_map(|&dot| entries.find(dot))
+                    .map(|entry| entry..entry + 1);
+                self.trace_event(record.at, HoldingsEvent::Removed(damaged.collect()));
             }
             RecordKind::Backup => self.backup = Some(self.state.clone()),
             RecordKind::Restart { disk, .. } => self.check_restart(record, *disk),

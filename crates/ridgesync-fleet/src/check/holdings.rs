@@ -14,14 +14,14 @@ use super::entry_set::EntrySet;
 pub(super) enum HoldingsEvent {
     /// It shows these entries, or entries that they happen before.
     Shown(Range<u32>),
-    /// A full disk made it drop this relay data, which it was allowed to.
-    Dropped(EntrySet),
+    /// Relay data that a full disk was allowed to drop, or archived entries that an injected fault damaged.
+    Removed(EntrySet),
     ActiveBoardsChanged(Box<FixedBitSet>),
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Holdings {
-    /// What meetings of enough capacity have offered, less what was dropped since.
+    /// What meetings of enough capacity have offered, less what was removed since.
     offered: EntrySet,
     written: EntrySet,
     /// What the device shows or must show, with its causal past.
@@ -39,7 +39,10 @@ impl Holdings {
         for event in events {
             match event {
                 HoldingsEvent::Shown(range) => shown.push(range.clone()),
-                HoldingsEvent::Dropped(dropped) => self.offered = self.offered.difference(dropped),
+                HoldingsEvent::Removed(removed) => {
+                    self.offered = self.offered.difference(removed);
+                    self.written = self.written.difference(removed);
+                }
                 HoldingsEvent::ActiveBoardsChanged(boards) => self.active_boards.clone_from(boards),
             }
         }

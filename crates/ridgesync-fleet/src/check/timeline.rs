@@ -74,6 +74,7 @@ impl<'a> Timeline<'a> {
             RecordKind::CatchUp(catch_up) => check_index("link", catch_up.link, scenario.links.len()),
             RecordKind::Backup
             | RecordKind::StopObserving
+            | RecordKind::EntriesDamaged
             | RecordKind::Identity(_)
             | RecordKind::Downtime { .. }
             | RecordKind::HeldBack { .. } => Ok(()),

@@ -13,7 +13,7 @@ pub(crate) struct Record {
     /// Scenario seconds, to the millisecond.
     pub at: f64,
     pub kind: RecordKind,
-    /// The entries of a change or a drop, or the id of an accepted commit. Ascending within each writer.
+    /// The entries of a change, a drop or a damage, or the id of an accepted commit. Ascending within each writer.
     pub transactions: Vec<Dot>,
     /// The highest dot of each writer in the visible cut, where boards were replaced or entries dropped.
     pub cut: Vec<Dot>,
@@ -56,6 +56,8 @@ pub(crate) enum RecordKind {
     EntriesDropped {
         boards: Vec<usize>,
     },
+    /// An injected fault damaged archived entries in the log.
+    EntriesDamaged,
 }
 
 /// A scripted transaction as it was sent, and the answer.

@@ -131,6 +131,11 @@ impl Recorder {
         self.encoder.push_record(at, &RecordKind::EntriesDropped { boards: boards.into() }, &dots, &cut);
     }
 
+    /// An injected fault damaged the archived entries `dots`, so the device cannot pass them on.
+    pub fn record_damage(&mut self, at: f64, dots: &DotSet) {
+        self.encoder.push_record(at, &RecordKind::EntriesDamaged, &Vec::from_iter(dots.iter()), &[]);
+    }
+
     /// The device cannot work for `duration_s` from `at`, for a reason that the scenario does not script.
     pub fn record_downtime(&mut self, at: f64, duration_s: f64) {
         self.push_kind(at, RecordKind::Downtime { duration_s });

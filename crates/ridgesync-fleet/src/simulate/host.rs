@@ -295,6 +295,7 @@ impl<'a> Host<'a> {
             let index = index.checked_rem(candidates.count_dots() as usize);
             let chosen = index.and_then(|index| candidates.iter().nth(index)).into_iter().collect();
             store.faults.change_damaged(|damaged| damaged.union(&chosen));
+            self.recorder.record_damage(to_seconds(self.now), &chosen);
         }
     }
 

@@ -175,3 +175,18 @@ fn a_transaction_is_due_only_with_the_repairs_in_its_authors_snapshots() {
         assert_eq!(script.count_undelivered(), expected, "has_repair {has_repair}");
     }
 }
+
+#[test]
+fn a_damaged_entry_excuses_only_itself_and_its_successors() {
+    let mut script = Script::new(&[
+        build_write(1, "a", &["y"]),
+        build_write(2, "a", &["y"]),
+        build_write(3, "a", &["y"]),
+        build_wifi_meeting(10, ["a", "b"]),
+    ]);
+    let dots = [0, 1, 2].map(|event| script.commit(event));
+    script.scenario.devices[C].archive = true;
+    script.show(C, 4.0, &dots[..2]);
+    script.recorders[A].record_damage(5.0, &DotSet::from_iter([dots[1]]));
+    assert_eq!(script.count_undelivered(), 1);
+}
