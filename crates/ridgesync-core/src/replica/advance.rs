@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 
 use super::Replica;
 use crate::causality::Walker;
-use crate::state::{Event, JoinRequest, KnownCut, State};
+use crate::state::{Event, JoinRequest, KnownCut, LoadedStep, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, DotSet, Time};
 
@@ -25,6 +25,8 @@ pub(super) struct Frontier {
     settled_step_count: Option<u64>,
     /// Dots that are not covered on the active boards: one of each known cut that could not be joined.
     blocking_dots: Vec<Dot>,
+    /// The entries up to a known cut, while they are prepared over several calls.
+    loaded_step: Option<Box<LoadedStep>>,
 }
 
 impl Frontier {
@@ -72,8 +74,13 @@ impl<S: Store> Replica<S> {
 
     fn extend_visible_cut(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
+        if self.frontier.loaded_step.as_mut().is_some_and(|step| step.prepare_boards(state)) {
+            return Ok(true);
+        }
+        let mut loaded_step = self.frontier.loaded_step.take();
         let previous = self.frontier.reachable.union(&state.visible);
-        let reachable = match self.frontier.find_joinable_cut(state, &previous) {
+        let known_cut = self.frontier.find_joinable_cut(state, &previous);
+        let reachable = match known_cut {
             Some(cut) => previous.union(cut),
             None => self.frontier.walker.walk(&self.store, &previous, &state.whole, WALK_LIMIT)?,
         };
@@ -92,10 +99,17 @@ impl<S: Store> Replica<S> {
             }
         }
         .difference(&state.visible);
+        if known_cut.is_some() && loaded_step.is_none() {
+            let step = loaded_step.insert(Box::new(state.read_step(&added, &self.store)?));
+            if step.prepare_boards(state) {
+                self.frontier.loaded_step = loaded_step;
+                return Ok(true);
+            }
+        }
         let has_worked = reachable != previous || !added.is_empty();
         self.frontier.reachable = reachable;
         if !added.is_empty() {
-            self.record(Event::Advanced(added))?;
+            self.record(Event::Advanced(added, loaded_step))?;
         }
         Ok(has_worked)
     }

@@ -371,7 +371,7 @@ impl StepReceiver {
                 scope: self.scope.clone(),
                 summary,
                 content,
-                prepared: Vec::new(),
+                prepared: Default::default(),
             };
             deliveries.push(Delivery::CoalescedStep(Box::new(coalesced_step)));
         } else {

@@ -1,17 +1,47 @@
 //! The two transitions that change what boards show: applying entries, and installing snapshots.
 
 use std::collections::{BTreeMap, btree_map};
-use std::ops::Range;
 
-use super::{Piece, State};
+use super::slice_batch::SliceBatch;
+use super::{Piece, PreparedBoards, State};
 use crate::board_set::BoardFilter;
 use crate::causality::DependencyGraph;
 use crate::items::BoardState;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, Dot, DotSet, EntryRef, Stamp};
+use crate::{BoardId, BoardSet, Change, Dot, DotSet, Stamp};
 
 /// Up to this count a board's heads are exact, so a joiner waits for no entry on other boards.
 const MAX_BOARD_HEAD_COUNT: usize = 128;
+
+/// Entries that have been read from the log, and wait to be applied. Local commits keep it valid.
+#[derive(Debug)]
+pub(crate) struct LoadedStep {
+    inputs: StepInputs,
+    batch: SliceBatch,
+    boards: Vec<BoardId>,
+    graph: DependencyGraph,
+    custody_bytes: u64,
+    /// Own entries that the authors of these store.
+    forwarded: Vec<Dot>,
+    prepared: PreparedBoards,
+}
+
+/// The dots of a [`LoadedStep`], and the parts of the state that its slices and custody bytes depend on.
+#[derive(Debug, PartialEq)]
+struct StepInputs {
+    added: DotSet,
+    dot_sets: [DotSet; 2],
+    board_sets: [BoardSet; 2],
+}
+
+impl LoadedStep {
+    /// Applies a further part of the slices to copies of the boards of `state`. Returns whether more remain.
+    pub fn prepare_boards(&mut self, state: &State) -> bool {
+        let boards = self.boards.iter().copied();
+        self.prepared
+            .extend(&state.boards, boards, |index, slots| self.batch.apply_slices(self.boards[index], slots))
+    }
+}
 
 impl State {
     /// Adds `added` to the visible cut, and applies its slices on the active boards from the log.
@@ -20,6 +50,11 @@ impl State {
         added: &DotSet,
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
+        Ok(self.apply_step(self.read_step(added, store)?))
+    }
+
+    /// Reads the entries `added`, which are about to enter the visible cut.
+    pub fn read_step(&self, added: &DotSet, store: &dyn StoreReader) -> Result<LoadedStep, StoreError> {
         let (mut batch, mut graph) = (SliceBatch::default(), DependencyGraph::default());
         let (unarchived, unforwarded) = (added.difference(&self.archived), self.collect_unforwarded());
         let (mut custody_bytes, mut forwarded) = (0, Vec::new());
@@ -36,27 +71,61 @@ impl State {
                 forwarded.extend(past.filter(|dot| unforwarded.contains(*dot)));
             }
         })?;
-        self.visible = self.visible.union(added);
+        batch.sort();
+        Ok(LoadedStep {
+            inputs: self.collect_step_inputs(added),
+            boards: batch.list_boards().collect(),
+            batch,
+            graph,
+            custody_bytes,
+            forwarded,
+            prepared: PreparedBoards::default(),
+        })
+    }
+
+    /// Like [`State::apply_entries`], and uses `step` if it is still valid.
+    pub(super) fn advance_visible_cut(
+        &mut self,
+        added: &DotSet,
+        step: Option<Box<LoadedStep>>,
+        store: &dyn StoreReader,
+    ) -> Result<Option<Change>, StoreError> {
+        match step.filter(|step| step.inputs == self.collect_step_inputs(added)) {
+            Some(step) => Ok(self.apply_step(*step)),
+            None => self.apply_entries(added, store),
+        }
+    }
+
+    fn collect_step_inputs(&self, added: &DotSet) -> StepInputs {
+        StepInputs {
+            added: added.clone(),
+            dot_sets: [self.archived.clone(), self.adopted.clone()],
+            board_sets: [self.active.clone(), self.joining.clone()],
+        }
+    }
+
+    fn apply_step(&mut self, step: LoadedStep) -> Option<Change> {
+        let LoadedStep { inputs, mut batch, boards, graph, custody_bytes, forwarded, prepared } = step;
+        self.visible = self.visible.union(&inputs.added);
         self.counters.custody_bytes += custody_bytes;
         forwarded.into_iter().for_each(|dot| self.mark_forwarded(dot));
         self.archive_visible_entries();
-        if batch.slices.is_empty() {
-            return Ok(None);
+        if boards.is_empty() {
+            return None;
         }
-        batch.sort();
-        let boards: Vec<BoardId> = batch.list_boards().collect();
         let unseen = boards.iter().copied().collect::<BoardSet>().difference(&self.active);
         let change = if unseen.is_empty() { Change::default() } else { self.activate_boards(&unseen) };
-        for &board in &boards {
+        for (index, &board) in boards.iter().enumerate() {
             let slots = self.boards.get_mut(&board).expect("the filter passes only active boards");
-            batch.apply_to_board(board, slots, self.board_heads.entry(board).or_default());
+            prepared.apply(index, slots, |slots| _ = batch.apply_slices(board, slots));
+            batch.update_heads(board, self.board_heads.entry(board).or_default());
             self.volatile.unsaved_boards.insert(board);
         }
-        self.add_dependencies(&batch, &DotSet::new(), graph);
+        self.add_dependencies(&batch.entries, &DotSet::new(), graph);
         self.shorten_board_heads(&boards);
         batch.entries.sort_unstable();
         let transactions = batch.entries.iter().map(|(_, dot)| *dot).collect();
-        Ok(Some(Change { transactions, boards, ..change }))
+        Some(Change { transactions, boards, ..change })
     }
 
     /// Shows each of `boards` from its snapshot plus the slices that the snapshot lacks of the new visible cut.
@@ -88,7 +157,8 @@ impl State {
                     self.counters.clock.observe(snapshots.origins[&piece.origin_id].stamp);
                 }
                 let (mut piece_slots, mut piece_heads) = (piece.slots.clone(), piece.heads.clone());
-                batches[&piece.origin_id].apply_to_board(board, &mut piece_slots, &mut piece_heads);
+                batches[&piece.origin_id].apply_slices(board, &mut piece_slots);
+                batches[&piece.origin_id].update_heads(board, &mut piece_heads);
                 heads = heads.union(&piece_heads);
                 if index == 0 && piece.end.is_none() {
                     slots = piece_slots;
@@ -100,10 +170,7 @@ impl State {
             self.boards.insert(board, slots);
             self.board_heads.insert(board, heads);
         }
-        let replayed = SliceBatch {
-            entries: batches.into_values().flat_map(|batch| batch.entries).collect(),
-            ..SliceBatch::default()
-        };
+        let replayed: Vec<_> = batches.into_values().flat_map(|batch| batch.entries).collect();
         self.add_dependencies(&replayed, &DotSet::from_prefixes(all_heads), DependencyGraph::default());
         if self.active.is_subset(&installed) && self.written_off.is_subset(&self.visible) {
             self.written_off = DotSet::new();
@@ -122,85 +189,13 @@ impl State {
         }
     }
 
-    /// Makes the next commit follow the entries of `batch`, and `heads`.
-    fn add_dependencies(&mut self, batch: &SliceBatch, heads: &DotSet, graph: DependencyGraph) {
-        let applied = DotSet::from_prefixes(batch.entries.iter().map(|(_, dot)| *dot));
+    /// Makes the next commit follow `entries` and `heads`.
+    fn add_dependencies(&mut self, entries: &[(Stamp, Dot)], heads: &DotSet, graph: DependencyGraph) {
+        let applied = DotSet::from_prefixes(entries.iter().map(|(_, dot)| *dot));
         let (heads, stamp) =
             self.summarize_heads(self.dependencies.union(&applied).union(heads), &self.visible);
         self.dependencies = graph.reduce_heads(&heads);
-        self.counters
-            .clock
-            .observe(batch.entries.iter().fold(stamp, |latest, (stamp, _)| latest.max(*stamp)));
-        self.volatile.unsaved_entry_count += batch.entries.len() as u64;
-    }
-}
-
-/// Slices copied out of a log scan, to be applied board by board in stamp order, which is a causal order.
-#[derive(Default)]
-struct SliceBatch {
-    /// The entries that have a slice in the batch.
-    entries: Vec<(Stamp, Dot)>,
-    slices: Vec<Slice>,
-    operations: Vec<u8>,
-    dependencies: Vec<Dot>,
-}
-
-struct Slice {
-    board: BoardId,
-    stamp: Stamp,
-    dot: Dot,
-    operations: Range<usize>,
-    dependencies: Range<usize>,
-}
-
-impl SliceBatch {
-    fn read(store: &dyn StoreReader, dots: &DotSet, filter: &BoardFilter) -> Result<Self, StoreError> {
-        let mut batch = Self::default();
-        store.scan_entries(dots.ranges(), &mut |entry| {
-            batch.insert(entry, filter);
-        })?;
-        batch.sort();
-        Ok(batch)
-    }
-
-    /// Copies the slices of `entry` that pass `filter`, and returns whether there were any.
-    #[inline]
-    fn insert(&mut self, entry: EntryRef<'_>, filter: &BoardFilter) -> bool {
-        let (slice_count, dependency_start) = (self.slices.len(), self.dependencies.len());
-        for (board, operations) in entry.slices().filter(|(board, _)| filter.contains(*board)) {
-            if self.slices.len() == slice_count {
-                self.entries.push((entry.stamp, entry.dot));
-                self.dependencies.extend(entry.dependencies());
-            }
-            self.operations.extend_from_slice(operations);
-            self.slices.push(Slice {
-                board,
-                stamp: entry.stamp,
-                dot: entry.dot,
-                operations: self.operations.len() - operations.len()..self.operations.len(),
-                dependencies: dependency_start..self.dependencies.len(),
-            });
-        }
-        self.slices.len() > slice_count
-    }
-
-    fn sort(&mut self) {
-        self.slices.sort_unstable_by_key(|slice| (slice.board, slice.stamp, slice.dot));
-    }
-
-    fn list_boards(&self) -> impl Iterator<Item = BoardId> + '_ {
-        self.slices.chunk_by(|left, right| left.board == right.board).map(|slices| slices[0].board)
-    }
-
-    fn apply_to_board(&self, board: BoardId, slots: &mut BoardState, heads: &mut DotSet) {
-        let slices = &self.slices[self.slices.partition_point(|slice| slice.board < board)..];
-        let slices = &slices[..slices.partition_point(|slice| slice.board == board)];
-        for slice in slices {
-            slots.apply_slice(board, slice.stamp, &self.operations[slice.operations.clone()]);
-        }
-        let dependencies = slices.iter().flat_map(|slice| &self.dependencies[slice.dependencies.clone()]);
-        let dominated = DotSet::from_prefixes(dependencies.copied());
-        let applied = DotSet::from_prefixes(slices.iter().map(|slice| slice.dot));
-        *heads = heads.union(&applied).filter_ranges(|head| !dominated.contains(head.last_dot()));
+        self.counters.clock.observe(entries.iter().fold(stamp, |latest, (stamp, _)| latest.max(*stamp)));
+        self.volatile.unsaved_entry_count += entries.len() as u64;
     }
 }

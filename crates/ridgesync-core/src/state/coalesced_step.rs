@@ -6,13 +6,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{HeadSummary, State};
-use crate::items::{BoardState, Difference};
+use super::{HeadSummary, PreparedBoards, State};
+use crate::items::Difference;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Dot, DotSet, EntryRef, Stamp, View};
-
-/// One call of [`CoalescedStep::prepare_boards`] applies about this many bytes, in about 1 ms.
-const PREPARED_LENGTH: usize = 48 << 10;
 
 /// The net effect on `scope` of the archived entries between two cuts. The unarchived ones are in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,26 +22,19 @@ pub struct CoalescedStep<Content = Difference> {
     /// Its heads follow every entry that `content` stands for.
     pub(crate) summary: HeadSummary,
     pub(crate) content: Content,
-    /// For the first boards of `content`, a state and the result of applying the content to it.
     #[serde(skip)]
-    pub(crate) prepared: Vec<(BoardState, BoardState)>,
+    pub(crate) prepared: PreparedBoards,
 }
 
 impl CoalescedStep {
-    /// Applies a further part of the content to copies of the boards of `view`, and returns whether there was
-    /// one. Ingesting the step then applies it only to the boards that have changed since.
+    /// Applies a further part of the content to copies of the boards of `view`, and returns whether more
+    /// remain. Ingesting the step then applies it only to the boards that have changed since.
     pub fn prepare_boards(&mut self, view: &View) -> bool {
-        let (start_index, mut length) = (self.prepared.len(), 0);
-        while length < PREPARED_LENGTH
-            && let Some((board, bytes)) = self.content.get(self.prepared.len())
-        {
-            let before = view.boards().get(board).cloned().unwrap_or_default();
-            let mut after = before.clone();
-            after.apply_difference(*board, bytes);
-            self.prepared.push((before, after));
-            length += bytes.len();
-        }
-        self.prepared.len() > start_index
+        self.prepared.extend(view.boards(), self.content.iter().map(|(board, _)| *board), |index, slots| {
+            let (board, bytes) = &self.content[index];
+            slots.apply_difference(*board, bytes);
+            bytes.len()
+        })
     }
 }
 
@@ -79,10 +69,7 @@ impl State {
     ) -> Result<Change, StoreError> {
         for (index, (board, bytes)) in step.content.iter().enumerate() {
             let Some(slots) = self.boards.get_mut(board) else { continue };
-            match step.prepared.get(index) {
-                Some((before, after)) if before == slots => slots.clone_from(after),
-                _ => slots.apply_difference(*board, bytes),
-            }
+            step.prepared.apply(index, slots, |slots| slots.apply_difference(*board, bytes));
         }
         self.finish_coalesced_step(step, step.content.iter().map(|(board, _)| *board).collect(), store)
     }

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::coalesced_step::CoalescedEntries;
-use super::{BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, Origin, Piece, Snapshots, State};
+use super::{
+    BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, LoadedStep, Origin, Piece, Snapshots, State,
+};
 use crate::board_set::Scope;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Notice, SignedNotice};
@@ -11,7 +13,7 @@ use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Notice, 
 /// The most peers whose last meeting is remembered.
 const MAX_MEETING_COUNT: usize = 8_192;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Event {
     /// The log holds these entries whole.
     Stored(DotSet),
@@ -23,7 +25,7 @@ pub(crate) enum Event {
     /// Another device stores this entry, and the unforwarded ones before it.
     Forwarded(Dot),
     /// These dots enter the visible cut, which stays closed.
-    Advanced(DotSet),
+    Advanced(DotSet, #[serde(skip)] Option<Box<LoadedStep>>),
     /// Each board is shown from its retained (`true`) or staged snapshot, and `added` enters the visible cut.
     Installed {
         boards: Vec<(BoardId, bool)>,
@@ -98,7 +100,7 @@ impl State {
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
-            Advanced(added) => return self.apply_entries(&added, store),
+            Advanced(added, step) => return self.advance_visible_cut(&added, step, store),
             Installed { boards, added } => return self.install_snapshots(&boards, &added, store).map(Some),
             BoardsCreated(boards) => {
                 // No visible entry touches a new board, so the omitted ones are covered on it.

@@ -6,6 +6,8 @@ mod coalesced_step;
 mod cuts;
 mod events;
 mod neighborhood;
+mod prepared_boards;
+mod slice_batch;
 mod snapshots;
 
 use std::sync::Arc;
@@ -13,12 +15,14 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::apply::LoadedStep;
 pub use self::coalesced_step::CoalescedStep;
 pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
 pub use self::neighborhood::JoinRequest;
 pub(crate) use self::neighborhood::{BoardsByDistance, MAX_REQUEST_COUNT, Neighborhood};
+pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::snapshots::{Origin, Piece};
 pub(crate) use self::snapshots::{Snapshots, board_bytes};
 use crate::board_set::BoardFilter;
