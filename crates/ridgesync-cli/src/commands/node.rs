@@ -86,6 +86,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
 
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     crate::glibc_malloc::configure_allocator(ridgesync::read_device_info(&config.data_directory)?.is_archive);
+    disable_sqlite_memory_statistics();
     ridgesync::build_runtime()?.block_on(async {
         let stop_signal = listen_for_stop_signal()?;
         let node = Node::start(config).await?;
@@ -93,6 +94,15 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
         node.shutdown().await?;
         served
     })
+}
+
+/// The statistics take one global mutex for every allocation, which serializes an archive's readers.
+fn disable_sqlite_memory_statistics() {
+    // SAFETY: the option takes one int, and no other thread uses SQLite yet.
+    let result_code = unsafe { rusqlite::ffi::sqlite3_config(rusqlite::ffi::SQLITE_CONFIG_MEMSTATUS, 0) };
+    if result_code != rusqlite::ffi::SQLITE_OK {
+        tracing::warn!(result_code, "cannot disable SQLite's memory statistics");
+    }
 }
 
 /// Prints the ready line, and serves until `stop_signal` or a fatal failure of the node.
