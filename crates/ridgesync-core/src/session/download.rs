@@ -142,6 +142,7 @@ impl Session {
         // The first round is reported before another starts, or steady updates would keep a meeting incomplete.
         if self.download.stage_index == stages.len()
             && self.download.has_finished_round
+            && (self.is_live || !self.is_peer_synced)
             && (self.download.is_restart_due || self.download.demand != find_demand(state, self.relay))
         {
             self.download.stage_index = 0;
@@ -345,6 +346,10 @@ impl Session {
                 is_repeated = true;
             } else if request.purpose == Purpose::Own {
                 self.finish_own_request();
+                if receiver.is_coalesced && !self.relay {
+                    // The waiting tablets have got the step, and need no history.
+                    self.download.round.served_boards = receiver.scope.clone();
+                }
                 if self.config.is_peer_archive {
                     self.deliveries.extend(self.download.lost_responses.reset());
                 }
@@ -443,6 +448,9 @@ impl Session {
                 let cut = receiver.receive_step(&step, &mut self.deliveries)?;
                 self.gossip.known_step_count +=
                     u64::from(matches!(self.deliveries.last(), Some(Delivery::Cut(_))));
+                if let Some(Delivery::CoalescedStep(coalesced_step)) = self.deliveries.last() {
+                    self.registration.share_step(coalesced_step);
+                }
                 if !step.is_last {
                     return Ok(());
                 }

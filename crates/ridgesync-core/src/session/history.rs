@@ -10,6 +10,7 @@ use foldhash::{HashMap, HashSet};
 use crate::board_set::BoardFilter;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
+use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, Dot, DotRange, DotSet, Entry, EntryRef, Stamp, WriterId};
 
 /// The memory of the shared history: about four days of the reference fleet.
@@ -17,6 +18,9 @@ const MAX_SHARED_BYTES: usize = 256 << 20;
 
 /// A head that only more sweeps over the writers would drop stays, which costs a few bytes.
 const MAX_SWEEP_COUNT: usize = 64;
+
+/// Operations are aligned to this length, so that 32-bit offsets cover 32 GiB for each writer.
+const WORD_LENGTH: usize = 8;
 
 /// Cloning costs one reference count per writer.
 #[derive(Clone, Debug, Default)]
@@ -46,8 +50,8 @@ struct Edge {
 struct Slice {
     board: BoardId,
     sequence: u32,
-    /// Its share of `Run::operations`, which follows that of the previous slice.
-    length: u32,
+    /// The start of its length-prefixed operations in `Run::operations`, in units of `WORD_LENGTH`.
+    word_offset: u32,
 }
 
 impl History {
@@ -63,18 +67,23 @@ impl History {
     }
 
     /// The entries of `dots` that have slices on the boards of `filter`, trimmed to those, ascending by dot.
-    pub fn select_entries(&self, dots: &DotSet, filter: &BoardFilter) -> Vec<Entry> {
-        let (mut entries, mut selected) = (Vec::new(), Vec::new());
+    pub fn select_entries<'a>(&'a self, dots: &'a DotSet, filter: &BoardFilter) -> Vec<Entry> {
+        let mut hits = Vec::new();
         for (range, run) in self.list_runs(dots) {
-            selected.clear();
-            selected.extend(run.list_slices(range).filter(|(slice, _)| filter.contains(slice.board)));
-            for slices in selected.chunk_by(|left, right| left.0.sequence == right.0.sequence) {
-                let dot = Dot::new(range.writer, slices[0].0.sequence);
-                let slices = slices.iter().map(|(slice, operations)| (slice.board, *operations));
-                entries.push(Entry::new(dot, run.select_stamps(dot.into())[0].1, None, slices));
-            }
+            let slices = run.list_slices(range).filter(|slice| filter.contains(slice.board));
+            hits.extend(slices.map(|slice| (range.writer, run, *slice)));
         }
-        entries
+        // This pass has the cache misses. It does little else, so that they overlap.
+        let locate = |(writer, run, slice): &(WriterId, &'a Run, Slice)| {
+            (
+                Dot::new(*writer, slice.sequence),
+                run.get_stamp(slice.sequence),
+                (slice.board, run.get_operations(slice)),
+            )
+        };
+        let slices: Vec<_> = hits.iter().map(locate).collect();
+        let by_entry = slices.chunk_by(|left, right| left.0 == right.0);
+        by_entry.map(|rows| Entry::new(rows[0].0, rows[0].1, None, rows.iter().map(|row| row.2))).collect()
     }
 
     /// Adds to `boards` those outside `filter` that entries of `dots` touch, until it has more than `max_count`.
@@ -85,7 +94,7 @@ impl History {
         boards: &mut HashSet<BoardId>,
         max_count: usize,
     ) {
-        for (slice, _) in self.list_runs(dots).flat_map(|(range, run)| run.list_slices(range)) {
+        for slice in self.list_runs(dots).flat_map(|(range, run)| run.list_slices(range)) {
             if !filter.contains(slice.board) && boards.insert(slice.board) && boards.len() > max_count {
                 return;
             }
@@ -189,8 +198,11 @@ impl Run {
             self.edges.push(Edge { sequence, dependency_index, dependency_sequence: dependency.sequence });
         }
         for (board, operations) in entry.slices().filter(|(board, _)| is_kept(*board)) {
-            self.slices.push(Slice { board, sequence, length: operations.len() as u32 });
-            self.operations.extend_from_slice(operations);
+            let word_offset =
+                u32::try_from(self.operations.len() / WORD_LENGTH).expect("a run is under 32 GiB");
+            self.slices.push(Slice { board, sequence, word_offset });
+            write_prefixed(&mut self.operations, operations);
+            self.operations.resize(self.operations.len().next_multiple_of(WORD_LENGTH), 0);
         }
     }
 
@@ -208,20 +220,24 @@ impl Run {
     }
 
     fn select_stamps(&self, range: DotRange) -> &[(u32, Stamp)] {
-        let stamps = &self.stamps[self.stamps.partition_point(|(sequence, _)| *sequence < range.first)..];
-        let stamps = &stamps[..stamps.len().min((range.last - range.first) as usize + 1)];
-        &stamps[..stamps.partition_point(|(sequence, _)| *sequence <= range.last)]
+        select_range(&self.stamps, range, |(sequence, _)| *sequence)
     }
 
-    /// The slices of the entries in `range`, each with its operations.
-    fn list_slices(&self, range: DotRange) -> impl Iterator<Item = (&Slice, &[u8])> {
-        let (skipped, slices) =
-            self.slices.split_at(self.slices.partition_point(|slice| slice.sequence < range.first));
-        let mut offset: usize = skipped.iter().map(|slice| slice.length as usize).sum();
-        slices[..slices.partition_point(|slice| slice.sequence <= range.last)].iter().map(move |slice| {
-            offset += slice.length as usize;
-            (slice, &self.operations[offset - slice.length as usize..offset])
-        })
+    #[inline]
+    fn get_stamp(&self, sequence: u32) -> Stamp {
+        // Only a tablet's runs have holes.
+        let row = self.stamps.get((sequence - self.stamps[0].0) as usize).filter(|row| row.0 == sequence);
+        row.unwrap_or_else(|| &self.stamps[self.stamps.partition_point(|row| row.0 < sequence)]).1
+    }
+
+    fn list_slices(&self, range: DotRange) -> std::slice::Iter<'_, Slice> {
+        select_range(&self.slices, range, |slice| slice.sequence).iter()
+    }
+
+    #[inline]
+    fn get_operations(&self, slice: &Slice) -> &[u8] {
+        let mut reader = Reader::new(&self.operations[slice.word_offset as usize * WORD_LENGTH..]);
+        reader.read_prefixed().expect("push has written the operations at word_offset")
     }
 
     #[inline]
@@ -231,6 +247,17 @@ impl Run {
             + size_of_val(&self.slices[..])
             + self.operations.len()
     }
+}
+
+/// The `rows` whose sequence numbers are in `range`. Mostly that is all, which saves the searches' cache misses.
+fn select_range<T>(mut rows: &[T], range: DotRange, get_sequence: impl Fn(&T) -> u32) -> &[T] {
+    if rows.first().is_some_and(|row| get_sequence(row) < range.first) {
+        rows = &rows[rows.partition_point(|row| get_sequence(row) < range.first)..];
+    }
+    if rows.last().is_some_and(|row| get_sequence(row) > range.last) {
+        rows = &rows[..rows.partition_point(|row| get_sequence(row) <= range.last)];
+    }
+    rows
 }
 
 fn append_exact<T>(target: &mut Vec<T>, source: &mut Vec<T>) {

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::history::SharedHistory;
 use super::resumption::SuspendedResponse;
+use crate::state::CoalescedStep;
 use crate::{BoardSet, DeviceId, DotSet};
 
 /// A session waits for its turn to download while the one before it has received data this recently...
@@ -37,6 +38,13 @@ pub(super) enum Phase {
     Relaying,
     /// It has led a whole round. It says so until it starts on a slow link again.
     Finished,
+}
+
+impl Phase {
+    /// Whether the device has dialed, and lets another download for it.
+    pub fn is_waiting(self) -> bool {
+        self <= Self::Claimed
+    }
 }
 
 /// The state that the sessions of one device share. Clones refer to the same state.
@@ -85,6 +93,7 @@ pub(super) struct Link {
     pub claimed_repairs: DotSet,
     /// An archived cut to offer to the peer.
     pub cut_to_offer: Option<DotSet>,
+    pub steps_to_forward: Vec<CoalescedStep>,
 }
 
 impl Hub {
@@ -164,6 +173,25 @@ impl Registration {
                 shared.version += 1;
             }
         }
+    }
+
+    /// Queues `step` for the neighbors that wait for this session's download.
+    pub fn share_step(&self, step: &CoalescedStep) {
+        let mut shared = self.lock();
+        let peer = shared.links[&self.id].peer;
+        for link in shared.links.values_mut() {
+            if link.peer_uplink.is_some_and(|uplink| uplink.peer == peer && uplink.phase.is_waiting()) {
+                link.steps_to_forward.push(step.clone());
+            }
+        }
+    }
+
+    /// The queued steps that are within `visible`, and the peer's cut.
+    pub fn take_steps_to_forward(&self, visible: &DotSet) -> (Vec<CoalescedStep>, DotSet) {
+        let mut shared = self.lock();
+        let link = shared.get_link(self.id);
+        let steps = link.steps_to_forward.extract_if(.., |step| step.cut.is_subset(visible)).collect();
+        (steps, link.peer_cut.clone())
     }
 
     pub fn take_cut_to_offer(&self) -> Option<DotSet> {
@@ -262,7 +290,7 @@ impl Shared {
     /// The boards of the tablets on fast links: of all, or of those that wait to download from `peer`. Also
     /// the cut that they all show.
     pub fn collect_local_peer_boards(&self, peer: Option<DeviceId>) -> Option<(BoardSet, DotSet)> {
-        let is_waiting = |uplink: Uplink| Some(uplink.peer) == peer && uplink.phase <= Phase::Claimed;
+        let is_waiting = |uplink: Uplink| Some(uplink.peer) == peer && uplink.phase.is_waiting();
         let local_peers = self
             .links
             .values()

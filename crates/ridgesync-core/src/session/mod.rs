@@ -7,6 +7,7 @@ mod chunks;
 mod download;
 mod entry_codec;
 mod flow;
+mod forwarding;
 mod gossip;
 mod history;
 mod hold_back;
@@ -37,6 +38,7 @@ use self::upload::Upload;
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Hello, Message, read_frame, write_frame};
 use crate::codec::decode_dot_set;
+use crate::state::CoalescedStep;
 use crate::store::{StoreError, StoreReader};
 use crate::{DecodeError, Delivery, DeviceId, DotSet, Time, View};
 
@@ -166,6 +168,9 @@ pub struct Session {
     download: Download,
     upload: Upload,
     gossip: Gossip,
+    /// Received from a tablet, and delivered at the next poll.
+    forwarded_steps: Vec<CoalescedStep>,
+    is_live: bool,
     is_peer_synced: bool,
     progress: Progress,
 }
@@ -215,6 +220,8 @@ impl Session {
             download: Download::new(context.store),
             upload: Upload::default(),
             gossip: Gossip::default(),
+            forwarded_steps: Vec::new(),
+            is_live: true,
             is_peer_synced: false,
             progress: Progress::default(),
         };
@@ -230,6 +237,12 @@ impl Session {
     /// Replaces the [`WireCodec`] of a new session. The peer needs a matching `codec`.
     pub fn with_codec(mut self, codec: Arc<dyn EntryCodec>) -> Self {
         self.codec = codec;
+        self
+    }
+
+    /// If `is_live` is false, the host ends the session once it is complete, so it starts no round after that.
+    pub fn with_live(mut self, is_live: bool) -> Self {
+        self.is_live = is_live;
         self
     }
 
@@ -304,6 +317,12 @@ impl Session {
     }
 
     fn fill_output(&mut self, context: &Context<'_>) -> Result<bool, SessionError> {
+        let has_received_steps = !self.forwarded_steps.is_empty();
+        self.forward_steps(context)?;
+        if has_received_steps {
+            self.wake_ms = context.now.monotonic_ms;
+            return Ok(false);
+        }
         self.send_gossip(context)?;
         self.advance_round(context)?;
         self.serve_request(context)
@@ -328,6 +347,7 @@ impl Session {
             Message::CutAdopted => self.receive_cut_adoption(),
             Message::CutOffered(hash) => self.offers.receive(hash),
             Message::OfferAdopted(hash) => self.incoming.set(Register::Archived, self.offers.get_cut(hash)?),
+            Message::ForwardedStep(step) => self.receive_forwarded_step(*step)?,
             Message::Notices(notices) => self.deliveries.push(Delivery::Notices(notices)),
             Message::Inventory(coded) => self.receive_inventory(&coded, &context.view.0)?,
             Message::Neighbors(coded) => self.receive_neighbors(&coded)?,

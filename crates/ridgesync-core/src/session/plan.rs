@@ -175,7 +175,7 @@ impl Plan {
             if has_dictionary && !plan.entries.is_empty() {
                 let get_board = |board| (board, state.boards.get(&board).cloned().unwrap_or_default());
                 let unsent = history.select_entries(&later.difference(&sent), &filter);
-                plan.dictionary = Some((shown.iter().map(get_board).collect(), unsent));
+                plan.dictionary = Some((plan.scope.iter().map(get_board).collect(), unsent));
             }
         }
         plan.divide_into_segments(state, &target);
@@ -187,6 +187,9 @@ impl Plan {
         }
         if plan.is_coalesced {
             plan.coalesce_segments();
+        }
+        if let Some((boards, _)) = &mut plan.dictionary {
+            plan.scope.difference(&shown).iter().for_each(|board| drop(boards.remove(&board)));
         }
         plan.history.iter_mut().for_each(History::shrink_to_stamps);
         Ok(plan)

@@ -192,22 +192,18 @@ impl Session {
             let hub = self.registration.lock();
             (!hub.is_dictionary_suspect && state.written_off.is_empty(), self.is_slow && hub.has_fast_link())
         };
-        // A coalesced response cannot be passed on.
-        let prefers_coalesced = (self.is_slow || !self.relay)
-            && !has_local_peers
-            && self.download.lost_responses.allows_coalescing();
         // Without boards nothing is covered in particular, and `find_covered` would name every known cut.
         let covered = if state.active.is_empty() { DotSet::new() } else { state.find_covered(&state.active) };
         // The inventory already names the unarchived entries.
         let have = state.visible.union(&covered.difference(&state.whole.difference(&state.archived)));
+        let local_peer_scope = self.select_local_peer_scope(state, &have).unwrap_or_default();
+        let prefers_coalesced = (self.is_slow || !self.relay)
+            && (!has_local_peers || self.can_forward_steps(state, &state.active.union(&local_peer_scope)))
+            && self.download.lost_responses.allows_coalescing();
         Request::CatchUp(CatchUp {
             purpose: Purpose::Own,
             scope: state.active.as_dots().clone(),
-            local_peer_scope: self
-                .select_local_peer_scope(state, &have)
-                .unwrap_or_default()
-                .as_dots()
-                .clone(),
+            local_peer_scope: local_peer_scope.as_dots().clone(),
             from: state.visible.clone(),
             have,
             lead_counts: Vec::new(),

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::forwarding::ForwardedStep;
 use super::hub::Uplink;
 use super::sets::CodedSet;
 use crate::state::{JoinRequest, serialize};
@@ -48,6 +49,7 @@ pub(super) enum Message {
     Synced,
     /// Ends the response to `Entries` early, unless it has ended already.
     Interrupt,
+    ForwardedStep(Box<ForwardedStep>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

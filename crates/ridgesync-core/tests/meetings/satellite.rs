@@ -1,5 +1,6 @@
 //! Catch-ups from an archive on slow links: interrupted, many at once, and by a crew.
 
+use ridgesync_core::store::StoreReader;
 use ridgesync_core::{DeviceId, Hub, Replica, ReplicaConfig};
 use serde_json::json;
 
@@ -156,14 +157,34 @@ fn a_share_of_repairs_counts_only_after_the_shares_before_it() {
 
 #[test]
 fn a_crew_downloads_its_boards_in_one_response() {
+    // A tablet that does not dial needs ordinary steps from the others.
+    for has_offline_mate in [false, true] {
+        run_crew_catch_up(has_offline_mate);
+    }
+}
+
+fn run_crew_catch_up(has_offline_mate: bool) {
     let replica_sets = ["AX", "AB", "AC"];
     let mut network = create_backlog(replica_sets);
+    [(2, "A"), (2, "X"), (3, "A"), (4, "C")]
+        .into_iter()
+        .for_each(|(tablet, board)| _ = network.fleet.add(tablet, board));
+    if has_offline_mate {
+        network.connect([2, 5], 1);
+    }
     [[2, 3], [2, 4], [3, 4]].into_iter().for_each(|devices| network.connect(devices, 1));
     network.run_until(400, |network| network.links.iter().all(|link| link.get_dialer_progress().is_complete));
     TABLETS.into_iter().for_each(|tablet| network.dial_archive(tablet));
-    let links = network.complete_meetings().split_off(3);
-    assert_eq!(links[0].get_dialer_progress().expected_entries, 2_300);
-    assert_eq!(links.iter().map(|link| link.get_dialer_progress().entries_received).sum::<u64>(), 2_300);
+    let links = network.complete_meetings().split_off(3 + usize::from(has_offline_mate));
+    let counts: Vec<u64> = links.iter().map(|link| link.get_dialer_progress().entries_received).collect();
+    assert_eq!((links[0].get_dialer_progress().expected_entries, &counts[1..]), (counts[0], &[0, 0][..]));
+    let mut logged_count = 0;
+    let follower = &network.fleet.replicas[3];
+    follower
+        .store()
+        .scan_entries(follower.view().visible_cut().ranges(), &mut |_| logged_count += 1)
+        .unwrap();
+    assert_eq!(logged_count > 2_000, has_offline_mate);
     TABLETS
         .into_iter()
         .zip(replica_sets)

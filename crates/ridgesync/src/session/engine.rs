@@ -23,6 +23,7 @@ const FAST_LINK_BACKLOG_LIMIT: usize = 64 << 10;
 pub(super) struct Engine {
     host: Arc<SessionHost>,
     config: SessionConfig,
+    is_live: bool,
     output: Output,
     /// Created by the first step.
     session: Option<Session>,
@@ -51,14 +52,16 @@ impl Engine {
         let config = SessionConfig { peer, is_peer_archive, relay, round_trip_ms, link_group };
         let is_slow = round_trip_ms >= SLOW_ROUND_TRIP_MS;
         let backlog_limit = if is_slow { SLOW_LINK_BACKLOG_LIMIT } else { FAST_LINK_BACKLOG_LIMIT };
-        Self { host, config, output, session: None, backlog_limit }
+        Self { host, config, is_live: handle.options.live, output, session: None, backlog_limit }
     }
 
     /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
     /// the queue is full.
     pub(super) fn run_step(&mut self, input: &[u8], snapshot: &Snapshot, may_transmit: bool) -> Step {
         let context = Context { view: &snapshot.view, store: &snapshot.reader, now: self.host.clock.now() };
-        let session = self.session.get_or_insert_with(|| Session::new(self.config, &self.host.hub, &context));
+        let session = self.session.get_or_insert_with(|| {
+            Session::new(self.config, &self.host.hub, &context).with_live(self.is_live)
+        });
         let mut result =
             if input.is_empty() { Ok(false) } else { session.receive(input, &context).map(|()| false) };
         let mut deliveries = session.take_deliveries();
