@@ -103,6 +103,7 @@ impl Session {
                 .map(|(board, bytes)| (board, bytes.into_vec().into()))
                 .collect(),
             cut,
+            prepared: Default::default(),
         };
         self.deliver_whole_entries(self.codec.decode_bulk(&coded.entries)?, true, false)?;
         self.deliveries.push(Delivery::Archived(step.archived.clone()));

@@ -13,8 +13,11 @@ use crate::store::{StoreError, StoreReader};
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, Dot, DotRange, DotSet, Entry, EntryRef, Stamp, WriterId};
 
-/// The memory of the shared history: about four days of the reference fleet.
-const MAX_SHARED_BYTES: usize = 256 << 20;
+/// The memory of the shared history: about five days of the reference fleet.
+const MAX_SHARED_BYTES: usize = 448 << 20;
+
+/// One part in this many of that memory is reserved for new entries. No writer's entries are read into more.
+const RESERVE_DIVISOR: usize = 8;
 
 /// A head that only more sweeps over the writers would drop stays, which costs a few bytes.
 const MAX_SWEEP_COUNT: usize = 64;
@@ -33,6 +36,8 @@ pub(super) struct History {
 /// The entries of one writer. Each list ascends by sequence number.
 #[derive(Clone, Debug, Default)]
 struct Run {
+    /// From its first entry to its last, once it is part of a history.
+    range: Option<DotRange>,
     stamps: Vec<(u32, Stamp)>,
     edges: Vec<Edge>,
     slices: Vec<Slice>,
@@ -55,15 +60,21 @@ struct Slice {
 }
 
 impl History {
-    /// Reads the stored entries of `dots`, with the slices for which `is_kept` holds.
-    pub fn read(
+    /// Reads the stored entries of each writer of `dots` of which some are missing here, with the slices for
+    /// which `is_kept` holds.
+    pub fn read_missing(
+        &mut self,
         store: &dyn StoreReader,
         dots: &DotSet,
         is_kept: impl FnMut(Dot, BoardId) -> bool,
-    ) -> Result<Self, StoreError> {
-        let mut history = Self::default();
-        history.read_runs(store, dots, is_kept, usize::MAX)?;
-        Ok(history)
+    ) -> Result<(), StoreError> {
+        let writers: HashSet<WriterId> =
+            dots.difference(&self.collect_dots()).ranges().iter().map(|range| range.writer).collect();
+        for index in writers.iter().filter_map(|writer| self.indices.get(writer)) {
+            self.runs[*index as usize] = None;
+        }
+        let missing = dots.filter_ranges(|range| writers.contains(&range.writer));
+        self.read_runs(store, &missing, is_kept, (usize::MAX, usize::MAX))
     }
 
     /// The entries of `dots` that have slices on the boards of `filter`, trimmed to those, ascending by dot.
@@ -147,39 +158,51 @@ impl History {
         }
     }
 
+    /// For each writer, the range from its first entry here to its last.
+    fn collect_dots(&self) -> DotSet {
+        self.runs.iter().flatten().filter_map(|run| run.range).collect()
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.runs.iter().flatten().map(|run| run.count_bytes()).sum()
+    }
+
     fn list_runs<'a>(&'a self, dots: &'a DotSet) -> impl Iterator<Item = (DotRange, &'a Run)> {
         let get_run = |range: &DotRange| self.runs[*self.indices.get(&range.writer)? as usize].as_deref();
         dots.ranges().iter().filter_map(move |range| Some((*range, get_run(range)?)))
     }
 
     /// Adds the entries of `dots`. They extend a writer's run if they follow it, and replace it otherwise.
-    /// Returns how many were added before `max_bytes` were used up.
+    /// A writer is left out if its entries exceed `max_run_bytes`, or what remains of `max_bytes`.
     fn read_runs(
         &mut self,
         store: &dyn StoreReader,
         dots: &DotSet,
         mut is_kept: impl FnMut(Dot, BoardId) -> bool,
-        mut max_bytes: usize,
-    ) -> Result<u64, StoreError> {
+        (mut max_bytes, max_run_bytes): (usize, usize),
+    ) -> Result<(), StoreError> {
         let (indices, runs) = (Arc::make_mut(&mut self.indices), &mut self.runs);
         let mut find_index = |writer| {
             let next_index = indices.len() as u32;
             *indices.entry(writer).or_insert(next_index)
         };
-        let (mut run, mut author, mut entry_count) = (Run::default(), WriterId::default(), 0);
+        let (mut run, mut author, mut is_left_out) = (Run::default(), WriterId::default(), false);
         let result = store.scan_entries(dots.ranges(), &mut |entry| {
             if entry.dot.writer != author {
-                max_bytes = max_bytes.saturating_sub(run.count_bytes());
-                run.move_into(runs, find_index(std::mem::replace(&mut author, entry.dot.writer)));
+                max_bytes -= run.count_bytes();
+                run.move_into(runs, find_index(author), author);
+                (author, is_left_out) = (entry.dot.writer, false);
             }
-            if run.count_bytes() < max_bytes {
+            if !is_left_out {
                 run.push(entry, &mut find_index, |board| is_kept(entry.dot, board));
-                entry_count += 1;
+                if run.count_bytes() > max_bytes.min(max_run_bytes) {
+                    (run, is_left_out) = (Run::default(), true);
+                }
             }
         });
-        run.move_into(runs, find_index(author));
+        run.move_into(runs, find_index(author), author);
         runs.resize(indices.len(), None);
-        result.map(|()| entry_count)
+        result
     }
 }
 
@@ -198,21 +221,23 @@ impl Run {
             self.edges.push(Edge { sequence, dependency_index, dependency_sequence: dependency.sequence });
         }
         for (board, operations) in entry.slices().filter(|(board, _)| is_kept(*board)) {
-            let word_offset =
-                u32::try_from(self.operations.len() / WORD_LENGTH).expect("a run is under 32 GiB");
-            self.slices.push(Slice { board, sequence, word_offset });
+            self.slices.push(Slice { board, sequence, word_offset: count_words(&self.operations) });
             write_prefixed(&mut self.operations, operations);
             self.operations.resize(self.operations.len().next_multiple_of(WORD_LENGTH), 0);
         }
     }
 
     /// Moves the entries to `runs[index]`, and keeps the capacity for the next writer.
-    fn move_into(&mut self, runs: &mut Vec<Option<Arc<Self>>>, index: u32) {
-        let Some(&(first, _)) = self.stamps.first() else { return };
+    fn move_into(&mut self, runs: &mut Vec<Option<Arc<Self>>>, index: u32, writer: WriterId) {
+        let Some((&(first, _), &(last, _))) = self.stamps.first().zip(self.stamps.last()) else { return };
         runs.resize(runs.len().max(index as usize + 1), None);
         let target = &mut runs[index as usize];
         target.take_if(|run| run.stamps.last().is_some_and(|(last, _)| *last >= first));
         let target = Arc::make_mut(target.get_or_insert_default());
+        target.range =
+            Some(DotRange { writer, first: target.range.map_or(first, |range| range.first), last });
+        let word_count = count_words(&target.operations);
+        self.slices.iter_mut().for_each(|slice| slice.word_offset += word_count);
         append_exact(&mut target.stamps, &mut self.stamps);
         append_exact(&mut target.edges, &mut self.edges);
         append_exact(&mut target.slices, &mut self.slices);
@@ -260,6 +285,10 @@ fn select_range<T>(mut rows: &[T], range: DotRange, get_sequence: impl Fn(&T) ->
     rows
 }
 
+fn count_words(operations: &[u8]) -> u32 {
+    u32::try_from(operations.len() / WORD_LENGTH).expect("a run in memory is under 32 GiB")
+}
+
 fn append_exact<T>(target: &mut Vec<T>, source: &mut Vec<T>) {
     target.reserve_exact(source.len());
     target.append(source);
@@ -278,60 +307,59 @@ fn split_edges<'a>(edges: &mut &'a [Edge], sequence: u32) -> &'a [Edge] {
 #[derive(Debug)]
 pub(super) struct SharedHistory {
     history: History,
-    /// The entries in `history`: at most one range per writer.
-    dots: DotSet,
+    /// The first dots of the ranges that did not fit.
+    rejected: DotSet,
     removal_count: u64,
     max_bytes: usize,
-    /// A request for more entries would probably exceed `max_bytes`.
-    max_entry_count: u64,
 }
 
 impl Default for SharedHistory {
     fn default() -> Self {
-        let (history, dots) = Default::default();
-        Self { history, dots, removal_count: 0, max_bytes: MAX_SHARED_BYTES, max_entry_count: u64::MAX }
+        let (history, rejected) = Default::default();
+        Self { history, rejected, removal_count: 0, max_bytes: MAX_SHARED_BYTES }
     }
 }
 
 impl SharedHistory {
-    /// A history that has the entries of `dots`, or `None` if they are not all whole or do not fit.
+    /// A history with as much of `dots` as fits. Its runs have no holes.
     pub fn load(
         &mut self,
         state: &State,
         store: &dyn StoreReader,
         dots: &DotSet,
-    ) -> Result<Option<History>, StoreError> {
-        let count_bytes =
-            |history: &History| history.runs.iter().flatten().map(|run| run.count_bytes()).sum();
-        let mut used_bytes: usize = count_bytes(&self.history);
-        // Requests move on in time, so a full history starts again from the range of the next one.
-        if used_bytes >= self.max_bytes || self.removal_count != state.volatile.removal_count {
-            (self.history, self.dots, used_bytes) = Default::default();
-            self.removal_count = state.volatile.removal_count;
+    ) -> Result<History, StoreError> {
+        // An early return leaves the shared history empty.
+        let (mut history, mut rejected) =
+            (std::mem::take(&mut self.history), std::mem::take(&mut self.rejected));
+        if std::mem::replace(&mut self.removal_count, state.volatile.removal_count) != self.removal_count {
+            (history, rejected) = Default::default();
         }
-        let extended = fill_gaps(&self.dots.union(dots));
-        if dots.count_dots() > self.max_entry_count
-            || !extended.difference(&self.dots).is_subset(&state.whole)
-        {
-            return Ok(None);
-        }
-        let is_extensible = |range: &DotRange| !extended.contains(Dot::new(range.writer, range.first - 1));
-        let missing = extended.difference(&self.dots.filter_ranges(is_extensible));
-        if !missing.is_empty() {
-            // An error, or a read that ends early, leaves the shared history empty.
-            let mut history = std::mem::take(&mut self.history);
-            self.dots = DotSet::new();
-            let read_count = history.read_runs(store, &missing, |_, _| true, self.max_bytes - used_bytes)?;
-            if read_count < missing.count_dots() {
-                if count_bytes(&history) >= self.max_bytes / 8 * 7 {
-                    let entry_count: usize = history.runs.iter().flatten().map(|run| run.stamps.len()).sum();
-                    self.max_entry_count = entry_count as u64 / 8 * 7;
-                }
-                return Ok(None);
+        let loaded = history.collect_dots();
+        let extended = fill_gaps(&loaded.union(dots));
+        let is_covered = |set: &DotSet, range: &DotRange| {
+            set.find_range(Dot::new(range.writer, range.first)).is_some_and(|found| range.last <= found.last)
+        };
+        let readable = state.whole.difference(&rejected).union(&loaded);
+        let extended = extended.filter_ranges(|range| is_covered(&readable, range));
+        let starts_loaded = |range: &DotRange| loaded.contains(Dot::new(range.writer, range.first));
+        let appended = extended.filter_ranges(starts_loaded).difference(&loaded);
+        let replaced = extended.filter_ranges(|range| !starts_loaded(range));
+        let reserve = self.max_bytes / RESERVE_DIVISOR;
+        for (dots, max_bytes) in [(&appended, self.max_bytes), (&replaced, self.max_bytes - reserve)] {
+            if !dots.is_empty() {
+                let free_bytes = max_bytes.saturating_sub(history.count_bytes());
+                history.read_runs(store, dots, |_, _| true, (free_bytes, reserve))?;
             }
-            (self.history, self.dots) = (history, extended);
         }
-        Ok(Some(self.history.clone()))
+        // Requests move on in time, so a history without room for new entries starts again.
+        let loaded = history.collect_dots();
+        if appended.is_subset(&loaded) && store.get_removal_count() == self.removal_count {
+            let left_out = replaced.ranges().iter().filter(|range| !is_covered(&loaded, range));
+            self.rejected =
+                rejected.union(&left_out.map(|range| Dot::new(range.writer, range.first)).collect());
+            self.history = history.clone();
+        }
+        Ok(history)
     }
 }
 
@@ -373,7 +401,7 @@ mod tests {
         fn a_shared_history_answers_like_the_log_whatever_it_was_asked_before(
             rows in prop::collection::vec((0..5u64, 1..9usize, 0..16u8), 60),
             requests in prop::collection::vec((0..50usize, 1..11usize), 1..12),
-            max_bytes in prop_oneof![Just(MAX_SHARED_BYTES), 300..3_000usize],
+            max_bytes in prop_oneof![Just(MAX_SHARED_BYTES), 300..6_000usize],
         ) {
             let entries = create_entries(&rows);
             let collect_dots = |entries: &[Entry]| entries.iter().map(|entry| entry.dot).collect::<DotSet>();
@@ -384,10 +412,10 @@ mod tests {
             let filter = BoardFilter::new(&[BoardId(1), BoardId(2)].into_iter().collect());
             for (start, length) in requests {
                 let (base, dots) = (collect_dots(&entries[..start]), collect_dots(&entries[start..][..length]));
-                let Some(history) = shared.load(&state, &store, &dots)? else {
-                    prop_assert!(max_bytes < MAX_SHARED_BYTES);
-                    continue;
-                };
+                let mut history = shared.load(&state, &store, &dots)?;
+                prop_assert!(history.count_bytes() <= max_bytes);
+                prop_assert!(max_bytes < MAX_SHARED_BYTES || dots.is_subset(&history.collect_dots()));
+                history.read_missing(&store, &dots, |_, board| filter.contains(board))?;
                 let (mut expected, mut graph) = (Vec::new(), DependencyGraph::default());
                 store.scan_entries(dots.ranges(), &mut |entry| {
                     graph.insert(entry);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::history::SharedHistory;
 use super::resumption::SuspendedResponse;
 use crate::state::CoalescedStep;
-use crate::{BoardSet, DeviceId, DotSet};
+use crate::{BoardSet, DeviceId, DotSet, Time};
 
 /// A session waits for its turn to download while the one before it has received data this recently...
 const TURN_SILENCE_MS: u64 = 1_000;
@@ -18,6 +18,9 @@ const MAX_TURN_WAIT_MS: u64 = 10_000;
 
 /// A link that has been silent for this long holds nobody back.
 const LINK_SILENCE_MS: u64 = 15_000;
+
+/// The longest pause of relay data for a handshake: about two round trips of a satellite link.
+const HANDSHAKE_PAUSE_MS: u64 = 1_500;
 
 /// A device tells its neighbors on fast links that it downloads from `peer` on a slow one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +92,8 @@ pub(super) struct Link {
     pub phase: Option<Phase>,
     /// Whether urgent data is on its way to the peer.
     pub is_sending_urgent: bool,
+    /// Until then, another connection of the group is in its handshake.
+    pub pause_end_ms: u64,
     /// The repairs that the current response hands to the peer.
     pub claimed_repairs: DotSet,
     /// An archived cut to offer to the peer.
@@ -100,6 +105,14 @@ impl Hub {
     /// Changes whenever the device's other sessions must be polled.
     pub fn version(&self) -> u64 {
         self.lock().version
+    }
+
+    /// Briefly pauses the relay data of the slow sessions of `link_group`. A host calls it when it accepts a
+    /// connection, so that the handshake and the first request do not queue behind that data.
+    pub fn pause_relay_data(&self, link_group: u64, now: Time) {
+        for link in self.lock().links.values_mut().filter(|link| link.group == link_group) {
+            link.pause_end_ms = now.monotonic_ms + HANDSHAKE_PAUSE_MS;
+        }
     }
 
     pub(super) fn register(&self, link: Link) -> Registration {
@@ -234,6 +247,7 @@ impl Registration {
             .filter(|(id, link)| **id != self.id && link.group == group && link.is_sending_urgent);
         rivals
             .map(|(_, link)| link.last_received_ms + LINK_SILENCE_MS)
+            .chain([shared.links[&self.id].pause_end_ms])
             .max()
             .filter(|deadline_ms| now_ms < *deadline_ms)
     }

@@ -33,6 +33,7 @@ const MIN_LONG_SPAN: u64 = 2_048;
 /// An archive shares its history from this catch-up on. For a single one, reading only the scope is cheaper.
 const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
 
+#[derive(Default)]
 pub(super) struct Plan {
     pub base: DotSet,
     pub scope: BoardSet,
@@ -67,6 +68,22 @@ pub(super) struct Segment {
     pub difference: Option<(usize, Difference)>,
 }
 
+/// What the parts of planning share.
+struct Inputs<'a> {
+    state: &'a State,
+    store: &'a dyn StoreReader,
+    hub: &'a Registration,
+    request: &'a CatchUp<DotSet>,
+    is_own: bool,
+    /// The requested scope without the boards of the receiver's local peers.
+    shown: BoardSet,
+    /// The dots for which this device has every slice on the served scope.
+    covered: DotSet,
+    /// The same for the receiver, and the unarchived entries that it has whole.
+    have: DotSet,
+    peer_whole: DotSet,
+}
+
 impl Plan {
     /// `peer_whole` holds unarchived entries that the receiver already has whole.
     pub fn new(
@@ -87,34 +104,19 @@ impl Plan {
                 narrow_scope(state, scope, &have, &request.lead_counts)
             }
         };
-        let filter = BoardFilter::new(&scope);
         // An archive has all history, but past the retention period snapshots are smaller.
         let prefers_snapshots = state.is_archive && !scope.is_empty() && !state.expired.is_subset(&base);
-        let is_long = state.is_archive && state.archived.difference(&base).count_dots() >= MIN_LONG_SPAN;
-        let repairs = match is_own && state.is_archive && !prefers_snapshots {
-            true => RepairShare::new(state, store, &base.union(peer_whole), is_long, hub)?,
-            false => RepairShare::default(),
-        };
-        let (have, peer_whole) = (have.union(&repairs.handed_over), &peer_whole.union(&repairs.handed_over));
-        let target =
-            if prefers_snapshots || (!is_own && covered.intersection(&state.archived).is_subset(&have)) {
-                base.clone()
-            } else {
-                let joined = state.join_known_cuts(&base, &covered.union(&have));
-                let walkable =
-                    if is_own { state.whole.clone() } else { state.whole.intersection(&state.archived) };
-                let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
-                let reachable = reachable.difference(&repairs.deferred);
-                let checked = if is_own { &base } else { &reachable };
-                state.select_needed_cut(
-                    store,
-                    checked,
-                    &base,
-                    &reachable,
-                    &BoardFilter::new(&shown),
-                    &request.required,
-                )?
-            };
+        let mut repairs = RepairShare::default();
+        if is_own && state.is_archive && !prefers_snapshots {
+            let is_long = state.archived.difference(&base).count_dots() >= MIN_LONG_SPAN;
+            hub.lock().catch_up_count += u64::from(is_long);
+            repairs = RepairShare::new(state, store, &base.union(peer_whole), is_long, hub)?;
+        }
+        let (have, peer_whole) = (have.union(&repairs.handed_over), peer_whole.union(&repairs.handed_over));
+        let is_empty =
+            prefers_snapshots || (!is_own && covered.intersection(&state.archived).is_subset(&have));
+        let inputs = Inputs { state, store, hub, request, is_own, shown, covered, have, peer_whole };
+        let target = if is_empty { base.clone() } else { find_target(&inputs, &base, &repairs.deferred)? };
         // A tablet that lacks the history of its own boards can still give snapshots of them.
         let has_snapshots = is_own && !state.is_archive && scope.is_subset(&state.active);
         let expired =
@@ -126,73 +128,86 @@ impl Plan {
             archived: state.archived.clone(),
             base,
             scope,
-            omitted: None,
-            segments: Vec::new(),
-            handed_over: Vec::new(),
             has_deferred_repairs: !repairs.deferred.is_empty(),
-            entries: Vec::new(),
-            history: None,
-            is_coalesced: false,
-            dictionary: None,
+            ..Self::default()
         };
         store.scan_entries(repairs.handed_over.ranges(), &mut |entry| {
             plan.handed_over.push(entry.to_entry())
         })?;
-        if target == plan.base {
-            return Ok(plan);
+        if target != plan.base {
+            plan.create_steps(&inputs, &target)?;
         }
-        let added = target.difference(&plan.base);
-        let has_dictionary = is_own
+        Ok(plan)
+    }
+
+    /// Chooses the form of the response, and fills in its steps up to `target`.
+    fn create_steps(&mut self, inputs: &Inputs<'_>, target: &DotSet) -> Result<(), StoreError> {
+        let Inputs { state, request, .. } = *inputs;
+        let added = target.difference(&self.base);
+        let has_dictionary = inputs.is_own
             && request.allows_dictionary
+            && !self.scope.is_empty()
             && state.written_off.is_empty()
             && target.is_subset(&state.visible)
-            && (state.is_archive || plan.scope.is_subset(&state.active))
-            && state.visible.difference(&plan.base).is_subset(&covered);
+            && (state.is_archive || self.scope.is_subset(&state.active))
+            && state.visible.difference(&self.base).is_subset(&inputs.covered);
         // Dots are cheap unless there are many writers.
         let min_coalesced_count =
             request.min_coalesced_count.map(|count| count.max(1) as usize).filter(|count| {
                 state.is_archive
                     && has_dictionary
-                    && !plan.scope.is_empty()
                     && request.have.difference(&request.from).count_dots()
                         <= added.count_dots() / MAX_KNOWN_SHARE
                     && added.ranges().len() >= count / ENTRIES_PER_WRITER
                     && added.is_subset(&state.whole)
             });
-        let skipped =
-            if min_coalesced_count.is_some() { peer_whole.difference(&state.archived) } else { have };
-        let later = if has_dictionary { state.visible.difference(&plan.base) } else { added.clone() };
-        if !plan.scope.is_empty() && (is_own || !added.is_subset(&skipped)) {
-            hub.lock().catch_up_count += u64::from(is_own && is_long);
-            plan.history = Some(read_history(state, store, &later, &filter, hub)?);
+        let skipped = match min_coalesced_count {
+            Some(_) => &inputs.peer_whole.difference(&state.archived),
+            None => &inputs.have,
+        };
+        self.collect_entries(inputs, &added, skipped, has_dictionary)?;
+        self.divide_into_segments(state, target);
+        if let Some(count) = min_coalesced_count.filter(|count| self.entries.len() >= *count) {
+            self.divide_for_coalescing(count * COALESCED_STEP_LENGTH_PER_ENTRY);
         }
+        if self.is_coalesced || added.difference(&state.archived) != added {
+            self.find_heads(state, &request.dependencies);
+        }
+        if self.is_coalesced {
+            self.coalesce_segments();
+        }
+        if let Some((boards, _)) = &mut self.dictionary {
+            self.scope.difference(&inputs.shown).iter().for_each(|board| drop(boards.remove(&board)));
+        }
+        self.history.iter_mut().for_each(History::shrink_to_stamps);
+        Ok(())
+    }
+
+    /// Fills `history`, `omitted`, `dictionary`, and `entries` with those of `added` outside `skipped`.
+    fn collect_entries(
+        &mut self,
+        inputs: &Inputs<'_>,
+        added: &DotSet,
+        skipped: &DotSet,
+        has_dictionary: bool,
+    ) -> Result<(), StoreError> {
+        let Inputs { state, store, hub, ref peer_whole, .. } = *inputs;
         let needed_whole = added.difference(&state.archived).difference(peer_whole);
-        let sent = added.difference(&skipped).union(&needed_whole);
-        store.scan_entries(needed_whole.ranges(), &mut |entry| plan.entries.push(entry.to_entry()))?;
-        if let Some(history) = &plan.history {
-            plan.entries.extend(history.select_entries(&sent.difference(&needed_whole), &filter));
-            plan.omitted = find_omitted_boards(state, history, &added, &filter);
-            if has_dictionary && !plan.entries.is_empty() {
-                let get_board = |board| (board, state.boards.get(&board).cloned().unwrap_or_default());
-                let unsent = history.select_entries(&later.difference(&sent), &filter);
-                plan.dictionary = Some((plan.scope.iter().map(get_board).collect(), unsent));
-            }
+        store.scan_entries(needed_whole.ranges(), &mut |entry| self.entries.push(entry.to_entry()))?;
+        if self.scope.is_empty() || (!inputs.is_own && added.is_subset(skipped)) {
+            return Ok(());
         }
-        plan.divide_into_segments(state, &target);
-        if let Some(count) = min_coalesced_count.filter(|count| plan.entries.len() >= *count) {
-            plan.divide_for_coalescing(count * COALESCED_STEP_LENGTH_PER_ENTRY);
+        let (filter, sent) = (BoardFilter::new(&self.scope), added.difference(skipped).union(&needed_whole));
+        let later = if has_dictionary { &state.visible.difference(&self.base) } else { added };
+        let history = self.history.insert(read_history(state, store, later, &filter, hub)?);
+        self.entries.extend(history.select_entries(&sent.difference(&needed_whole), &filter));
+        self.omitted = find_omitted_boards(state, history, added, &filter);
+        if has_dictionary && !self.entries.is_empty() {
+            let get_board = |board| (board, state.boards.get(&board).cloned().unwrap_or_default());
+            let unsent = history.select_entries(&later.difference(&sent), &filter);
+            self.dictionary = Some((self.scope.iter().map(get_board).collect(), unsent));
         }
-        if plan.is_coalesced || added.difference(&state.archived) != added {
-            plan.find_heads(state, &request.dependencies);
-        }
-        if plan.is_coalesced {
-            plan.coalesce_segments();
-        }
-        if let Some((boards, _)) = &mut plan.dictionary {
-            plan.scope.difference(&shown).iter().for_each(|board| drop(boards.remove(&board)));
-        }
-        plan.history.iter_mut().for_each(History::shrink_to_stamps);
-        Ok(plan)
+        Ok(())
     }
 
     /// Sets the heads of the last segment, or of each if the receiver will not learn the dots.
@@ -289,6 +304,16 @@ impl Plan {
     }
 }
 
+/// The largest cut above `base` and without `deferred` that this device can vouch for, and the receiver needs.
+fn find_target(inputs: &Inputs<'_>, base: &DotSet, deferred: &DotSet) -> Result<DotSet, StoreError> {
+    let Inputs { state, store, request, is_own, .. } = *inputs;
+    let joined = state.join_known_cuts(base, &inputs.covered.union(&inputs.have));
+    let walkable = if is_own { state.whole.clone() } else { state.whole.intersection(&state.archived) };
+    let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?.difference(deferred);
+    let (checked, filter) = (if is_own { base } else { &reachable }, BoardFilter::new(&inputs.shown));
+    state.select_needed_cut(store, checked, base, &reachable, &filter, &request.required)
+}
+
 /// The entries of `dots`, with at least their slices on the boards of `filter` and those that
 /// `find_omitted_boards` needs.
 fn read_history(
@@ -299,14 +324,14 @@ fn read_history(
     hub: &Registration,
 ) -> Result<History, StoreError> {
     let is_shared = state.is_archive && hub.lock().catch_up_count >= MIN_SHARING_CATCH_UP_COUNT;
-    if is_shared && let Some(history) = hub.lock_history().load(state, store, dots)? {
-        return Ok(history);
-    }
+    let mut history =
+        if is_shared { hub.lock_history().load(state, store, dots)? } else { History::default() };
     let mut omitted: HashSet<BoardId> = HashSet::default();
-    History::read(store, dots, |dot, board| {
+    history.read_missing(store, dots, |dot, board| {
         let is_new = omitted.len() <= MAX_OMITTED_BOARD_COUNT && !omitted.contains(&board);
         filter.contains(board) || (is_new && state.archived.contains(dot) && omitted.insert(board))
-    })
+    })?;
+    Ok(history)
 }
 
 /// The boards outside `filter` on which the archived entries of `added` may have slices, if they are few.

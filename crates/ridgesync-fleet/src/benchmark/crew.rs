@@ -21,20 +21,23 @@ pub(super) fn measure_crew(testbed: &Testbed, workload: &Workload) -> Result<Tab
         let ratios = [("bytes ratio", bytes / reference_bytes), ("s ratio", duration_s / reference_s)];
         table.add_row(label, &[[("bytes", bytes), ("s", duration_s)], ratios].concat());
     };
-    let union = measure_catch_up(testbed, UNION_NAME, None)?;
+    let union = measure_catch_up(testbed, testbed.start_device(UNION_NAME)?, None)?;
     add_row("the union of the crew's boards, once", union, union);
+    let uncoalesced = testbed.start_device_with(UNION_NAME, &["--no-coalescing"])?;
+    add_row("the union with every entry", measure_catch_up(testbed, uncoalesced, None)?, union);
     add_row("five crew mates, relay false", measure_crew_catch_up(testbed, &workload.crew, false)?, union);
     add_row("five crew mates, relay true", measure_crew_catch_up(testbed, &workload.crew, true)?, union);
-    let alone = measure_catch_up(testbed, &workload.tablets[0], None)?;
+    let alone = measure_catch_up(testbed, testbed.start_device(&workload.tablets[0])?, None)?;
     add_row("one tablet alone", alone, alone);
-    let beside_relay = measure_catch_up(testbed, &workload.tablets[0], Some(UNION_NAME))?;
+    let beside_relay =
+        measure_catch_up(testbed, testbed.start_device(&workload.tablets[0])?, Some(UNION_NAME))?;
     add_row("one tablet beside another's relay traffic", beside_relay, alone);
     Ok(table)
 }
 
 /// The bytes and seconds of one catch-up, while the tablet `relay_name` downloads relay data on the same link.
-fn measure_catch_up(testbed: &Testbed, name: &str, relay_name: Option<&str>) -> Result<(f64, f64)> {
-    let (archive, tablet) = (testbed.start_archive()?, testbed.start_device(name)?);
+fn measure_catch_up(testbed: &Testbed, tablet: Device, relay_name: Option<&str>) -> Result<(f64, f64)> {
+    let archive = testbed.start_archive()?;
     let conditions = testbed.create_satellite_link(0);
     let (relay, relay_link) = (
         relay_name.map(|name| testbed.start_device(name)).transpose()?,

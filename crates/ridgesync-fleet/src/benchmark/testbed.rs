@@ -80,6 +80,11 @@ impl Testbed {
 
     /// Starts the device `name` as it was prepared. An earlier process of it must have ended.
     pub fn start_device(&self, name: &str) -> Result<Device> {
+        self.start_device_with(name, &[])
+    }
+
+    /// Like [`Testbed::start_device`], with further `arguments` of `ridgesync node`.
+    pub fn start_device_with(&self, name: &str, arguments: &[&str]) -> Result<Device> {
         let directory = self.work_directory().join(name);
         copy_directory(&self.prepared_directory.join(name), &directory)
             .with_context(|| format!("cannot copy data directory {name:?}"))?;
@@ -87,7 +92,9 @@ impl Testbed {
         for entry in fs::read_dir(&directory)? {
             fs::File::open(entry?.path())?.sync_all()?;
         }
-        let device = Device::start(&NodeCommand::new(&self.executable, directory))?;
+        let mut command = NodeCommand::new(&self.executable, directory);
+        command.arguments.extend(arguments.iter().map(|argument| argument.to_string()));
+        let device = Device::start(&command)?;
         let status = device.client.get_status()?.replica;
         ensure!(
             status.active_board_count > 0 && status.joining_board_count == 0,

@@ -32,6 +32,7 @@ pub(super) async fn accept_connections(network: Arc<Network>, listener: TcpListe
 
 async fn start_session(network: Arc<Network>, socket: TcpStream, address: SocketAddr, relay: bool) {
     let start = Instant::now();
+    network.host.pause_relay_data(address);
     match network.endpoint.accept(socket, address).await {
         Ok(connection) => {
             let (options, cancellation) = (SyncOptions { relay, live: true }, network.shutdown.child_token());

@@ -67,7 +67,7 @@ struct Driver<'a> {
     entries_sent: u64,
     /// Whether it has sent entries since it last had nothing to send.
     is_streaming: bool,
-    /// Whether it has ever sent entries or a stored response.
+    /// Whether it has ever sent entries or a stored response, or its peer is an archive.
     is_admitted: bool,
     /// The earliest time at which a change of the view or the hub causes a step.
     next_update_time: Instant,
@@ -90,7 +90,7 @@ impl<'a> Driver<'a> {
             is_relay_suspended: is_disk_full && handle.options.relay,
             entries_sent: 0,
             is_streaming: false,
-            is_admitted: false,
+            is_admitted: handle.peer.is_archive,
             next_update_time: Instant::now(),
             byte_count: 0,
         }

@@ -1,6 +1,6 @@
 //! The calls into the protocol, which can take 100 ms or more and so run on the compute pool.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use ridgesync_core::{Context, Delivery, Progress, Session, SessionConfig, SessionError};
@@ -44,10 +44,7 @@ pub(super) struct Step {
 impl Engine {
     pub(super) fn new(host: Arc<SessionHost>, handle: &SessionHandle, output: Output, relay: bool) -> Self {
         let round_trip_ms = handle.round_trip.as_millis() as u64;
-        let link_group = match handle.address.ip().to_canonical() {
-            IpAddr::V4(ip) => xxh3_64(&ip.octets()),
-            IpAddr::V6(ip) => xxh3_64(&ip.octets()),
-        };
+        let link_group = compute_link_group(handle.address);
         let (peer, is_peer_archive) = (handle.peer.device, handle.peer.is_archive);
         let config = SessionConfig { peer, is_peer_archive, relay, round_trip_ms, link_group };
         let is_slow = round_trip_ms >= SLOW_ROUND_TRIP_MS;
@@ -94,6 +91,14 @@ impl Engine {
             progress: session.progress(),
             deadline_ms: session.next_deadline_ms(),
         }
+    }
+}
+
+/// Peers with one IP address probably share a link.
+pub(super) fn compute_link_group(address: SocketAddr) -> u64 {
+    match address.ip().to_canonical() {
+        IpAddr::V4(ip) => xxh3_64(&ip.octets()),
+        IpAddr::V6(ip) => xxh3_64(&ip.octets()),
     }
 }
 

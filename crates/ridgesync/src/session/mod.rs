@@ -6,6 +6,7 @@ mod engine;
 mod registry;
 mod transport;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -90,6 +91,11 @@ impl SessionHost {
         let handle = self.registry.register(&connection, kind, options, start, cancellation);
         self.tasks.spawn(driver::run_session(self.clone(), connection, handle.clone()));
         handle
+    }
+
+    /// Makes room on the link for a handshake with `address`.
+    pub(crate) fn pause_relay_data(&self, address: SocketAddr) {
+        self.hub.pause_relay_data(engine::compute_link_group(address), self.clock.now());
     }
 
     /// Wakes the other sessions if one has changed what they share.
