@@ -109,6 +109,20 @@ fn promises_hold_under_every_fault_kind() {
 }
 
 #[test]
+fn relayed_ending_settles_every_device() {
+    let directory = create_directory("");
+    let options =
+        "--tablets 12 --tablets-per-crew 2 --hours 12 --items-per-board 8 --archives 2 --final-relays";
+    expect_success(&mut parse_command(
+        directory.path(),
+        &format!("fleet generate {options} -o scenario.jsonl"),
+    ));
+    expect_success(&mut parse_command(directory.path(), "fleet run scenario.jsonl --report report.json"));
+    let report = read_passing_report(directory.path());
+    assert_eq!([&report["settled_device_count"], &report["unreachable_count"]], [14, 0]);
+}
+
+#[test]
 fn real_time_run_delivers_a_write_over_a_live_session() {
     let declarations = RELAY_SCENARIO.lines().take(9).collect::<Vec<_>>().join("\n").replace(":100}", ":8}");
     let directory = create_directory(&format!(

@@ -17,8 +17,6 @@ const REPAIR_PERIOD_COUNT: usize = 4;
 /// Keeps the hourly meetings from dominating a long scenario with few tablets.
 const MAX_CALLS_PER_TABLET: f64 = 3.0;
 const FINAL_MEETING_DURATION_S: f64 = 240.0;
-/// In the last hour of a relayed final phase, each archive has about this many visitors at a time.
-const FINAL_VISITOR_COUNT: usize = 32;
 
 /// The meetings and outages of the whole scenario, and its duration.
 pub(super) fn generate_meetings(options: &GenerateOptions) -> (Vec<Event>, f64) {
@@ -185,12 +183,17 @@ impl Schedule<'_> {
             groups.iter().for_each(|group| self.add_meeting(at, HOUR_S - 60.0, WIFI, group.clone()));
             at += HOUR_S;
         }
-        let visitors = layout.tablets().start..layout.couriers().end;
+        // In order of declaration, the visitors of one moment would all run on one shard.
+        let random = &mut create_random(self.options.seed, Stream::FinalVisits, 0);
+        let visitors = draw_devices(random, layout.tablets().start..layout.couriers().end, usize::MAX);
         let interval_s = (HOUR_S - FINAL_MEETING_DURATION_S) / visitors.len() as f64;
-        let duration_s = FINAL_MEETING_DURATION_S
-            .min(interval_s * (FINAL_VISITOR_COUNT * layout.headquarters().len()) as f64);
-        for (index, device) in visitors.enumerate() {
-            self.add_meeting(at + index as f64 * interval_s, duration_s, WIFI, visit((index, device)));
+        for (index, device) in visitors.into_iter().enumerate() {
+            self.add_meeting(
+                at + index as f64 * interval_s,
+                FINAL_MEETING_DURATION_S,
+                WIFI,
+                visit((index, device)),
+            );
         }
         at + HOUR_S
     }

@@ -16,6 +16,7 @@ pub(super) enum Stream {
     Couriers,
     Outages,
     Faults,
+    FinalVisits,
 }
 
 /// The stream for `purpose` and the crew, board or device with `index`.
