@@ -79,6 +79,15 @@ fn a_copy_that_comes_back_after_a_coalesced_step_shows_the_edits_of_the_hidden_s
 }
 
 #[test]
+fn a_coalesced_move_leaves_the_receivers_concurrent_edit_due() {
+    let mut network = create_network();
+    network.commit(2, &[set_field(X, "t", "a", Some(2))]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.deliver_coalesced(2, 0, 0, 1);
+    assert_eq!(list_due_slots(&network.devices[2].boards), [(X, "t".into())]);
+}
+
+#[test]
 fn delete_beats_later_set_and_add_without_a_repair() {
     let mut network = create_network();
     network.commit(0, &[delete_item(X, "t"), delete_item(X, "s")]);
