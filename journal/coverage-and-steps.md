@@ -53,3 +53,9 @@ small fleets keep up to 128, and steps double in length.
 
 `held_back_count` does not count a step that is still downloading (up to about 20,000 entries); status reports
 those as `partial_step_count`. In the starting design such a step is not yet received either.
+
+Some tablets of a 4,000-tablet fleet used 15 times the CPU of the others. `join_known_cuts` built three sets for each known
+cut, `advance` recomputed the coverage on every call while a cut was blocked, and `partition` united up to 32 records for
+each combination of scopes. Now the joinable dots are built once, a blocked cut is remembered by one missing dot, and classes
+merge after each record. The three were not measured apart; the run on 102 machines, which had stalled, then finished.
+Records still overlap, so a tablet can reach the limit of 32 and forget coverage. Disjoint classes would avoid that.

@@ -83,7 +83,7 @@ impl View {
             relay_bytes: state.count_relay_bytes(),
             custody_bytes: state.counters.custody_bytes,
             unforwarded_count: state.collect_unforwarded().count_dots(),
-            unarchived_count: self.find_unarchived_own_dots().count_dots(),
+            unarchived_count: self.count_unarchived(),
             repair_count: state.counters.repair_count,
             peers,
         })

@@ -94,6 +94,17 @@ impl View {
         self.0.select_own_dots(&self.0.whole).difference(&self.0.archived)
     }
 
+    /// [`ReplicaStatus::unarchived_count`](crate::ReplicaStatus::unarchived_count). It leaves out entries that peers
+    /// have returned after a restore, while their predecessors are missing: those may be lost with the disk.
+    pub fn count_unarchived(&self) -> u64 {
+        let state = &self.0;
+        state
+            .select_own_dots(&state.visible)
+            .union(&state.collect_unforwarded())
+            .difference(&state.archived)
+            .count_dots()
+    }
+
     /// Whether both are the same flushed state.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

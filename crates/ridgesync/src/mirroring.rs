@@ -1,6 +1,6 @@
 //! Keeps the mirror complete and bounded, and reads it back for a recovery.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{BoardId, BoardStatus, Dot, DotSet, Entry, EntryRef, ReplicaConfig, View};
@@ -60,21 +60,7 @@ pub(crate) fn complete_mirror(
     if store.borrow_mirror().is_complete {
         return Ok(());
     }
-    let bytes = read_mirror(&store.directory_lock().path);
-    let contents = MirrorContents::decode(&bytes);
-    let mut records = encode_replica_set(view, config, &contents);
-    let unarchived = view.find_unarchived_own_dots();
-    let missing = unarchived.difference(&contents.entries.iter().map(|entry| entry.dot).collect::<DotSet>());
-    store.scan_entries(missing.ranges(), &mut |EntryRef { dot, stamp, body }| {
-        MirrorRecord::Entry { dot, stamp, body }.encode(&mut records)
-    })?;
-    if !missing.is_empty() {
-        store.scan_table(Table::Requests, &mut |key, value| {
-            if postcard::from_bytes::<Dot>(value).is_ok_and(|dot| missing.contains(dot)) {
-                MirrorRecord::Request { key, value }.encode(&mut records);
-            }
-        })?;
-    }
+    let records = encode_missing_records(&read_mirror(&store.directory_lock().path), store, view, config)?;
     let mut mirror = store.borrow_mirror();
     mirror.is_complete = true;
     mirror.append(&records);
@@ -83,14 +69,38 @@ pub(crate) fn complete_mirror(
 
 /// Drops the older records of a long mirror, once an archive has all of this device's entries.
 pub(crate) fn trim_mirror(store: &DiskStore, view: &View, config: &ReplicaConfig) -> Result<(), StoreError> {
-    if store.borrow_mirror().appended_length <= TRIM_LENGTH || !view.find_unarchived_own_dots().is_empty() {
+    if store.borrow_mirror().appended_length <= TRIM_LENGTH || view.count_unarchived() > 0 {
         return Ok(());
     }
     // Decoding skips the partial record at the start.
     let mut bytes = read_mirror(&store.directory_lock().path);
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));
-    bytes.extend(encode_replica_set(view, config, &MirrorContents::decode(&bytes)));
+    bytes.extend(encode_missing_records(&bytes, store, view, config)?);
     store.replace_mirror(&bytes)
+}
+
+fn encode_missing_records(
+    mirror: &[u8],
+    store: &DiskStore,
+    view: &View,
+    config: &ReplicaConfig,
+) -> Result<Vec<u8>, StoreError> {
+    let contents = MirrorContents::decode(mirror);
+    let mut records = encode_replica_set(view, config, &contents);
+    let unarchived = view.find_unarchived_own_dots();
+    let missing = unarchived.difference(&contents.entries.iter().map(|entry| entry.dot).collect::<DotSet>());
+    store.scan_entries(missing.ranges(), &mut |EntryRef { dot, stamp, body }| {
+        MirrorRecord::Entry { dot, stamp, body }.encode(&mut records)
+    })?;
+    let mirrored_keys: HashSet<&[u8]> = contents.requests.iter().map(|(key, _)| *key).collect();
+    store.scan_table(Table::Requests, &mut |key, value| {
+        if postcard::from_bytes::<Dot>(value).is_ok_and(|dot| unarchived.contains(dot))
+            && !mirrored_keys.contains(key)
+        {
+            MirrorRecord::Request { key, value }.encode(&mut records);
+        }
+    })?;
+    Ok(records)
 }
 
 /// Encodes the records that bring `contents` to the replica set of `view`.
