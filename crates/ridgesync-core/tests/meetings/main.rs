@@ -4,6 +4,7 @@ mod coalescing;
 mod field_cases;
 mod fleet;
 mod links;
+mod long_steps;
 mod malformed;
 mod relaying;
 mod satellite;

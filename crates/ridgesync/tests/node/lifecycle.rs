@@ -152,31 +152,3 @@ async fn a_save_point_that_is_written_in_parts_keeps_concurrent_commits() {
     assert!(boards.iter().all(|&board| read_count(&node, board) == Some(1002)));
     assert_eq!(node.get_status().await.unwrap().totals.damage_count, 0);
 }
-
-#[tokio::test]
-async fn a_step_that_is_applied_in_parts_keeps_concurrent_commits() {
-    let fleet = Fleet::new();
-    let (holder, node) = (fleet.start("a").await, fleet.start("b").await);
-    let mut boards = Vec::new();
-    for _ in 0..8 {
-        boards.push(create_board(&holder).await);
-        join_board(&node, &holder, boards[boards.len() - 1]).await;
-    }
-    for &board in &boards {
-        commit_increments(&holder, board, 3000, 100).await;
-    }
-    let (first_board, mut commit_count) = (*boards.iter().min().unwrap(), 0);
-    let commit_until_current = async {
-        while read_count(&node, first_board) == Some(commit_count) && commit_count < 100_000 {
-            commit_increments(&node, first_board, 1, 0).await;
-            commit_count += 1;
-        }
-    };
-    tokio::join!(sync_nodes(&node, &holder), commit_until_current);
-    for board in boards {
-        assert_eq!(
-            read_count(&node, board),
-            Some(3000 + if board == first_board { commit_count } else { 0 })
-        );
-    }
-}
