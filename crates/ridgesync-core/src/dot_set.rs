@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::set_cache::{SetOperation, memoize_operation};
 use crate::{Dot, WriterId};
 
 /// The dots of `writer` from `first` to `last`, inclusive.
@@ -141,6 +142,38 @@ impl DotSet {
 
     /// Whether every dot is also in `other`.
     pub fn is_subset(&self, other: &Self) -> bool {
+        memoize_operation(SetOperation::IsSubset, [self, other], Self::test_subset)
+    }
+
+    /// The dots in either set.
+    pub fn union(&self, other: &Self) -> Self {
+        memoize_operation(SetOperation::Union, [self, other], Self::compute_union)
+    }
+
+    /// Adds the dots of `other`, and returns whether any was new.
+    pub fn insert_all(&mut self, other: &Self) -> bool {
+        let union = self.union(other);
+        let has_grown = !Arc::ptr_eq(&union.ranges, &self.ranges);
+        *self = union;
+        has_grown
+    }
+
+    /// The dots in both sets.
+    pub fn intersection(&self, other: &Self) -> Self {
+        memoize_operation(SetOperation::Intersection, [self, other], Self::compute_intersection)
+    }
+
+    /// The dots that are not in `other`.
+    pub fn difference(&self, other: &Self) -> Self {
+        memoize_operation(SetOperation::Difference, [self, other], Self::compute_difference)
+    }
+
+    /// The ranges for which `predicate` holds.
+    pub fn filter_ranges(&self, predicate: impl FnMut(&DotRange) -> bool) -> Self {
+        Self::from_normalized(self.ranges.iter().copied().filter(predicate).collect())
+    }
+
+    fn test_subset(&self, other: &Self) -> bool {
         if Arc::ptr_eq(&self.ranges, &other.ranges) {
             return true;
         }
@@ -158,12 +191,11 @@ impl DotSet {
         true
     }
 
-    /// The dots in either set.
-    pub fn union(&self, other: &Self) -> Self {
-        if other.is_subset(self) {
+    fn compute_union(&self, other: &Self) -> Self {
+        if other.test_subset(self) {
             return self.clone();
         }
-        if self.is_subset(other) {
+        if self.test_subset(other) {
             return other.clone();
         }
         let (mut longer, mut shorter) = (self.ranges(), other.ranges());
@@ -186,23 +218,14 @@ impl DotSet {
         Self::from_normalized(ranges)
     }
 
-    /// Adds the dots of `other`, and returns whether any was new.
-    pub fn insert_all(&mut self, other: &Self) -> bool {
-        let union = self.union(other);
-        let has_grown = !Arc::ptr_eq(&union.ranges, &self.ranges);
-        *self = union;
-        has_grown
-    }
-
-    /// The dots in both sets.
-    pub fn intersection(&self, other: &Self) -> Self {
+    fn compute_intersection(&self, other: &Self) -> Self {
         if other.ranges.len() < self.ranges.len() {
             return other.intersection(self);
         }
-        if self.is_subset(other) {
+        if self.test_subset(other) {
             return self.clone();
         }
-        if other.is_subset(self) {
+        if other.test_subset(self) {
             return other.clone();
         }
         let mut ranges = Vec::with_capacity(self.ranges.len());
@@ -216,8 +239,7 @@ impl DotSet {
         Self::from_normalized(ranges)
     }
 
-    /// The dots that are not in `other`.
-    pub fn difference(&self, other: &Self) -> Self {
+    fn compute_difference(&self, other: &Self) -> Self {
         if other.is_empty() {
             return self.clone();
         }
@@ -237,11 +259,6 @@ impl DotSet {
             }
         });
         Self::from_normalized(ranges)
-    }
-
-    /// The ranges for which `predicate` holds.
-    pub fn filter_ranges(&self, predicate: impl FnMut(&DotRange) -> bool) -> Self {
-        Self::from_normalized(self.ranges.iter().copied().filter(predicate).collect())
     }
 
     /// Calls `visit` with each range and the ranges of `other` that overlap it.

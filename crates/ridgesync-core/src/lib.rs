@@ -22,6 +22,7 @@ pub mod memory_store;
 mod notice;
 mod replica;
 mod session;
+mod set_cache;
 mod state;
 mod status;
 pub mod store;
@@ -44,6 +45,7 @@ pub use session::{
     Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, Progress, Session, SessionConfig,
     SessionError, WireCodec,
 };
+pub use set_cache::with_set_cache;
 pub use status::{BlockedTransaction, PeerMeeting, ReplicaStatus};
 pub use varint::DecodeError;
 pub use view::{BoardInfo, BoardStatus, TransactionState, View};

@@ -5,6 +5,7 @@
 
 use super::numbers::{BitModel, NumberModel, SignedModel, get_width};
 use super::range_coder::{Coder, Decoder, Encoder};
+use crate::set_cache::{SetOperation, memoize_operation};
 use crate::{DecodeError, DotRange, DotSet, WriterId};
 
 /// The most ranges that a decoded set may have beyond the number in its reference.
@@ -15,7 +16,9 @@ pub type GrowthPredictor<'a> = &'a dyn Fn(WriterId) -> Option<f32>;
 
 /// Encodes `set` for a peer that knows `reference`. Equal sets take no bytes.
 pub fn encode_dot_set(set: &DotSet, reference: &DotSet) -> Vec<u8> {
-    encode_with_predictor(set, reference, &|_| None)
+    memoize_operation(SetOperation::Encode, [set, reference], |set, reference| {
+        encode_with_predictor(set, reference, &|_| None)
+    })
 }
 
 /// Reverses [`encode_dot_set`], given the same `reference`.
