@@ -29,10 +29,11 @@ pub fn create_hosts<'a>(environment: &'a Environment<'a>, initial: &InitialBoard
         let mut replica = open_replica(environment, (index, 0), id, create_store(persistence[index]))?;
         if scenario.devices[index].archive {
             initial.load_archive(scenario, &mut replica)?;
-            replica.share_memory(&source);
         } else {
             initial.load_tablet(scenario, &mut replica, boards, &source)?;
         }
+        replica.share_memory(&source);
+        replica.flush()?;
         Ok(Host::new(environment, index, replica, boards))
     };
     scenario.list_initial_boards().par_iter().enumerate().map(create_host).collect()
