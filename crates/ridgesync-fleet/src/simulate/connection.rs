@@ -8,6 +8,7 @@ use ridgesync_core::{Delivery, DeviceId, Hub, Session, SessionConfig, SessionErr
 
 use super::channel::{Flow, Packet, Payload};
 use super::contact::{Contact, Micros, NEVER, SECOND, to_seconds};
+use super::environment::Environment;
 use super::host::Host;
 use super::sampling_codec::SamplingCodec;
 use crate::history::{CatchUp, Traffic};
@@ -24,6 +25,10 @@ const MAX_UNSENT_LENGTH: f64 = 8192.0;
 
 /// The dialer waits 1 s after its first attempt, and twice as long after each later one, up to this.
 const MAX_REDIAL_DELAY: Micros = 32 * SECOND;
+
+/// The pairs of a meeting dial at different times within this period. In lockstep, every device would get an
+/// entry at the same instant, and push it to all the others.
+const MAX_DIAL_OFFSET: Micros = 20_000;
 
 pub struct Connection {
     /// The outgoing direction.
@@ -65,7 +70,11 @@ pub struct Services<'a> {
 
 impl Connection {
     /// The connection with the outgoing direction `flow`. The device that `contact` lists first dials.
-    pub fn new(flow: Flow, contact: &Contact, shared_hub: Option<&Hub>) -> Self {
+    pub fn new(flow: Flow, environment: &Environment, shared_hub: Option<&Hub>) -> Self {
+        let contact = &environment.contacts[flow.contact];
+        let pair = (flow.sender as u64) << 32 | flow.receiver as u64;
+        let dial_at =
+            contact.interval.start + environment.derive_seed((flow.contact, pair)) % MAX_DIAL_OFFSET;
         Self {
             flow,
             attempt: 0,
@@ -73,7 +82,7 @@ impl Connection {
             has_own_hub: shared_hub.is_none(),
             session: None,
             codec: None,
-            dial_at: if is_dialer(flow, contact) { contact.interval.start } else { NEVER },
+            dial_at: if is_dialer(flow, contact) { dial_at } else { NEVER },
             inbox: VecDeque::new(),
             acknowledgements: VecDeque::new(),
             unacknowledged_bytes: 0,

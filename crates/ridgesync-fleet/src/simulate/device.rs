@@ -84,7 +84,7 @@ impl<'a> Device<'a> {
             let flow = Flow { contact: index, sender, receiver };
             self.connections.insert(
                 (index, receiver),
-                Connection::new(flow, contact, (!is_crowded).then_some(&self.hub)),
+                Connection::new(flow, self.host.environment, (!is_crowded).then_some(&self.hub)),
             );
         }
         self.next_time = self.next_time.min(contact.interval.start);
