@@ -1,8 +1,8 @@
 //! Bounds what a peer holds back, by leaving a large backlog on its own boards out of relay data.
 //!
 //! Whatever the peer can show, it gets in the response on its active boards. If this device lacks some of those
-//! boards, archived entries on the others could only wait there. Unarchived entries, and entries on boards that
-//! the peer does not store, are always relayed.
+//! boards, archived entries on the others could only wait there. Unarchived entries, and steps on boards that
+//! the peer does not store, are never withheld.
 
 use super::Context;
 use super::wire::{CatchUp, Purpose};
