@@ -337,3 +337,19 @@ impl Drop for Registration {
         shared.end_turn(self.id, last_active_ms);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_handshake_briefly_pauses_relay_data_in_its_link_group_only() {
+        let hub = Hub::default();
+        let [shared, other] =
+            [1, 2].map(|group| hub.register(Link { group, is_slow: true, ..Link::default() }));
+        hub.pause_relay_data(1, Time { wall_s: 0, monotonic_ms: 100 });
+        assert_eq!(shared.get_group_deadline_ms(100), Some(100 + HANDSHAKE_PAUSE_MS));
+        assert_eq!(shared.get_group_deadline_ms(100 + HANDSHAKE_PAUSE_MS), None);
+        assert_eq!(other.get_group_deadline_ms(100), None);
+    }
+}

@@ -286,17 +286,13 @@ impl Session {
             result => result?,
         };
         self.progress.is_complete = self.download.has_finished_round && self.is_peer_synced;
-        let is_idle = self.output.is_empty() && now_ms >= self.last_sent_ms + KEEP_ALIVE_INTERVAL_MS;
-        if is_idle || self.received_bytes - self.reported_bytes >= self.download.get_ack_interval() {
-            self.reported_bytes = self.received_bytes;
-            self.send(Message::Ack(self.received_bytes));
-        }
-        if self.output.is_empty() {
-            return Ok(None);
-        }
-        self.flow.record_write(self.output.len(), is_relay_data, now_ms);
-        self.last_sent_ms = now_ms;
-        Ok(Some(std::mem::take(&mut self.output)))
+        Ok(self.take_output(is_relay_data, now_ms))
+    }
+
+    /// Like [`Session::poll_transmit`], but plans and encodes nothing. A host calls it every few seconds while
+    /// it postpones that call, so that the peer does not time out.
+    pub fn poll_keep_alive(&mut self, now: Time) -> Option<Vec<u8>> {
+        self.take_output(false, now.monotonic_ms)
     }
 
     /// What the replica must ingest, in order, before the next call.
@@ -326,6 +322,21 @@ impl Session {
         self.send_gossip(context)?;
         self.advance_round(context)?;
         self.serve_request(context)
+    }
+
+    /// Adds an acknowledgement if one is due.
+    fn take_output(&mut self, is_relay_data: bool, now_ms: u64) -> Option<Vec<u8>> {
+        let is_idle = self.output.is_empty() && now_ms >= self.last_sent_ms + KEEP_ALIVE_INTERVAL_MS;
+        if is_idle || self.received_bytes - self.reported_bytes >= self.download.get_ack_interval() {
+            self.reported_bytes = self.received_bytes;
+            self.send(Message::Ack(self.received_bytes));
+        }
+        if self.output.is_empty() {
+            return None;
+        }
+        self.flow.record_write(self.output.len(), is_relay_data, now_ms);
+        self.last_sent_ms = now_ms;
+        Some(std::mem::take(&mut self.output))
     }
 
     fn receive_message(&mut self, message: Message, context: &Context<'_>) -> Result<(), SessionError> {

@@ -22,6 +22,8 @@ pub struct Link {
     in_flight: [Vec<u8>; 2],
     /// The bytes delivered in both directions.
     pub byte_count: usize,
+    /// Until then the listener sends only keep-alives.
+    pub queued_until_ms: u64,
 }
 
 impl Link {
@@ -49,7 +51,13 @@ impl Network {
             let context = Context { view: &replica.view(), store: replica.store(), now: self.fleet.now };
             Session::new(config, &self.hubs[devices[side]], &context)
         });
-        self.links.push(Link { devices, sessions, in_flight: Default::default(), byte_count: 0 });
+        self.links.push(Link {
+            devices,
+            sessions,
+            in_flight: Default::default(),
+            byte_count: 0,
+            queued_until_ms: 0,
+        });
     }
 
     pub fn dial_archive(&mut self, device: usize) {
@@ -66,11 +74,11 @@ impl Network {
 
     /// Delivers up to `byte_limit` bytes to each end of each link in every tick, until `condition` holds.
     pub fn run_until(&mut self, byte_limit: usize, condition: impl Fn(&Self) -> bool) {
-        let deadline_ms = self.fleet.now.monotonic_ms + 90_000;
+        let deadline_ms = self.fleet.now.monotonic_ms + 180_000;
         while !condition(self) {
             self.fleet.now.monotonic_ms += TICK_MS;
             let now = self.fleet.now;
-            assert!(now.monotonic_ms < deadline_ms, "the condition did not hold within 90 s");
+            assert!(now.monotonic_ms < deadline_ms, "the condition did not hold within 180 s");
             // A dialer's last bytes are still in flight when it reports completion.
             for side in [1, 0] {
                 for link in &mut self.links {
@@ -87,7 +95,10 @@ impl Network {
                         link.in_flight[1 - side].extend(bytes);
                         apply_deliveries(replica, session.take_deliveries(), now).unwrap();
                         let context = Context { view: &replica.view(), store: replica.store(), now };
-                        output = session.poll_transmit(&context).unwrap();
+                        output = match side == 1 && now.monotonic_ms < link.queued_until_ms {
+                            true => session.poll_keep_alive(now),
+                            false => session.poll_transmit(&context).unwrap(),
+                        };
                     }
                 }
             }

@@ -190,3 +190,13 @@ fn run_crew_catch_up(has_offline_mate: bool) {
         .zip(replica_sets)
         .for_each(|(tablet, boards)| assert_current(&network.fleet, tablet, boards));
 }
+
+#[test]
+fn a_tablet_waits_for_a_busy_archive_beyond_the_silence_timeout() {
+    let mut network = create_backlog(["A"; 3]);
+    network.dial_archive(2);
+    network.links[0].queued_until_ms = 120_000;
+    network.complete_meetings();
+    assert!(network.fleet.now.monotonic_ms > 120_000);
+    assert_current(&network.fleet, 2, "A");
+}

@@ -1,5 +1,6 @@
 //! The task of one session: decides when to step the protocol, and when the session is over.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +26,9 @@ const NEIGHBOR_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 /// to one waits this long for each other session before it reacts again, which bounds such steps at about
 /// 500 a second on the whole node. The first write after a pause is still sent at once.
 const UPDATE_INTERVAL_PER_SESSION: Duration = Duration::from_millis(2);
+
+/// How often a session that waits for a planner checks whether a keep-alive is due.
+const QUEUED_POLL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
 const MIN_OVERLAP_LENGTH: usize = 64 << 10;
@@ -191,12 +195,22 @@ impl<'a> Driver<'a> {
             (&self.host.admission_permits, !self.is_admitted),
             (&self.host.planning_permits, !self.is_streaming),
         ];
-        let mut permits = Vec::new();
-        for (semaphore, is_needed) in queues {
-            if is_needed {
-                permits.extend(semaphore.clone().acquire_owned().await);
+        let mut acquire_permits = pin!(async {
+            let mut permits = Vec::new();
+            for (semaphore, is_needed) in queues {
+                if is_needed {
+                    permits.extend(semaphore.clone().acquire_owned().await);
+                }
             }
-        }
+            permits
+        });
+        let permits = loop {
+            match timeout(QUEUED_POLL_INTERVAL, &mut acquire_permits).await {
+                Ok(permits) => break permits,
+                Err(_) if may_transmit => engine.send_keep_alive(&self.host.writer.publisher.get_snapshot()),
+                Err(_) => {}
+            }
+        };
         self.hub_versions.mark_unchanged();
         let snapshot = self.snapshots.borrow_and_update().clone();
         if snapshot.view.is_revoked(self.handle.peer.device) {

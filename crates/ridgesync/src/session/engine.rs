@@ -56,9 +56,7 @@ impl Engine {
     /// the queue is full.
     pub(super) fn run_step(&mut self, input: &[u8], snapshot: &Snapshot, may_transmit: bool) -> Step {
         let context = Context { view: &snapshot.view, store: &snapshot.reader, now: self.host.clock.now() };
-        let session = self.session.get_or_insert_with(|| {
-            Session::new(self.config, &self.host.hub, &context).with_live(self.is_live)
-        });
+        let mut session = self.take_session(&context);
         let mut result =
             if input.is_empty() { Ok(false) } else { session.receive(input, &context).map(|()| false) };
         let mut deliveries = session.take_deliveries();
@@ -84,6 +82,7 @@ impl Engine {
             }
         }
         self.host.publish_hub_version();
+        let session = self.session.insert(session);
         Step {
             deliveries,
             result,
@@ -91,6 +90,20 @@ impl Engine {
             progress: session.progress(),
             deadline_ms: session.next_deadline_ms(),
         }
+    }
+
+    /// Keeps the peer from timing out while the next step waits for a planner.
+    pub(super) fn send_keep_alive(&mut self, snapshot: &Snapshot) {
+        let context = Context { view: &snapshot.view, store: &snapshot.reader, now: self.host.clock.now() };
+        let session = self.take_session(&context);
+        if let Some(frame) = self.session.insert(session).poll_keep_alive(context.now) {
+            self.output.send_frame(frame);
+        }
+    }
+
+    fn take_session(&mut self, context: &Context<'_>) -> Session {
+        let create_session = || Session::new(self.config, &self.host.hub, context).with_live(self.is_live);
+        self.session.take().unwrap_or_else(create_session)
     }
 }
 
