@@ -38,6 +38,9 @@ defect, none fails.
 | `release_space` also drops custody entries: `waiting` is `whole` less `find_evictable()` | 1 | 109 |
 | With a budget under 10 kB, the inventory lists only the device's own unarchived entries | 2 | 63 |
 
+The corrections below cost no detection: on the same core, the check of b288221 fails 109 and 63 seeds. On that commit's
+own core it fails 108 and 30. Why the second defect does less harm there was not traced.
+
 The new check also fails the released engine (b39402b) in 38 of 3,000 seeds, each for dropping an entry on a joining board.
 In seed 20900 that was the last copy, so the review's verdict on that seed, a false positive, was too mild. e22a32b fixed it.
 
