@@ -11,7 +11,9 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
+from backlog import Backlog
 from client import Client
 from faults import DAY_S, FaultInjector
 from fleet import ApiError, Fleet, Node, NodeUnavailable, require
@@ -19,7 +21,6 @@ from history import Checker, History, Items, decode_ledger
 from proxy import Proxy
 
 TABLET_COUNT = 6
-TASKS_PER_BOARD = 12
 MAX_FINAL_ROUND_COUNT = 8
 LIVE_CONVERGENCE_TIMEOUT_S = 150
 COMMON_FAULTS = ("restart", "restart", "pause", "clock", "compact", "compact")
@@ -32,6 +33,8 @@ class Profile:
     # The devices that disk faults hit. The other disks stay intact, as the guarantees require.
     victims: tuple[str, ...] = ()
     is_live: bool = False
+    has_backlog: bool = False
+    tasks_per_board: int = 12
 
 
 PROFILES = {
@@ -43,6 +46,7 @@ PROFILES = {
     "damage": Profile(2, ("damage", "damage"), ("archive0", "tablet0", "tablet1")),
     "disk-full": Profile(1, ("fill", "fill"), ("archive0", "tablet0", "tablet1")),
     "live-mesh": Profile(2, is_live=True),
+    "coalescing": Profile(has_backlog=True, tasks_per_board=50),
 }
 
 
@@ -67,7 +71,8 @@ class Campaign:
         self.injector = FaultInjector(fleet, self.history, list(self.clients.values()), seed)
 
     def add_node(self, name: str) -> Node:
-        options = ["--retention-s", self.generator.choice(["1", "5", "604800"])]
+        retention_s = "604800" if self.profile.has_backlog else self.generator.choice(["1", "5", "604800"])
+        options = ["--retention-s", retention_s]
         options += ["--relay-budget", self.generator.choice(["0", "4000", "60000", "268435456"])]
         parent = None
         if "fill" in self.profile.disk_faults and name in self.profile.victims:
@@ -78,7 +83,7 @@ class Campaign:
 
     def populate_boards(self) -> None:
         for number, (tablet, board) in enumerate(zip(self.tablets, self.boards, strict=True)):
-            tasks = [f"task-{number}-{index}" for index in range(TASKS_PER_BOARD)]
+            tasks = [f"task-{number}-{index}" for index in range(self.profile.tasks_per_board)]
             self.initial_boards.update(dict.fromkeys(tasks, board))
             ledger = {"op": "create", "board": board, "item": "ledger", "counters": {"0": 0}}
             tablet.commit(ledger, *({"op": "create", "board": board, "item": task} for task in tasks))
@@ -91,6 +96,19 @@ class Campaign:
         if "fill" in self.profile.disk_faults:
             for client in self.victims:
                 client.refusal_codes.add("storage_full")
+
+    def write_backlog(self) -> Backlog:
+        """Two authors store every board, and the other tablets all but one."""
+        clients = [self.clients[tablet.name] for tablet in self.tablets]
+        authors, readers = clients[:2], clients[2:]
+        for client in clients:
+            absent = [board for board in self.boards if board not in client.replica_set]
+            client.replica_set.update(absent if client in authors else absent[1:])
+            client.node.join_boards(*client.replica_set)
+        self.run_meeting_round()
+        backlog = Backlog(self.archives[0], authors, readers)
+        backlog.write_transactions()
+        return backlog
 
     def connect_mesh(self) -> None:
         """Two camps on fast links. Most tablets also dial an archive over a slow link."""
@@ -106,8 +124,7 @@ class Campaign:
                 self.proxies[-1].address,
             ]
         for node in self.fleet.nodes:
-            node.stop()
-            node.start()
+            node.restart()
 
     def repeat_action(self, action: Callable[[], None], pause_s: float) -> None:
         try:
@@ -144,6 +161,7 @@ class Campaign:
         )
 
     def run_load(self, duration_s: float) -> None:
+        self.stop_event.clear()
         actions = [(partial(self.run_client_iteration, client), 0.04) for client in self.clients.values()]
         for _ in range(3):
             actions.append((partial(self.run_random_meeting, random.Random(self.generator.random())), 0.03))
@@ -213,11 +231,19 @@ class Campaign:
             require(has_time, f"convergent: after {round_index} rounds: {(failures + problems)[:6]}")
         return boards
 
-    def run(self, duration_s: float) -> Counter[str]:
+    def run(self, duration_s: float, upgrade_binary: Path | None = None) -> Counter[str]:
+        """With `upgrade_binary`, the nodes change to it after the backlog or an additional load."""
         self.populate_boards()
         if self.profile.is_live:
             self.connect_mesh()
         try:
+            backlog = self.write_backlog() if self.profile.has_backlog else None
+            if upgrade_binary:
+                if not backlog:
+                    self.run_load(duration_s)
+                self.fleet.upgrade_nodes(upgrade_binary)
+            if backlog:
+                backlog.catch_up_readers()
             self.run_load(duration_s)
             Checker(self.history).check_records()
             boards = self.wait_for_convergence()

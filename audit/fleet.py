@@ -83,6 +83,11 @@ class Node:
                 signal_number == signal.SIGKILL or status == 0, f"{self.name} stopped with status {status}"
             )
 
+    def restart(self) -> None:
+        """Kills the node and starts it again."""
+        self.stop()
+        self.start()
+
     def replace_directory(self, backup: Path) -> None:
         self.stop()
         shutil.rmtree(self.directory)
@@ -183,6 +188,15 @@ class Fleet:
         self.nodes.append(node)
         node.start()
         return node
+
+    def upgrade_nodes(self, binary: Path) -> None:
+        """Kills all nodes, and starts `binary` on their directories."""
+        self.binary = binary
+        for node in self.nodes:
+            node.stop()
+        for node in self.nodes:
+            node.binary = binary
+            node.start()
 
     def empty_disk(self, node: Node) -> None:
         node.replace_directory(self.directory / f"{node.name}.empty")

@@ -23,6 +23,7 @@ UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, required=True, help="the ridgesync executable")
+    parser.add_argument("--previous-binary", type=Path, help="an older release that campaigns upgrade from")
     parser.add_argument("--long", action="store_true", help="every case, and 4 seeds of 30 s per campaign")
     parser.add_argument("--seed", type=int, default=1, help="the first seed")
     parser.add_argument("--seed-count", type=int, help="the number of seeds per campaign")
@@ -31,9 +32,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--only", nargs="+", choices=[*PROFILES, *CASES], help="the checks to run")
     parser.add_argument("--worker-directory", type=Path, help=argparse.SUPPRESS)
     arguments = parser.parse_args()
-    if not arguments.binary.is_file():
-        parser.error(f"--binary {arguments.binary} is not a file")
-    names = [name for name in (*PROFILES, *CASES) if arguments.long or name not in SLOW_CASES]
+    for option, path in (("--binary", arguments.binary), ("--previous-binary", arguments.previous_binary)):
+        if path and not path.is_file():
+            parser.error(f"{option} {path} is not a file")
+    slow_names = SLOW_CASES | {name for name, profile in PROFILES.items() if profile.has_backlog}
+    names = [name for name in (*PROFILES, *CASES) if arguments.long or name not in slow_names]
     arguments.only = arguments.only or names
     arguments.seed_count = arguments.seed_count or (4 if arguments.long else 1)
     arguments.duration_s = arguments.duration_s or (30 if arguments.long else 8)
@@ -43,10 +46,13 @@ def parse_arguments() -> argparse.Namespace:
 def run_worker(arguments: argparse.Namespace) -> int:
     """Runs one campaign or case, and prints its counts as JSON."""
     name, counts = arguments.only[0], Counter[str]()
-    fleet = Fleet(arguments.binary.resolve(), arguments.worker_directory)
+    binary, upgrade_binary = arguments.binary.resolve(), None
+    if arguments.previous_binary and name in PROFILES:
+        binary, upgrade_binary = arguments.previous_binary.resolve(), binary
+    fleet = Fleet(binary, arguments.worker_directory)
     try:
         if name in PROFILES:
-            counts = Campaign(fleet, PROFILES[name], arguments.seed).run(arguments.duration_s)
+            counts = Campaign(fleet, PROFILES[name], arguments.seed).run(arguments.duration_s, upgrade_binary)
         else:
             CASES[name](fleet)
         fleet.check_logs()
@@ -78,6 +84,8 @@ def start_worker(arguments: argparse.Namespace, name: str, seed: int) -> Counter
         "--worker-directory",
         directory,
     ]
+    if arguments.previous_binary:
+        command += ["--previous-binary", str(arguments.previous_binary)]
     result = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
     if result.returncode:
         print(f"FAIL {name} seed {seed}: {result.stdout.strip()}\n     files: {directory}", flush=True)

@@ -1,7 +1,7 @@
 """Scripted cases, for the promises that a random run cannot reach or judge."""
 
 # Importing a module registers its cases.
-from . import clocks, limits, live_sessions, local_api, notices, recovery, windows  # noqa: F401
+from . import clocks, limits, live_sessions, local_api, notices, recovery, relays, windows  # noqa: F401
 from .support import CASES
 
 __all__ = ["CASES", "SLOW_CASES"]

@@ -4,15 +4,15 @@ from concurrent.futures import ThreadPoolExecutor
 
 from fleet import Fleet, require
 
-from .support import register_case, share_board
+from .support import build_add, build_supply, register_case, share_board
 
 
 @register_case
 def check_concurrent_request_id(fleet: Fleet) -> None:
     tablet = fleet.add_node("tablet")
     board = tablet.create_board()
-    tablet.commit({"op": "create", "board": board, "item": "supply", "counters": {"count": 0}})
-    operation = {"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 1}
+    tablet.commit(build_supply(board))
+    operation = build_add(board)
     with ThreadPoolExecutor(16) as executor:
         ids = set(
             executor.map(lambda index: tablet.commit(operation, request_id=str(index // 16)), range(800))

@@ -125,8 +125,7 @@ def check_revocation(fleet: Fleet) -> None:
     wait_until("the revoked session ends", lambda: not tablet.call("GET", "/v1/sessions")["sessions"])
     lost.commit(build_create(board, "after"))
     tablet.commit(build_create(board, "secret"))
-    tablet.stop()
-    tablet.start()
+    tablet.restart()
     for node in (tablet, archive):
         require_error("peer_rejected", f"{node.name} dials a revoked device", partial(node.meet, lost))
         with contextlib.suppress(ApiError):

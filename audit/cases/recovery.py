@@ -1,18 +1,29 @@
 """Devices whose disk was damaged, restored or emptied."""
 
+import contextlib
+import shutil
 import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from fleet import Fleet, require
+from fleet import Fleet, NodeUnavailable, require
 
 from .support import (
+    KIB,
     back_up_node,
+    build_add,
     build_create,
+    build_supply,
+    generate_text,
     register_case,
     require_equal_boards,
     require_error,
     share_board,
 )
+
+# A save point is due after this many entries on 40 boards.
+SAVE_POINT_ENTRY_COUNT = 11_000
 
 
 @register_case
@@ -60,3 +71,56 @@ def check_empty_archive(fleet: Fleet) -> None:
     for node in (author, joiner):
         node.sync(archive)
     require_equal_boards(board, holder, archive, joiner)
+
+
+@register_case
+def check_request_id_after_torn_mirror(fleet: Fleet) -> None:
+    """A crash cuts the mirror's last record. The next start completes it, before the database is lost."""
+    node = fleet.add_node("tablet")
+    board = node.create_board()
+    node.commit(build_supply(board))
+    expected = node.commit(build_add(board), request_id="once")
+    node.stop()
+    mirror = node.directory / "mirror"
+    mirror.write_bytes(mirror.read_bytes()[:-1])
+    node.start()
+    node.commit(build_create(board, "later"))
+    node.stop()
+    shutil.rmtree(node.directory / "store")
+    node.start()
+    actual = node.commit(build_add(board), request_id="once")
+    require(actual == expected, f"request_id: got {actual}, expected {expected}")
+
+
+@register_case
+def check_crash_during_save_point(fleet: Fleet) -> None:
+    """Large boards are saved in parts between commits, and the node is killed ever later in that work."""
+    node = fleet.add_node("tablet")
+    boards = [node.create_board() for _ in range(40)]
+    for index, board in enumerate(boards):
+        node.commit(build_supply(board), build_create(board, "large", text=generate_text(255 * KIB, index)))
+
+    def commit_addition(index: int) -> None:
+        node.commit(*map(build_add, boards), request_id=str(index))
+
+    def commit_until_stopped(index: int) -> int:
+        with contextlib.suppress(NodeUnavailable):
+            while True:
+                commit_addition(index)
+                index += 1
+        return index
+
+    with ThreadPoolExecutor(8) as executor:
+        count = len(list(executor.map(commit_addition, range(SAVE_POINT_ENTRY_COUNT))))
+        for delay_ms in (2, 4, 8, 16, 32, 64, 128, 256):
+            compaction = executor.submit(node.compact)
+            interrupted = executor.submit(commit_until_stopped, count)
+            time.sleep(delay_ms / 1_000)
+            node.stop()
+            with contextlib.suppress(NodeUnavailable):
+                compaction.result()
+            count = interrupted.result() + 1
+            node.start()
+            commit_addition(count - 1)
+            actual = {node.read_items(board)["supply"]["counters"]["count"] for board in boards}
+            require(actual == {count}, f"saved: the boards have the counts {actual}, expected {count}")

@@ -26,6 +26,14 @@ def build_set(board: str, item: str, **fields: object) -> dict[str, Any]:
     return {"op": "set", "board": board, "item": item, "fields": fields}
 
 
+def build_supply(board: str) -> dict[str, Any]:
+    return {"op": "create", "board": board, "item": "supply", "counters": {"count": 0}}
+
+
+def build_add(board: str) -> dict[str, Any]:
+    return {"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 1}
+
+
 def generate_text(length: int, seed: int) -> str:
     return random.Random(seed).randbytes(length // 2).hex()
 

@@ -41,8 +41,7 @@ def check_large_transaction(fleet: Fleet) -> None:
     joiner.join_boards(board)
 
     def restart_receiver(receiver: Node, _: int) -> None:
-        receiver.stop()
-        receiver.start()
+        receiver.restart()
 
     for node, receiver in ((author, archive), (holder, holder), (joiner, joiner)):
         sync_in_windows(node, archive, partial(restart_receiver, receiver))
