@@ -12,7 +12,8 @@ WRITER_COUNT = 270
 TRANSACTIONS_PER_WRITER = 20
 COMMITS_PER_READ = 5
 WINDOW_BYTES = 30_000
-MAX_WINDOW_COUNT = 60
+# The most consecutive windows that may show nothing new. A coalesced response takes about ten.
+MAX_STALLED_WINDOW_COUNT = 25
 
 
 def commit_transactions(client: Client, count: int) -> None:
@@ -70,16 +71,21 @@ class Backlog:
         `between` and local edits follow each cut meeting. Returns the index of the window that replaced the
         boards, as a coalesced step does.
         """
-        replacing_index = None
+        replacing_index, stalled_count = None, 0
         reader.read_boards()
         for index in itertools.count():
             result = reader.node.meet(self.archive, relay=False, round_trip_s=0.11, byte_limit=WINDOW_BYTES)
             assert reader.cursor
-            if any(event["replaced_boards"] for event in reader.node.list_changes(reader.cursor[0])):
+            events = reader.node.list_changes(reader.cursor[0])
+            if any(event["replaced_boards"] for event in events):
                 replacing_index = index
             if result["complete"]:
                 break
-            require(index < MAX_WINDOW_COUNT, f"progress: {reader.node.name} is behind after {index} windows")
+            stalled_count = 0 if events else stalled_count + 1
+            require(
+                stalled_count <= MAX_STALLED_WINDOW_COUNT,
+                f"progress: {reader.node.name} showed nothing new in {stalled_count} windows",
+            )
             commit_transactions(reader, COMMITS_PER_READ)
             between()
             reader.read_boards()
