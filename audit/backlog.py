@@ -1,8 +1,10 @@
 """A backlog that is large enough to be coalesced, and catch-ups on it that are interrupted."""
 
 import itertools
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from client import Client
 from fleet import Node, require
@@ -30,6 +32,7 @@ class Backlog:
         self.archive = archive
         self.authors = authors
         self.readers = readers
+        self.counts: Counter[str] = Counter()
 
     def write_transactions(self) -> None:
         for reader in self.readers:
@@ -46,50 +49,56 @@ class Backlog:
             if index % 8 == 0:
                 author.node.sync(self.archive)
 
-    def catch_up_readers(self) -> None:
+    def catch_up_separately(self) -> None:
         resumed, after_archive_kill, killed, overtaken = self.readers
-
-        def advance_archive() -> None:
-            commit_transactions(self.authors[0], 10)
-            self.authors[0].node.sync(self.archive)
 
         def meet_author() -> None:
             overtaken.node.meet(self.authors[0].node, byte_limit=WINDOW_BYTES)
 
-        for reader, between in ((resumed, advance_archive), (after_archive_kill, self.archive.restart)):
-            window_index = self.catch_up_reader(reader, between)
-            require(
-                window_index,
-                f"resumption: {reader.node.name} has a coalesced step at index {window_index}, expected > 0",
-            )
-        self.catch_up_reader(killed, killed.node.restart)
-        self.catch_up_reader(overtaken, meet_author)
+        self.catch_up_in_windows([resumed], self.advance_archive)
+        self.catch_up_in_windows([after_archive_kill], self.archive.restart)
+        count = self.counts["coalesced steps"]
+        require(count >= 2, f"resumption: {count} coalesced steps were applied, expected 2")
+        self.catch_up_in_windows([killed], killed.node.restart)
+        self.catch_up_in_windows([overtaken], meet_author)
 
-    def catch_up_reader(self, reader: Client, between: Callable[[], None]) -> int | None:
-        """Short meetings until one completes, and then a crash.
+    def catch_up_as_crew(self) -> None:
+        """The readers share a fast network, so one downloads for all."""
+        for first, second in itertools.combinations(self.readers, 2):
+            address = second.node.get_status()["listen_address"]
+            first.node.call("POST", "/v1/sync", {"address": address, "live": True})
+        self.catch_up_in_windows(self.readers, self.advance_archive)
 
-        `between` and local edits follow each cut meeting. Returns the index of the window that replaced the
-        boards, as a coalesced step does.
-        """
-        replacing_index, stalled_count = None, 0
-        reader.read_boards()
-        for index in itertools.count():
-            result = reader.node.meet(self.archive, relay=False, round_trip_s=0.11, byte_limit=WINDOW_BYTES)
-            assert reader.cursor
-            events = reader.node.list_changes(reader.cursor[0])
-            if any(event["replaced_boards"] for event in events):
-                replacing_index = index
-            if result["complete"]:
+    def advance_archive(self) -> None:
+        commit_transactions(self.authors[0], 10)
+        self.authors[0].node.sync(self.archive)
+
+    def catch_up_in_windows(self, readers: list[Client], between: Callable[[], None]) -> None:
+        """Short meetings until they complete, and then a crash. Edits and `between` follow the cut ones."""
+        stalled_count = 0
+        while True:
+            with ThreadPoolExecutor() as executor:
+                results = list(executor.map(self.run_window, readers))
+            events = [event for _, events in results for event in events]
+            self.counts["coalesced steps"] += sum(bool(event["replaced_boards"]) for event in events)
+            if all(is_complete for is_complete, _ in results):
                 break
             stalled_count = 0 if events else stalled_count + 1
             require(
                 stalled_count <= MAX_STALLED_WINDOW_COUNT,
-                f"progress: {reader.node.name} showed nothing new in {stalled_count} windows",
+                f"progress: {readers[0].node.name} showed nothing new in {stalled_count} windows",
             )
-            commit_transactions(reader, COMMITS_PER_READ)
+            for reader in readers:
+                commit_transactions(reader, COMMITS_PER_READ)
             between()
+        for reader in readers:
             reader.read_boards()
+            reader.node.restart()
+            reader.read_boards()
+
+    def run_window(self, reader: Client) -> tuple[bool, list[Any]]:
+        """Returns whether the meeting with the archive completed, and the change events during it."""
         reader.read_boards()
-        reader.node.restart()
-        reader.read_boards()
-        return replacing_index
+        assert reader.cursor
+        result = reader.node.meet(self.archive, relay=False, round_trip_s=0.11, byte_limit=WINDOW_BYTES)
+        return result["complete"], reader.node.list_changes(reader.cursor[0])

@@ -33,7 +33,8 @@ class Profile:
     # The devices that disk faults hit. The other disks stay intact, as the guarantees require.
     victims: tuple[str, ...] = ()
     is_live: bool = False
-    has_backlog: bool = False
+    # With it, the load follows a backlog and this catch-up on it.
+    catch_up: Callable[[Backlog], None] | None = None
     tasks_per_board: int = 12
 
 
@@ -46,7 +47,8 @@ PROFILES = {
     "damage": Profile(2, ("damage", "damage"), ("archive0", "tablet0", "tablet1")),
     "disk-full": Profile(1, ("fill", "fill"), ("archive0", "tablet0", "tablet1")),
     "live-mesh": Profile(2, is_live=True),
-    "coalescing": Profile(has_backlog=True, tasks_per_board=50),
+    "coalescing": Profile(catch_up=Backlog.catch_up_separately, tasks_per_board=50),
+    "crew-coalescing": Profile(catch_up=Backlog.catch_up_as_crew, tasks_per_board=50),
 }
 
 
@@ -71,7 +73,7 @@ class Campaign:
         self.injector = FaultInjector(fleet, self.history, list(self.clients.values()), seed)
 
     def add_node(self, name: str) -> Node:
-        retention_s = "604800" if self.profile.has_backlog else self.generator.choice(["1", "5", "604800"])
+        retention_s = "604800" if self.profile.catch_up else self.generator.choice(["1", "5", "604800"])
         options = ["--retention-s", retention_s]
         options += ["--relay-budget", self.generator.choice(["0", "4000", "60000", "268435456"])]
         parent = None
@@ -237,13 +239,14 @@ class Campaign:
         if self.profile.is_live:
             self.connect_mesh()
         try:
-            backlog = self.write_backlog() if self.profile.has_backlog else None
+            backlog = self.write_backlog() if self.profile.catch_up else None
             if upgrade_binary:
                 if not backlog:
                     self.run_load(duration_s)
                 self.fleet.upgrade_nodes(upgrade_binary)
-            if backlog:
-                backlog.catch_up_readers()
+            if backlog and self.profile.catch_up:
+                self.profile.catch_up(backlog)
+                self.counts += backlog.counts
             self.run_load(duration_s)
             Checker(self.history).check_records()
             boards = self.wait_for_convergence()

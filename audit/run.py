@@ -35,7 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     for option, path in (("--binary", arguments.binary), ("--previous-binary", arguments.previous_binary)):
         if path and not path.is_file():
             parser.error(f"{option} {path} is not a file")
-    slow_names = SLOW_CASES | {name for name, profile in PROFILES.items() if profile.has_backlog}
+    slow_names = SLOW_CASES | {name for name, profile in PROFILES.items() if profile.catch_up}
     names = [name for name in (*PROFILES, *CASES) if arguments.long or name not in slow_names]
     arguments.only = arguments.only or names
     arguments.seed_count = arguments.seed_count or (4 if arguments.long else 1)
