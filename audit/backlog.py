@@ -16,6 +16,7 @@ COMMITS_PER_READ = 5
 WINDOW_BYTES = 30_000
 # The most consecutive windows that may show nothing new. A coalesced response takes about ten.
 MAX_STALLED_WINDOW_COUNT = 25
+MAX_WINDOW_COUNT = 1_000
 
 
 def commit_transactions(client: Client, count: int) -> None:
@@ -32,6 +33,7 @@ class Backlog:
         self.archive = archive
         self.authors = authors
         self.readers = readers
+        self.window_bytes = WINDOW_BYTES
         self.counts: Counter[str] = Counter()
 
     def write_transactions(self) -> None:
@@ -69,6 +71,11 @@ class Backlog:
             first.node.call("POST", "/v1/sync", {"address": address, "live": True})
         self.catch_up_in_windows(self.readers, self.advance_archive)
 
+    def catch_up_as_crew_uncut(self) -> None:
+        """Only in a crew's first meeting does its leader ask for a coalesced step, and pass it on."""
+        self.window_bytes = 1 << 60
+        self.catch_up_as_crew()
+
     def advance_archive(self) -> None:
         commit_transactions(self.authors[0], 10)
         self.authors[0].node.sync(self.archive)
@@ -76,13 +83,14 @@ class Backlog:
     def catch_up_in_windows(self, readers: list[Client], between: Callable[[], None]) -> None:
         """Short meetings until they complete, and then a crash. Edits and `between` follow the cut ones."""
         stalled_count = 0
-        while True:
+        for window_count in itertools.count(1):
             with ThreadPoolExecutor() as executor:
                 results = list(executor.map(self.run_window, readers))
             events = [event for _, events in results for event in events]
             self.counts["coalesced steps"] += sum(bool(event["replaced_boards"]) for event in events)
             if all(is_complete for is_complete, _ in results):
                 break
+            require(window_count < MAX_WINDOW_COUNT, f"progress: not complete after {window_count} windows")
             stalled_count = 0 if events else stalled_count + 1
             require(
                 stalled_count <= MAX_STALLED_WINDOW_COUNT,
@@ -100,5 +108,5 @@ class Backlog:
         """Returns whether the meeting with the archive completed, and the change events during it."""
         reader.read_boards()
         assert reader.cursor
-        result = reader.node.meet(self.archive, relay=False, round_trip_s=0.11, byte_limit=WINDOW_BYTES)
+        result = reader.node.meet(self.archive, relay=False, round_trip_s=0.11, byte_limit=self.window_bytes)
         return result["complete"], reader.node.list_changes(reader.cursor[0])

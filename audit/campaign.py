@@ -48,7 +48,8 @@ PROFILES = {
     "disk-full": Profile(1, ("fill", "fill"), ("archive0", "tablet0", "tablet1")),
     "live-mesh": Profile(2, is_live=True),
     "coalescing": Profile(catch_up=Backlog.catch_up_separately, tasks_per_board=50),
-    "crew-coalescing": Profile(catch_up=Backlog.catch_up_as_crew, tasks_per_board=50),
+    "crew-windows": Profile(catch_up=Backlog.catch_up_as_crew, tasks_per_board=50),
+    "crew-coalescing": Profile(catch_up=Backlog.catch_up_as_crew_uncut, tasks_per_board=50),
 }
 
 

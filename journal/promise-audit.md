@@ -96,6 +96,46 @@ The full `--long` mode failed 2 of 57 checks on 8404004, and 2 of 57 after the f
 |---|---|---|
 | `damage` seed 3: a status request failed | A read gave up at its third damaged block. | Fixed: it continues while the damage is new. |
 | `shared-slow-link`: a follower's edit took over 60 s | The leader announced a step on the follower's boards only after 30 s, since its own visible cut had not changed. | Fixed. My first guess, the leader's 1 MiB relay responses, did not fix it; they now end at 192 KiB all the same. |
-| `damage` seed 1, in one of two long runs: four transactions held back for good | An acknowledged entry was on no disk. Its author and one archive had each been damaged several times. I suspect that the author emptied its mirror because the entry was archived, and that both logs then lost it before the second archive had it. | **Open, not confirmed.** If so, it is the loss of every copy, and trimming the mirror later would avoid it. |
+| `damage` seed 1, in one of two long runs: four transactions held back for good | An acknowledged entry was on no disk. Its author and one archive had each been damaged several times. Its author's mirror lacked it, for one of three causes ([mirror.md](mirror.md)). My guess, a trim after one archive had it, is one of them. | Fixed |
 
-The last commit passes all 41 checks of `--long --seed-count 2 --duration-s 20`. Thread timing differs between runs, so that does not clear the open failure.
+## Audit of wire format 3
+
+A model that wrote none of the engine read every engine change since the release (b39402b), and added
+checks for what the campaigns could not reach. Their fleets have too few writers for a coalesced step, and
+too few entries for a save point or a large backlog.
+
+| promise | source | check |
+|---|---|---|
+| Delivery through a device that stores none of the boards | requirements | `relay-behind-archive` |
+| A coalesced step keeps every promise beside concurrent edits, and survives a crash | protocol | `coalescing` |
+| A coalesced response resumes, also after the archive restarts | protocol | `coalescing` |
+| A crew's shared download keeps every promise | protocol | `crew-windows`, `crew-coalescing` |
+| Directories of the released format open whole | storage | Every campaign with `--previous-binary` |
+| Each start adds what the mirror lacks | storage | `request-id-after-torn-mirror` |
+| A crash during a save point loses and repeats nothing | storage | `crash-during-save-point` |
+
+| | finding | cause | check | state |
+|--:|---|---|---|---|
+| 13 | A courier did not carry an edit between two holders. The release did. | To bound hold-back, it refused all archived relay data once it was 2,048 entries of the whole fleet behind. | `relay-behind-archive` | Fixed. The guarantees state the exception that remains, on the relay's own boards. |
+| 14 | A request applied twice, after a crash and later damage. | A start added a request id to the mirror only if its entry was missing too. | `request-id-after-torn-mirror` | Fixed |
+| 15 | `unarchived_count` stayed above 0 for ever after a restore. | It counted own entries whose predecessors were lost with the disk. | `tablet-loss`, `archive-loss` | Fixed |
+| 16 | In 42 windows of 30 kB, 1,213 entries arrived and none became visible. | Each step was due just after a full write, so it started the TLS record that the cut discarded. | `coalescing`, `crew-windows` | Fixed |
+
+Findings 13 and 14 came from reading. The fleet's checker cannot see finding 13, since it judges delivery
+after the final meetings with an archive. For finding 16 my first guess was that the archive's repairs filled
+each window. A replay without edits disproved it, and 45 kB windows, which all showed a step, pointed to the records.
+
+`coalescing` first required a catch-up to end within 60 windows, and failed once. That catch-up was
+1,807,537 B without any cut, so no engine could pass. It now fails after 25 consecutive windows that show
+nothing new, which then found finding 16. The engine's maintainer reviewed the replacement.
+
+`crew-windows` seldom or never gets a coalesced step, probably because its first windows only upload.
+`crew-coalescing` was added for that, and applied 12 such steps in its first 4 runs. Whether a crew dials in time
+depends on the scheduler, so these steps are counted and not required.
+
+### Review of the delivery check
+
+The [replaced check](delivery-check.md) is stricter than the released one, except that an entry waits for
+every repair in its author's snapshots. It had one gap: an archive did not owe what a short meeting had brought
+it. That is closed. The later excuse for an archived entry that an injected fault destroyed names only that
+entry. No other test was weakened.
