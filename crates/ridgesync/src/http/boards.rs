@@ -131,7 +131,9 @@ pub(super) async fn list_conflicts(
         let view = node.view();
         let mut list = ConflictList { conflicts: Vec::new(), total_count: 0 };
         let mut listed_moves = HashSet::new();
-        for (board, state) in select_boards(&view, query.board.map(|board| vec![board]))? {
+        query.board.map(|board| view.get_board(board)).transpose()?;
+        let boards = query.board.map_or(BoardId(0)..=BoardId(u64::MAX), |board| board..=board);
+        for (&board, state) in view.boards().range(boards) {
             for conflict in state.list_conflicts(board) {
                 // Each board that was involved records a superseded move, and keeps it when the task moves on.
                 if let items::Conflict::SupersededMove { item, to, stamp, winner } = &conflict {
@@ -144,7 +146,7 @@ pub(super) async fn list_conflicts(
                 }
                 list.total_count += 1;
                 if query.limit.is_none_or(|limit| list.total_count <= limit) {
-                    list.conflicts.push(describe_conflict(board, &state, conflict));
+                    list.conflicts.push(describe_conflict(board, state, conflict));
                 }
             }
         }
