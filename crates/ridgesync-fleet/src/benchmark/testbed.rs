@@ -89,7 +89,7 @@ impl Testbed {
         copy_directory(&self.prepared_directory.join(name), &directory)
             .with_context(|| format!("cannot copy data directory {name:?}"))?;
         // Otherwise the node's first sync would pay for writing the copy.
-        for entry in fs::read_dir(&directory)? {
+        for entry in fs::read_dir(&directory)?.chain(fs::read_dir(directory.join("store"))?) {
             fs::File::open(entry?.path())?.sync_all()?;
         }
         let mut command = NodeCommand::new(&self.executable, directory);
