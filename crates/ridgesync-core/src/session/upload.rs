@@ -384,7 +384,9 @@ impl Session {
         for part in
             responses.into_iter().flat_map(|response| split_response(response, self.peer_partial_frame))
         {
-            let mut frame = Vec::new();
+            // A step shares the write, and so the TLS record, of the entries that it makes visible.
+            let is_step = matches!(part, Response::Step(_));
+            let mut frame = self.upload.frames.pop_back_if(|_| is_step).unwrap_or_default();
             write_frame(&mut frame, &Message::Response(part));
             self.upload.frames.push_back(frame);
         }
