@@ -48,7 +48,7 @@ listed in the change stream. So the form is chosen per request:
   tablets pass the satellite alone.
 - A tablet by itself takes the coalesced form. If it relays, it then downloads the history as well, about 170 kB more
   at low priority.
-- After one lost step it takes every entry, so short windows cannot starve it.
+- After one lost step it takes every entry, so short windows cannot starve it. Steps now resume (coalesced-resumption.md).
 - A tablet without history for its own boards answers a mate's request with snapshots. That also covers boards that it
   joined or rebased.
 
@@ -65,7 +65,7 @@ Five mates, against a single download of the union of their boards (132 kB coale
 I did not find out why the second row did not share the download. It ran at a load average of 90, where a loopback
 handshake can take the 100 ms that makes a link count as slow; the two changes of the third row were not measured
 apart. Of the 219 kB, 138 are the leader's boards, 45 the other 48 boards (no dictionary, and headers sent again), 16
-the crew's upload, which the union device does not have, and 13 the followers' inventories.
+the crew's upload, which the union device does not have, and 13 the followers' inventories. Continued in crew-download.md.
 
 ## Bursts of repairs
 
@@ -75,7 +75,7 @@ repair entries to later meetings, except for the first four. A second, connected
 
 My first version deferred in every response. The backlog then drained by four entries a meeting, and the load
 benchmark's check of the values failed. Only a response that spans 2,048 archived entries or more defers now, so a
-second meeting brings all repairs.
+second meeting brings all repairs. repair-custody.md has what replaced this.
 
 ## Left
 

@@ -29,7 +29,8 @@ hourly state checkpoints on the archive (an estimated 135 MB a day).
 500 sessions; the encoded frames are under 300 kB.
 
 **Crew mates elect a leader** over their fast links instead of computing a union scope. The leader fetches its own
-boards first and the mates' other boards second, so its own catch-up is not delayed.
+boards first and the mates' other boards second, so its own catch-up is not delayed. They now come in one
+response (crew-download.md).
 
 **The sender narrows neighborhood requests.** A wide scope can be vouched for only as far as its worst board, so a
 tablet that got half of an incident's boards could serve none of them. It now answers with its best class of boards.
