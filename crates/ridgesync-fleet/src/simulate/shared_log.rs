@@ -7,10 +7,13 @@ use ridgesync_core::{DeviceId, Dot, EntryRef, Stamp, WriterId};
 
 /// Tells the stored forms of one dot apart, such as its trimmed ones. The numbers other than [`ORIGINAL`]
 /// depend on the timing of threads.
-pub type Variant = u32;
+pub type Variant = u8;
 
 /// The form that was stored first: the author's.
 pub const ORIGINAL: Variant = 0;
+
+/// An entry on three boards has seven trimmed forms. A repair on dozens has another on almost every device.
+const MAX_VARIANT: Variant = 7;
 
 /// Append-only.
 pub struct SharedLog {
@@ -52,12 +55,12 @@ impl SharedLog {
         self.devices[device.0 as usize].read().unwrap_or_else(PoisonError::into_inner)
     }
 
-    /// Adds `entry` unless the log has an equal one.
-    pub fn intern_entry(&self, entry: EntryRef<'_>) -> Variant {
+    /// Adds `entry` unless the log has an equal one. Returns `None` if its dot has too many variants.
+    pub fn intern_entry(&self, entry: EntryRef<'_>) -> Option<Variant> {
         let device = &self.devices[entry.dot.writer.device().0 as usize];
         let mut device = device.write().unwrap_or_else(PoisonError::into_inner);
         let log = device.0.entry(entry.dot.writer).or_default();
-        log.find_variant(entry).unwrap_or_else(|| log.append_entry(entry))
+        log.find_variant(entry).or_else(|| log.has_room(entry.dot).then(|| log.append_entry(entry)))
     }
 }
 
@@ -85,6 +88,11 @@ impl WriterLog {
     pub fn find_variant(&self, entry: EntryRef<'_>) -> Option<Variant> {
         let mut variants = (ORIGINAL..).map_while(|variant| self.find_entry(entry.dot, variant));
         variants.position(|variant| variant == entry).map(|index| index as Variant)
+    }
+
+    /// Whether `dot` can get another variant.
+    pub fn has_room(&self, dot: Dot) -> bool {
+        self.find_entry(dot, MAX_VARIANT).is_none()
     }
 
     #[inline]

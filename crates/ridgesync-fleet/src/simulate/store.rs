@@ -8,8 +8,8 @@ use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef, WriterId};
 
 use super::disk_faults::DiskFaults;
-use super::shared_log::{ORIGINAL, SharedLog, Variant};
-use super::writer_index::WriterIndex;
+use super::shared_log::{ORIGINAL, SharedLog};
+use super::writer_index::{StoredEntry, WriterIndex};
 
 /// A [`Store`] that returns exactly the bytes that it was given. A clone is a backup.
 #[derive(Clone)]
@@ -59,7 +59,7 @@ impl SimulatedStore {
         let ranges = self.indexes.keys().map(|&writer| DotRange::up_to(Dot::new(writer, Dot::MAX_SEQUENCE)));
         ranges
             .flat_map(|range| {
-                self.list_variants(range).map(move |(sequence, _)| Dot::new(range.writer, sequence))
+                self.list_entries(range).map(move |(sequence, _)| Dot::new(range.writer, sequence))
             })
             .collect()
     }
@@ -87,37 +87,46 @@ impl SimulatedStore {
 
     fn visit_entries(&self, ranges: &[DotRange], visit: &mut dyn FnMut(EntryRef<'_>)) {
         for &range in ranges {
-            let mut variants = self.list_variants(range).peekable();
-            if variants.peek().is_some() {
+            let mut entries = self.list_entries(range).peekable();
+            if entries.peek().is_some() {
                 let device_log = self.shared_log.read_device(range.writer.device());
                 let log = device_log.get_writer(range.writer);
-                variants.for_each(|(sequence, variant)| {
-                    visit(log.get_entry(Dot::new(range.writer, sequence), variant))
+                entries.for_each(|(sequence, entry)| {
+                    entry.visit_entry(Dot::new(range.writer, sequence), log, visit)
                 });
             }
         }
     }
 
-    fn list_variants(&self, range: DotRange) -> impl Iterator<Item = (u32, Variant)> {
+    fn list_entries(&self, range: DotRange) -> impl Iterator<Item = (u32, StoredEntry)> {
         let index = self.indexes.get(&range.writer);
-        index.into_iter().flat_map(move |index| index.list_variants(range.first..=range.last))
+        index.into_iter().flat_map(move |index| index.list_entries(range.first..=range.last))
     }
 
     /// Adds `entries`, which have one writer, to the shared log. Returns the changes that store them.
-    fn intern_entries(&self, entries: &[Entry]) -> Vec<(u32, Option<Variant>)> {
+    fn intern_entries(&self, entries: &[Entry]) -> Vec<(u32, Option<StoredEntry>)> {
         let writer = entries[0].dot.writer;
         let device_log = self.shared_log.read_device(writer.device());
         let log = device_log.get_writer(writer);
+        let find_stored = |entry: &Entry| match log.find_variant(entry.as_ref()) {
+            Some(variant) => Some(StoredEntry::Shared(variant)),
+            None if log.has_room(entry.dot) => None,
+            None => Some(StoredEntry::create_private(entry, log.get_entry(entry.dot, ORIGINAL))),
+        };
         let mut changes: Vec<_> =
-            entries.iter().map(|entry| (entry.dot.sequence, log.find_variant(entry.as_ref()))).collect();
+            entries.iter().map(|entry| (entry.dot.sequence, find_stored(entry))).collect();
         drop(device_log);
-        for ((_, variant), entry) in changes.iter_mut().zip(entries) {
-            variant.get_or_insert_with(|| self.shared_log.intern_entry(entry.as_ref()));
+        for ((_, stored), entry) in changes.iter_mut().zip(entries) {
+            stored.get_or_insert_with(|| match self.shared_log.intern_entry(entry.as_ref()) {
+                Some(variant) => StoredEntry::Shared(variant),
+                // Another thread has added the last variant meanwhile.
+                None => StoredEntry::Literal(Arc::new(entry.as_ref().to_entry())),
+            });
         }
         changes
     }
 
-    fn change_index(&mut self, writer: WriterId, changes: &[(u32, Option<Variant>)]) {
+    fn change_index(&mut self, writer: WriterId, changes: &[(u32, Option<StoredEntry>)]) {
         let index = self.indexes.entry(writer).or_default();
         self.undo_log.push(Undo::Index(writer, std::mem::replace(index, index.apply_changes(changes))));
     }
@@ -168,11 +177,14 @@ impl Store for SimulatedStore {
 
     fn remove_entries(&mut self, ranges: &[DotRange]) -> Result<(), StoreError> {
         self.removal_count += 1;
-        let removed = ranges.iter().flat_map(|&range| self.list_variants(range));
-        self.faults.check_write(0, removed.filter(|(_, variant)| *variant == ORIGINAL).count() as u64)?;
+        let removed = ranges.iter().flat_map(|&range| self.list_entries(range));
+        self.faults.check_write(
+            0,
+            removed.filter(|(_, entry)| *entry == StoredEntry::Shared(ORIGINAL)).count() as u64,
+        )?;
         self.clear_damage(ranges.iter().copied());
         for &range in ranges {
-            let changes: Vec<_> = self.list_variants(range).map(|(sequence, _)| (sequence, None)).collect();
+            let changes: Vec<_> = self.list_entries(range).map(|(sequence, _)| (sequence, None)).collect();
             self.change_index(range.writer, &changes);
         }
         Ok(())

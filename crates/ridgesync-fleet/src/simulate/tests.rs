@@ -125,11 +125,12 @@ fn a_share_of_the_campaign_passes() {
     }
 }
 
-/// Variant 0 is the author's entry, 1 to 3 are trimmed forms of it, and 4 is another whole entry.
+/// Variant 0 is the author's entry, 1 to 15 are trimmed forms of it, and 16 is another whole entry.
 fn create_entry(dot: Dot, variant: u8) -> Entry {
-    let operations = [dot.sequence as u8, u8::from(variant == 4)];
-    let whole = Entry::new(dot, Stamp(7), Some(&[]), [0, 1].map(|board| (BoardId(board), &operations[..])));
-    if variant.is_multiple_of(4) { whole } else { whole.as_ref().trim(|board| variant >> board.0 & 1 == 1) }
+    let operations = [dot.sequence as u8, u8::from(variant == 16)];
+    let whole =
+        Entry::new(dot, Stamp(7), Some(&[]), [0, 1, 2, 3].map(|board| (BoardId(board), &operations[..])));
+    if variant.is_multiple_of(16) { whole } else { whole.as_ref().trim(|board| variant >> board.0 & 1 == 1) }
 }
 
 fn apply_store_operation(store: &mut dyn Store, (kind, variant, dots): &(u8, u8, DotSet)) -> Vec<Entry> {
@@ -155,7 +156,7 @@ fn generate_dots() -> impl Strategy<Value = DotSet> {
 proptest! {
     #[test]
     fn the_simulated_store_matches_the_memory_store(
-        operations in prop::collection::vec((0..8u8, 0..5u8, generate_dots()), 0..40),
+        operations in prop::collection::vec((0..8u8, 0..17u8, generate_dots()), 0..200),
     ) {
         let shared_log = Arc::new(SharedLog::new(2));
         for sequence in 1..9 {

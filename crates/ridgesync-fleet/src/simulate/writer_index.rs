@@ -1,86 +1,108 @@
-//! Which entries of one writer a store holds, and in which variant. It takes at most about a byte for each.
+//! Which entries of one writer a store holds, and in which form. It takes at most a byte for a shared one.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use super::shared_log::{ORIGINAL, Variant};
+use imbl::OrdMap;
+use ridgesync_core::{Dot, Entry, EntryRef};
+
+use super::shared_log::{ORIGINAL, Variant, WriterLog};
 
 const ABSENT: u8 = u8::MAX;
+const PRIVATE: u8 = u8::MAX - 1;
 
-/// The code of all variants from this number on.
-const ESCAPE: u8 = u8::MAX - 1;
+/// How a store holds an entry.
+#[derive(Clone, Debug, PartialEq)]
+pub enum StoredEntry {
+    Shared(Variant),
+    /// The original, trimmed to the slices whose index is a set bit.
+    Trimmed(u64),
+    Literal(Arc<Entry>),
+}
+
+impl StoredEntry {
+    /// The smallest form of `entry` outside the shared log, which has `original`.
+    pub fn create_private(entry: &Entry, original: EntryRef<'_>) -> Self {
+        let mut kept_boards = entry.as_ref().slices().map(|(board, _)| board).peekable();
+        let slices = original.slices().zip(0..u64::BITS);
+        let mask = slices
+            .map(|((board, _), index)| u64::from(kept_boards.next_if_eq(&board).is_some()) << index)
+            .sum();
+        match trim_entry(original, mask) == *entry {
+            true => Self::Trimmed(mask),
+            false => Self::Literal(Arc::new(entry.as_ref().to_entry())),
+        }
+    }
+
+    /// Calls `visit` with the entry, which has `dot`.
+    #[inline]
+    pub fn visit_entry(&self, dot: Dot, log: &WriterLog, visit: &mut dyn FnMut(EntryRef<'_>)) {
+        match self {
+            Self::Shared(variant) => visit(log.get_entry(dot, *variant)),
+            Self::Trimmed(mask) => visit(trim_entry(log.get_entry(dot, ORIGINAL), *mask).as_ref()),
+            Self::Literal(entry) => visit(Entry::as_ref(entry)),
+        }
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct WriterIndex {
     /// The sequence numbers from 1 to this one are stored as originals.
     prefix_length: u32,
-    /// For each later sequence number: its variant, `ABSENT` or `ESCAPE`.
+    /// For each later sequence number: its variant, `ABSENT` or `PRIVATE`.
     codes: Box<[u8]>,
-    /// The sequence number and the variant of each `ESCAPE`. A later row replaces an earlier one.
-    escaped: Box<[(u32, Variant)]>,
+    /// The entries with the code `PRIVATE`, if there are any.
+    private: Option<Box<OrdMap<u32, StoredEntry>>>,
 }
 
 impl WriterIndex {
     /// The stored entries among `sequences`, ascending.
     #[inline]
-    pub fn list_variants(&self, sequences: RangeInclusive<u32>) -> impl Iterator<Item = (u32, Variant)> {
+    pub fn list_entries(&self, sequences: RangeInclusive<u32>) -> impl Iterator<Item = (u32, StoredEntry)> {
         let end = (*sequences.end()).min(self.prefix_length + self.codes.len() as u32) + 1;
         (*sequences.start()..end).filter_map(|sequence| {
             let code_index = sequence.checked_sub(self.prefix_length + 1);
-            match code_index.map_or(ORIGINAL as u8, |index| self.codes[index as usize]) {
+            match code_index.map_or(ORIGINAL, |index| self.codes[index as usize]) {
                 ABSENT => None,
-                ESCAPE => self.escaped.iter().copied().rfind(|(escaped, _)| *escaped == sequence),
-                code => Some((sequence, code.into())),
+                PRIVATE => Some((sequence, self.private.as_ref()?[&sequence].clone())),
+                variant => Some((sequence, StoredEntry::Shared(variant))),
             }
         })
     }
 
-    /// A copy in which each sequence number of `changes`, which ascend, has that variant or is absent.
-    pub fn apply_changes(&self, changes: &[(u32, Option<Variant>)]) -> Self {
+    /// A copy in which each sequence number of `changes`, which ascend, has that entry or none.
+    pub fn apply_changes(&self, changes: &[(u32, Option<StoredEntry>)]) -> Self {
         let (Some((first, _)), Some((last, _))) = (changes.first(), changes.last()) else {
             return self.clone();
         };
         let prefix_length = self.prefix_length.min(first - 1);
         let code_count = ((self.prefix_length + self.codes.len() as u32).max(*last) - prefix_length) as usize;
-        let (mut codes, mut escaped) = (Vec::with_capacity(code_count), self.escaped.to_vec());
-        codes.resize((self.prefix_length - prefix_length) as usize, ORIGINAL as u8);
+        let (mut codes, mut private) = (Vec::with_capacity(code_count), self.private.clone());
+        codes.resize((self.prefix_length - prefix_length) as usize, ORIGINAL);
         codes.extend_from_slice(&self.codes);
         codes.resize(code_count, ABSENT);
-        for &(sequence, variant) in changes {
-            let code = variant.map_or(ABSENT, |variant| variant.min(ESCAPE.into()) as u8);
-            codes[(sequence - prefix_length - 1) as usize] = code;
-            escaped.extend(variant.filter(|_| code == ESCAPE).map(|variant| (sequence, variant)));
+        for (sequence, entry) in changes {
+            let code = &mut codes[(sequence - prefix_length - 1) as usize];
+            if *code == PRIVATE {
+                private.get_or_insert_default().remove(sequence);
+            }
+            *code = match entry {
+                None => ABSENT,
+                Some(StoredEntry::Shared(variant)) => *variant,
+                Some(entry) => {
+                    private.get_or_insert_default().insert(*sequence, entry.clone());
+                    PRIVATE
+                }
+            };
         }
-        let original_count = codes.iter().take_while(|&&code| code == ORIGINAL as u8).count();
+        let original_count = codes.iter().take_while(|&&code| code == ORIGINAL).count();
         codes.drain(..original_count);
-        Self {
-            prefix_length: prefix_length + original_count as u32,
-            codes: codes.into(),
-            escaped: escaped.into(),
-        }
+        private.take_if(|entries| entries.is_empty());
+        Self { prefix_length: prefix_length + original_count as u32, codes: codes.into(), private }
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-
-    use proptest::collection::{btree_map, vec};
-    use proptest::prelude::*;
-
-    use super::*;
-
-    proptest! {
-        #[test]
-        fn the_index_matches_a_map(
-            batches in vec(btree_map(1..12u32, prop::option::of(prop_oneof![Just(ORIGINAL), 250..260u32]), 0..8), 0..12),
-        ) {
-            let (mut index, mut model) = (WriterIndex::default(), BTreeMap::new());
-            for batch in batches {
-                index = index.apply_changes(&Vec::from_iter(batch.clone()));
-                model.extend(batch);
-                let expected = model.range(2..=10).filter_map(|(sequence, variant)| Some((*sequence, (*variant)?)));
-                prop_assert!(index.list_variants(2..=10).eq(expected));
-            }
-        }
-    }
+fn trim_entry(entry: EntryRef<'_>, mask: u64) -> Entry {
+    let mut bits = (0..u64::BITS).map(|index| mask >> index & 1 == 1);
+    entry.trim(|_| bits.next().unwrap_or(false))
 }
