@@ -55,4 +55,4 @@ download the archive's unacknowledged repairs. With that error, `8ceb9b5` exceed
 | Ready, worst of four tablets, ms | 48, 68, 47 | 68, 59, 47 | ranges overlap |
 | Reconnect after a restart, B | 1,259 | 1,265 | |
 
-The regressions were not profiled. The relay download has 936,948 entries instead of 908,096, which agrees with a coalesced tablet fetching its own history afterwards.
+[relay-throughput.md](relay-throughput.md) and [commit-latency.md](commit-latency.md) trace the regressions in rate and latency. The relay download has 936,948 entries instead of 908,096, which agrees with a coalesced tablet fetching its own history afterwards.

@@ -34,6 +34,22 @@ which gives `ops[1].delta`. Valid requests pay for neither. Serde also accepts a
 Validating real requests and responses against the generated schemas passed at once, yet `openapi-spec-validator` refused the document:
 utoipa 6 omits an empty response description, which OpenAPI 3.1 requires. The test now checks for it.
 
-## Not fixed
+## Scans
 
-An item's last change scans the log back to that change: 4 ms for 600 boards and 132 ms for 20,000, for the oldest item.
+For 20,000 boards. The later figures are from two runs, at different loads.
+
+| request | before, ms | change | after, ms |
+|---|--:|---|--:|
+| The oldest item with its last change | 132 | Up to 8 threads scan the log | 34 and 60 |
+| Conflicts | 60 | Each board counts its flagged slots, so most boards are skipped | 23 |
+| | | Also no lookup and clone of each board | 7.6 |
+| Search of 200,000 items | 105 | ASCII text is compared without a lower-case copy | 48 and 58 |
+
+For 600 boards the last change took 5.4 and 12 ms, against 4.7 ms, since it now starts a thread. It is still linear in the history.
+An index by item would cost a write for each operation. A binary search by stamp reads a block for each writer, which for
+4,000 writers is a large part of the log. Neither was built.
+
+## Idle connections
+
+`axum::serve` has no timeouts, so the server uses hyper directly. A plain limit on connections would let idle ones lock the user out.
+Instead a new connection closes the oldest that has not shown the token, with the same code as on the peer port.

@@ -15,8 +15,8 @@ The first version ran `advance` after every commit and started new deliveries on
 pending. Review showed that continuous commits would then starve every meeting; a test now covers it. With
 4,000 writers, 370 µs of a commit's 690 µs of CPU were set operations, in the commit and that advance together.
 
-A save point, and the application of one large step, are each a single unit. They are the likely cause of the
-longest commits during a catch-up (up to 240 ms on a loaded machine), which were not traced.
+A save point, and the application of one large step, were at first single units. [commit-latency.md](commit-latency.md)
+describes how they were split.
 
 ## Sessions
 
