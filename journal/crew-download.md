@@ -20,6 +20,7 @@ average of 70 to 150.
 | One response for all boards; followers name the leader's cut by a hash (cc09d8d, with the earlier codec) | 260 | 203 |
 | Followers check together; the crew's entries go unasked (36a99c3) | 193 | 197 |
 | The leader forwards a coalesced step (d8f221e), two runs | 150 and 152 | 206 and 198 |
+| a93fadc, three runs at a load average of 10 to 18 | 150 to 151 | 198 to 200 |
 
 - **The second row got worse** without relaying. A trace showed that when the leader finished, each follower in turn became
   leader and fetched a little for the others, at 7 kB of cuts and 3 s each. A leader now says that it has finished.
@@ -39,7 +40,8 @@ delay for that. The figure with relaying includes the relay data that the leader
 The relay window keeps about 450 ms of data queued, and a new connection crosses that queue three times before the archive
 reads its request: 1.16 to 1.19 times the time alone. Stopping relay data when the request arrives, not after it is planned,
 and halving the trickle, gave no gain that a loaded machine could show. Relay data now also pauses when a connection from the same
-address is accepted. The benchmark's proxy does not delay the TCP handshake, so on a real link the pause begins later.
+address is accepted: 1.01 to 1.03 in three runs (a93fadc, on a much quieter machine).
+The benchmark's proxy does not delay the TCP handshake, so on a real link the pause begins later.
 
 ## Round trips
 

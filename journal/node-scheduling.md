@@ -42,6 +42,7 @@ The changes were not measured one by one, and the codec changed between the firs
 - **Left.** At 500 sessions memory is three times the target. It grows with the sessions and not with the
   planners, so it is state that sessions hold between calls. In that run some responses exceeded the 1 MiB
   that is encoded ahead, and such a session keeps its plan; that was not confirmed as the cause.
+  Continued in archive-planning.md.
 
 On a fast link the next input is decoded while the last batch is written. Before that change, 909,000 relay
 entries took 5.9 s on loopback and 4.2 s of CPU, split about evenly between the two. Its gain was not measured.
