@@ -5,7 +5,7 @@ All timings are from a 32-core AMD EPYC at a load average of 40 to 200, so they 
 ## Problem
 
 Play 4,000 tablets for 96 hours on the real core and wire bytes in 30 minutes and 64 GB, with a result that does not
-depend on the thread count. The determinism holds, and a test compares whole histories. The time is missed by far.
+depend on the thread count. A test compares whole histories. The first design took 24 minutes for a tenth of that.
 
 ## Scheduling
 
@@ -15,23 +15,75 @@ depend on the thread count. The determinism holds, and a test compares whole his
 | Global windows of the smallest latency | 2.5 ms windows hold about one event. Not built. |
 | Tasks: one connected component between two changes of its meetings | Chosen. Known from the scenario alone, so crews that are apart run hours ahead of each other. |
 | Nested windows inside a task | Chosen. 350 ms windows separate the archive from crews, and 2.5 ms windows separate a crew's tablets. |
-| Passes that read a frozen copy of the archive after their first seconds | Not built. See below. |
+| Passes that read a frozen copy of the archive after their first seconds | Chosen for large fleets. See below. |
 
 Sessions on one `Hub` depend on the order of their calls, so they cannot run in parallel deterministically. Only an
 archive's sessions in a crowd, which get their own hubs, do.
 
-## Why the full size does not fit
+## The roofline at full size
 
 My first guess was that barriers would be the limit, and the second that empty rounds were. Both mattered less than this:
-a pass can upload something that the next pass must see, so all 2,700 passes run in time order, and on average only
-1.9 of them overlap. The satellite link is busy with relay data for the whole window, and the modelling codec handles
-about 1 MB/s. At 400 tablets a run uses 2.2 cores and 17 minutes. At full size the passes alone hold up to 13 GB, so
-an estimate is several hours. Before the modelling codec, `--window-s 60` at full size reached hour 4 in 23 s with
-12 GB, and had not reached hour 8 after 100 s.
+a pass can upload something that the next pass must see, so all 2,800 passes ran in time order, and on average only
+1.9 of them overlap. The budget is 57,600 s of CPU. These are estimates from the scenario and from profiles of its first hours:
 
-The next step is a bounded reordering at the archive, as `fleet run --reorder-window-s` has: after its uploads a pass
-continues against a frozen view and store, and what it delivers later is ingested at a fixed later time. That makes a
-delay wrong by up to the window. Even then, 4.8 billion entry transfers and the codec are an estimated 30,000 s of CPU.
+| Work | Amount | CPU |
+|---|---|---|
+| Modelling codec on satellite links | 2,800 passes x 240 s x 20 kB/s: up to 13 GB, at 1 MB/s on each side | up to 27,000 s |
+| Whole entries on Wi-Fi | 1.2 million x 4,000 = 4.8 billion, at about 1 us, two thirds of it in zstd and validation | 5,000 s |
+| Entries on a tablet's own boards | 183 million, at about 20 us for both sides | 4,000 s |
+| Operations on sets of 4,000 writers (64 kB each) | 600,000 session ends, each with hundreds of operations at about 10 us | 42% of the profile at hour 27 |
+
+## Overlapping passes
+
+| Option | Verdict |
+|---|---|
+| Exact order with cheaper passes | Needs 1.2 s a pass; one took 2.5 s at hour 8, and they grow. Not built. |
+| Each pass reads the archive as of 30 minutes earlier | Adds that to every delay: about 3%. Not built. |
+| One archive replica for each link, merged periodically | 20 authors of repairs, which the checker would have to model, and no longer one archive. Not built. |
+| Fork after a fixed time | The archive plans and encodes the response in that time, which is most of the serial work. Not built. |
+| Fork at the instant when the uploads are visible | Chosen. Only ingesting is serial, and repairs stay in the same response. |
+
+The receipt for the archive's repairs reaches only the fork. The archive would repeat them in every response for a whole
+reorder window, so it counts them as stored when it forks. docs/simulator.md has the measured effect of both shortcuts.
+
+## CPU
+
+CPU seconds until the archive reaches an hour of the reference scenario. The engine changed between the rows too, so they
+rank the steps and no more.
+
+| Step | Hour 8 | Hour 13 | Hour 27 |
+|---|---|---|---|
+| Forks | 499 | | |
+| Sampling codec, a byte index for each writer, shared boards | 278 | 747 | |
+| mimalloc (glibc's allocator was 18% of the profile), and set operations in lockstep | 184 | 492 | 2,690 |
+| A cache of set operations for each task | 188 | 445 | 2,209 |
+
+Sampling by itself halves the CPU time at 400 tablets (1,077 to 512 s). Neither mimalloc, the lockstep loops nor the cache
+was measured by itself. Skipping only the decoder would have left up to 13,000 s of encoding for relay data.
+
+- My first estimate of bulk frames used one ratio for a session. Its first frame is short and compresses badly, and Wi-Fi bytes
+  came out 25% too high. Each size class now has its own sample.
+- Equal sets and slots are shared between the devices of a meeting when it ends. A global intern table would need a
+  collector, and was not built.
+- Interning every trimmed form of an entry ended a full run at hour 56, when the forms of one writer exceeded 4 GiB. I attribute
+  that to the archive's repairs, which touch dozens of boards, so that almost every tablet trims them differently. With seven shared
+  forms and a bit mask for the others, hour 48 takes 24.6 GB instead of 28.1 GB.
+- With 60 s windows, hour 32 costs 1,000 s of CPU against about 200 s. Tablets probably never complete their logs, so neighborhood
+  requests on Wi-Fi go on: log scans for their plans take 30%, and `Coverage::partition` 15%. That is the engine's cost, and is open.
+
+## Bytes against real processes
+
+The simulator counted 5.7% more than `fleet run --real-time` on 15 tablets. A scenario with one link for each kind of meeting
+agreed within 2% on all but the first Wi-Fi meeting of five tablets: 57.4 against 42.5 kB. All ten pairs dialed in the same
+microsecond, which real processes never do.
+
+| Change | That meeting | Wi-Fi bytes of 15 tablets (real: 4.71 and 4.73 MB) |
+|---|---|---|
+| None | 57.5 kB | 5.03 MB |
+| The node's pause of 2 ms per session between reactions to a flush | 50.0 kB | 4.88 MB |
+| Dial offsets of up to 20 ms (chosen) | 42.9 kB | 4.79 MB |
+| Offsets of up to 100 ms | 50.1 kB | 4.80 MB |
+| The pause and 20 ms | 50.5 kB | 4.65 MB |
 
 ## What it found in the engine
 
@@ -42,7 +94,7 @@ delay wrong by up to the window. Even then, 4.8 billion entry transfers and the 
 | Neighborhood steps used the modelling codec on Wi-Fi, where it is slower than the link. | Bulk frames on fast links. | Not measured by itself. |
 | A stale tablet kept snapshots whose unarchived entries were lost, and never asked for others (seed 11946). | It refreshes them. | The seed passes, and is a test. |
 
-Open:
+Open at that time (docs/performance.md has the present figures):
 
 - **Hold-back reaches 6,644** at 400 tablets (7,334 with 60 s windows), against a limit of 5,000. It is one crew, for eight hours, whose visible cut
   is 10,000 entries behind the archived cut that it knows. The likely cause is relay data on most but not all of its boards.
@@ -87,3 +139,5 @@ passes without the author's fault (18362: the courier's), and without disk fault
 *joining* board is relay data, which a full disk drops and a budget of 0 refuses. Keeping such entries is untested.
 Also, `release_space` drops all unarchived relay data at once, even after a receipt, so `forwarded` does not mean that a
 second copy still exists. The design's eviction paragraph names only archived data.
+
+The exemption has since been replaced, and the four seeds pass: see [delivery-check.md](delivery-check.md).

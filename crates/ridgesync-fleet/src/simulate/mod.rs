@@ -60,7 +60,7 @@ pub struct SimulateArguments {
 /// What a simulation depends on besides its scenario.
 #[derive(Clone, Debug, clap::Args)]
 pub struct SimulationOptions {
-    /// Decides writer ids, repair delays and disk faults.
+    /// Decides writer ids, dial times, repair delays and disk faults.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Disk faults per device: a full disk, an I/O error, a power loss or a damaged log entry.
