@@ -163,8 +163,8 @@ impl Schedule<'_> {
         end_s
     }
 
-    /// Adds an hour for each hop from the crews to the archives and back, and one in which every device meets
-    /// an archive. Returns the end of the last.
+    /// Adds two rounds: an hour for each hop between the crews and the archives, and one in which every device
+    /// meets an archive. Returns the end of the last.
     fn add_relayed_final_phase(&mut self) -> f64 {
         let layout = self.layout;
         let crews: Vec<Vec<usize>> =
@@ -176,26 +176,27 @@ impl Schedule<'_> {
         let visit = |(index, device)| vec![device, index % layout.headquarters().len()];
         let visits = divisions.iter().map(|division| division[0]).enumerate().map(visit).collect();
         let archives = vec![layout.headquarters().collect()];
-        // The last meetings of the active phase end within this hour.
-        let mut at = self.options.active_duration_s() + HOUR_S;
         // The archives meet twice, since each repairs the conflicts that the first meeting brings.
-        for groups in [&crews, &divisions, &visits, &archives, &archives, &visits, &divisions, &crews] {
-            groups.iter().for_each(|group| self.add_meeting(at, HOUR_S - 60.0, WIFI, group.clone()));
-            at += HOUR_S;
-        }
+        let upward_hops = [&crews, &divisions, &visits, &archives, &archives];
         // In order of declaration, the visitors of one moment would all run on one shard.
         let random = &mut create_random(self.options.seed, Stream::FinalVisits, 0);
         let visitors = draw_devices(random, layout.tablets().start..layout.couriers().end, usize::MAX);
         let interval_s = (HOUR_S - FINAL_MEETING_DURATION_S) / visitors.len() as f64;
-        for (index, device) in visitors.into_iter().enumerate() {
-            self.add_meeting(
-                at + index as f64 * interval_s,
-                FINAL_MEETING_DURATION_S,
-                WIFI,
-                visit((index, device)),
-            );
+        // The last meetings of the active phase end within this hour.
+        let mut at = self.options.active_duration_s() + HOUR_S;
+        // The second round spreads the repairs that tablets write in the first.
+        for downward_hops in [&[&visits, &divisions, &crews][..], &[]] {
+            for groups in upward_hops.iter().chain(downward_hops) {
+                groups.iter().for_each(|group| self.add_meeting(at, HOUR_S - 60.0, WIFI, group.clone()));
+                at += HOUR_S;
+            }
+            for (index, &device) in visitors.iter().enumerate() {
+                let start_s = at + index as f64 * interval_s;
+                self.add_meeting(start_s, FINAL_MEETING_DURATION_S, WIFI, visit((index, device)));
+            }
+            at += HOUR_S;
         }
-        at + HOUR_S
+        at
     }
 
     fn get_headquarters(&self, incident: usize) -> usize {

@@ -85,7 +85,7 @@ pub struct GenerateOptions {
     /// Let the first archive be restored and wiped too, which can destroy the last copy of an entry.
     #[arg(long)]
     pub archive_data_loss: bool,
-    /// Before the last hour, let one tablet of every five crews carry their data to headquarters and back.
+    /// In the final phase, let one tablet of every five crews carry their data to headquarters and back.
     ///
     /// Headquarters then sends the fleet's history to a twenty-fifth of the tablets, which lets `fleet run`
     /// finish with thousands. It is off because it needs relays without faults. See journal/fleet-runs.md.
