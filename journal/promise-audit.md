@@ -139,3 +139,21 @@ The [replaced check](delivery-check.md) is stricter than the released one, excep
 every repair in its author's snapshots. It had one gap: an archive did not owe what a short meeting had brought
 it. That is closed. The later excuse for an archived entry that an injected fault destroyed names only that
 entry. No other test was weakened.
+
+### Result
+
+Both commits have the same engine. Each command ran once, on a release build and a loaded machine.
+
+| commit | `audit/run.py` | passed | failed | acknowledged transactions | reads | complete, cut meetings |
+|---|---|--:|--:|--:|--:|--:|
+| a93fadc | `--long --jobs 6` | 72 | 0 | 137,099 | 112,453 | 3,400, 1,983 |
+| 242a360 | Every campaign, with `--previous-binary` (b39402b) and `--seed-count 2 --duration-s 15` | 22 | 0 | 56,821 | 41,539 | 1,221, 680 |
+
+The 72 are 44 campaigns and 28 cases. They had 2,404 joins, 2,355 leaves, 764 restarts, 461 pauses, 488 clock
+jumps, 1,099 compactions, 141 backups or restores, 111 emptied disks, 68 damaged files, 70 disks filled or
+freed, and 17 coalesced steps. In a separate trial, a released tablet and an upgraded archive refused each
+other in both directions with a clear message, kept writing, and converged after the tablet's upgrade.
+
+Not checked, besides power loss, silent links, memory bounds, discovery, the relay budget and speed: the custody of
+repairs that are handed over in shares when the archive is then lost, `Interrupt`, the limit of 3,000 relayed entries,
+a trim of the mirror, and catch-ups of several coalesced steps. Their code was only read.
