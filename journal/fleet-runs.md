@@ -69,9 +69,9 @@ same test with `fsync` replaced by a no-op gave 16,147 violations after one powe
 - Copying the scenario is cheap enough: a shard reads 71 MB of zstd and sets up four tablets in 17 s and 1.3 GB, on one
   core.
 
-## What ran at full size
+## The first runs at full size
 
-The full schedule did not finish. On 1,000 machines the closing visits to headquarters kept both archives CPU-bound: with
+At first the full schedule did not finish. On 1,000 machines the closing visits to headquarters kept both archives CPU-bound: with
 400 Wi-Fi sessions each, and 6 GB of memory, fewer than 60 had ended after 140 s. The runs that were checked have 4,000
 tablets, 909,000 transactions, 72 hours and a 48-hour outage, but only a quarter of the crews use the satellite, the
 relay budget is 8 MiB, and there are no closing visits. So they show safety, and delivery along the chains that exist,
@@ -84,9 +84,68 @@ but not convergence: 80 of 137 million (transaction, holder) pairs had no suffic
 | Peak hold-back | 6,149 | 10,162 |
 | Metadata per transaction | 13.9 B | 17.3 B |
 
-**Open defect.** A Wi-Fi session between crew mates sometimes ends with "the connection was closed": 3 of 373,000
-sessions on 102 machines, and at least 9 on 1,000. The logs of the one pair that was inspected had no warning. The crew of
-`tablet-00140` was hit in both runs, which points at the data and not at the network, but the cause is unknown. Start
-with `RIDGESYNC_LOG=debug`, which logs why the acceptor ends a session. On 1,000 machines one pair failed five times in
-a row at hour 70.5, and that ended its shard. The shards that waited for it were released by sending their signals by
-hand; one more ended early, and all 1,000 histories were checked.
+## Sessions that closed early
+
+In those runs 3 of 373,000 Wi-Fi sessions ended with "the connection was closed", and no log had a warning. On 1,000
+machines one pair failed five times in a row, which ended its shard, and the others were released by hand.
+
+The guess was a silence timeout behind a busy writer, and 20,000 sessions of 200 tablets with a small relay budget did not
+reproduce it. A full run with debug logs did: "the handshake exceeds 16384 bytes". The dialer sends its first flight right
+behind its last handshake message, and TLS reads a whole record of it before it reports the handshake complete. So it took
+a first flight of 16 KB, which needs thousands of writers, and an acceptor that is scheduled late. The limit now has room
+for that record (2fef553).
+
+The runner no longer lets one failure end a run. A shard that waits asks the other one every 10 s whether the session is
+cancelled, which also finds lost shards. A timeout on the wait would not do: a tablet can rightly wait most of the run for
+the archive.
+
+## Sessions that never ended
+
+The next full run (b1bc4de) had about a dozen Wi-Fi sessions that took minutes and 160 to 480 MB each. Two copied data
+directories reproduced it. A round's last neighborhood request merges all remaining classes of boards, and a tablet
+narrowed it to the class that it covers best, which the requester had already. The duplicate steps counted as news, so
+each side restarted the other's round, and a round that restarts at once never sent `Synced`.
+
+| Option | One meeting of those two tablets |
+|---|---|
+| None | 3,546 duplicate entries each way in every round |
+| Ask a tablet for each class by itself | 348 kB and about 30 requests a round. The small coverage records overflowed their limit of 32. |
+| Send, for each board, how many more dots the requester covers (868c45f) | 140 kB. A live session still repeated 12 entries twice a second, as coverage records were forgotten. |
+| Also do not announce a peer's steps back to it (the same commit) | The live session is quiet after 124 kB received. |
+
+Forgotten coverage could still circulate among three live tablets. That was not tested.
+
+## The full schedule
+
+The generator's usual ending has 4,000 tablets fetch the whole history, about 55 MB each, from one archive.
+`--final-relays` sends it through 160 of them. Each run had a reorder window of 3 hours and 400 archive sessions.
+
+| Seconds for | 102 machines, b1bc4de, a less optimized build | 102, c88a825 with 868c45f | 1,000, a93fadc |
+|---|---|---|---|
+| The 72 hours | 960 | 480 | 340 |
+| The 160 visits, twice | stopped | 255 | 65 |
+| Passing the history to all tablets | | 250 to 350 | 50 to 120 |
+| 4,000 direct visits | | 850 | about 230, twice |
+
+- In the first run the archives spent 60% of their CPU scanning the log for each plan (archive-planning.md).
+- In the second, their shared history no longer fitted its limit, and 78 readers met on SQLite's global mutex for memory
+  statistics: 55% idle, at 135,000 context switches a second. Both were fixed together (8225ffa, e64e9dc).
+- Its direct visits repeated the mistake above: in order of declaration they kept two machines busy. Shuffled, they are
+  bound at 19 sessions a second with the archive 80% idle, probably by the runner's own reads after each session.
+- One round of visits left 1 of 4,002 devices settled, although 400 tablets had all settled: tablets write repairs when
+  the fleet's data reaches them, and those make the archives write more. A second round gave 421. In its last hour
+  tablets still wrote 166 repairs and archives 14, for a reason not found. No final board differed in either run.
+
+A device that is not settled can also be the checker's caution. It does not rely on a meeting during which a device lost
+power, so one long meeting between the archives left the second archive and its 250 tablets unsettled in a fault run.
+An earlier run with 1 of 242 unsettled had the same faults, but its history is gone.
+
+## Where the simulator was wrong
+
+It did not play 4,000 tablets to the end, so its predictions came from 400.
+
+- It showed neither of the session defects. It has no TLS, and the second was seen only at full size, after 60 hours.
+- It predicted a hold-back of about 6,400. The released rules gave 21,685 on a tablet and 21,794 on an archive
+  (hold-back.md).
+- Its links lose nothing, and nobody read the rate of relay data from it (lossy-links.md).
+- Metadata agreed: 11.4 B against 11.6 B.
