@@ -149,3 +149,10 @@ It did not play 4,000 tablets to the end, so its predictions came from 400.
   (hold-back.md).
 - Its links lose nothing, and nobody read the rate of relay data from it (lossy-links.md).
 - Metadata agreed: 11.4 B against 11.6 B.
+
+## A board that was set up in two transactions
+
+The fault run at a93fadc reported 21 violations, all in one read on the archive with the empty disk, just after its
+start: board b79 lacked the items s7980 to s7999. The set-up fills each transaction to 1 MiB, and recomputing that split
+puts the start of the second one at exactly s7980. So the archive showed a consistent state, which the checker's model of
+the set-up does not have. The same faults on an earlier commit gave no violation. The run was not repeated.
