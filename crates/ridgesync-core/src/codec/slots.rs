@@ -7,6 +7,7 @@ use super::range_coder::Coder;
 use super::ranks::{Candidates, RankModel};
 use super::values::{NameSymbol, ValueSymbol};
 use crate::items::Tallies;
+use crate::items::extract_prefix;
 use crate::{DecodeError, Stamp};
 
 /// The index of a slot in the order of first appearance.
@@ -367,9 +368,5 @@ const SORT_KEY_LENGTH: usize = size_of::<u64>();
 
 #[inline]
 fn get_sort_key(id: &[u8]) -> SortKey {
-    let prefix = match id.first_chunk() {
-        Some(bytes) => u64::from_be_bytes(*bytes),
-        None => id.iter().rfold(0, |prefix, &byte| prefix >> 8 | u64::from(byte) << 56),
-    };
-    SortKey(prefix, id.len().min(SORT_KEY_LENGTH + 1) as u32)
+    SortKey(extract_prefix(id), id.len().min(SORT_KEY_LENGTH + 1) as u32)
 }

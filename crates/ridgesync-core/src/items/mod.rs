@@ -29,5 +29,6 @@ pub use operation::{Operation, OperationError};
 pub use repair::build_repair;
 pub use slice::{Amount, Effect, SliceOperation, parse_slice, slice_item_ids, validate_slice};
 pub use slot::{Content, Counter, Slot, SlotData, Tallies};
+pub(crate) use slot_list::extract_prefix;
 pub use transaction::build_slices;
 pub use value::{Value, ValueRef};

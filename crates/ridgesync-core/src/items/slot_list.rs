@@ -31,7 +31,7 @@ impl KeyedSlot {
 
 /// The first 8 bytes of `id`, padded with zeros. A smaller prefix implies a smaller id.
 #[inline]
-fn extract_prefix(id: &[u8]) -> u64 {
+pub(crate) fn extract_prefix(id: &[u8]) -> u64 {
     match id.first_chunk() {
         Some(bytes) => u64::from_be_bytes(*bytes),
         None => id.iter().zip((0..8).rev()).map(|(&byte, index)| u64::from(byte) << (8 * index)).sum(),
