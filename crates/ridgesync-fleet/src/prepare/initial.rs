@@ -78,14 +78,24 @@ pub(super) fn derive_nonce(device: DeviceId, run_index: u32) -> u32 {
 }
 
 /// Splits the items of all boards into batches within the limits of a transaction.
+///
+/// The checker takes a board's set-up as atomic, so only a board that exceeds the limits by itself is split.
 fn split_items(scenario: &Scenario) -> Vec<Batch<'_>> {
     let (mut batches, mut batch) = (Vec::new(), Batch::new());
     let (mut item_count, mut length) = (0, 0);
+    let exceeds_limits = |item_count, length| {
+        item_count > limits::MAX_OPERATION_COUNT || length > limits::MAX_TRANSACTION_LENGTH
+    };
     for (board, items) in scenario.boards.iter().map(|board| &board.items).enumerate() {
+        let board_length: usize = items.iter().map(estimate_length).sum();
+        if !batch.is_empty() && exceeds_limits(item_count + items.len(), length + board_length) {
+            batches.push(std::mem::take(&mut batch));
+            (item_count, length) = (0, 0);
+        }
         let mut start = 0;
         for (index, item_length) in items.iter().map(estimate_length).enumerate() {
             (item_count, length) = (item_count + 1, length + item_length);
-            if item_count > limits::MAX_OPERATION_COUNT || length > limits::MAX_TRANSACTION_LENGTH {
+            if exceeds_limits(item_count, length) {
                 batch.push((board, &items[start..index]));
                 batches.push(std::mem::take(&mut batch));
                 (start, item_count, length) = (index, 1, item_length);
@@ -105,4 +115,20 @@ fn estimate_length(item: &Item) -> usize {
     let fields = item.fields.iter().map(|(name, value)| name.len() + get_text_length(value));
     let counters = item.counters.iter().map(|(name, _)| name.len());
     fields.chain(counters).chain([item.id.len()]).map(|length| length + ELEMENT_LENGTH).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::generate::{GenerateOptions, generate_scenario};
+
+    #[test]
+    fn each_small_board_is_in_one_batch() {
+        let options = GenerateOptions { tablets: 60, hours: 1.0, ..GenerateOptions::default() };
+        let scenario = generate_scenario(&options).unwrap();
+        let batches = split_items(&scenario);
+        assert!(batches.len() > 1);
+        let parts = batches.iter().flatten().map(|(board, items)| (*board, items.len()));
+        assert!(parts.eq(scenario.boards.iter().map(|board| board.items.len()).enumerate()));
+    }
 }
