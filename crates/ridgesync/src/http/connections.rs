@@ -1,6 +1,7 @@
 //! Accepts connections, and bounds those that are idle or have not shown the token.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
@@ -16,6 +17,9 @@ use super::access::check_token;
 use super::{IDLE_TIMEOUT, MAX_UNAUTHENTICATED_CONNECTION_COUNT};
 use crate::net::BoundedListener;
 
+/// The least time that a connection gets to show the token.
+const GRACE_PERIOD: Duration = Duration::from_secs(3);
+
 /// What the connections of one server share.
 #[derive(Clone)]
 pub(super) struct Connections {
@@ -28,7 +32,7 @@ pub(super) struct Connections {
 impl Connections {
     /// Runs until `stop` is cancelled.
     pub(super) async fn accept_connections(self, listener: TcpListener) {
-        let mut listener = BoundedListener::new(listener, MAX_UNAUTHENTICATED_CONNECTION_COUNT);
+        let mut listener = BoundedListener::new(listener, MAX_UNAUTHENTICATED_CONNECTION_COUNT, GRACE_PERIOD);
         while let Some((socket, _)) = self.stop.run_until_cancelled(listener.accept(|| ())).await {
             let _ = socket.set_nodelay(true);
             listener.track_authentication(self.tasks.spawn(self.clone().serve_until_authenticated(socket)));
@@ -64,7 +68,6 @@ impl Connections {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
 
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::time::{Instant, sleep};

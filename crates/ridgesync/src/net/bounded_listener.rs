@@ -2,33 +2,41 @@
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
-/// The pause after `accept` fails, which it does when the process has no descriptors left.
+/// The pause while the bound is reached, and after `accept` fails for lack of descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(20);
 
-/// At the bound, a new connection ends the oldest, so idle connections cannot keep real clients out.
+/// At the bound, a new connection ends the oldest, so idle connections cannot keep real clients out. It waits
+/// until the oldest has had `grace_period`, so a burst of real clients loses no connection.
 pub(crate) struct BoundedListener {
     listener: TcpListener,
-    unauthenticated: VecDeque<JoinHandle<()>>,
+    unauthenticated: VecDeque<(Instant, JoinHandle<()>)>,
     max_unauthenticated_count: usize,
+    grace_period: Duration,
 }
 
 impl BoundedListener {
-    pub(crate) fn new(listener: TcpListener, max_unauthenticated_count: usize) -> Self {
-        Self { listener, unauthenticated: VecDeque::new(), max_unauthenticated_count }
+    pub(crate) fn new(
+        listener: TcpListener,
+        max_unauthenticated_count: usize,
+        grace_period: Duration,
+    ) -> Self {
+        Self { listener, unauthenticated: VecDeque::new(), max_unauthenticated_count, grace_period }
     }
 
     /// Waits for a connection. Calls `count_eviction` for each older one that it ends. Cancel-safe.
     pub(crate) async fn accept(&mut self, count_eviction: impl Fn()) -> (TcpStream, SocketAddr) {
         loop {
+            while self.is_full() && self.unauthenticated[0].0.elapsed() < self.grace_period {
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
             let accepted = self.listener.accept().await;
-            self.unauthenticated.retain(|task| !task.is_finished());
-            if (accepted.is_err() || self.unauthenticated.len() >= self.max_unauthenticated_count)
-                && let Some(oldest) = self.unauthenticated.pop_front()
+            if (self.is_full() || accepted.is_err())
+                && let Some((_, oldest)) = self.unauthenticated.pop_front()
             {
                 oldest.abort();
                 count_eviction();
@@ -43,6 +51,11 @@ impl BoundedListener {
 
     /// `task` owns a connection until that has authenticated, and then finishes.
     pub(crate) fn track_authentication(&mut self, task: JoinHandle<()>) {
-        self.unauthenticated.push_back(task);
+        self.unauthenticated.push_back((Instant::now(), task));
+    }
+
+    fn is_full(&mut self) -> bool {
+        self.unauthenticated.retain(|(_, task)| !task.is_finished());
+        self.unauthenticated.len() >= self.max_unauthenticated_count
     }
 }

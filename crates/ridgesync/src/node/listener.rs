@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use tokio::net::{TcpListener, TcpStream};
 
@@ -18,7 +18,7 @@ const MAX_SESSION_COUNT: usize = 4096;
 
 pub(super) async fn accept_connections(network: Arc<Network>, listener: TcpListener, relay: bool) {
     let (mut listener, registry) =
-        (BoundedListener::new(listener, MAX_HANDSHAKE_COUNT), &network.host.registry);
+        (BoundedListener::new(listener, MAX_HANDSHAKE_COUNT, Duration::ZERO), &network.host.registry);
     loop {
         let (socket, address) = listener.accept(|| registry.count_rejection()).await;
         if registry.count_sessions() >= MAX_SESSION_COUNT {
