@@ -71,6 +71,27 @@ was measured by itself. Skipping only the decoder would have left up to 13,000 s
 - With 60 s windows, hour 32 costs 1,000 s of CPU against about 200 s. Tablets probably never complete their logs, so neighborhood
   requests on Wi-Fi go on: log scans for their plans take 30%, and `Coverage::partition` 15%. That is the engine's cost, and is open.
 
+## The full runs
+
+The reference scenario still has not finished: I stopped it at hour 78, after 37,900 s of CPU and at 46 GB. From hour 49 I had
+projected 16,000 to 22,000 s for all of it, which assumed that the cost of an hour levels off. It does not:
+
+| Hours | CPU in tasks with the archive | CPU in other meetings |
+|---|---|---|
+| 0 to 48 | 2,400 s | 4,700 s |
+| 48 to 72 | 3,700 s | 11,700 s |
+| 72 to 78, and crews that ran ahead | 1,600 s | 11,900 s |
+
+At hour 75, log scans are 45% of the profile, two thirds of them `History::read_missing` under `Plan::new`, and
+`Coverage::partition` is 11%. So the next gain is in the engine: tablets should plan a response without scanning its whole span,
+or be asked less often. My estimate for the whole run is 60,000 s of CPU, about the budget.
+
+Two observations are unexplained. Hour 73 took 430 s of wall time, against 20 to 110 s for the hours before it. And in the run of 32 hours,
+memory doubled from 15 to 31 GB after the closing hour had begun, so the full run may exceed 64 GB.
+
+That run (4,000 tablets, 439,740 transactions, 60 s windows) had 0 violations, 0 undelivered and a peak hold-back of 3,416. Its mean
+delay was 2.2% above the lower bound and its p99 0.9%, with shortcuts that add 0.3 points to the mean at 400 tablets.
+
 ## Bytes against real processes
 
 The simulator counted 5.7% more than `fleet run --real-time` on 15 tablets. A scenario with one link for each kind of meeting
