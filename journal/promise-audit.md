@@ -142,14 +142,15 @@ entry. No other test was weakened.
 
 ### Result
 
-Both commits have the same engine. Each command ran once, on a release build and a loaded machine.
+The commits have the same engine, except for the API's grace period in dcabc53. Each command ran once, on a release build and a loaded machine.
 
 | commit | `audit/run.py` | passed | failed | acknowledged transactions | reads | complete, cut meetings |
 |---|---|--:|--:|--:|--:|--:|
 | a93fadc | `--long --jobs 6` | 72 | 0 | 137,099 | 112,453 | 3,400, 1,983 |
+| dcabc53 | `--long --jobs 6` | 72 | 0 | 147,251 | 126,612 | 3,992, 2,426 |
 | 242a360 | Every campaign, with `--previous-binary` (b39402b) and `--seed-count 2 --duration-s 15` | 22 | 0 | 56,821 | 41,539 | 1,221, 680 |
 
-The 72 are 44 campaigns and 28 cases. They had 2,404 joins, 2,355 leaves, 764 restarts, 461 pauses, 488 clock
+The 72 are 44 campaigns and 28 cases. On a93fadc they had 2,404 joins, 2,355 leaves, 764 restarts, 461 pauses, 488 clock
 jumps, 1,099 compactions, 141 backups or restores, 111 emptied disks, 68 damaged files, 70 disks filled or
 freed, and 17 coalesced steps. In a separate trial, a released tablet and an upgraded archive refused each
 other in both directions with a clear message, kept writing, and converged after the tablet's upgrade.
