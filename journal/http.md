@@ -53,3 +53,6 @@ An index by item would cost a write for each operation. A binary search by stamp
 
 `axum::serve` has no timeouts, so the server uses hyper directly. A plain limit on connections would let idle ones lock the user out.
 Instead a new connection closes the oldest that has not shown the token, with the same code as on the peer port.
+
+Closing the oldest connection at once failed too: a client that opened 600 connections together lost some before their first
+request was read. At the bound, `accept` now waits until the oldest has had 3 s. The console's test of 600 boards shows both.
