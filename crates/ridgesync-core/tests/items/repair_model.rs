@@ -80,7 +80,7 @@ impl Execution {
             execution.network.is_released = is_released;
             execution.run_step(workload, rule);
             if let Some(archive) = archive.filter(|_| !is_released) {
-                execution.run_coalesced_step(archive, workload);
+                execution.run_coalesced_step(archive);
             }
         }
         execution.network.devices.truncate(archive.unwrap_or(usize::MAX));
@@ -115,7 +115,7 @@ impl Execution {
         self.commit(device, operation);
     }
 
-    fn run_coalesced_step(&mut self, archive: usize, workload: Workload) {
+    fn run_coalesced_step(&mut self, archive: usize) {
         let (rng, network) = (&mut self.rng, &mut self.network);
         let (device, log_length) = (rng.random_range(0..archive), network.log.len());
         if rng.random_bool(0.4) {
@@ -123,8 +123,7 @@ impl Execution {
             let step_length = *[2, 5, log_length].choose(rng).unwrap();
             network.deliver_coalesced(device, archive, rng.random_range(0..2 * log_length), step_length);
         }
-        self.is_deterministic &=
-            workload == Workload::ConcurrentAcrossUpgrade || network.is_deterministic(device);
+        self.is_deterministic &= network.is_deterministic(device);
     }
 
     fn commit(&mut self, device: usize, operation: Operation) {
