@@ -1,4 +1,7 @@
-//! Runs rounds of requests, and turns the responses into deliveries.
+//! Runs rounds of requests.
+
+mod leader;
+mod responses;
 
 use std::convert::Infallible;
 use std::ops::ControlFlow;
@@ -6,23 +9,15 @@ use std::ops::ControlFlow;
 use super::flow::{ACK_INTERVAL_BYTES, URGENT_ACK_INTERVAL_BYTES};
 use super::gossip::Inventory;
 use super::hub::Phase;
-use super::relay::decode_names;
 use super::resumption::{LostResponses, ResumePoint};
 use super::schedule::{ARCHIVE_STAGES, Round, Stage, TABLET_STAGES};
-use super::sets::{Direction, Register, store_baselines};
 use super::snapshots::SnapshotReceiver;
 use super::steps::StepReceiver;
-use super::wire::{Message, Purpose, Request, Response, decode_vector};
-use super::{Context, Session, SessionError};
+use super::wire::{Message, Purpose, Request};
+use super::{Context, Session};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardSet, Delivery, DotSet, View};
-
-/// After claiming a slow link, a device waits this long for the claims of its neighbors.
-const CLAIM_DELAY_MS: u64 = 100;
-
-/// The same without `relay`, while a neighbor has not dialed: its boards join the request only if it has.
-const INCOMPLETE_CLAIM_DELAY_MS: u64 = 250;
+use crate::{BoardSet, DotSet, View};
 
 /// On a slow link, a round that is busy with relay data restarts for updates at most this often.
 const SLOW_RESTART_INTERVAL_MS: u64 = 30_000;
@@ -215,56 +210,6 @@ impl Session {
         ControlFlow::Continue(request)
     }
 
-    /// Tablets that share a fast network and a slow link download once: one leads, and serves the others.
-    fn wait_for_leader(&mut self, stage: Stage, state: &State, now_ms: u64) -> ControlFlow<()> {
-        let is_leading = self.download.is_leading();
-        if !self.is_slow || state.is_archive {
-            return ControlFlow::Continue(());
-        }
-        if let Some((phase, deadline_ms)) = self.registration.find_leader(state.device, now_ms) {
-            self.set_lead(Some(Phase::Following), now_ms);
-            // Once the leader has served its neighbors, each checks for itself, and gets its joins.
-            let may_proceed = !stage.is_relay()
-                && !(stage == Stage::Own
-                    && (phase < Phase::Relaying
-                        || (self.progress.is_current && state.list_needed_snapshots().is_empty())));
-            return self.wait_until((!may_proceed).then_some(deadline_ms));
-        }
-        let phases: Vec<_> = self.registration.lock().list_neighbor_phases(self.config.peer).collect();
-        let was_following = self.download.lead.is_some_and(|(phase, _)| phase == Phase::Following);
-        // The leader has served all followers, so they check for themselves at the same time.
-        if was_following && !stage.is_relay() && phases.contains(&Some(Phase::Finished)) {
-            return ControlFlow::Continue(());
-        }
-        let can_lead = state.count_free_relay_bytes() > 0;
-        if can_lead && !is_leading && !phases.is_empty() {
-            let claimed_ms = self
-                .download
-                .lead
-                .filter(|(phase, _)| *phase == Phase::Claimed)
-                .map_or(now_ms, |(_, since_ms)| since_ms);
-            self.set_lead(Some(Phase::Claimed), claimed_ms);
-            let has_all =
-                self.relay || phases.iter().all(|phase| phase.is_some_and(|phase| phase < Phase::Finished));
-            let delay_ms = if has_all { CLAIM_DELAY_MS } else { INCOMPLETE_CLAIM_DELAY_MS };
-            self.wait_until(Some(claimed_ms + delay_ms).filter(|deadline_ms| now_ms < *deadline_ms))?;
-        }
-        let is_urgent = !stage.is_relay() || matches!(stage, Stage::Unarchived | Stage::LocalPeers);
-        let phase = if is_urgent { Phase::Urgent } else { Phase::Relaying };
-        self.set_lead(
-            can_lead.then_some(phase.max(self.download.lead.map_or(phase, |(phase, _)| phase))),
-            now_ms,
-        );
-        ControlFlow::Continue(())
-    }
-
-    fn set_lead(&mut self, phase: Option<Phase>, now_ms: u64) {
-        if self.download.lead.map(|(phase, _)| phase) != phase {
-            self.download.lead = phase.map(|phase| (phase, now_ms));
-            self.registration.update_link(|link| link.phase = phase);
-        }
-    }
-
     fn send_request(
         &mut self,
         stage: Stage,
@@ -367,133 +312,6 @@ impl Session {
         } else if has_more && has_updates && may_restart && ended.stage.is_relay() {
             (download.stage_index, download.round.request_count) = (0, 0);
         }
-    }
-
-    pub(super) fn receive_response(&mut self, mut response: Response) -> Result<(), SessionError> {
-        if let (Response::Chunk { hash, total_length, offset, bytes }, Some(_)) =
-            (&response, &self.download.outstanding)
-        {
-            let header = (*hash, *total_length, *offset);
-            let Some(whole) = self.reassembly.insert_chunk(header, bytes, &mut self.deliveries)? else {
-                return Ok(());
-            };
-            response = whole;
-        }
-        // A response is not resumed after an error, nor after its last step.
-        let resume_point = self.download.outstanding.as_mut().and_then(|open| open.resume_point.take());
-        let resume_point =
-            resume_point.filter(|_| !matches!(&response, Response::Step(step) if step.is_last));
-        self.receive_frame(response)?;
-        if let Some((outstanding, point)) = self.download.outstanding.as_mut().zip(resume_point) {
-            outstanding.resume_point = Some(ResumePoint {
-                frame_count: point.frame_count.saturating_add(1),
-                attempt_count: 0,
-                ..point
-            });
-        }
-        Ok(())
-    }
-
-    fn receive_frame(&mut self, response: Response) -> Result<(), SessionError> {
-        let unexpected = SessionError::Protocol("a response does not fit the outstanding request");
-        let Some(outstanding) = &mut self.download.outstanding else { return Err(unexpected) };
-        match (response, &outstanding.request, &mut outstanding.receiver) {
-            (Response::End { has_more }, ..) => {
-                self.deliver_buffered();
-                self.deliveries.push(Delivery::Streaming(false));
-                self.download.ended = self.download.outstanding.take().map(|ended| (ended, has_more));
-            }
-            (Response::Begin(begin), Request::CatchUp(request), receiver @ Receiver::None) => {
-                *receiver =
-                    Receiver::Steps(Box::new(StepReceiver::new(&begin, request, &outstanding.view.0)?));
-                if begin.is_coalesced {
-                    self.deliveries.push(self.download.lost_responses.increment());
-                    outstanding.resume_point =
-                        begin.resume_id.map(|id| ResumePoint { id, frame_count: 0, attempt_count: 0 });
-                }
-                if request.purpose == Purpose::Own {
-                    self.progress.expected_entries =
-                        self.progress.entries_received.saturating_add(begin.entry_count);
-                }
-            }
-            (Response::Stale(cut), Request::CatchUp(request), _) => {
-                let cut = decode_vector(&cut, &request.from)?;
-                if request.purpose == Purpose::Own {
-                    self.deliveries.push(Delivery::Stale(cut));
-                } else if self.config.is_peer_archive {
-                    self.deliveries.push(Delivery::Expired(cut));
-                }
-            }
-            (Response::Entries(bytes), _, Receiver::Steps(receiver)) => {
-                let entries = receiver.decode_frame(&*self.codec, &bytes);
-                self.registration.lock().is_dictionary_suspect |=
-                    entries.is_err() && receiver.uses_dictionary;
-                receiver.insert_entries(self.gossip.accept_entries(entries?, &mut self.progress));
-            }
-            (Response::Difference { bytes, entry_count }, _, Receiver::Steps(receiver))
-                if receiver.is_coalesced =>
-            {
-                let result = receiver.decode_difference_frame(&*self.codec, &bytes);
-                self.registration.lock().is_dictionary_suspect |= result.is_err();
-                result?;
-                self.progress.entries_received += u64::from(entry_count);
-            }
-            (Response::Bulk(bytes), _, Receiver::Steps(receiver)) => {
-                receiver.insert_entries(
-                    self.gossip.accept_entries(self.codec.decode_bulk(&bytes)?, &mut self.progress),
-                );
-            }
-            (Response::Step(step), Request::CatchUp(request), Receiver::Steps(receiver)) => {
-                self.deliveries.push(Delivery::Streaming(true));
-                let cut = receiver.receive_step(&step, &mut self.deliveries)?;
-                self.gossip.known_step_count +=
-                    u64::from(matches!(self.deliveries.last(), Some(Delivery::Cut(_))));
-                if let Some(Delivery::CoalescedStep(coalesced_step)) = self.deliveries.last() {
-                    self.registration.share_step(coalesced_step);
-                }
-                if !step.is_last {
-                    return Ok(());
-                }
-                if request.purpose == Purpose::Own {
-                    self.registration.lock().is_dictionary_suspect = false;
-                    self.download.own_cut = cut.clone();
-                }
-                if step.is_baseline {
-                    let baseline = self.own_registers.create_baseline(&cut);
-                    self.deliveries.push(store_baselines(Direction::Outgoing, self.config.peer, &[baseline]));
-                }
-                self.incoming.set(Register::From, &cut);
-                self.outgoing.set(Register::From, &cut);
-                self.send(Message::CutAdopted);
-            }
-            (response @ (Response::Entries(_) | Response::Bulk(_)), Request::Entries { limit, .. }, _) => {
-                let is_urgent = limit.is_urgent;
-                let entries = match response {
-                    Response::Bulk(bytes) => self.codec.decode_bulk(&bytes)?,
-                    Response::Entries(bytes) => self.get_decoder().decode_frame(&bytes)?,
-                    _ => return Err(unexpected),
-                };
-                self.deliver_whole_entries(entries, is_urgent, true)?;
-            }
-            (Response::Names(bytes), Request::Names { .. }, _) => {
-                self.deliveries.push(Delivery::Names(decode_names(&bytes)?))
-            }
-            (response, _, Receiver::Snapshots(receiver)) => {
-                receiver.receive(response, &mut self.deliveries)?
-            }
-            _ => return Err(unexpected),
-        }
-        Ok(())
-    }
-
-    /// Hands over what the receivers have buffered.
-    pub(super) fn deliver_buffered(&mut self) {
-        match self.download.outstanding.as_mut().map(|outstanding| &mut outstanding.receiver) {
-            Some(Receiver::Steps(receiver)) => receiver.deliver_entries(&mut self.deliveries),
-            Some(Receiver::Snapshots(receiver)) => receiver.deliver_pieces(&mut self.deliveries),
-            _ => {}
-        }
-        self.deliveries.extend(self.reassembly.take_delivery());
     }
 }
 

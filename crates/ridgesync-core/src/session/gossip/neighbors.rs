@@ -1,0 +1,69 @@
+//! What relaying tablets tell each other about other tablets: their boards, and their join requests.
+
+use crate::codec::{decode_dot_set, encode_dot_set};
+use crate::session::wire::Message;
+use crate::state::{JoinRequest, MAX_REQUEST_COUNT, compute_hash};
+use crate::{BoardSet, Context, DecodeError, Delivery, DotSet, Session};
+
+/// The boards of neighbors are sent only to a peer that has not been met for this long.
+const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
+
+impl Session {
+    pub(in crate::session) fn receive_neighbors(
+        &mut self,
+        [near, far]: &[Vec<u8>; 2],
+    ) -> Result<(), DecodeError> {
+        let near = BoardSet::from_dots(decode_dot_set(near, &DotSet::new())?)?;
+        let far = BoardSet::from_dots(decode_dot_set(far, near.as_dots())?)?;
+        self.deliveries.push(Delivery::Neighbors([BoardSet::default(), near, far]));
+        Ok(())
+    }
+
+    pub(in crate::session) fn receive_join_requests(
+        &mut self,
+        mut requests: Vec<JoinRequest>,
+    ) -> Result<(), DecodeError> {
+        requests.truncate(MAX_REQUEST_COUNT);
+        for request in &mut requests {
+            // Deserialization does not check that the ranges are sorted.
+            request.boards =
+                BoardSet::from_dots(request.boards.as_dots().ranges().iter().copied().collect())?;
+        }
+        self.deliveries.push(Delivery::JoinRequests(requests));
+        Ok(())
+    }
+
+    /// Tells a relaying tablet which boards this device's neighbors store.
+    pub(in crate::session) fn send_neighbors(&mut self, context: &Context<'_>) {
+        let state = &context.view.0;
+        let is_recent = |(met_s, _): &(u64, bool)| met_s.abs_diff(context.now.wall_s) < NEIGHBORS_INTERVAL_S;
+        let near = state.neighborhood.get_boards(0);
+        if self.is_peer_relaying_tablet()
+            && !self.is_slow
+            && !near.is_empty()
+            && !state.meetings.get(&self.config.peer).is_some_and(is_recent)
+        {
+            let far = state.neighborhood.get_boards(1).union(&near);
+            let coded = [
+                encode_dot_set(near.as_dots(), &DotSet::new()),
+                encode_dot_set(far.as_dots(), near.as_dots()),
+            ];
+            self.send(Message::Neighbors(coded));
+        }
+    }
+
+    pub(in crate::session) fn send_join_requests(&mut self, context: &Context<'_>) {
+        let requests = &context.view.0.neighborhood.requests;
+        if self.is_peer_relaying_tablet() && !requests.is_empty() {
+            let others = requests
+                .values()
+                .map(|(request, _)| request)
+                .filter(|request| request.device != self.config.peer);
+            let requests: Vec<JoinRequest> = others.cloned().collect();
+            let digest = Some(compute_hash(&requests));
+            if std::mem::replace(&mut self.gossip.sent_requests, digest) != digest && !requests.is_empty() {
+                self.send(Message::JoinRequests(requests));
+            }
+        }
+    }
+}
