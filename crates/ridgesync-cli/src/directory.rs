@@ -59,6 +59,11 @@ impl Directory {
         self.ids_by_name.get(name).map_or(&[], Vec::as_slice)
     }
 
+    /// The distinct board names, in no order.
+    pub fn list_names(&self) -> impl Iterator<Item = &str> {
+        self.ids_by_name.keys().map(String::as_str)
+    }
+
     pub fn list_active_ids(&self) -> Vec<BoardId> {
         self.boards
             .values()

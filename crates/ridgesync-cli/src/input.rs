@@ -4,10 +4,24 @@ use std::fs;
 use std::io::{self, Read};
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
+use encoding_rs::Encoding;
 
-/// Reads the file at `path`, or standard input if `path` is `-`.
-pub fn read_input(path: &Path) -> Result<Vec<u8>> {
+/// Reads the file at `path`, or standard input if `path` is `-`. A byte order mark overrides `encoding`.
+/// `advice` ends the error for text in another encoding.
+pub fn read_text(path: &Path, encoding: &'static Encoding, advice: &str) -> Result<String> {
+    let bytes = read_bytes(path)?;
+    let (text, encoding, has_errors) = encoding.decode(&bytes);
+    if has_errors {
+        let (index, line) =
+            text.lines().enumerate().find(|(_, line)| line.contains('\u{fffd}')).unwrap_or_default();
+        let excerpt: String = line.chars().take(100).collect();
+        bail!("line {}: {excerpt:?} is not {} text. {advice}", index + 1, encoding.name());
+    }
+    Ok(text.into_owned())
+}
+
+fn read_bytes(path: &Path) -> Result<Vec<u8>> {
     if path != Path::new("-") {
         return fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     }

@@ -4,6 +4,7 @@ mod allocator;
 mod client;
 mod commands;
 mod directory;
+mod fields;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod glibc_malloc;
 mod input;
@@ -19,7 +20,9 @@ use ridgesync_fleet::command::FleetCommand;
 use serde_json::json;
 
 use crate::client::WithClient;
-use crate::commands::{board, enrollment, item, node, notice, status, sync, transaction, watch};
+use crate::commands::{
+    board, compact, conflicts, enrollment, item, node, notice, status, sync, transaction, watch,
+};
 use crate::interchange::{export, import};
 
 /// Peer-to-peer sync of task and supply boards, with atomic, causally ordered transactions
@@ -55,7 +58,7 @@ enum Command {
     /// Show where this device's edits are, whom it has met, what it waits for and what uses its disk
     Status(WithClient<status::StatusArguments>),
     /// List superseded moves and counts below zero
-    Conflicts(WithClient<board::ConflictsArguments>),
+    Conflicts(WithClient<conflicts::ConflictsArguments>),
     /// Load boards from a CSV or JSON Lines file
     Import(WithClient<import::ImportArguments>),
     /// Write boards as CSV or JSON Lines
@@ -109,7 +112,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Watch(arguments) => arguments.run(watch::watch_changes),
         Command::Sync(arguments) => arguments.run(sync::sync_with_peer),
         Command::Status(arguments) => arguments.run(status::print_status),
-        Command::Conflicts(arguments) => arguments.run(board::list_conflicts),
+        Command::Conflicts(arguments) => arguments.run(conflicts::list_conflicts),
         Command::Import(arguments) => arguments.run(import::import_file),
         Command::Export(arguments) => arguments.run(export::export_boards),
         Command::Console(options) => options.run(|client, output| {
@@ -117,7 +120,7 @@ fn run_command(command: Command) -> Result<()> {
             client.list_sessions()?;
             output.print(&json!({ "url": client.console_url() }), || client.console_url())
         }),
-        Command::Compact(options) => options.run(status::compact_history),
+        Command::Compact(options) => options.run(compact::compact_history),
         Command::Devices(arguments) => enrollment::list_devices(arguments),
         Command::Revoke(arguments) => arguments.run(notice::revoke_device),
         Command::WriteOff(arguments) => arguments.run(notice::write_off_transactions),

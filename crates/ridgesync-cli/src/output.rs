@@ -135,3 +135,8 @@ pub fn set_progress_length(bar: &ProgressBar, length: Option<u64>) {
     bar.set_style(ProgressStyle::with_template(template).expect("the template is valid"));
     bar.set_length(length.unwrap_or_default());
 }
+
+/// Names a device's role.
+pub fn format_role(is_archive: bool) -> &'static str {
+    if is_archive { "archive" } else { "tablet" }
+}

@@ -1,15 +1,15 @@
-//! `ridgesync board` and `ridgesync conflicts`.
+//! `ridgesync board`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use ridgesync::core::items::Value;
 use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
-use ridgesync::http::types::{BoardContent, ConflictKind, Item, ReadRequest};
+use ridgesync::http::types::{BoardContent, Item, ItemKind, ReadRequest};
 use serde_json::json;
 
 use crate::directory::{Directory, format_state};
+use crate::fields::format_value;
 use crate::output::{Output, escape_controls, format_list, format_table};
 
 #[derive(clap::Args)]
@@ -50,12 +50,6 @@ struct BoardReferences {
     /// Board names or ids
     #[arg(value_name = "BOARD", required = true)]
     references: Vec<String>,
-}
-
-#[derive(clap::Args)]
-pub struct ConflictsArguments {
-    /// A board name or id [default: all active boards]
-    board: Option<String>,
 }
 
 pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Output) -> Result<()> {
@@ -100,42 +94,6 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
     }
 }
 
-pub fn list_conflicts(arguments: ConflictsArguments, client: &Client, output: Output) -> Result<()> {
-    let directory = Directory::load(client)?;
-    let board = arguments.board.map(|board| directory.resolve_active_board(&board)).transpose()?;
-    let conflicts = client.list_conflicts(board)?;
-    let describe_location = |board: Option<BoardId>| match board {
-        Some(id) => format!("the move to {:?}", directory.get_name(id)),
-        None => "the delete".to_owned(),
-    };
-    output.print(&json!({ "conflicts": conflicts }), || {
-        let rows = conflicts.iter().map(|conflict| {
-            let description = match &conflict.kind {
-                ConflictKind::NegativeCount { counter, value } => {
-                    format!("{counter} is {value}, which is below zero")
-                }
-                ConflictKind::SupersededMove { superseded_to, winner } => {
-                    format!(
-                        "{} was superseded by {}",
-                        describe_location(Some(*superseded_to)),
-                        describe_location(*winner)
-                    )
-                }
-            };
-            [directory.get_name(conflict.board), conflict.item.clone(), description]
-        });
-        format_list(["BOARD", "ITEM", "CONFLICT"], rows, "No conflicts.")
-    })
-}
-
-/// Formats text without quotes, and other values as JSON.
-pub fn format_value(value: &Value) -> String {
-    match value {
-        Value::Text(text) => text.clone(),
-        other => json!(other).to_string(),
-    }
-}
-
 fn print_boards(directory: &Directory, mut ids: Vec<BoardId>, output: Output) -> Result<()> {
     ids.sort_by_cached_key(|&id| (directory.get_name(id), id));
     ids.dedup();
@@ -152,7 +110,7 @@ fn print_boards(directory: &Directory, mut ids: Vec<BoardId>, output: Output) ->
 
 fn format_board(name: &str, id: BoardId, content: &BoardContent) -> String {
     let (tasks, supplies): (Vec<_>, Vec<_>) =
-        content.items.iter().partition(|(_, item)| item.counters.is_empty());
+        content.items.iter().partition(|(_, item)| item.kind() == ItemKind::Task);
     let tables = [("TASK", tasks), ("SUPPLY", supplies)].into_iter().filter(|(_, items)| !items.is_empty());
     let tables: Vec<_> = tables.map(|(kind, items)| format_items(kind, &items)).collect();
     let body = if tables.is_empty() { "No items.".to_owned() } else { tables.join("\n\n") };

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde_json::json;
 
-use crate::output::{Output, escape_controls, format_list};
+use crate::output::{Output, escape_controls, format_list, format_role};
 
 #[derive(clap::Args)]
 pub struct FleetDirectory {
@@ -70,8 +70,4 @@ pub fn list_devices(FleetArguments { fleet, output }: FleetArguments) -> Result<
         });
         format_list(["DEVICE", "NAME", "ROLE", "STATE"], rows, "No devices. `ridgesync enroll` adds one.")
     })
-}
-
-pub fn format_role(is_archive: bool) -> &'static str {
-    if is_archive { "archive" } else { "tablet" }
 }

@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use ridgesync::core::items::{Operation, Value};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::ItemDetail;
 
-use super::board::format_value;
-use super::transaction::{CommitOptions, DEFAULT_COUNTER};
+use super::transaction::{CommitOptions, list_other_counters};
 use crate::directory::Directory;
-use crate::output::{Output, format_table, format_time};
+use crate::fields::{DEFAULT_COUNTER, format_value, parse_field};
+use crate::output::{Output, format_table, format_time, print_warning};
 
 #[derive(clap::Args)]
 pub struct ItemArguments {
@@ -96,11 +96,13 @@ pub fn run_item_command(arguments: ItemArguments, client: &Client, output: Outpu
             return output.print(&json, || format_item(&detail, directory.get_name(board)));
         }
         ItemCommand::Create { item, fields, board, count, options } => {
+            warn_about_count_field(&fields, "--count N creates a supply");
             let board = directory.resolve_active_board(&board)?;
             let counters = count.map(|count| (DEFAULT_COUNTER.to_owned(), count)).into_iter().collect();
             (Operation::Create { board, item, fields: BTreeMap::from_iter(fields), counters }, options)
         }
         ItemCommand::Set { reference, fields, unset, options } => {
+            warn_about_count_field(&fields, "`ridgesync item add` changes a supply's count");
             let (board, item) = locate_item(reference)?;
             let removals = unset.into_iter().map(|name| (name, None));
             let fields =
@@ -109,6 +111,11 @@ pub fn run_item_command(arguments: ItemArguments, client: &Client, output: Outpu
         }
         ItemCommand::Add { reference, delta, counter, options } => {
             let (board, item) = locate_item(reference)?;
+            if let Some(names) = list_other_counters(client, board, &item, &counter)? {
+                print_warning(&format!(
+                    "supply {item:?} has the counters {names:?}, so {counter:?} starts at 0"
+                ));
+            }
             (Operation::Add { board, item, counter, delta }, options)
         }
         ItemCommand::Delete { reference, options } => {
@@ -119,11 +126,10 @@ pub fn run_item_command(arguments: ItemArguments, client: &Client, output: Outpu
     options.commit(&[operation], &directory, client, output)
 }
 
-/// A value gets a type other than text only if its JSON form is what was typed, so `007` and `1.10` stay text.
-pub fn parse_field(text: &str) -> Result<(String, Value)> {
-    let (name, value) = text.split_once('=').context("expected NAME=VALUE, such as status=done")?;
-    let is_exact = |typed: &Value| matches!(typed, Value::Text(_)) || format_value(typed) == value;
-    Ok((name.to_owned(), serde_json::from_str(value).ok().filter(is_exact).unwrap_or_else(|| value.into())))
+fn warn_about_count_field(fields: &[(String, Value)], advice: &str) {
+    if fields.iter().any(|(name, _)| name == DEFAULT_COUNTER) {
+        print_warning(&format!("{DEFAULT_COUNTER}=VALUE sets a field, not a counter. {advice}"));
+    }
 }
 
 fn format_item(detail: &ItemDetail, board_name: String) -> String {

@@ -1,6 +1,8 @@
 //! One module per command or group of commands.
 
 pub mod board;
+pub mod compact;
+pub mod conflicts;
 pub mod enrollment;
 pub mod item;
 pub mod node;

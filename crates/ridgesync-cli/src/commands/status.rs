@@ -1,4 +1,4 @@
-//! `ridgesync status` and `ridgesync compact`.
+//! `ridgesync status`.
 
 use std::time::Duration;
 
@@ -9,9 +9,8 @@ use ridgesync::core::{DeviceId, Dot, TransactionState};
 use ridgesync::http::client::Client;
 use serde_json::json;
 
-use super::enrollment::format_role;
 use crate::directory::Directory;
-use crate::output::{Output, format_count, format_table};
+use crate::output::{Output, format_count, format_role, format_table};
 
 /// The most peers, joins or held-back transactions that the text lists. `--json` has all.
 const MAX_LISTED_COUNT: usize = 8;
@@ -54,16 +53,6 @@ pub fn print_status(arguments: StatusArguments, client: &Client, output: Output)
             let labels = [label].into_iter().chain(std::iter::repeat(""));
             labels.zip(lines).map(|(label, line)| [label.to_owned(), line])
         }))
-    })
-}
-
-pub fn compact_history(client: &Client, output: Output) -> Result<()> {
-    let previous_log_bytes = client.get_status()?.disk.log_bytes;
-    client.compact()?;
-    let log_bytes = client.get_status()?.disk.log_bytes;
-    output.print(&json!({ "previous_log_bytes": previous_log_bytes, "log_bytes": log_bytes }), || {
-        let (before, after) = (DecimalBytes(previous_log_bytes), DecimalBytes(log_bytes));
-        format!("History went from {before} to {after}. Transactions that no archive stores are kept.")
     })
 }
 

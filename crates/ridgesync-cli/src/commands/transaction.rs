@@ -3,17 +3,17 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
+use ridgesync::core::BoardId;
 use ridgesync::core::items::{Operation, Value};
+use ridgesync::http::MAX_PAGE_SIZE;
 use ridgesync::http::client::{Client, ClientError};
+use ridgesync::http::types::{ItemKind, ItemsQuery};
 use serde_json::json;
 
-use super::item::parse_field;
 use crate::directory::Directory;
-use crate::input::read_input;
+use crate::fields::{DEFAULT_COUNTER, parse_field};
+use crate::input::read_text;
 use crate::output::{Output, escape_controls};
-
-/// The counter that commands use unless told otherwise.
-pub const DEFAULT_COUNTER: &str = "count";
 
 /// The options of every command that commits.
 #[derive(clap::Args)]
@@ -100,12 +100,9 @@ pub fn move_task(arguments: MoveArguments, client: &Client, output: Output) -> R
     }
     for (item, amount) in draws {
         let board = directory.locate_item(client, &item, supply_board.as_deref(), "--supply-board")?;
-        let counters = client.get_item(board, &item)?.item.counters;
-        ensure!(
-            counters.is_empty() || counters.contains_key(&counter),
-            "supply {item:?} has no counter {counter:?}. Choose one of {:?} with --counter",
-            counters.keys()
-        );
+        if let Some(names) = list_other_counters(client, board, &item, &counter)? {
+            bail!("supply {item:?} has no counter {counter:?}. Choose one of {names:?} with --counter");
+        }
         operations.push(Operation::Add { board, item, counter: counter.clone(), delta: -amount });
     }
     options.commit(&operations, &directory, client, output)
@@ -118,11 +115,7 @@ pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Outp
         ops: Vec<serde_json::Map<String, serde_json::Value>>,
         request_id: Option<String>,
     }
-    let bytes = read_input(&arguments.file)?;
-    let (text, encoding, has_errors) = encoding_rs::UTF_8.decode(&bytes);
-    if has_errors {
-        bail!("{} is not {} text. Save it as UTF-8", arguments.file.display(), encoding.name());
-    }
+    let text = read_text(&arguments.file, encoding_rs::UTF_8, "Save the file as UTF-8")?;
     let request = if text.trim_start().starts_with('[') {
         serde_json::from_str(&text).map(|ops| Request { ops, request_id: None })
     } else {
@@ -145,6 +138,27 @@ pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Outp
         .collect::<Result<Vec<_>>>()?;
     arguments.options.request_id = arguments.options.request_id.or(request.request_id);
     arguments.options.commit(&operations, &directory, client, output)
+}
+
+/// Returns the supply's counter names if `counter` is not among them. The engine starts such a counter at 0, so an
+/// addition to a mistyped one leaves the real count unchanged.
+pub fn list_other_counters(
+    client: &Client,
+    board: BoardId,
+    item: &str,
+    counter: &str,
+) -> Result<Option<Vec<String>>> {
+    // Unlike `get_item`, this does not search the history.
+    let query = ItemsQuery {
+        search: Some(item.to_owned()),
+        kind: Some(ItemKind::Supply),
+        limit: Some(MAX_PAGE_SIZE),
+        after: None,
+    };
+    let supply = client.list_items(board, &query)?.items.into_iter().find(|supply| supply.id == item);
+    let counters =
+        supply.map(|supply| supply.item.counters).filter(|counters| !counters.contains_key(counter));
+    Ok(counters.map(|counters| counters.into_keys().collect()))
 }
 
 fn parse_draw(text: &str) -> Result<(String, i64)> {

@@ -36,7 +36,7 @@ pub fn watch_changes(arguments: WatchArguments, client: &Client, output: Output)
         if !get_boards().any(|board| filter.is_empty() || filter.contains(board)) {
             continue;
         }
-        if !output.is_json && get_boards().any(|&board| directory.get_board(board).is_none()) {
+        if !output.is_json && get_boards().any(|&board| directory.get_summary(board).name.is_none()) {
             directory = Directory::load(client)?;
         }
         output.print(&event, || format_event(&event, &directory))?;

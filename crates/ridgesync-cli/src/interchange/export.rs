@@ -52,7 +52,7 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
         .with_context(|| format!("cannot write --output {}", path.display()))?;
     let board_count = snapshot.boards.len();
     output.print(&json!({ "board_count": board_count }), || {
-        format!("Exported {}.", format_count(board_count, "board"))
+        format!("Exported {} as {}.", format_count(board_count, "board"), format.name())
     })
 }
 
@@ -94,7 +94,7 @@ impl Snapshot<'_> {
     }
 }
 
-/// Replaces a regular file only once the new one is complete.
+/// Replaces a regular file only once the new one is complete, and keeps its permissions.
 fn write_file(snapshot: &Snapshot, format: Format, path: &Path) -> io::Result<()> {
     let write = |file: &mut std::fs::File| {
         let mut writer = BufWriter::new(file);
@@ -105,6 +105,9 @@ fn write_file(snapshot: &Snapshot, format: Format, path: &Path) -> io::Result<()
     }
     let create_file = |path: &Path| std::fs::File::create_new(path);
     let mut file = tempfile::Builder::new().make_in(path.parent().unwrap_or(path), create_file)?;
+    if let Ok(metadata) = path.metadata() {
+        file.as_file().set_permissions(metadata.permissions())?;
+    }
     write(file.as_file_mut())?;
     file.as_file().sync_all()?;
     file.persist(path).map(drop).map_err(|error| error.error)

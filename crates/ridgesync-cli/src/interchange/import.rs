@@ -20,7 +20,7 @@ use super::Format;
 use super::csv::CsvOptions;
 use super::import_file::{FileBoard, FileItem, ImportFile, Warnings};
 use crate::directory::Directory;
-use crate::input::read_input;
+use crate::input::read_text;
 use crate::output::{Output, create_progress_bar, escape_controls, format_count, print_warning};
 
 /// Requests in flight. Concurrent commits share one disk sync.
@@ -70,6 +70,7 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
     let mut file = read_file(&arguments).with_context(describe_failure)?;
     let targets = match_boards(&file.boards, &directory).with_context(describe_failure)?;
 
+    warn_about_similar_boards(&mut file, &targets, &directory);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
     let existing_lines = pool.install(|| {
         find_existing_items(&mut file, &targets, &directory, arguments.allow_repeated_ids, client)
@@ -99,19 +100,8 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding> {
 }
 
 fn read_file(arguments: &ImportArguments) -> Result<ImportFile> {
-    let bytes = read_input(&arguments.file)?;
-    let (text, encoding, has_errors) = arguments.encoding.decode(&bytes);
-    if has_errors {
-        let (index, line) =
-            text.lines().enumerate().find(|(_, line)| line.contains('\u{fffd}')).unwrap_or_default();
-        bail!(
-            "line {}: {:?} is not {} text. Save the file as \"CSV UTF-8\", or name its encoding, as in --encoding \
-             windows-1252",
-            index + 1,
-            line.chars().take(100).collect::<String>(),
-            encoding.name(),
-        );
-    }
+    let advice = "Save the file as \"CSV UTF-8\", or name its encoding, as in --encoding windows-1252";
+    let text = read_text(&arguments.file, arguments.encoding, advice)?;
     let format = arguments.format.unwrap_or_else(|| Format::from_path(&arguments.file));
     let progress = create_progress_bar("checking the file", Some(text.len() as u64));
     let file = ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)?;
@@ -156,6 +146,25 @@ fn match_boards(boards: &[FileBoard], directory: &Directory) -> Result<Vec<Optio
         Ok(target)
     };
     boards.iter().map(|board| match_board(board).with_context(|| format!("line {}", board.line))).collect()
+}
+
+/// Warns about each new board whose name differs only in letter case from a known or an earlier one.
+/// A board with a `board_id` is distinct on purpose.
+fn warn_about_similar_boards(file: &mut ImportFile, targets: &[Option<BoardId>], directory: &Directory) {
+    let mut names: HashMap<_, _> =
+        directory.list_names().map(|name| (name.to_lowercase(), name.to_owned())).collect();
+    for (board, _) in
+        file.boards.iter().zip(targets).filter(|(board, target)| board.id.is_none() && target.is_none())
+    {
+        let name = board.get_name();
+        if *names.entry(name.to_lowercase()).or_insert_with(|| name.clone()) != name {
+            file.warnings.add(
+                "the name of this new board differs from another only in letter case",
+                board.line,
+                &name,
+            );
+        }
+    }
 }
 
 /// Returns the lines of the items that their board already shows, and of the tasks that another board shows.

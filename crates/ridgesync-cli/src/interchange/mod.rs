@@ -46,6 +46,13 @@ enum Format {
 }
 
 impl Format {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Csv => "CSV",
+            Self::Jsonl => "JSON Lines",
+        }
+    }
+
     /// The format that the extension of `path` implies.
     fn from_path(path: &Path) -> Self {
         let extension = path.extension().unwrap_or_default();

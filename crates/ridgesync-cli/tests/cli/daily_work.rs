@@ -160,3 +160,18 @@ fn closed_pipe_stops_the_demo_without_a_panic() {
 fn create_closed_pipe() -> std::io::PipeWriter {
     std::io::pipe().unwrap().1
 }
+
+#[test]
+fn mistyped_counter_or_field_is_reported() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("dispatcher");
+    device.import_sample();
+    assert_contains(
+        &device.run(&["item", "add", "hose", "3", "--counter", "damaged"]),
+        &["warning", "starts at 0"],
+    );
+    assert_contains(&device.run(&["item", "set", "hose", "count=5"]), &["warning", "item add"]);
+    assert_eq!(device.run_json(&["item", "show", "hose"])["counters"], json!({ "count": 40, "damaged": 3 }));
+    let output = device.create_command(&["item", "set", "hose", "=5"]).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+}

@@ -171,3 +171,16 @@ fn import_completes_after_the_node_is_killed() {
     assert_eq!(device.export_rows().len(), ITEM_COUNT);
     assert_eq!(device.run_json(&["status"])["active_board_count"], 1000);
 }
+
+#[test]
+fn board_name_in_another_letter_case_gives_a_warning() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.import_sample();
+    let file =
+        device.write_file("more.csv", "board,item\nNorth,t-1\ncamp supplies,t-2\nNORTH,t-3\nSouth,t-4\n");
+    assert_contains(
+        &device.run(&["import", file, "--dry-run"]),
+        &["line 3, \"camp supplies\", and 1 more", "letter case"],
+    );
+}

@@ -114,3 +114,17 @@ fn exported_text_is_not_a_formula() {
     let expected = "\u{feff}board,item,'=name:text,a,b,c,d\n'+Tasks,'=1+1,'@x,'-1+2,-3,\"'\t=1\",\"x;=1\"\n";
     assert_eq!(device.run(&["export"]), expected);
 }
+
+#[test]
+fn export_keeps_the_permissions_of_the_file_that_it_replaces() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.import_sample();
+    let file = tempfile::Builder::new().permissions(PermissionsExt::from_mode(0o600)).tempfile().unwrap();
+    device.run(&["export", "--output", file.path().to_str().unwrap()]);
+    let metadata = file.path().metadata().unwrap();
+    assert!(metadata.len() > 0);
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
+}

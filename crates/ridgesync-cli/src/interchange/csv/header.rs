@@ -1,6 +1,7 @@
 //! Column names: `board`, `board_id`, `item`, `count`, and `NAME` or `NAME:TYPE` for the others.
 
 use super::cell::{escape_text, normalize_text};
+use crate::fields::DEFAULT_COUNTER;
 
 /// What a column holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +50,7 @@ pub fn parse_header(text: &str) -> (String, ColumnType) {
         ("board" | "board_name", ColumnType::Inferred) => ColumnType::Board,
         ("board_id", ColumnType::Inferred) => ColumnType::BoardId,
         ("item" | "item_id", ColumnType::Inferred) => ColumnType::Item,
-        ("count", ColumnType::Inferred) => ColumnType::Counter,
+        (DEFAULT_COUNTER, ColumnType::Inferred) => ColumnType::Counter,
         _ => column_type,
     };
     (name, column_type)

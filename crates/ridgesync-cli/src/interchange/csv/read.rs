@@ -9,6 +9,7 @@ use super::column::Column;
 use super::header::{ColumnType, parse_header};
 use super::number::{DecimalMark, is_number, is_rounded_identifier};
 use super::records::{Record, Records, split_line};
+use crate::fields::DEFAULT_COUNTER;
 use crate::interchange::{Row, RowSink};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -133,7 +134,7 @@ fn create_column(header_cell: &str, options: &CsvOptions) -> Column {
         }
     }
     if options.count_column.as_ref().is_some_and(|option| parse_header(option).0 == name) {
-        return Column::new("count".to_owned(), ColumnType::Counter);
+        return Column::new(DEFAULT_COUNTER.to_owned(), ColumnType::Counter);
     }
     Column::new(name, column_type)
 }
@@ -163,7 +164,10 @@ fn check_columns(columns: &[Column], options: &CsvOptions) -> Result<()> {
         );
     }
     if let Some(name) = &options.count_column {
-        ensure!(has_column("count", ColumnType::Counter), "--count-column {name:?} is not in the header");
+        ensure!(
+            has_column(DEFAULT_COUNTER, ColumnType::Counter),
+            "--count-column {name:?} is not in the header"
+        );
     }
     Ok(())
 }

@@ -1,0 +1,26 @@
+//! Fields and counters as the command line reads and prints them.
+
+use anyhow::{Context, Result};
+use ridgesync::core::items::Value;
+use serde_json::json;
+
+/// The counter that commands use unless told otherwise.
+pub const DEFAULT_COUNTER: &str = "count";
+
+/// A value gets a type other than text only if its JSON form is what was typed, so `007` and `1.10` stay text.
+pub fn parse_field(text: &str) -> Result<(String, Value)> {
+    let (name, value) = text
+        .split_once('=')
+        .filter(|(name, _)| !name.is_empty())
+        .context("expected NAME=VALUE, such as status=done")?;
+    let is_exact = |typed: &Value| matches!(typed, Value::Text(_)) || format_value(typed) == value;
+    Ok((name.to_owned(), serde_json::from_str(value).ok().filter(is_exact).unwrap_or_else(|| value.into())))
+}
+
+/// Formats text without quotes, and other values as JSON.
+pub fn format_value(value: &Value) -> String {
+    match value {
+        Value::Text(text) => text.clone(),
+        other => json!(other).to_string(),
+    }
+}
