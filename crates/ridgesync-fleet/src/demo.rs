@@ -1,4 +1,4 @@
-//! `ridgesync demo`: five real processes, one story, and a check of each promise along the way.
+//! `ridgesync demo`: a fixed scenario on five node processes, with a check of each promise.
 
 use std::collections::BTreeMap;
 use std::path::Path;

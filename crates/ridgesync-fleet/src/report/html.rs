@@ -2,8 +2,9 @@
 
 use indicatif::DecimalBytes;
 
+use super::Report;
 use super::plot::{Series, draw_lines};
-use super::{Report, choose_time_unit};
+use super::text::choose_time_unit;
 
 impl Report {
     /// A self-contained page with the figures, and plots of delay, hold-back and bytes by link.

@@ -4,13 +4,12 @@ mod distribution;
 mod html;
 mod measurements;
 mod plot;
+mod text;
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use indicatif::DecimalBytes;
 use serde::Serialize;
 
 pub(crate) use self::distribution::Distribution;
@@ -20,9 +19,6 @@ pub(crate) use self::measurements::Measurements;
 use crate::check::Violation;
 use crate::history::Traffic;
 use crate::scenario::Scenario;
-
-/// The summary lists this many violations. The JSON has more.
-const PRINTED_VIOLATION_COUNT: usize = 10;
 
 /// Where to write a report.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -209,98 +205,4 @@ impl Report {
             self.ending.undelivered_examples.iter().map(|example| format!("Undelivered: {example}"));
         self.violations.iter().map(Violation::to_string).chain(undelivered)
     }
-
-    /// The main figures, each with its label.
-    fn list_figures(&self) -> Vec<(&'static str, String)> {
-        let (ending, totals) = (&self.ending, &self.totals);
-        let format_durations = |summary: &Summary| {
-            let [mean, p50, p99] = [summary.mean, summary.p50, summary.p99].map(format_duration);
-            format!("mean {mean}, p50 {p50}, p99 {p99} (count {})", summary.count)
-        };
-        let placement = if ending.is_task_placement_checked { "checked" } else { "not checked" };
-        let held_back_location = (self.max_held_back_device.as_ref().zip(self.max_held_back_at_s))
-            .map_or_else(String::new, |(name, at_s)| {
-                format!(", on {name} at {}", format_duration(at_s as f64))
-            });
-        let [p50_bytes, p99_bytes] =
-            [self.catch_up_bytes.p50, self.catch_up_bytes.p99].map(|bytes| DecimalBytes(bytes as u64));
-        vec![
-            (
-                "Violations",
-                format!(
-                    "{} ({} board reads verified, {} devices unobserved)",
-                    self.violation_count, self.board_read_count, ending.unobserved_device_count
-                ),
-            ),
-            (
-                "Undelivered",
-                format!(
-                    "{} ({} more had no sufficient chain of meetings)",
-                    ending.undelivered_count, ending.unreachable_count
-                ),
-            ),
-            (
-                "Transactions",
-                format!(
-                    "{} ({} refused, {} on no live device)",
-                    totals.transaction_count, totals.refused_count, ending.lost_transaction_count
-                ),
-            ),
-            ("Repairs", format!("{} for {} conflicts", totals.repair_count, totals.conflict_count)),
-            (
-                "Convergence",
-                format!(
-                    "{} of {} devices settled, {} boards differ, task placement {placement}",
-                    ending.settled_device_count, ending.live_device_count, ending.differing_board_count
-                ),
-            ),
-            ("Delay", format_durations(&self.delay_s)),
-            ("Lower bound", format_durations(&self.lower_bound_delay_s)),
-            (
-                "Catch-up time",
-                format!(
-                    "{}, {} incomplete",
-                    format_durations(&self.catch_up_s),
-                    self.incomplete_catch_up_count
-                ),
-            ),
-            ("Catch-up size", format!("p50 {p50_bytes}, p99 {p99_bytes}")),
-            ("Join time", format!("{}, {} open", format_durations(&self.join_s), ending.open_join_count)),
-            ("Held back", format!("at most {}{held_back_location}", self.max_held_back_count)),
-            (
-                "Traffic",
-                format!(
-                    "{}, {:.1} B of metadata per transaction",
-                    DecimalBytes(self.bytes_by_link.values().sum()),
-                    self.metadata_bytes_per_transaction
-                ),
-            ),
-        ]
-    }
-}
-
-/// A summary of about a dozen lines.
-impl fmt::Display for Report {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{:<15}{}", "Scenario", self.scenario)?;
-        self.list_figures()
-            .iter()
-            .try_for_each(|(label, value)| write!(formatter, "\n{label:<15}{value}"))?;
-        self.list_failures()
-            .take(PRINTED_VIOLATION_COUNT)
-            .try_for_each(|failure| write!(formatter, "\n{failure}"))
-    }
-}
-
-/// The length in seconds and the symbol of the unit that suits `seconds`.
-fn choose_time_unit(seconds: f64) -> (f64, &'static str) {
-    [(3600.0, "h"), (60.0, "min")]
-        .into_iter()
-        .find(|(length, _)| seconds >= 3.0 * length)
-        .unwrap_or((1.0, "s"))
-}
-
-fn format_duration(seconds: f64) -> String {
-    let (length, symbol) = choose_time_unit(seconds);
-    format!("{:.2} {symbol}", seconds / length)
 }

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Action, Counters, Device, Fault, Fields, Item, ItemSelector, Link, Operation, Text};
 
+/// The largest time, duration or offset. In seconds it is 100 years, the limit of a node's clock offset.
+const MAX_TIME: f64 = 36_525.0 * 86_400.0;
+
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub(super) enum Line {
@@ -177,7 +180,7 @@ impl FaultLine {
     }
 
     pub fn resolve(&self) -> Result<Fault> {
-        let duration_s = check_non_negative("duration_s", self.duration_s.unwrap_or(0.0))?;
+        let duration_s = check_time("duration_s", self.duration_s.unwrap_or(0.0))?;
         Ok(match self.kind {
             FaultKind::Kill => Fault::Kill { duration_s },
             FaultKind::Pause => Fault::Pause { duration_s },
@@ -186,13 +189,16 @@ impl FaultLine {
             FaultKind::Wipe => Fault::Wipe,
             FaultKind::Destroy => Fault::Destroy,
             FaultKind::ClockSkew => {
-                Fault::ClockSkew { offset_s: self.offset_s.context("clock_skew needs offset_s")? }
+                let offset_s = self.offset_s.context("clock_skew needs offset_s")?;
+                check_time("the magnitude of offset_s", offset_s.abs())?;
+                Fault::ClockSkew { offset_s }
             }
         })
     }
 }
 
-pub(super) fn check_non_negative(parameter: &str, value: f64) -> Result<f64> {
+pub(super) fn check_time(parameter: &str, value: f64) -> Result<f64> {
     ensure!(value >= 0.0, "{parameter} {value} is negative");
+    ensure!(value <= MAX_TIME, "{parameter} {value:?} exceeds the limit {MAX_TIME}");
     Ok(value)
 }

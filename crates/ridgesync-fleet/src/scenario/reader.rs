@@ -8,7 +8,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
-use super::line::{Line, check_non_negative};
+use super::line::{Line, check_time};
 use super::{Board, Event, EventKind, Fault, Item, Scenario, Text};
 
 /// Lines are parsed in parallel, in batches of about this many bytes.
@@ -95,11 +95,11 @@ impl Builder {
             Line::Scenario { name, duration_s } => {
                 self.has_header = true;
                 self.scenario.name = name;
-                self.scenario.duration_s = check_non_negative("duration_s", duration_s)?;
+                self.scenario.duration_s = check_time("duration_s", duration_s)?;
             }
             Line::Link(link) => {
                 ensure!(link.bytes_per_s > 0.0, "bytes_per_s {} is not positive", link.bytes_per_s);
-                check_non_negative("rtt_ms", link.rtt_ms)?;
+                check_time("rtt_ms", link.rtt_ms)?;
                 self.links.declare("link", &link.name)?;
                 self.scenario.links.push(link);
             }
@@ -122,12 +122,12 @@ impl Builder {
             }
             Line::Meeting { at, duration_s, link, devices } => {
                 ensure!(devices.len() >= 2, "devices has {} names, expected at least 2", devices.len());
-                let duration_s = check_non_negative("duration_s", duration_s)?;
+                let duration_s = check_time("duration_s", duration_s)?;
                 let (link, devices) = (self.links.find("link", &link)?, self.find_devices(&devices)?);
                 self.add_event(at, EventKind::Meeting { duration_s, link, devices })?;
             }
             Line::Outage { at, duration_s, link } => {
-                let duration_s = check_non_negative("duration_s", duration_s)?;
+                let duration_s = check_time("duration_s", duration_s)?;
                 self.add_event(at, EventKind::Outage { duration_s, link: self.links.find("link", &link)? })?;
             }
             Line::Join { at, device, board } => {
@@ -163,7 +163,7 @@ impl Builder {
     }
 
     fn add_event(&mut self, at: f64, kind: EventKind) -> Result<()> {
-        check_non_negative("at", at)?;
+        check_time("at", at)?;
         let previous_at = self.scenario.events.last().map_or(0.0, |event| event.at);
         ensure!(at >= previous_at, "at {at} is before the previous event's {previous_at}");
         let duration_s = self.scenario.duration_s;

@@ -49,6 +49,7 @@ fn errors_name_the_line_and_the_value() {
         (r#"{"type":"board","name":"z","items":[{"id":"t1"}]}"#, r#"item "t1" is declared twice"#),
         (r#"{"type":"fault","at":1,"device":"a","kind":"restore"}"#, "no earlier backup"),
         (r#"{"type":"outage","at":1,"duration_s":-3,"link":"wifi"}"#, "duration_s -3 is negative"),
+        (r#"{"type":"outage","at":1,"duration_s":1e300,"link":"wifi"}"#, "duration_s 1e300 exceeds"),
         (r#"{"type":"transaction","at":1,"device":"a","ops":[{"op":"delete","board":"x"}]}"#, "ops[0]"),
         (r#"{"type":"join""#, "EOF"),
     ];
