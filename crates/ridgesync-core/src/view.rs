@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::items::{BoardMap, BoardState};
+use crate::items::{BoardMap, BoardState, Conflict};
 use crate::state::{KnownCut, State};
 use crate::{BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Notice, ReplicaError, SignedNotice};
 
@@ -56,6 +56,19 @@ impl View {
     /// The items of `board`, or the reason why it cannot be read.
     pub fn get_board(&self, board: BoardId) -> Result<&BoardState, ReplicaError> {
         self.0.get_board(board)
+    }
+
+    /// The conflicts on `board`, ascending by item id. A board keeps its record of a superseded move for good, so
+    /// the move is left out once the task is known to have left the board that won.
+    pub fn list_conflicts(&self, board: BoardId) -> Result<Vec<Conflict>, ReplicaError> {
+        let mut conflicts = self.get_board(board)?.list_conflicts(board);
+        conflicts.retain(|conflict| match conflict {
+            Conflict::SupersededMove { item, winner: Some(winner), .. } => {
+                self.boards().get(winner).is_none_or(|state| state.get_item(*winner, item).is_some())
+            }
+            _ => true,
+        });
+        Ok(conflicts)
     }
 
     /// Every board that this device knows of, ascending by id.

@@ -98,7 +98,7 @@ impl Node {
 
     /// Lists the superseded moves and the counts below zero on `board`.
     pub fn list_conflicts(&self, board: BoardId) -> Result<Vec<Conflict>, RidgesyncError> {
-        Ok(self.node.view().get_board(board)?.list_conflicts(board))
+        Ok(self.node.view().list_conflicts(board)?)
     }
 
     /// Subscribes to the changes after a snapshot's or a change's cursor, by default from now.
@@ -117,7 +117,6 @@ impl Node {
     /// Keeps a live session with the peer at `address`, with reconnects, until the node shuts down.
     #[uniffi::method(default(relay = true))]
     pub fn add_peer(&self, address: String, relay: bool) -> Result<(), RidgesyncError> {
-        let _runtime_guard = self.runtime.enter();
         Ok(self.node.add_peer(PeerConfig { address, relay })?)
     }
 
