@@ -8,6 +8,7 @@ from typing import Any
 
 from client import Client
 from fleet import Node, require
+from proxy import NO_BYTE_LIMIT
 
 # An archive coalesces from 4,096 transactions of 256 writers on.
 WRITER_COUNT = 270
@@ -73,7 +74,7 @@ class Backlog:
 
     def catch_up_as_crew_uncut(self) -> None:
         """Only in a crew's first meeting does its leader ask for a coalesced step, and pass it on."""
-        self.window_bytes = 1 << 60
+        self.window_bytes = NO_BYTE_LIMIT
         self.catch_up_as_crew()
 
     def advance_archive(self) -> None:

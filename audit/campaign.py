@@ -18,7 +18,7 @@ from client import Client
 from faults import DAY_S, FaultInjector
 from fleet import ApiError, Fleet, Node, NodeUnavailable, require
 from history import Checker, History, Items, decode_ledger
-from proxy import Proxy
+from proxy import NO_BYTE_LIMIT, Proxy
 
 TABLET_COUNT = 6
 MAX_FINAL_ROUND_COUNT = 8
@@ -150,7 +150,7 @@ class Campaign:
         # The last tablet is rarely met, so it falls behind the retention period.
         if self.tablets[-1] in (node, peer) and generator.random() < 0.8:
             return
-        byte_limit = generator.choice([1 << 60, int(1_500 * 2 ** generator.uniform(0, 6))])
+        byte_limit = generator.choice([NO_BYTE_LIMIT, int(1_500 * 2 ** generator.uniform(0, 6))])
         try:
             result = node.meet(peer, generator.random() < 0.6, generator.choice([0, 0, 0, 0.11]), byte_limit)
             self.counts["complete meetings" if result["complete"] else "cut meetings"] += 1

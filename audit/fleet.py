@@ -10,7 +10,7 @@ import threading
 from pathlib import Path
 from typing import Any
 
-from proxy import Address, Proxy
+from proxy import NO_BYTE_LIMIT, Address, Proxy
 
 REQUEST_TIMEOUT_S = 90
 
@@ -151,7 +151,7 @@ class Node:
         self.call("PUT", "/v1/clock", {"offset_s": offset_s})
 
     def meet(
-        self, peer: "Node", relay: bool = True, round_trip_s: float = 0, byte_limit: int = 1 << 60
+        self, peer: "Node", relay: bool = True, round_trip_s: float = 0, byte_limit: int = NO_BYTE_LIMIT
     ) -> Any:
         proxy = Proxy(lambda: peer.listen_address, round_trip_s, byte_limit=byte_limit)
         try:

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 
 Address = tuple[str, int]
+NO_BYTE_LIMIT = 1 << 60
 
 
 class Proxy:
@@ -18,7 +19,7 @@ class Proxy:
         get_target: Callable[[], Address | None],
         round_trip_s: float = 0.0,
         bytes_per_s: float = float("inf"),
-        byte_limit: int = 1 << 60,
+        byte_limit: int = NO_BYTE_LIMIT,
     ) -> None:
         self.get_target = get_target
         self.round_trip_s = round_trip_s
