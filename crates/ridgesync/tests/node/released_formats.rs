@@ -13,7 +13,8 @@ use serde::Deserialize;
 
 use crate::support::*;
 
-const FIXTURES: [&[u8]; 1] = [include_bytes!("fixtures/store-format-2.tar.zst")];
+const FIXTURES: [&[u8]; 2] =
+    [include_bytes!("fixtures/store-format-2.tar.zst"), include_bytes!("fixtures/store-format-3.tar.zst")];
 const YEAR_S: i64 = 365 * 86_400;
 
 type Items = BTreeMap<BoardId, BoardContent>;
@@ -56,9 +57,9 @@ struct ReleasedFleet {
 impl ReleasedFleet {
     /// Unpacks each fixture as it was after SIGKILL and after SIGTERM.
     fn unpack_all() -> impl Iterator<Item = Self> {
-        let variants = FIXTURES.into_iter().flat_map(|bytes| [(bytes, "killed"), (bytes, "stopped")]);
-        variants.map(|(bytes, variant)| {
-            println!("opening the {variant} directories");
+        let variants = (2..).zip(FIXTURES).flat_map(|fixture| [(fixture, "killed"), (fixture, "stopped")]);
+        variants.map(|((format_version, bytes), variant)| {
+            println!("opening the {variant} directories of format {format_version}");
             let fleet = Fleet(tempfile::tempdir().unwrap());
             tar::Archive::new(zstd::Decoder::new(bytes).unwrap()).unpack(&fleet.0).unwrap();
             for entry in fs::read_dir(fleet.get_path(variant)).unwrap().map(Result::unwrap) {
