@@ -57,13 +57,12 @@ pub(crate) fn complete_mirror(
     view: &View,
     config: &ReplicaConfig,
 ) -> Result<(), StoreError> {
-    if store.borrow_mirror().is_complete {
+    if store.borrow_mirror().is_complete() {
         return Ok(());
     }
-    let records = encode_missing_records(&read_mirror(&store.directory_lock().path), store, view, config)?;
-    let mut mirror = store.borrow_mirror();
-    mirror.is_complete = true;
-    mirror.append(&records);
+    let content = read_mirror(&store.directory_lock().path);
+    let records = encode_missing_records(&content, store, view, config)?;
+    store.borrow_mirror().append_missing(&content, &records);
     Ok(())
 }
 
@@ -88,6 +87,9 @@ fn encode_missing_records(
     let contents = MirrorContents::decode(mirror);
     let mut records = encode_replica_set(view, config, &contents);
     let unarchived = view.find_unarchived_own_dots();
+    if unarchived.is_empty() {
+        return Ok(records);
+    }
     let missing = unarchived.difference(&contents.entries.iter().map(|entry| entry.dot).collect::<DotSet>());
     store.scan_entries(missing.ranges(), &mut |EntryRef { dot, stamp, body }| {
         MirrorRecord::Entry { dot, stamp, body }.encode(&mut records)

@@ -154,9 +154,9 @@ impl Node {
     /// Creates a board, which is active here at once.
     pub async fn create_board(&self, name: impl Into<String>) -> Result<BoardId> {
         let name = name.into();
-        let write = self.writer().write(move |context| {
+        let write = self.writer().write(move |mut context| {
             let board = context.replica.create_board(&name, context.now)?;
-            MirrorRecord::Joined { board, name: Some(&name) }.encode(context.mirror_records);
+            context.record_membership(MirrorRecord::Joined { board, name: Some(&name) });
             Ok(board)
         });
         write.await
@@ -164,11 +164,11 @@ impl Node {
 
     /// Joins and leaves boards. A joined board is `joining` until a meeting brings its data.
     pub async fn change_replica_set(&self, join: Vec<BoardId>, leave: Vec<BoardId>) -> Result<()> {
-        let write = self.writer().write(move |context| {
+        let write = self.writer().write(move |mut context| {
             context.replica.change_replica_set(&join, &leave, context.now)?;
             let joins = join.iter().map(|&board| MirrorRecord::Joined { board, name: None });
             let leaves = leave.iter().map(|&board| MirrorRecord::Left { board });
-            joins.chain(leaves).for_each(|record| record.encode(context.mirror_records));
+            joins.chain(leaves).for_each(|record| context.record_membership(record));
             Ok(())
         });
         write.await

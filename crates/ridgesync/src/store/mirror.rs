@@ -1,10 +1,10 @@
 //! A second copy of what no peer may have: this device's unarchived entries, and its replica set.
 //!
 //! It is appended to after the database commit and is not synced with it, so it adds no latency. A torn
-//! record is skipped, and the next start appends what is missing.
+//! record is skipped, and the next start appends what is missing. A [`MirrorDigest`] tells a start that nothing is.
 
 use std::fs::{self, File};
-use std::io::{self, Seek, SeekFrom, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
 use ridgesync_core::varint::Reader;
@@ -18,6 +18,9 @@ const MIRROR_FILE_NAME: &str = "mirror";
 
 /// Starts each record, so that reading can resume after a damaged one.
 const RECORD_MARKER: [u8; 4] = *b"\xffRM1";
+
+/// One call of [`MirrorVerifier::verify_part`] reads this many bytes.
+const VERIFIED_PART_LENGTH: usize = 64 << 10;
 
 /// One fact in the mirror.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,14 +62,31 @@ pub(crate) fn read_mirror(data_directory: &Path) -> Vec<u8> {
     fs::read(data_directory.join(MIRROR_FILE_NAME)).unwrap_or_default()
 }
 
+/// The length and the CRC-32 of a mirror that lacks nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct MirrorDigest {
+    length: u64,
+    checksum: u32,
+}
+
+impl MirrorDigest {
+    fn extend(self, bytes: &[u8]) -> Self {
+        let mut hasher = crc32fast::Hasher::new_with_initial(self.checksum);
+        hasher.update(bytes);
+        Self { length: self.length + bytes.len() as u64, checksum: hasher.finalize() }
+    }
+}
+
 /// The mirror, open for appending.
 pub(crate) struct Mirror {
     path: PathBuf,
     file: File,
     /// The file's length, less that of its last replacement in this run.
     pub appended_length: u64,
-    /// Whether it was compared with the database in this run, and no append has failed since.
-    pub is_complete: bool,
+    /// `None` until the mirror is known to be complete, and after a failed append.
+    pub(super) digest: Option<MirrorDigest>,
+    /// The digest after the last commit of the previous run, if the file has its length.
+    recorded_digest: Option<MirrorDigest>,
 }
 
 impl Mirror {
@@ -74,26 +94,78 @@ impl Mirror {
         Self::open_path(data_directory.join(MIRROR_FILE_NAME))
     }
 
+    pub(super) fn with_recorded_digest(self, digest: Option<MirrorDigest>) -> Self {
+        Self { recorded_digest: digest.filter(|digest| digest.length == self.appended_length), ..self }
+    }
+
+    /// Takes the mirror as complete if the previous run left it so. The caller must then run the verifier, which
+    /// detects damage.
+    pub(crate) fn adopt_recorded_digest(&mut self) -> Option<MirrorVerifier> {
+        let expected = self.recorded_digest.take()?;
+        let file = File::open(&self.path).ok()?.take(expected.length);
+        self.digest = Some(expected);
+        Some(MirrorVerifier { file, expected, actual: MirrorDigest::default() })
+    }
+
+    pub(crate) fn is_complete(&self) -> bool {
+        self.digest.is_some()
+    }
+
+    pub(crate) fn mark_incomplete(&mut self) {
+        self.digest = None;
+    }
+
+    /// Appends the encoded `records` that the present `content` lacks.
+    pub(crate) fn append_missing(&mut self, content: &[u8], records: &[u8]) {
+        self.digest = Some(MirrorDigest::default().extend(content));
+        self.append(records);
+    }
+
     /// Appends encoded records. A failure loses only the redundancy, so it is logged and not returned.
-    pub(crate) fn append(&mut self, records: &[u8]) {
+    pub(super) fn append(&mut self, records: &[u8]) {
+        self.recorded_digest = None;
         match self.file.write_all(records) {
-            Ok(()) => self.appended_length += records.len() as u64,
+            Ok(()) => {
+                self.appended_length += records.len() as u64;
+                self.digest = self.digest.map(|digest| digest.extend(records));
+            }
             Err(error) => {
                 tracing::debug!(%error, "cannot append to the mirror");
-                self.is_complete = false;
+                self.mark_incomplete();
             }
         }
     }
 
-    /// Replaces the content with encoded records.
+    /// Replaces the content with encoded records that lack nothing.
     pub(super) fn replace(&mut self, records: &[u8]) -> io::Result<()> {
+        self.mark_incomplete();
         let result = replace_file(&self.path, records);
-        *self = Self { is_complete: self.is_complete, ..Self::open_path(self.path.clone())? };
-        result.inspect(|()| self.appended_length = 0)
+        *self = Self::open_path(self.path.clone())?;
+        result?;
+        (self.appended_length, self.digest) = (0, Some(MirrorDigest::default().extend(records)));
+        Ok(())
     }
 
     fn open_path(path: PathBuf) -> io::Result<Self> {
         let mut file = open_private_file(&path)?;
-        Ok(Self { appended_length: file.seek(SeekFrom::End(0))?, is_complete: false, file, path })
+        let appended_length = file.seek(SeekFrom::End(0))?;
+        Ok(Self { path, file, appended_length, digest: None, recorded_digest: None })
+    }
+}
+
+/// Compares the mirror of the previous run with its digest, in parts between which commits can run.
+pub(crate) struct MirrorVerifier {
+    file: io::Take<File>,
+    expected: MirrorDigest,
+    actual: MirrorDigest,
+}
+
+impl MirrorVerifier {
+    /// Returns whether the mirror is intact, or `None` if parts remain.
+    pub(crate) fn verify_part(&mut self) -> Option<bool> {
+        let mut buffer = [0; VERIFIED_PART_LENGTH];
+        let Ok(length @ 1..) = self.file.read(&mut buffer) else { return Some(self.actual == self.expected) };
+        self.actual = self.actual.extend(&buffer[..length]);
+        None
     }
 }

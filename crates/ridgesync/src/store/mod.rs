@@ -29,7 +29,7 @@ pub use self::database::STORE_FORMAT_VERSION;
 use self::database::{DiskError, DiskResult};
 pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
-pub(crate) use self::mirror::{MirrorRecord, decode_mirror, read_mirror};
+pub(crate) use self::mirror::{MirrorRecord, MirrorVerifier, decode_mirror, read_mirror};
 pub use self::reader::DiskReader;
 use self::recent::RecentEntries;
 use self::reserve::Reserve;
@@ -103,7 +103,7 @@ impl DiskStore {
         let directory = lock.path.join(STORE_DIRECTORY_NAME);
         let path = directory.join(DATABASE_FILE_NAME);
         create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
-        let (mut reserve, mirror, (counter, recorded_commit_count)) = (|| {
+        let (mut reserve, mirror, (counter, recorded_commit_count, mirror_digest)) = (|| {
             let counter = CommitCounter::open(&directory.join("commit-count"))?;
             Ok((Reserve::open(&directory.join("reserve"))?, Mirror::open(&lock.path)?, counter))
         })()
@@ -136,6 +136,8 @@ impl DiskStore {
             }
         };
         let lost_commit_count = recorded_commit_count.saturating_sub(contents.recent.get_commit_count());
+        let mirror_digest =
+            mirror_digest.filter(|_| recorded_commit_count == contents.recent.get_commit_count());
         let reader = DiskReader::new(path.clone(), contents.recent.clone());
         let mut writer = StoreWriter {
             checkpointer: Checkpointer::new(path),
@@ -144,7 +146,7 @@ impl DiskStore {
             staged: contents.clone(),
             committed: contents,
             staged_mirror_records: Vec::new(),
-            mirror,
+            mirror: mirror.with_recorded_digest(mirror_digest),
             counter,
             reserve,
             is_full: false,
@@ -236,6 +238,11 @@ impl DiskStore {
 
     pub(crate) fn borrow_mirror(&self) -> RefMut<'_, Mirror> {
         RefMut::map(self.writer.borrow_mut(), |writer| &mut writer.mirror)
+    }
+
+    /// Adds `record` to the mirror with the next commit.
+    pub(crate) fn stage_mirror_record(&self, record: MirrorRecord<'_>) {
+        record.encode(&mut self.writer.borrow_mut().staged_mirror_records);
     }
 
     /// Replaces the mirror with encoded [`MirrorRecord`]s.
@@ -396,8 +403,8 @@ impl StoreWriter {
         self.transaction = TransactionState::Idle;
         self.committed = self.staged.clone();
         reader.publish(self.staged.recent.clone());
-        self.counter.write(self.staged.recent.get_commit_count());
         self.mirror.append(&std::mem::take(&mut self.staged_mirror_records));
+        self.counter.write(self.staged.recent.get_commit_count(), self.mirror.digest);
         if let Err(DiskError(error)) = self.checkpointer.checkpoint_if_due(&self.connection) {
             tracing::debug!(%error, "a checkpoint failed");
         }

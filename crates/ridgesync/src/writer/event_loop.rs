@@ -18,7 +18,7 @@ use crate::changes::{Publisher, Snapshot};
 use crate::clock::Clock;
 use crate::mirroring::{complete_mirror, trim_mirror};
 use crate::recovery::{open_or_recover, rebuild_replica, restore_own_entries};
-use crate::store::DirectoryLock;
+use crate::store::{DirectoryLock, MirrorVerifier};
 use crate::{DiskStore, Error, Result};
 
 const FIRST_MAINTENANCE_DELAY: Duration = Duration::from_secs(5);
@@ -55,6 +55,7 @@ pub(super) struct EventLoop {
     unsaved_peer_names: Vec<(DeviceId, String)>,
     /// Where the next maintenance continues to save boards, or `None` once it has passed them all.
     next_saved_board: Option<BoardId>,
+    mirror_verifier: Option<MirrorVerifier>,
     needs_advance: bool,
     needs_merge: bool,
     is_stopping: bool,
@@ -65,6 +66,7 @@ impl EventLoop {
     pub(super) fn open(lock: DirectoryLock, config: ReplicaConfig, clock: Arc<Clock>) -> Result<Self> {
         let (replica, was_damaged) = open_or_recover(&lock, &config, clock.now())?;
         let counts = WriterCounts { damage_count: u64::from(was_damaged).into(), ..WriterCounts::default() };
+        let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
         Ok(Self {
             publisher: Arc::new(Publisher::new(take_snapshot(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
@@ -82,6 +84,7 @@ impl EventLoop {
             reported_errors: Vec::new(),
             unsaved_peer_names: Vec::new(),
             next_saved_board: Some(BoardId(0)),
+            mirror_verifier,
             needs_advance: true,
             needs_merge: false,
             is_stopping: false,
@@ -96,11 +99,10 @@ impl EventLoop {
 
     /// Runs until it is told to stop, or a damaged store cannot be rebuilt.
     pub(super) fn run(mut self, requests: Receiver<Request>) -> Result<()> {
-        let view = self.replica().view();
-        if let Err(error) = complete_mirror(self.store(), &view, &self.config) {
+        if let Err(error) = self.complete_mirror() {
             self.handle_failure(&error)?;
         }
-        while !self.is_stopping || !self.local_writes.is_empty() {
+        while !self.is_stopping || !self.local_writes.is_empty() || self.mirror_verifier.is_some() {
             if !self.is_stopping {
                 self.receive_requests(&requests);
             }
@@ -122,6 +124,7 @@ impl EventLoop {
     fn receive_requests(&mut self, requests: &Receiver<Request>) {
         let is_busy = self.needs_advance
             || self.needs_merge
+            || self.mirror_verifier.is_some()
             || !(self.local_writes.is_empty()
                 && self.waiting_jobs.is_empty()
                 && self.reported_errors.is_empty())
@@ -185,18 +188,12 @@ impl EventLoop {
     }
 
     fn commit_local_writes(&mut self, writes: &mut [Box<dyn LocalWrite>]) -> Result<(), StoreError> {
-        let (now, mut mirror_records) = (self.clock.now(), Vec::new());
+        let (now, mut needs_advance) = (self.clock.now(), false);
         for write in writes {
-            write.stage(WriteContext {
-                replica: self.replica(),
-                now,
-                mirror_records: &mut mirror_records,
-            })?;
+            write.stage(WriteContext { replica: self.replica(), now, needs_advance: &mut needs_advance })?;
         }
         self.flush()?;
-        // Only a change of the replica set has mirror records of its own, and can make a snapshot usable.
-        self.needs_advance |= !mirror_records.is_empty();
-        self.store().borrow_mirror().append(&mirror_records);
+        self.needs_advance |= needs_advance;
         Ok(())
     }
 
@@ -207,6 +204,14 @@ impl EventLoop {
             // Closes the replica's transaction, as a failure of its own would have.
             self.flush()?;
             return Err(error);
+        }
+        if let Some(verifier) = &mut self.mirror_verifier {
+            let Some(is_intact) = verifier.verify_part() else { return Ok(()) };
+            self.mirror_verifier = None;
+            if !is_intact {
+                self.store().borrow_mirror().mark_incomplete();
+            }
+            return self.complete_mirror();
         }
         if self.current_jobs.is_empty()
             && self.staged_replies.is_empty()
@@ -266,14 +271,19 @@ impl EventLoop {
         self.store().reader().release_memory();
         if !self.store().is_full() {
             self.save_peer_names()?;
+            self.complete_mirror()?;
             let view = self.replica().view();
-            complete_mirror(self.store(), &view, &self.config)?;
             trim_mirror(self.store(), &view, &self.config)?;
             self.needs_merge = self.store().get_replay_length() > IDLE_REPLAY_LENGTH;
         }
         self.needs_advance = true;
         let now = self.clock.now();
         if is_compaction { self.replica().compact(now) } else { self.replica().maintain(now) }
+    }
+
+    fn complete_mirror(&mut self) -> Result<(), StoreError> {
+        let view = self.replica().view();
+        complete_mirror(self.store(), &view, &self.config)
     }
 
     fn save_peer_names(&mut self) -> Result<(), StoreError> {

@@ -6,6 +6,7 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{Delivery, DeviceId, Replica, ReplicaError, Time};
 use tokio::sync::oneshot;
 
+use crate::store::MirrorRecord;
 use crate::{DiskStore, Result};
 
 /// The entries that are ingested without a check for local writes in between, about 1 ms of work.
@@ -33,8 +34,15 @@ pub(super) type Reply<T> = oneshot::Sender<Result<T>>;
 pub(crate) struct WriteContext<'a> {
     pub replica: &'a mut Replica<DiskStore>,
     pub now: Time,
-    /// Encoded records that go to the mirror once the write is durable.
-    pub mirror_records: &'a mut Vec<u8>,
+    pub(super) needs_advance: &'a mut bool,
+}
+
+impl WriteContext<'_> {
+    /// Mirrors a staged change of the replica set, and schedules an advance, since a snapshot may now be usable.
+    pub(crate) fn record_membership(&mut self, record: MirrorRecord<'_>) {
+        self.replica.store().stage_mirror_record(record);
+        *self.needs_advance = true;
+    }
 }
 
 /// A write of this device's user.

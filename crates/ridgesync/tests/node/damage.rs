@@ -117,6 +117,37 @@ async fn a_commit_that_a_kill_kept_out_of_the_mirror_survives_later_damage() {
 }
 
 #[tokio::test]
+async fn a_kill_before_both_the_mirror_and_the_commit_count_were_written_is_detected() {
+    let fleet = Fleet::new();
+    let node = fleet.start("a").await;
+    let board = create_board(&node).await;
+    let paths = ["a/mirror", "a/store/commit-count"].map(|path| fleet.get_path(path));
+    let earlier_files = paths.map(|path| (fs::read(&path).unwrap(), path));
+    commit_increments(&node, board, 1, 10).await;
+    node.shutdown().await.unwrap();
+    earlier_files.iter().for_each(|(content, path)| fs::write(path, content).unwrap());
+
+    let node = restart_without_database(&fleet, fleet.start("a").await, "a").await;
+    assert_eq!(read_count(&node, board), Some(1));
+}
+
+#[tokio::test]
+async fn a_start_repairs_a_damaged_mirror_that_has_the_recorded_length() {
+    let fleet = Fleet::new();
+    let node = fleet.start("a").await;
+    let board = create_board(&node).await;
+    commit_increments(&node, board, 50, 20_000).await;
+    let note = read_note(&node, board);
+    node.shutdown().await.unwrap();
+    damage_text(&fleet.get_path("a/mirror"), &note);
+
+    let node = fleet.start("a").await;
+    commit_increments(&node, board, 1, 10).await;
+    let node = restart_without_database(&fleet, node, "a").await;
+    assert_eq!(read_count(&node, board), Some(51));
+}
+
+#[tokio::test]
 async fn own_entries_that_are_not_visible_again_yet_survive_a_second_damage() {
     let fleet = Fleet::new();
     let (reader, mut writer, board) = fleet.start_pair("reader", "writer").await;
