@@ -10,9 +10,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use serde_json::json;
 use ureq::http::{Method, Request, header};
+use ureq::unversioned::transport::DefaultConnector;
 use ureq::{Agent, BodyReader};
 
 use super::ADDRESS_FILE_NAME;
+use super::resolver::AddressResolver;
 use super::types::*;
 use crate::{NodeStatus, PeerConfig, SessionStatus, SyncReport, read_api_token};
 
@@ -88,7 +90,8 @@ impl Client {
             .max_idle_connections(MAX_IDLE_CONNECTION_COUNT)
             .max_idle_connections_per_host(MAX_IDLE_CONNECTION_COUNT);
         let address = address.trim_start_matches("http://").trim_end_matches('/').to_owned();
-        Self { agent: config.build().into(), address, token: token.to_owned(), timeout: None }
+        let agent = Agent::with_parts(config.build(), DefaultConnector::new(), AddressResolver);
+Self { agent, address, token: token.to_owned(), timeout: None }
     }
 
     /// Creates a client of the node that runs on `data_directory`.

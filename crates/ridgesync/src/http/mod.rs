@@ -15,6 +15,7 @@ mod maintenance;
 mod monitoring;
 mod peers;
 mod read;
+mod resolver;
 mod router;
 pub(crate) mod schemas;
 mod server;
