@@ -91,7 +91,7 @@ impl Client {
             .max_idle_connections_per_host(MAX_IDLE_CONNECTION_COUNT);
         let address = address.trim_start_matches("http://").trim_end_matches('/').to_owned();
         let agent = Agent::with_parts(config.build(), DefaultConnector::new(), AddressResolver);
-Self { agent, address, token: token.to_owned(), timeout: None }
+        Self { agent, address, token: token.to_owned(), timeout: None }
     }
 
     /// Creates a client of the node that runs on `data_directory`.

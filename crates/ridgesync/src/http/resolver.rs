@@ -11,7 +11,12 @@ use ureq::unversioned::transport::NextTimeout;
 pub(super) struct AddressResolver;
 
 impl Resolver for AddressResolver {
-    fn resolve(&self, uri: &Uri, config: &Config, timeout: NextTimeout) -> Result<ResolvedSocketAddrs, ureq::Error> {
+    fn resolve(
+        &self,
+        uri: &Uri,
+        config: &Config,
+        timeout: NextTimeout,
+    ) -> Result<ResolvedSocketAddrs, ureq::Error> {
         let Some(address) = uri.authority().and_then(|authority| authority.as_str().parse().ok()) else {
             return DefaultResolver::default().resolve(uri, config, timeout);
         };

@@ -14,9 +14,9 @@ use super::database::{DiskResult, PAGE_SIZE, connect_checkpointer};
 const LARGE_COMMIT_LENGTH: u64 = 128 << 10;
 const MIN_PENDING_LENGTH: u64 = 1 << 20;
 
-/// From this length of the log on, the writer copies the remainder when the thread is idle.
+/// From this length of the log on, the writer copies the remainder when both it and the thread are idle.
 const SOFT_LOG_LIMIT: u64 = 4 << 20;
-/// From this length on, it waits for the thread to do so.
+/// From this length on, a commit waits for the thread, and then copies the remainder.
 const HARD_LOG_LIMIT: u64 = 12 << 20;
 
 /// Dropping it waits for the thread.
@@ -25,11 +25,12 @@ pub(super) struct Checkpointer {
     thread: Option<JoinHandle<DiskResult<()>>>,
     /// The length of the write-ahead log after the last commit.
     pub log_length: u64,
+    is_deferred: bool,
 }
 
 impl Checkpointer {
     pub(super) fn new(database_path: PathBuf) -> Self {
-        Self { database_path, thread: None, log_length: 0 }
+        Self { database_path, thread: None, log_length: 0, is_deferred: false }
     }
 
     /// Follows each commit on `connection`. A failure leaves the data in the log, for a later call.
@@ -40,6 +41,7 @@ impl Checkpointer {
         let previous_length = std::mem::replace(&mut self.log_length, u64::from(frame_count) * PAGE_SIZE);
         let pending_length = u64::from(frame_count.saturating_sub(copied_count)) * PAGE_SIZE;
         let is_large = !(previous_length..previous_length + LARGE_COMMIT_LENGTH).contains(&self.log_length);
+        self.is_deferred = false;
         if self.log_length < HARD_LOG_LIMIT {
             if self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
                 return Ok(());
@@ -47,12 +49,16 @@ impl Checkpointer {
             if is_large && pending_length >= MIN_PENDING_LENGTH {
                 return self.start_thread();
             }
-        }
-        if self.log_length < SOFT_LOG_LIMIT {
+            self.is_deferred = self.log_length >= SOFT_LOG_LIMIT;
             return Ok(());
         }
         self.wait_for_thread();
         run_checkpoint(connection)
+    }
+
+    /// Runs the checkpoint that the last commit left for later, if any.
+    pub(super) fn run_deferred(&mut self, connection: &Connection) -> DiskResult<()> {
+        if std::mem::take(&mut self.is_deferred) { run_checkpoint(connection) } else { Ok(()) }
     }
 
     pub(super) fn wait_for_thread(&mut self) {

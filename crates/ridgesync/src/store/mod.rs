@@ -193,6 +193,12 @@ impl DiskStore {
         Ok(!self.writer.borrow().committed.recent.is_empty())
     }
 
+    /// Runs the checkpoint that the last commit left for an idle moment. Nothing may be staged.
+    pub(crate) fn run_deferred_checkpoint(&self) {
+        let StoreWriter { checkpointer, connection, .. } = &mut *self.writer.borrow_mut();
+        checkpointer.run_deferred(connection).unwrap_or_else(log_checkpoint_failure);
+    }
+
     /// The bytes of recent entries that the next start would replay.
     pub(crate) fn get_replay_length(&self) -> u64 {
         self.writer.borrow().committed.recent.get_replay_length()
@@ -405,9 +411,7 @@ impl StoreWriter {
         reader.publish(self.staged.recent.clone());
         self.mirror.append(&std::mem::take(&mut self.staged_mirror_records));
         self.counter.write(self.staged.recent.get_commit_count(), self.mirror.digest);
-        if let Err(DiskError(error)) = self.checkpointer.checkpoint_if_due(&self.connection) {
-            tracing::debug!(%error, "a checkpoint failed");
-        }
+        self.checkpointer.checkpoint_if_due(&self.connection).unwrap_or_else(log_checkpoint_failure);
         if !self.is_full {
             self.grow_reserve();
         }
@@ -430,6 +434,10 @@ impl StoreWriter {
                 allocate(&mut self.reserve, database_length, self.checkpointer.log_length).is_err();
         }
     }
+}
+
+fn log_checkpoint_failure(DiskError(error): DiskError) {
+    tracing::debug!(%error, "a checkpoint failed");
 }
 
 fn create_database(connection: &Connection) -> DiskResult<Contents> {

@@ -243,6 +243,8 @@ impl EventLoop {
         } else if self.store().is_full() {
             self.store().restore_reserve();
             self.flush()?;
+        } else {
+            self.store().run_deferred_checkpoint();
         }
         Ok(())
     }
