@@ -106,6 +106,21 @@ impl Scope {
         }
     }
 
+    pub(crate) fn union(&self, other: &Self) -> Self {
+        self.complement().difference(other).complement()
+    }
+
+    pub(crate) fn difference(&self, other: &Self) -> Self {
+        self.intersection(&other.complement())
+    }
+
+    fn complement(&self) -> Self {
+        match self {
+            Self::Only(boards) => Self::Except(boards.clone()),
+            Self::Except(boards) => Self::Only(boards.clone()),
+        }
+    }
+
     /// The number of boards, counting down from `usize::MAX` for a complement.
     pub(crate) fn count_boards(&self) -> usize {
         match self {

@@ -18,22 +18,35 @@ pub(crate) struct Coverage {
 }
 
 impl Coverage {
-    pub fn insert(&mut self, mut scope: Scope, mut dots: DotSet, whole: &DotSet) {
-        if let (Scope::Only(boards), Some((Scope::Only(last_boards), last_dots))) =
-            (&mut scope, self.records.last())
-            && *last_dots == dots
-        {
-            *boards = boards.union(last_boards);
-        }
-        if let Some(index) = self.records.iter().position(|(existing, _)| *existing == scope) {
-            dots = self.records.remove(index).1.union(&dots);
-        } else {
-            self.records.retain(|(existing, existing_dots)| {
-                let is_subsumed =
-                    existing.intersection(&scope) == *existing && existing_dots.is_subset(&dots);
-                !is_subsumed && !existing_dots.is_subset(whole)
-            });
-        }
+    /// Adds a record that also states what was known of `scope`, so that older records lose its boards, or join it.
+    pub fn insert(&mut self, mut scope: Scope, dots: &DotSet, whole: &DotSet) {
+        let covered = dots.union(&match &scope {
+            Scope::Only(boards) => self.find_covered(boards, whole),
+            Scope::Except(_) => {
+                let wider = self.records.iter().filter(|(other, _)| other.intersection(&scope) == scope);
+                wider.fold(whole.clone(), |covered, (_, dots)| covered.union(dots))
+            }
+        });
+        let dots = covered.difference(whole);
+        self.records.retain(|(other, other_dots)| {
+            let is_equal = dots.is_subset(other_dots) && other_dots.is_subset(&covered);
+            if is_equal {
+                scope = scope.union(other);
+            }
+            !is_equal && !other_dots.is_subset(whole)
+        });
+        self.records.retain_mut(|(other, other_dots)| {
+            if !other_dots.is_subset(&covered) {
+                return true;
+            }
+            // A complement stays as it is, since `find_gap_boards` needs its short list.
+            let rest = other.difference(&scope);
+            let is_needed = rest.count_boards() > 0;
+            if matches!(other, Scope::Only(_)) {
+                *other = rest;
+            }
+            is_needed
+        });
         self.records.push((scope, dots));
         if self.records.len() > MAX_RECORD_COUNT {
             self.merge_oldest_record();
@@ -82,14 +95,17 @@ impl Coverage {
     pub fn partition(&self, boards: &BoardSet, whole: &DotSet) -> Vec<(BoardSet, DotSet)> {
         let mut classes = Vec::new();
         insert_class(&mut classes, boards.clone(), whole.clone());
-        for (scope, dots) in self.records.iter().rev().filter(|(_, dots)| !dots.is_subset(whole)) {
-            for (members, covered) in std::mem::take(&mut classes) {
-                let included = scope.select(&members);
-                insert_class(&mut classes, members.difference(&included), covered.clone());
-                if !included.is_empty() {
-                    insert_class(&mut classes, included, covered.union(dots));
+        for (scope, dots) in self.records.iter().rev() {
+            let (selected, mut extended) = (scope.select(boards), Vec::new());
+            classes.retain_mut(|(members, covered)| {
+                let included = members.intersection(&selected);
+                if !included.is_empty() && !dots.is_subset(covered) {
+                    *members = members.difference(&included);
+                    extended.push((included, covered.union(dots)));
                 }
-            }
+                !members.is_empty()
+            });
+            extended.into_iter().for_each(|(members, covered)| insert_class(&mut classes, members, covered));
         }
         classes
     }

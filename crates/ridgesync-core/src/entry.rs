@@ -39,15 +39,7 @@ impl Entry {
         slices: impl IntoIterator<Item = (BoardId, &'a [u8])>,
     ) -> Self {
         let mut body = Vec::with_capacity(128);
-        write_varint(&mut body, dependencies.map_or(0, |dots| dots.len() as u64 + 1));
-        for dependency in dependencies.unwrap_or_default() {
-            body.extend_from_slice(&dependency.writer.0.to_le_bytes());
-            write_varint(&mut body, dependency.sequence.into());
-        }
-        for (board, operations) in slices {
-            body.extend_from_slice(&board.0.to_le_bytes());
-            write_prefixed(&mut body, operations);
-        }
+        write_body(&mut body, dependencies, slices);
         Self { dot, stamp, body: body.into() }
     }
 
@@ -107,6 +99,13 @@ impl<'a> EntryRef<'a> {
         Entry::new(self.dot, self.stamp, None, self.slices().filter(|(board, _)| predicate(*board)))
     }
 
+    /// Like [`EntryRef::trim`], with the body in `buffer`.
+    pub fn trim_into(self, buffer: &mut Vec<u8>, mut predicate: impl FnMut(BoardId) -> bool) -> EntryRef<'_> {
+        buffer.clear();
+        write_body(buffer, None, self.slices().filter(|(board, _)| predicate(*board)));
+        EntryRef { dot: self.dot, stamp: self.stamp, body: buffer }
+    }
+
     /// Checks the layout of the body, and each slice with `validate_slice`.
     pub fn validate(
         self,
@@ -146,6 +145,22 @@ pub(crate) fn split_bodies(headers: Vec<(Dot, Stamp, usize)>, mut bodies: Bytes)
         .into_iter()
         .map(|(dot, stamp, length)| Entry { dot, stamp, body: bodies.split_to(length) })
         .collect()
+}
+
+fn write_body<'a>(
+    body: &mut Vec<u8>,
+    dependencies: Option<&[Dot]>,
+    slices: impl IntoIterator<Item = (BoardId, &'a [u8])>,
+) {
+    write_varint(body, dependencies.map_or(0, |dots| dots.len() as u64 + 1));
+    for dependency in dependencies.unwrap_or_default() {
+        body.extend_from_slice(&dependency.writer.0.to_le_bytes());
+        write_varint(body, dependency.sequence.into());
+    }
+    for (board, operations) in slices {
+        body.extend_from_slice(&board.0.to_le_bytes());
+        write_prefixed(body, operations);
+    }
 }
 
 #[inline]

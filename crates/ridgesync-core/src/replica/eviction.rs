@@ -145,7 +145,7 @@ impl<S: Store> Replica<S> {
         self.remove_entries(&removed)?;
         self.store.put_entries(&kept)?;
         let state = &mut self.state;
-        state.coverage.insert(Scope::Only(state.active.clone()), covered, &state.whole);
+        state.coverage.insert(Scope::Only(state.active.clone()), &covered, &state.whole);
         state.relay_floor = state.relay_floor.union(cut);
         self.finish_removal()
     }

@@ -5,10 +5,10 @@
 //! the peer does not store, are never withheld.
 
 use super::Context;
-use super::wire::{CatchUp, Purpose};
+
 use crate::board_set::BoardFilter;
 use crate::store::StoreError;
-use crate::{BoardSet, Dot, DotRange, DotSet, SessionError};
+use crate::{BoardSet, Dot, DotRange, DotSet};
 
 /// The most archived entries on the peer's active boards, and above its visible cut, that are relayed to it.
 const MAX_BACKLOG_COUNT: u64 = 3_000;
@@ -24,25 +24,11 @@ pub(super) struct PeerReplica {
 }
 
 impl PeerReplica {
-    /// Marks the active boards in a neighborhood `request` as current, if their backlog is too large.
-    pub fn restrict_steps(
-        &self,
-        request: &mut CatchUp<DotSet>,
-        context: &Context<'_>,
-    ) -> Result<(), SessionError> {
-        let scope = BoardSet::from_dots(request.scope.clone())?;
-        if request.purpose >= Purpose::LocalPeers
-            && !scope.intersection(&self.active).is_empty()
-            && !self.find_large_backlog(context, MAX_BACKLOG_COUNT)?.is_empty()
-        {
-            request.lead_counts.resize(scope.len(), 0);
-            for (board, lead_count) in scope.iter().zip(&mut request.lead_counts) {
-                if self.active.contains(board) {
-                    *lead_count = u64::MAX;
-                }
-            }
-        }
-        Ok(())
+    /// `boards` without the peer's active ones, if their backlog is too large.
+    pub fn restrict_boards(&self, boards: &BoardSet, context: &Context<'_>) -> Result<BoardSet, StoreError> {
+        let others = boards.difference(&self.active);
+        let is_allowed = others == *boards || self.find_large_backlog(context, MAX_BACKLOG_COUNT)?.is_empty();
+        Ok(if is_allowed { boards.clone() } else { others })
     }
 
     /// `dots` without the backlog, if that is too large.

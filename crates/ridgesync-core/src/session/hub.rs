@@ -228,6 +228,11 @@ impl Registration {
         }
     }
 
+    /// Whether this session waits for its turn to download, or has taken it.
+    pub fn is_queued_for_turn(&self) -> bool {
+        self.lock().turns.iter().any(|(id, _)| *id == self.id)
+    }
+
     /// Whether another session waits for its turn to download, or has taken it.
     pub fn is_turn_contended(&self) -> bool {
         self.lock().turns.iter().any(|(id, _)| *id != self.id)

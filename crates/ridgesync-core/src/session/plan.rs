@@ -2,11 +2,12 @@
 
 use foldhash::HashSet;
 
-use super::SessionError;
 use super::history::History;
+use super::hold_back::PeerReplica;
 use super::hub::Registration;
 use super::repairs::RepairShare;
 use super::wire::{CatchUp, Purpose};
+use super::{Context, SessionError};
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
 use crate::items::{BoardMap, Difference, coalesce_entries};
@@ -45,8 +46,9 @@ pub(super) struct Plan {
     pub has_deferred_repairs: bool,
     /// Segment by segment, and in stamp order within each.
     pub entries: Vec<Entry>,
-    /// The entries above `base`, unless the response needs none of their slices.
+    /// The entries of `history_dots`, which are above `base`, unless the response needs none of their slices.
     history: Option<History>,
+    history_dots: DotSet,
     pub archived: DotSet,
     pub is_coalesced: bool,
     /// The boards of the scope, and the entries on them above `base` that are not sent.
@@ -87,12 +89,13 @@ struct Inputs<'a> {
 impl Plan {
     /// `peer_whole` holds unarchived entries that the receiver already has whole.
     pub fn new(
-        state: &State,
-        store: &dyn StoreReader,
+        context: &Context<'_>,
         request: &CatchUp<DotSet>,
+        peer: &PeerReplica,
         peer_whole: &DotSet,
         hub: &Registration,
     ) -> Result<Self, SessionError> {
+        let (state, store) = (&*context.view.0, context.store);
         let is_own = request.purpose == Purpose::Own;
         let base = if is_own { request.from.clone() } else { request.from.union(&state.expired) };
         let have = request.have.union(&base).union(peer_whole);
@@ -101,7 +104,14 @@ impl Plan {
         let (scope, covered) = match request.purpose {
             Purpose::Own | Purpose::Joining => (scope.clone(), state.find_covered(&scope)),
             Purpose::LocalPeers | Purpose::Neighborhood => {
-                narrow_scope(state, scope, &have, &request.lead_counts)
+                let classes = list_leading_classes(state, &scope, &have, &request.lead_counts);
+                let allowed = peer.restrict_boards(&collect_boards(&classes), context)?;
+                let boards = select_best_boards(classes, &allowed);
+                if boards.is_empty() {
+                    (scope, DotSet::new())
+                } else {
+                    (boards.clone(), state.find_covered(&boards))
+                }
             }
         };
         // An archive has all history, but past the retention period snapshots are smaller.
@@ -199,9 +209,14 @@ impl Plan {
         }
         let (filter, sent) = (BoardFilter::new(&self.scope), added.difference(skipped).union(&needed_whole));
         let later = if has_dictionary { &state.visible.difference(&self.base) } else { added };
-        let history = self.history.insert(read_history(state, store, later, &filter, hub)?);
+        // The base of a neighborhood request can be days before what the requester lacks.
+        let is_reading_all = inputs.is_own || added.count_dots() < MIN_LONG_SPAN;
+        self.history_dots = if is_reading_all { later.clone() } else { sent.clone() };
+        let history = self.history.insert(read_history(state, store, &self.history_dots, &filter, hub)?);
         self.entries.extend(history.select_entries(&sent.difference(&needed_whole), &filter));
-        self.omitted = find_omitted_boards(state, history, added, &filter);
+        if added.is_subset(&self.history_dots) {
+            self.omitted = find_omitted_boards(state, history, added, &filter);
+        }
         if has_dictionary && !self.entries.is_empty() {
             let get_board = |board| (board, state.boards.get(&board).cloned().unwrap_or_default());
             let unsent = history.select_entries(&later.difference(&sent), &filter);
@@ -269,7 +284,8 @@ impl Plan {
         for known in state.list_cuts().filter(|_| needs_known_cuts).chain([target]) {
             let cut = previous.union(&known.intersection(target));
             if cut != previous {
-                let is_divisible = self.history.is_some() && is_whole(&previous, &cut);
+                let is_divisible =
+                    is_whole(&previous, &cut) && cut.difference(&previous).is_subset(&self.history_dots);
                 self.segments.push(Segment { cut: cut.clone(), is_divisible, ..Segment::default() });
                 previous = cut;
             }
@@ -352,32 +368,38 @@ fn find_omitted_boards(
     (boards.len() <= MAX_OMITTED_BOARD_COUNT).then(|| boards.into_iter().collect())
 }
 
-/// The class of `scope`, with its coverage, for which this device has the most that the receiver lacks.
+/// The classes of `scope` on which this device is ahead of the receiver, each with the dots beyond `have`.
 ///
-/// Boards on which this device is not ahead are left out. Steps on them would bring nothing, and yet make the
-/// receiver announce steps, so two tablets could exchange them for ever.
-fn narrow_scope(state: &State, scope: BoardSet, have: &DotSet, lead_counts: &[u64]) -> (BoardSet, DotSet) {
-    let count_new = |covered: &DotSet| covered.intersection(&state.archived).difference(have).count_dots();
-    let mut classes = state.coverage.partition(&scope, &state.whole);
-    for (boards, covered) in &mut classes {
-        let new_count = count_new(covered);
-        let current = scope
-            .iter()
-            .zip(lead_counts)
-            .filter(|(_, lead_count)| **lead_count >= new_count)
-            .map(|(board, _)| board);
-        *boards = boards.difference(&current.collect());
-    }
-    let score_class =
-        |(boards, covered): &(BoardSet, DotSet)| count_new(covered).saturating_mul(boards.len() as u64);
-    let Some((_, best)) =
-        classes.iter().max_by_key(|class| score_class(class)).filter(|class| score_class(class) > 0)
-    else {
-        return (scope, DotSet::new());
+/// Steps on other boards would bring nothing, and yet make the receiver announce steps, so two tablets could
+/// exchange them for ever.
+fn list_leading_classes(
+    state: &State,
+    scope: &BoardSet,
+    have: &DotSet,
+    lead_counts: &[u64],
+) -> Vec<(BoardSet, DotSet)> {
+    let mut classes = state.coverage.partition(scope, &state.whole);
+    let missing = state.archived.difference(have);
+    classes.retain_mut(|(boards, dots)| {
+        *dots = dots.intersection(&missing);
+        let new_count = dots.count_dots();
+        let current = scope.iter().zip(lead_counts).filter(|(_, lead_count)| **lead_count >= new_count);
+        *boards = boards.difference(&current.map(|(board, _)| board).collect());
+        new_count > 0 && !boards.is_empty()
+    });
+    classes
+}
+
+/// Of the `allowed` boards, those that have the dots of the class with the most boards times dots.
+fn select_best_boards(mut classes: Vec<(BoardSet, DotSet)>, allowed: &BoardSet) -> BoardSet {
+    let score_class = |(boards, dots): &&(BoardSet, DotSet)| {
+        dots.count_dots().saturating_mul(boards.intersection(allowed).len() as u64)
     };
-    let new = best.intersection(&state.archived).difference(have);
-    let included = classes.iter().filter(|(_, covered)| new.is_subset(covered));
-    let boards = included.fold(BoardSet::default(), |boards, (class, _)| boards.union(class));
-    let covered = state.find_covered(&boards);
-    (boards, covered)
+    let (_, best) = classes.iter().max_by_key(score_class).cloned().unwrap_or_default();
+    classes.retain(|(_, dots)| best.is_subset(dots));
+    collect_boards(&classes).intersection(allowed)
+}
+
+fn collect_boards(classes: &[(BoardSet, DotSet)]) -> BoardSet {
+    classes.iter().fold(BoardSet::default(), |all, (boards, _)| all.union(boards))
 }

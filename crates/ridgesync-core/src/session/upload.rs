@@ -171,7 +171,7 @@ impl Session {
         let Some(request) = self.upload.request.clone() else { return Ok(()) };
         let state = &context.view.0;
         let source = match request {
-            Request::CatchUp(mut request) => {
+            Request::CatchUp(request) => {
                 // The tablet's entries go first: the archive then repairs their conflicts in the same
                 // response, and can use the tablet's boards as a dictionary.
                 if state.is_archive
@@ -180,7 +180,7 @@ impl Session {
                 {
                     return Ok(());
                 }
-                self.upload.peer_replica.restrict_steps(&mut request, context)?;
+
                 let Some(source) = self.plan_steps(&request, context)? else { return Ok(()) };
                 source
             }
@@ -235,7 +235,7 @@ impl Session {
         // Only a request on the active boards comes with a fresh inventory.
         let inventory = self.gossip.get_peer_inventory().filter(|_| request.purpose == Purpose::Own);
         let peer_whole = inventory.map(|inventory| inventory.unarchived.clone()).unwrap_or_default();
-        let plan = Plan::new(state, context.store, request, &peer_whole, &self.registration)?;
+        let plan = Plan::new(context, request, &self.upload.peer_replica, &peer_whole, &self.registration)?;
         if context.store.get_removal_count() != state.volatile.removal_count {
             return Ok(None);
         }

@@ -93,7 +93,7 @@ impl State {
         }
         match event {
             Stored(dots) => self.whole = self.whole.union(&dots),
-            Covered(scope, dots) => self.coverage.insert(scope, dots, &self.whole),
+            Covered(scope, dots) => self.coverage.insert(scope, &dots, &self.whole),
             CutLearned(known) => self.learn_cut(known),
             Archived(dots) => self.archived = self.archived.union(&dots),
             Adopted(dots) => self.adopted = self.adopted.union(&dots),
@@ -106,7 +106,7 @@ impl State {
                 // No visible entry touches a new board, so the omitted ones are covered on it.
                 let omitted = self.visible.difference(&self.whole);
                 if !omitted.is_empty() {
-                    self.coverage.insert(Scope::Only(boards.clone()), omitted, &self.whole);
+                    self.coverage.insert(Scope::Only(boards.clone()), &omitted, &self.whole);
                 }
                 return Ok(Some(self.activate_boards(&boards)));
             }

@@ -1,5 +1,7 @@
 //! What other tablets need: their boards, and their open join requests. Both only steer relaying.
 
+use std::sync::OnceLock;
+
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +38,9 @@ pub(crate) struct Neighborhood {
     period_start_s: u64,
     /// Each request with the time of its arrival. This device's own has `hop_count` 0.
     pub requests: OrdMap<DeviceId, (JoinRequest, u64)>,
+    /// The result of `collect_requested_boards`, which each poll of a session needs.
+    #[serde(skip)]
+    requested_boards: OnceLock<BoardSet>,
 }
 
 impl Neighborhood {
@@ -61,6 +66,7 @@ impl Neighborhood {
             self.previous = std::mem::take(&mut self.current);
             self.period_start_s = wall_s;
         }
+        self.requested_boards.take();
         let requests = self.requests.clone().into_iter();
         self.requests =
             requests.filter(|(_, (_, arrival_s))| arrival_s.abs_diff(wall_s) < REQUEST_LIFETIME_S).collect();
@@ -79,6 +85,7 @@ impl Neighborhood {
     }
 
     pub fn insert_request(&mut self, request: JoinRequest, wall_s: u64) {
+        self.requested_boards.take();
         self.requests.insert(request.device, (request, wall_s));
         if self.requests.len() > MAX_REQUEST_COUNT {
             let last = self.requests.values().map(|(known, _)| known).max_by_key(|known| rank_request(known));
@@ -89,7 +96,12 @@ impl Neighborhood {
 
     /// The boards of which any device is known to need snapshots.
     pub fn collect_requested_boards(&self) -> BoardSet {
-        self.requests.values().fold(BoardSet::default(), |boards, (request, _)| boards.union(&request.boards))
+        let collect = || {
+            self.requests
+                .values()
+                .fold(BoardSet::default(), |boards, (request, _)| boards.union(&request.boards))
+        };
+        self.requested_boards.get_or_init(collect).clone()
     }
 }
 

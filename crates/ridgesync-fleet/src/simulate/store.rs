@@ -86,13 +86,14 @@ impl SimulatedStore {
     }
 
     fn visit_entries(&self, ranges: &[DotRange], visit: &mut dyn FnMut(EntryRef<'_>)) {
+        let mut buffer = Vec::new();
         for &range in ranges {
             let mut entries = self.list_entries(range).peekable();
             if entries.peek().is_some() {
                 let device_log = self.shared_log.read_device(range.writer.device());
                 let log = device_log.get_writer(range.writer);
                 entries.for_each(|(sequence, entry)| {
-                    entry.visit_entry(Dot::new(range.writer, sequence), log, visit)
+                    visit(entry.read_entry(Dot::new(range.writer, sequence), log, &mut buffer))
                 });
             }
         }

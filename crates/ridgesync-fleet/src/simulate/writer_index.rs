@@ -28,19 +28,19 @@ impl StoredEntry {
         let mask = slices
             .map(|((board, _), index)| u64::from(kept_boards.next_if_eq(&board).is_some()) << index)
             .sum();
-        match trim_entry(original, mask) == *entry {
+        match trim_entry(original, mask, &mut Vec::with_capacity(entry.body.len())) == entry.as_ref() {
             true => Self::Trimmed(mask),
             false => Self::Literal(Arc::new(entry.as_ref().to_entry())),
         }
     }
 
-    /// Calls `visit` with the entry, which has `dot`.
+    /// The entry, which has `dot`. Its body can be in `buffer`.
     #[inline]
-    pub fn visit_entry(&self, dot: Dot, log: &WriterLog, visit: &mut dyn FnMut(EntryRef<'_>)) {
+    pub fn read_entry<'a>(&'a self, dot: Dot, log: &'a WriterLog, buffer: &'a mut Vec<u8>) -> EntryRef<'a> {
         match self {
-            Self::Shared(variant) => visit(log.get_entry(dot, *variant)),
-            Self::Trimmed(mask) => visit(trim_entry(log.get_entry(dot, ORIGINAL), *mask).as_ref()),
-            Self::Literal(entry) => visit(Entry::as_ref(entry)),
+            Self::Shared(variant) => log.get_entry(dot, *variant),
+            Self::Trimmed(mask) => trim_entry(log.get_entry(dot, ORIGINAL), *mask, buffer),
+            Self::Literal(entry) => Entry::as_ref(entry),
         }
     }
 }
@@ -102,7 +102,7 @@ impl WriterIndex {
     }
 }
 
-fn trim_entry(entry: EntryRef<'_>, mask: u64) -> Entry {
+fn trim_entry<'a>(entry: EntryRef<'_>, mask: u64, buffer: &'a mut Vec<u8>) -> EntryRef<'a> {
     let mut bits = (0..u64::BITS).map(|index| mask >> index & 1 == 1);
-    entry.trim(|_| bits.next().unwrap_or(false))
+    entry.trim_into(buffer, |_| bits.next().unwrap_or(false))
 }

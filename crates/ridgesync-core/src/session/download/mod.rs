@@ -25,8 +25,10 @@ const SLOW_RESTART_INTERVAL_MS: u64 = 30_000;
 /// On a fast link, a response with relay data runs at least this long before it is interrupted.
 const MIN_RELAY_RESPONSE_MS: u64 = 500;
 
-/// A live session replaces a blocked snapshot at most this often: from most peers, and from a tablet on a slow link.
-const REFRESH_INTERVAL_MS: [u64; 2] = [10_000, 300_000];
+/// A live session replaces a blocked snapshot again after the first of these intervals, and after
+/// `REFRESH_BACKOFF_FACTOR` times as long each time, up to the second. From a tablet on a slow link it starts there.
+const REFRESH_INTERVALS_MS: [u64; 2] = [10_000, 300_000];
+const REFRESH_BACKOFF_FACTOR: u64 = 4;
 
 #[derive(Default)]
 pub(super) struct Download {
@@ -45,6 +47,7 @@ pub(super) struct Download {
     /// The boards whose snapshots this session has asked for again, and when they may be again.
     pub refreshed_boards: BoardSet,
     refresh_again_ms: u64,
+    refresh_interval_ms: u64,
     /// The cut of the last response on the active boards.
     pub own_cut: DotSet,
     /// The active boards and the requested snapshots when the round started.
@@ -126,10 +129,11 @@ impl Session {
             self.conclude_request(ended, has_more, context);
         }
         let blocked = self.download.refreshed_boards.intersection(&state.list_needed_snapshots());
-        if !blocked.is_empty()
-            && self
-                .wait_until(Some(self.download.refresh_again_ms).filter(|again_ms| now_ms < *again_ms))
-                .is_continue()
+        if blocked.is_empty() {
+            self.download.refresh_interval_ms = 0;
+        } else if self
+            .wait_until(Some(self.download.refresh_again_ms).filter(|again_ms| now_ms < *again_ms))
+            .is_continue()
         {
             self.download.refreshed_boards = self.download.refreshed_boards.difference(&blocked);
             self.download.is_restart_due = true;
@@ -184,7 +188,7 @@ impl Session {
             None => return ControlFlow::Break(()),
         };
         let is_round_start = self.download.stage_index == 0 && self.download.round.request_count == 0;
-        if stage == Stage::Own && !self.is_slow {
+        if !self.is_slow && (stage == Stage::Own || self.registration.is_queued_for_turn()) {
             self.wait_until(self.registration.request_turn(now_ms))?;
         }
         if is_round_start {
@@ -238,8 +242,10 @@ impl Session {
                 let replaced: BoardSet =
                     asked.iter().filter(|board| state.snapshots.get_staged(*board).is_some()).collect();
                 if stage == Stage::Refresh {
-                    let interval_ms =
-                        REFRESH_INTERVAL_MS[usize::from(self.is_slow && !self.config.is_peer_archive)];
+                    let is_scarce = self.is_slow && !self.config.is_peer_archive;
+                    let interval_ms = (self.download.refresh_interval_ms * REFRESH_BACKOFF_FACTOR)
+                        .clamp(REFRESH_INTERVALS_MS[usize::from(is_scarce)], REFRESH_INTERVALS_MS[1]);
+                    self.download.refresh_interval_ms = interval_ms;
                     self.download.refresh_again_ms = context.now.monotonic_ms + interval_ms;
                 }
                 self.download.refreshed_boards = self.download.refreshed_boards.union(&replaced);

@@ -10,7 +10,7 @@ use super::{Context, Progress, Session, SessionError};
 use crate::board_set::BoardFilter;
 use crate::state::{State, compute_hash};
 use crate::store::StoreError;
-use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry, View};
+use crate::{BoardSet, DecodeError, Delivery, DeviceId, DotSet, Entry, Stamp, View};
 
 /// The least time between two announcements: of updates for the peer's boards, and of other relay data.
 const FAST_INTERVALS_MS: [u64; 2] = [500, 5_000];
@@ -45,7 +45,8 @@ pub(super) struct Gossip {
     /// The digest of the notices that the peer is known to have.
     pub peer_notice_digest: Option<u32>,
     sent_inventory: Option<Inventory>,
-    sent_requests: Option<u64>,
+    /// The device and the version of each join request in the last message.
+    sent_requests: Vec<(DeviceId, Stamp)>,
     sent_uplink: Option<Uplink>,
     /// The whole entries, the visible cut, and the counts of updates and steps that the peer has been told about.
     announced: Option<(DotSet, DotSet, u64, u64)>,

@@ -2,7 +2,7 @@
 
 use crate::codec::{decode_dot_set, encode_dot_set};
 use crate::session::wire::Message;
-use crate::state::{JoinRequest, MAX_REQUEST_COUNT, compute_hash};
+use crate::state::{JoinRequest, MAX_REQUEST_COUNT};
 use crate::{BoardSet, Context, DecodeError, Delivery, DotSet, Session};
 
 /// The boards of neighbors are sent only to a peer that has not been met for this long.
@@ -55,15 +55,17 @@ impl Session {
     pub(in crate::session) fn send_join_requests(&mut self, context: &Context<'_>) {
         let requests = &context.view.0.neighborhood.requests;
         if self.is_peer_relaying_tablet() && !requests.is_empty() {
-            let others = requests
-                .values()
-                .map(|(request, _)| request)
-                .filter(|request| request.device != self.config.peer);
-            let requests: Vec<JoinRequest> = others.cloned().collect();
-            let digest = Some(compute_hash(&requests));
-            if std::mem::replace(&mut self.gossip.sent_requests, digest) != digest && !requests.is_empty() {
-                self.send(Message::JoinRequests(requests));
+            let list_others = || {
+                requests
+                    .values()
+                    .map(|(request, _)| request)
+                    .filter(|request| request.device != self.config.peer)
+            };
+            let versions: Vec<_> = list_others().map(|request| (request.device, request.version)).collect();
+            if versions != self.gossip.sent_requests && !versions.is_empty() {
+                self.send(Message::JoinRequests(list_others().cloned().collect()));
             }
+            self.gossip.sent_requests = versions;
         }
     }
 }
