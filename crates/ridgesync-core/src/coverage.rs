@@ -144,3 +144,49 @@ fn insert_class(classes: &mut Vec<(BoardSet, DotSet)>, members: BoardSet, covere
         None => classes.push((members, covered)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{BoardId, WriterId};
+
+    fn create_boards(mask: u8) -> BoardSet {
+        (0..8).filter(|bit| mask >> bit & 1 == 1).map(BoardId).collect()
+    }
+
+    fn create_dots(mask: u8) -> DotSet {
+        (0..8).filter(|bit| mask >> bit & 1 == 1).map(|bit| Dot::new(WriterId(1), bit + 1)).collect()
+    }
+
+    proptest! {
+        #[test]
+        fn merged_records_state_exactly_what_was_inserted(
+            insertions in prop::collection::vec((any::<bool>(), 0..128u8, any::<[u8; 2]>(), 0..40u8), 1..16),
+        ) {
+            let (mut coverage, mut expected, mut whole) = (Coverage::default(), [0; 8], 0);
+            for (is_complement, board_mask, [left, right], whole_bit) in insertions {
+                whole |= 1u8.checked_shl(whole_bit.into()).unwrap_or(0);
+                let scope = if is_complement { Scope::Except } else { Scope::Only }(create_boards(board_mask));
+                for board in scope.select(&create_boards(u8::MAX)).iter() {
+                    expected[board.0 as usize] |= left & right;
+                }
+                coverage.insert(scope, &create_dots(left & right), &create_dots(whole));
+                for (board, dot_mask) in expected.iter().enumerate() {
+                    let covered = coverage.find_covered(&create_boards(1 << board), &create_dots(whole));
+                    prop_assert_eq!(covered, create_dots(dot_mask | whole));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn steps_that_reach_one_cut_on_different_boards_leave_one_record() {
+        let mut coverage = Coverage::default();
+        for (board_mask, dot_mask) in [(0b011, 0b001), (0b110, 0b011), (0b001, 0b110), (0b110, 0b100)] {
+            coverage.insert(Scope::Only(create_boards(board_mask)), &create_dots(dot_mask), &DotSet::new());
+        }
+        assert_eq!(coverage.records, [(Scope::Only(create_boards(0b111)), create_dots(0b111))]);
+    }
+}

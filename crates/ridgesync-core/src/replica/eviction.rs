@@ -26,7 +26,7 @@ impl<S: Store> Replica<S> {
             let is_recent =
                 |(set_s, _): &(u64, DotSet)| set_s.abs_diff(wall_s) < retention_s / MILESTONES_PER_RETENTION;
             if !replica.state.milestones.last().is_some_and(is_recent)
-                && !replica.find_evictable().is_subset(&replica.state.expired)
+                && !replica.state.find_evictable().is_subset(&replica.state.expired)
             {
                 replica.record(Event::MilestoneSet { wall_s })?;
             }
@@ -58,7 +58,7 @@ impl<S: Store> Replica<S> {
 
     /// Treats all archived history as past retention.
     pub fn compact(&mut self, _now: Time) -> Result<(), StoreError> {
-        self.run_staged(|replica| replica.expire_history(replica.find_evictable()))
+        self.run_staged(|replica| replica.expire_history(replica.state.find_evictable()))
     }
 
     /// Drops all relay data that custody allows, to make room on a full disk.
@@ -69,7 +69,7 @@ impl<S: Store> Replica<S> {
                 return Ok(());
             }
             let waiting = state.whole.difference(&state.visible);
-            replica.trim_to_active_boards(&replica.find_evictable())?;
+            replica.trim_to_active_boards(&replica.state.find_evictable())?;
             let mut foreign = Vec::new();
             replica.store.scan_entries(waiting.ranges(), &mut |entry| {
                 foreign.extend((replica.state.count_foreign_bytes(entry) > 0).then_some(entry.dot));
@@ -81,7 +81,7 @@ impl<S: Store> Replica<S> {
     /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
     pub(super) fn free_relay_budget(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
         let milestones = self.state.milestones.iter().map(|(_, cut)| cut.clone());
-        for cut in milestones.chain([self.find_evictable()]).collect::<Vec<_>>() {
+        for cut in milestones.chain([self.state.find_evictable()]).collect::<Vec<_>>() {
             if self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes {
                 break;
             }
@@ -112,11 +112,6 @@ impl<S: Store> Replica<S> {
         self.store
             .scan_entries(dots.ranges(), &mut |entry| byte_count += self.state.count_foreign_bytes(entry))?;
         Ok(byte_count)
-    }
-
-    /// Custody: only archived entries may leave the log once they are visible.
-    fn find_evictable(&self) -> DotSet {
-        self.state.visible.intersection(&self.state.archived)
     }
 
     fn expire_history(&mut self, cut: DotSet) -> Result<(), StoreError> {

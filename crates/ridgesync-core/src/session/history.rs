@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashSet;
 
 use crate::board_set::BoardFilter;
+use crate::causality::{Edge, WriterIndices, push_edges, reduce_heads};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::varint::{Reader, write_prefixed};
@@ -19,9 +20,6 @@ const MAX_SHARED_BYTES: usize = 448 << 20;
 /// One part in this many of that memory is reserved for new entries. No writer's entries are read into more.
 const RESERVE_DIVISOR: usize = 8;
 
-/// A head that only more sweeps over the writers would drop stays, which costs a few bytes.
-const MAX_SWEEP_COUNT: usize = 64;
-
 /// Operations are aligned to this length, so that 32-bit offsets cover 32 GiB for each writer.
 const WORD_LENGTH: usize = 8;
 
@@ -29,7 +27,7 @@ const WORD_LENGTH: usize = 8;
 #[derive(Clone, Debug, Default)]
 pub(super) struct History {
     /// For each author and each writer that a dependency names, its index in `runs`.
-    indices: Arc<HashMap<WriterId, u32>>,
+    indices: Arc<WriterIndices>,
     runs: Vec<Option<Arc<Run>>>,
 }
 
@@ -42,13 +40,6 @@ struct Run {
     edges: Vec<Edge>,
     slices: Vec<Slice>,
     operations: Vec<u8>,
-}
-
-#[derive(Clone, Copy, Debug)]
-struct Edge {
-    sequence: u32,
-    dependency_index: u32,
-    dependency_sequence: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,8 +61,8 @@ impl History {
     ) -> Result<(), StoreError> {
         let writers: HashSet<WriterId> =
             dots.difference(&self.collect_dots()).ranges().iter().map(|range| range.writer).collect();
-        for index in writers.iter().filter_map(|writer| self.indices.get(writer)) {
-            self.runs[*index as usize] = None;
+        for index in writers.iter().filter_map(|writer| self.indices.get_index(*writer)) {
+            self.runs[index] = None;
         }
         let missing = dots.filter_ranges(|range| writers.contains(&range.writer));
         self.read_runs(store, &missing, is_kept, (usize::MAX, usize::MAX))
@@ -125,30 +116,8 @@ impl History {
     /// Drops each writer of the vector `heads` whose last dot precedes another head, as far as the
     /// dependencies of the entries outside the cut `base` show.
     pub fn reduce_heads(&self, heads: &DotSet, base: &DotSet) -> DotSet {
-        let mut unvisited: Vec<&[Edge]> =
-            self.runs.iter().map(|run| run.as_ref().map_or(&[][..], |run| &run.edges)).collect();
-        let find_position = |dot: Dot| Some((*self.indices.get(&dot.writer)? as usize, dot.sequence));
-        for (index, sequence) in base.last_dots().filter_map(find_position) {
-            split_edges(&mut unvisited[index], sequence);
-        }
-        let (mut referenced, mut reached) = (vec![0; self.runs.len()], vec![0; self.runs.len()]);
-        heads.last_dots().filter_map(find_position).for_each(|(index, sequence)| reached[index] = sequence);
-        // Sweeps read each edge once and without a branch. A few reach all but the latest entries.
-        for _ in 0..MAX_SWEEP_COUNT {
-            let mut is_closed = true;
-            for (index, edges) in unvisited.iter_mut().enumerate() {
-                for edge in split_edges(edges, reached[index].max(referenced[index])) {
-                    let length = &mut referenced[edge.dependency_index as usize];
-                    (*length, is_closed) = (edge.dependency_sequence.max(*length), false);
-                }
-            }
-            if is_closed {
-                break;
-            }
-        }
-        heads.filter_ranges(|head| {
-            find_position(head.last_dot()).is_none_or(|(index, sequence)| referenced[index] < sequence)
-        })
+        let edges = self.runs.iter().map(|run| run.as_ref().map_or(&[][..], |run| &run.edges)).collect();
+        reduce_heads(heads, base, &self.indices, edges)
     }
 
     /// Frees all but the stamps, unless another history shares them.
@@ -168,7 +137,7 @@ impl History {
     }
 
     fn list_runs<'a>(&'a self, dots: &'a DotSet) -> impl Iterator<Item = (DotRange, &'a Run)> {
-        let get_run = |range: &DotRange| self.runs[*self.indices.get(&range.writer)? as usize].as_deref();
+        let get_run = |range: &DotRange| self.runs[self.indices.get_index(range.writer)?].as_deref();
         dots.ranges().iter().filter_map(move |range| Some((*range, get_run(range)?)))
     }
 
@@ -182,26 +151,22 @@ impl History {
         (mut max_bytes, max_run_bytes): (usize, usize),
     ) -> Result<(), StoreError> {
         let (indices, runs) = (Arc::make_mut(&mut self.indices), &mut self.runs);
-        let mut find_index = |writer| {
-            let next_index = indices.len() as u32;
-            *indices.entry(writer).or_insert(next_index)
-        };
         let (mut run, mut author, mut is_left_out) = (Run::default(), WriterId::default(), false);
         let result = store.scan_entries(dots.ranges(), &mut |entry| {
             if entry.dot.writer != author {
                 max_bytes -= run.count_bytes();
-                run.move_into(runs, find_index(author), author);
+                run.move_into(runs, indices.assign_index(author), author);
                 (author, is_left_out) = (entry.dot.writer, false);
             }
             if !is_left_out {
-                run.push(entry, &mut find_index, |board| is_kept(entry.dot, board));
+                run.push(entry, indices, |board| is_kept(entry.dot, board));
                 if run.count_bytes() > max_bytes.min(max_run_bytes) {
                     (run, is_left_out) = (Run::default(), true);
                 }
             }
         });
-        run.move_into(runs, find_index(author), author);
-        runs.resize(indices.len(), None);
+        run.move_into(runs, indices.assign_index(author), author);
+        runs.resize(indices.count_writers(), None);
         result
     }
 }
@@ -211,15 +176,12 @@ impl Run {
     fn push(
         &mut self,
         entry: EntryRef<'_>,
-        mut find_index: impl FnMut(WriterId) -> u32,
+        indices: &mut WriterIndices,
         mut is_kept: impl FnMut(BoardId) -> bool,
     ) {
         let sequence = entry.dot.sequence;
         self.stamps.push((sequence, entry.stamp));
-        for dependency in entry.dependencies() {
-            let dependency_index = find_index(dependency.writer);
-            self.edges.push(Edge { sequence, dependency_index, dependency_sequence: dependency.sequence });
-        }
+        push_edges(&mut self.edges, entry, indices);
         for (board, operations) in entry.slices().filter(|(board, _)| is_kept(*board)) {
             self.slices.push(Slice { board, sequence, word_offset: count_words(&self.operations) });
             write_prefixed(&mut self.operations, operations);
@@ -292,15 +254,6 @@ fn count_words(operations: &[u8]) -> u32 {
 fn append_exact<T>(target: &mut Vec<T>, source: &mut Vec<T>) {
     target.reserve_exact(source.len());
     target.append(source);
-}
-
-/// Splits off the leading `edges` of the entries up to `sequence`.
-fn split_edges<'a>(edges: &mut &'a [Edge], sequence: u32) -> &'a [Edge] {
-    if edges.first().is_none_or(|edge| edge.sequence > sequence) {
-        return &[];
-    }
-    let length = edges.partition_point(|edge| edge.sequence <= sequence);
-    edges.split_off(..length).expect("length is within edges")
 }
 
 /// The history that the sessions of an archive share, with every slice. It changes no result.

@@ -207,6 +207,10 @@ impl Registration {
         (steps, link.peer_cut.clone())
     }
 
+    pub fn get_peer_scope(&self) -> BoardSet {
+        self.lock().get_link(self.id).peer_scope.clone()
+    }
+
     pub fn take_cut_to_offer(&self) -> Option<DotSet> {
         self.lock().get_link(self.id).cut_to_offer.take()
     }

@@ -129,8 +129,7 @@ impl Plan {
         let target = if is_empty { base.clone() } else { find_target(&inputs, &base, &repairs.deferred)? };
         // A tablet that lacks the history of its own boards can still give snapshots of them.
         let has_snapshots = is_own && !state.is_archive && scope.is_subset(&state.active);
-        let expired =
-            if has_snapshots { state.visible.intersection(&state.archived) } else { state.expired.clone() };
+        let expired = if has_snapshots { state.find_evictable() } else { state.expired.clone() };
         let mut plan = Self {
             expired: Some(expired).filter(|cut| {
                 !scope.is_empty() && !cut.is_subset(if is_own { &target } else { &request.from })

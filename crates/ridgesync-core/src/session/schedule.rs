@@ -87,7 +87,7 @@ impl Session {
         peer: &Inventory,
     ) -> Option<Request<DotSet>> {
         let round = &self.download.round;
-        let spare_bytes = state.count_spare_relay_bytes();
+
         match stage {
             Own => Some(self.request_own_steps(state)),
             Required => (!state.find_required_dots().is_subset(&round.required))
@@ -102,43 +102,13 @@ impl Session {
                     None,
                 )
             }
-            Gaps => {
-                let boards = find_blocked_boards(state);
-                let from = state
-                    .snapshots
-                    .list_staged_cuts(&boards)
-                    .cloned()
-                    .reduce(|left, right| left.intersection(&right))?;
-                Some(request_steps(Purpose::Joining, &boards, from, &state.find_covered(&boards)))
-            }
-            Refresh => {
-                // A peer that shows the missing heads, and could not serve them, has only later ones.
-                let is_ahead = |piece: &Piece| {
-                    !piece.heads.is_subset(&state.visible) && piece.heads.is_subset(&peer.visible)
-                };
-                let is_replaceable = |board: &_| {
-                    state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead)
-                };
-                let blocked: BoardSet = find_blocked_boards(state).iter().filter(is_replaceable).collect();
-                let blocked = blocked.union(&find_boards_without_custody(state));
-                let boards = blocked.difference(&self.download.refreshed_boards);
-                self.request_snapshots(state, boards.intersection(&self.list_snapshots_to_ask(state)), None)
-            }
+            Gaps => request_gaps(state, peer),
+            Refresh => self.request_other_snapshots(state, peer),
             Custody if state.needs_rebase() => {
                 let added = state.find_rebase_cut().difference(&state.visible);
                 self.request_entries(added.difference(&state.archived).difference(&state.whole), None)
             }
-            Unarchived => {
-                let dots = peer.unarchived.difference(&state.whole).difference(&state.relay_floor);
-                // Archived relay data is evicted to make room.
-                let can_evict = !state.visible.intersection(&state.archived).is_subset(&state.relay_floor);
-                let free_bytes = state.count_free_relay_bytes().max(if can_evict {
-                    state.get_relay_reserve_bytes()
-                } else {
-                    0
-                });
-                self.request_entries(dots, Some(free_bytes))
-            }
+            Unarchived => self.request_unarchived_entries(state, peer),
             LocalPeers if self.is_slow => {
                 let (boards, cut) = self.collect_local_peer_boards()?;
                 self.request_neighborhood(
@@ -158,7 +128,11 @@ impl Session {
                 let boards = state.neighborhood.get_boards(1).union(&state.neighborhood.get_boards(2));
                 self.request_neighborhood(Purpose::Neighborhood, (boards, DotSet::new()), state, peer)
             }
-            Carried => self.request_snapshots(state, self.list_snapshots_to_carry(state), Some(spare_bytes)),
+            Carried => self.request_snapshots(
+                state,
+                self.list_snapshots_to_carry(state),
+                Some(state.count_spare_relay_bytes()),
+            ),
             Names => match &peer.directory {
                 Some(directory) => Some(directory.difference(&state.directory))
                     .filter(|boards| !boards.is_empty())
@@ -167,24 +141,44 @@ impl Session {
                     Some(Request::Names { boards: state.directory.as_dots().clone(), is_exclusion: true })
                 }
             },
-            Archived => {
-                let stored = if state.is_archive {
-                    state.whole.clone()
-                } else {
-                    state.whole.union(&state.relay_floor)
-                };
-                let missing = peer.archived.difference(&stored);
-                if missing.ranges().len() <= MAX_LISTED_RANGE_COUNT {
-                    return self.request_entries(missing, Some(spare_bytes));
-                }
-                Some(Request::Entries {
-                    dots: stored,
-                    is_exclusion: true,
-                    limit: self.create_entry_limit(Some(spare_bytes))?,
-                })
-            }
+            Archived => self.request_archived_entries(state, peer),
             Custody | LocalPeers => None,
         }
+    }
+
+    fn request_other_snapshots(&self, state: &State, peer: &Inventory) -> Option<Request<DotSet>> {
+        // A peer that shows the missing heads, and could not serve them, has only later ones.
+        let is_ahead =
+            |piece: &Piece| !piece.heads.is_subset(&state.visible) && piece.heads.is_subset(&peer.visible);
+        let is_replaceable =
+            |board: &_| state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead);
+        let blocked: BoardSet = find_blocked_boards(state).iter().filter(is_replaceable).collect();
+        let blocked = blocked.union(&find_boards_without_custody(state));
+        let boards = blocked.difference(&self.download.refreshed_boards);
+        self.request_snapshots(state, boards.intersection(&self.list_snapshots_to_ask(state)), None)
+    }
+
+    fn request_unarchived_entries(&self, state: &State, peer: &Inventory) -> Option<Request<DotSet>> {
+        let dots = peer.unarchived.difference(&state.whole).difference(&state.relay_floor);
+        // Archived relay data is evicted to make room.
+        let can_evict = !state.find_evictable().is_subset(&state.relay_floor);
+        let free_bytes =
+            state.count_free_relay_bytes().max(if can_evict { state.get_relay_reserve_bytes() } else { 0 });
+        self.request_entries(dots, Some(free_bytes))
+    }
+
+    fn request_archived_entries(&self, state: &State, peer: &Inventory) -> Option<Request<DotSet>> {
+        let stored =
+            if state.is_archive { state.whole.clone() } else { state.whole.union(&state.relay_floor) };
+        let missing = peer.archived.difference(&stored);
+        if missing.ranges().len() <= MAX_LISTED_RANGE_COUNT {
+            return self.request_entries(missing, Some(state.count_spare_relay_bytes()));
+        }
+        Some(Request::Entries {
+            dots: stored,
+            is_exclusion: true,
+            limit: self.create_entry_limit(Some(state.count_spare_relay_bytes()))?,
+        })
     }
 
     fn request_own_steps(&self, state: &State) -> Request<DotSet> {
@@ -362,6 +356,16 @@ fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &Do
         allows_dictionary: false,
         min_coalesced_count: None,
     })
+}
+
+fn request_gaps(state: &State, peer: &Inventory) -> Option<Request<DotSet>> {
+    let boards = find_blocked_boards(state);
+    let from =
+        state.snapshots.list_staged_cuts(&boards).cloned().reduce(|left, right| left.intersection(&right))?;
+    let have = state.find_covered(&boards).union(&from);
+    // A snapshot that waits only for its heads has no gap.
+    let has_gap = state.needs_rebase() || !state.visible.is_subset(&have) || !peer.visible.is_subset(&have);
+    has_gap.then(|| request_steps(Purpose::Joining, &boards, from, &have))
 }
 
 /// For each board of `classes`, in ascending order, how many of `dots` its class covers.

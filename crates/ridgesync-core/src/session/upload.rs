@@ -53,7 +53,8 @@ pub(super) struct Upload {
     last_relay_write_ms: u64,
     /// The last cut of the last response to `CatchUp`.
     last_cut: DotSet,
-    peer_replica: PeerReplica,
+    /// The last cut of the last response on the peer's active boards.
+    last_own_cut: DotSet,
     /// The incoming registers as of the last request on the peer's active boards.
     own_registers: Registers,
     /// The last baseline that this session has stored, and the time of the next.
@@ -91,9 +92,7 @@ impl Session {
                 }
                 if request.purpose == Purpose::Own {
                     (self.upload.is_serving_own, self.upload.own_registers) = (true, self.incoming.clone());
-                    let active = BoardSet::from_dots(request.scope.clone())?;
-                    self.learn_peer_scope(active.clone(), &request.from);
-                    self.upload.peer_replica.active = active;
+                    self.learn_peer_scope(BoardSet::from_dots(request.scope.clone())?, &request.from);
                 }
                 request.purpose <= Purpose::LocalPeers
             }
@@ -199,7 +198,7 @@ impl Session {
                 let dots = if limit.is_urgent {
                     dots
                 } else {
-                    self.upload.peer_replica.restrict_entries(dots, context)?
+                    self.describe_peer_replica().restrict_entries(dots, context)?
                 };
                 Source::Entries(Box::new(EntrySelection::new(state, dots, limit.byte_count)))
             }
@@ -235,7 +234,8 @@ impl Session {
         // Only a request on the active boards comes with a fresh inventory.
         let inventory = self.gossip.get_peer_inventory().filter(|_| request.purpose == Purpose::Own);
         let peer_whole = inventory.map(|inventory| inventory.unarchived.clone()).unwrap_or_default();
-        let plan = Plan::new(context, request, &self.upload.peer_replica, &peer_whole, &self.registration)?;
+        let plan =
+            Plan::new(context, request, &self.describe_peer_replica(), &peer_whole, &self.registration)?;
         if context.store.get_removal_count() != state.volatile.removal_count {
             return Ok(None);
         }
@@ -265,6 +265,10 @@ impl Session {
         }
         self.queue_responses([Response::Begin(begin)].into_iter().chain(responses));
         Ok(Some(source))
+    }
+
+    fn describe_peer_replica(&self) -> PeerReplica {
+        PeerReplica { active: self.registration.get_peer_scope(), visible: self.upload.last_own_cut.clone() }
     }
 
     /// Refills `frames`, or ends the response.
@@ -356,7 +360,7 @@ impl Session {
         self.outgoing.set(Register::From, &cut);
         self.upload.last_cut = cut.clone();
         if self.upload.is_serving_own {
-            self.upload.peer_replica.visible = cut;
+            self.upload.last_own_cut = cut;
             self.send_inventory(&context.view.0, false);
         }
     }

@@ -135,9 +135,7 @@ impl State {
                     };
                 }
             }
-            MilestoneSet { wall_s } => {
-                self.milestones.push((wall_s, self.visible.intersection(&self.archived)))
-            }
+            MilestoneSet { wall_s } => self.milestones.push((wall_s, self.find_evictable())),
             NoticeLearned(signed) => self.learn_notice(signed),
             NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
             JoinRequested { request, wall_s } => self.neighborhood.insert_request(request, wall_s),

@@ -144,6 +144,11 @@ impl State {
         self.notices.keys().filter_map(get_range).collect()
     }
 
+    /// Custody: only archived entries may leave the log once they are visible.
+    pub fn find_evictable(&self) -> DotSet {
+        self.visible.intersection(&self.archived)
+    }
+
     /// The members of `dots` that any run of this device committed.
     pub fn select_own_dots(&self, dots: &DotSet) -> DotSet {
         dots.filter_ranges(|range| range.writer.device() == self.device)

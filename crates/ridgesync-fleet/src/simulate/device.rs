@@ -99,6 +99,10 @@ impl<'a> Device<'a> {
             !is_silent || !connection.has_session()
         };
         self.connections.extract_if((index, 0)..=(index, usize::MAX), is_finished).for_each(drop);
+        // A fork has no later contact, and its hub can hold a shared history.
+        if self.index != self.host.index && self.connections.is_empty() {
+            self.hub = Hub::default();
+        }
         if self.is_running() {
             self.host.record_read();
         }

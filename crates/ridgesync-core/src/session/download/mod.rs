@@ -50,8 +50,8 @@ pub(super) struct Download {
     refresh_interval_ms: u64,
     /// The cut of the last response on the active boards.
     pub own_cut: DotSet,
-    /// The active boards and the requested snapshots when the round started.
-    demand: (BoardSet, BoardSet),
+    /// As of the start of the round.
+    demand: Demand,
     /// This device's download phase on this slow link, and since when.
     lead: Option<(Phase, u64)>,
 }
@@ -99,6 +99,15 @@ impl Download {
         self.lead.is_some_and(|(phase, _)| phase > Phase::Claimed)
     }
 
+    /// Whether the peer has updates, or this device needs other boards than when the round started.
+    fn needs_round(&self, state: &State, relay: bool) -> bool {
+        self.is_restart_due || self.demand != Demand::new(state, relay)
+    }
+
+    fn start_stage(&mut self, stage_index: usize) {
+        (self.stage_index, self.round.request_count) = (stage_index, 0);
+    }
+
     pub fn get_ack_interval(&self) -> u64 {
         if self.is_awaiting_urgent() { URGENT_ACK_INTERVAL_BYTES } else { ACK_INTERVAL_BYTES }
     }
@@ -114,13 +123,12 @@ impl Session {
     pub(super) fn advance_round(&mut self, context: &Context<'_>) -> Result<(), StoreError> {
         let (state, now_ms) = (&*context.view.0, context.now.monotonic_ms);
         let stages = if state.is_archive { ARCHIVE_STAGES } else { TABLET_STAGES };
+        let needs_round = self.download.needs_round(state, self.relay);
         if let Some(outstanding) = &mut self.download.outstanding {
-            if outstanding.interruptible_ms.is_some_and(|start_ms| start_ms <= now_ms)
-                && (self.download.is_restart_due
-                    || self.registration.is_turn_contended()
-                    || self.download.demand != find_demand(state, self.relay))
-            {
-                outstanding.interruptible_ms = None;
+            let is_due = |start_ms: &mut u64| {
+                *start_ms <= now_ms && (needs_round || self.registration.is_turn_contended())
+            };
+            if outstanding.interruptible_ms.take_if(is_due).is_some() {
                 self.send(Message::Interrupt);
             }
             return Ok(());
@@ -142,7 +150,7 @@ impl Session {
         if self.download.stage_index == stages.len()
             && self.download.has_finished_round
             && (self.is_live || !self.is_peer_synced)
-            && (self.download.is_restart_due || self.download.demand != find_demand(state, self.relay))
+            && self.download.needs_round(state, self.relay)
         {
             self.download.stage_index = 0;
         }
@@ -156,8 +164,7 @@ impl Session {
             if let Some(request) = request {
                 return self.send_request(stage, request, context);
             }
-            (self.download.stage_index, self.download.round.request_count) =
-                (self.download.stage_index + 1, 0);
+            self.download.start_stage(self.download.stage_index + 1);
         }
         self.registration.end_turn(now_ms);
         if self.download.is_leading() {
@@ -199,7 +206,7 @@ impl Session {
             let served_boards =
                 if is_served { download.round.served_boards.clone() } else { BoardSet::default() };
             (download.round, download.round_start_ms) = (Round { served_boards, ..Round::default() }, now_ms);
-            (download.is_restart_due, download.demand) = (false, find_demand(state, self.relay));
+            (download.is_restart_due, download.demand) = (false, Demand::new(state, self.relay));
         }
         if stage == Stage::Near
             && self.download.round.request_count == 0
@@ -309,24 +316,31 @@ impl Session {
                 }
             }
         }
-        let has_updates =
-            self.download.is_restart_due || self.download.demand != find_demand(state, self.relay);
+        let has_updates = self.download.needs_round(state, self.relay);
         let may_restart = !self.is_slow || now_ms >= self.download.round_start_ms + SLOW_RESTART_INTERVAL_MS;
         let download = &mut self.download;
         if !is_repeated {
-            (download.stage_index, download.round.request_count) = (download.stage_index + 1, 0);
+            download.start_stage(download.stage_index + 1);
         } else if has_more && has_updates && may_restart && ended.stage.is_relay() {
-            (download.stage_index, download.round.request_count) = (0, 0);
+            download.start_stage(0);
         }
     }
 }
 
-/// What starts a new round when it changes: the active boards, and the snapshots to ask for.
-fn find_demand(state: &State, relay: bool) -> (BoardSet, BoardSet) {
-    let carried = if relay { state.neighborhood.collect_requested_boards() } else { BoardSet::default() };
-    if state.is_archive {
-        Default::default()
-    } else {
-        (state.active.clone(), state.list_needed_snapshots().union(&carried))
+/// What starts a new round when it changes.
+#[derive(Default, PartialEq)]
+struct Demand {
+    active: BoardSet,
+    /// The boards of which this device needs or carries snapshots.
+    snapshots: BoardSet,
+}
+
+impl Demand {
+    fn new(state: &State, relay: bool) -> Self {
+        if state.is_archive {
+            return Self::default();
+        }
+        let carried = if relay { state.neighborhood.collect_requested_boards() } else { BoardSet::default() };
+        Self { active: state.active.clone(), snapshots: state.list_needed_snapshots().union(&carried) }
     }
 }

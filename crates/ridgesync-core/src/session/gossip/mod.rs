@@ -37,10 +37,19 @@ enum Urgency {
     Low,
 }
 
+/// The parts of the state that the peer has been told about.
+#[derive(Clone)]
+struct AnnouncedState {
+    whole: DotSet,
+    visible: DotSet,
+    update_count: u64,
+    step_count: u64,
+}
+
 #[derive(Default)]
 pub(super) struct Gossip {
     peer_inventory: Option<Inventory>,
-    peer_filter: BoardFilter,
+
     pub is_peer_relaying: bool,
     /// The digest of the notices that the peer is known to have.
     pub peer_notice_digest: Option<u32>,
@@ -48,8 +57,7 @@ pub(super) struct Gossip {
     /// The device and the version of each join request in the last message.
     sent_requests: Vec<(DeviceId, Stamp)>,
     sent_uplink: Option<Uplink>,
-    /// The whole entries, the visible cut, and the counts of updates and steps that the peer has been told about.
-    announced: Option<(DotSet, DotSet, u64, u64)>,
+    announced: Option<AnnouncedState>,
     /// The step count at the last inventory, plus the steps from the peer since, which are no news to it.
     pub known_step_count: u64,
     due_announcement: Option<Urgency>,
@@ -71,12 +79,12 @@ impl Gossip {
 
     /// The peer is about to ask for everything in `state`, so only later changes are announced.
     pub fn mark_announced(&mut self, state: &State) {
-        self.announced = Some((
-            state.whole.clone(),
-            state.visible.clone(),
-            state.volatile.update_count,
-            state.volatile.step_count,
-        ));
+        self.announced = Some(AnnouncedState {
+            whole: state.whole.clone(),
+            visible: state.visible.clone(),
+            update_count: state.volatile.update_count,
+            step_count: state.volatile.step_count,
+        });
         self.due_announcement = None;
     }
 
@@ -265,7 +273,6 @@ impl Session {
     }
 
     pub(super) fn learn_peer_scope(&mut self, scope: BoardSet, cut: &DotSet) {
-        self.gossip.peer_filter = BoardFilter::new(&scope);
         self.registration.update_link(|link| (link.peer_scope, link.peer_cut) = (scope.clone(), cut.clone()));
         if self.relay && !self.is_archive {
             self.deliveries.push(Delivery::Neighbors([scope, BoardSet::default(), BoardSet::default()]));

@@ -1,6 +1,6 @@
 //! Whole entries that are sent unasked, and the receipts for whole entries.
 
-use super::Urgency;
+use super::{AnnouncedState, Urgency};
 use crate::board_set::BoardFilter;
 use crate::codec::encode_dot_set;
 use crate::session::steps::is_large;
@@ -91,7 +91,7 @@ impl Session {
         if received.is_empty() {
             return Ok(());
         }
-        if let Some((whole, ..)) = &mut self.gossip.announced {
+        if let Some(AnnouncedState { whole, .. }) = &mut self.gossip.announced {
             *whole = whole.union(&received);
         }
         let mut stored = self.select_peer_dots(&received).intersection(&state.whole);
@@ -109,7 +109,8 @@ impl Session {
 
     pub(super) fn push_new_entries(&mut self, context: &Context<'_>) -> Result<(), StoreError> {
         let state = &*context.view.0;
-        let Some((whole, visible, update_count, step_count)) = self.gossip.announced.clone() else {
+        let Some(AnnouncedState { whole, visible, update_count, step_count }) = self.gossip.announced.clone()
+        else {
             return Ok(());
         };
         let mut due_announcement = self.gossip.due_announcement;
@@ -130,8 +131,11 @@ impl Session {
         if unseen.count_dots() > MAX_PUSH_COUNT {
             announce(if self.config.is_peer_archive { Urgency::High } else { find_urgency() });
         } else if !unseen.is_empty() {
-            let filter =
-                if self.gossip.is_peer_relaying { BoardFilter::All } else { self.gossip.peer_filter.clone() };
+            let filter = if self.gossip.is_peer_relaying {
+                BoardFilter::All
+            } else {
+                BoardFilter::new(&self.registration.get_peer_scope())
+            };
             if let Some(urgency) = self.push_entries(&unseen, &filter, context)? {
                 announce(urgency);
             }

@@ -1,12 +1,15 @@
 //! Traversals of the dependency graph: forward to extend a cut, backward to find a causal past.
 
+mod heads;
+
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
 
+pub(crate) use self::heads::{DependencyGraph, Edge, WriterIndices, push_edges, reduce_heads};
 use crate::store::{StoreError, StoreReader};
-use crate::{Dot, DotRange, DotSet, EntryRef, WriterId};
+use crate::{Dot, DotRange, DotSet, WriterId};
 
 /// The most entries of one writer whose dependencies are in memory during a walk.
 const READ_AHEAD_COUNT: u32 = 32;
@@ -131,54 +134,4 @@ pub(crate) fn close_cut(
     }
     Ok(base
         .union(&DotSet::from_prefixes(reached.into_iter().map(|(writer, length)| Dot::new(writer, length)))))
-}
-
-/// The dependencies of the entries of one log scan, for reducing a set of dots to its maximal ones.
-#[derive(Debug, Default)]
-pub(crate) struct DependencyGraph {
-    /// For each writer, its range of `edges`.
-    spans: HashMap<WriterId, std::ops::Range<usize>>,
-    edges: Vec<Edge>,
-}
-
-#[derive(Debug)]
-struct Edge {
-    sequence: u32,
-    dependency_sequence: u32,
-    dependency_writer: WriterId,
-}
-
-impl DependencyGraph {
-    /// Adds `entry`. Calls must be in ascending dot order.
-    #[inline]
-    pub fn insert(&mut self, entry: EntryRef<'_>) {
-        let start = self.edges.len();
-        self.edges.extend(entry.dependencies().map(|dependency| Edge {
-            sequence: entry.dot.sequence,
-            dependency_sequence: dependency.sequence,
-            dependency_writer: dependency.writer,
-        }));
-        if self.edges.len() > start {
-            self.spans.entry(entry.dot.writer).or_insert(start..start).end = self.edges.len();
-        }
-    }
-
-    /// Drops each writer of the vector `heads` whose last dot is known to precede another head.
-    pub fn reduce_heads(&self, heads: &DotSet) -> DotSet {
-        let mut spans = self.spans.clone();
-        let mut referenced: HashMap<WriterId, u32> = HashMap::default();
-        let mut pending: Vec<Dot> = heads.last_dots().collect();
-        while let Some(dot) = pending.pop() {
-            let Some(span) = spans.get_mut(&dot.writer) else { continue };
-            for edge in self.edges[span.clone()].iter().take_while(|edge| edge.sequence <= dot.sequence) {
-                span.start += 1;
-                let length = referenced.entry(edge.dependency_writer).or_default();
-                if edge.dependency_sequence > *length {
-                    *length = edge.dependency_sequence;
-                    pending.push(Dot::new(edge.dependency_writer, edge.dependency_sequence));
-                }
-            }
-        }
-        heads.filter_ranges(|head| referenced.get(&head.writer).is_none_or(|&length| length < head.last))
-    }
 }
