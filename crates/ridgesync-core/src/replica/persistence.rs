@@ -118,8 +118,8 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
     };
     if (state.device, state.is_archive) != (config.device, config.is_archive) {
         return Err(StoreError::Io(format!(
-            "the store belongs to device {}, not {}",
-            state.device.0, config.device.0
+            "the store belongs to device {} (is_archive {}), not {} (is_archive {})",
+            state.device.0, state.is_archive, config.device.0, config.is_archive
         )));
     }
     state.volatile.relay_budget_bytes = config.relay_budget_bytes;

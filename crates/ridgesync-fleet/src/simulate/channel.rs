@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use ridgesync_core::DeviceId;
 
-use super::contact::{Micros, NEVER, SECOND};
 use super::sampling_codec::Content;
+use super::time::{Micros, NEVER, SECOND};
 
 /// One direction of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -7,10 +7,11 @@ use bytes::Bytes;
 use ridgesync_core::{Delivery, DeviceId, Hub, Session, SessionConfig, SessionError, View};
 
 use super::channel::{Flow, Packet, Payload};
-use super::contact::{Contact, Micros, NEVER, SECOND, to_seconds};
+use super::contact::Contact;
 use super::environment::Environment;
 use super::host::Host;
 use super::sampling_codec::SamplingCodec;
+use super::time::{Micros, NEVER, SECOND, to_seconds};
 use crate::history::{CatchUp, Traffic};
 
 /// The bytes of each flight: SYN, SYN-ACK, and the three flights of mutual TLS 1.3 (journal/tls.md).

@@ -2,26 +2,8 @@
 
 use std::ops::Range;
 
+use super::time::{Micros, to_micros};
 use crate::scenario::{EventKind, Scenario, subtract_intervals};
-
-/// Virtual time, in microseconds from the start of the scenario.
-pub type Micros = u64;
-
-/// One second of virtual time.
-pub const SECOND: Micros = 1_000_000;
-
-/// The time of an event that never happens.
-pub const NEVER: Micros = Micros::MAX;
-
-/// Converts scenario seconds to virtual time.
-pub fn to_micros(seconds: f64) -> Micros {
-    (seconds * SECOND as f64).round() as Micros
-}
-
-/// Converts virtual time to scenario seconds.
-pub fn to_seconds(time: Micros) -> f64 {
-    time as f64 / SECOND as f64
-}
 
 /// An interval in which each pair of `devices` has a connection.
 #[derive(Clone, Debug, PartialEq)]
@@ -77,6 +59,7 @@ fn assign_channels(scenario: &Scenario, contacts: &mut [Contact]) {
 mod tests {
     use super::*;
     use crate::scenario::{Event, Link};
+    use crate::simulate::time::SECOND;
 
     #[test]
     fn outages_split_meetings_and_overlapping_contacts_share_a_channel() {

@@ -8,12 +8,12 @@ use ridgesync_core::{Delivery, DotSet, Hub, SessionError};
 
 use super::channel::{Flow, Packet};
 use super::connection::{Connection, Services};
-use super::contact::{Micros, NEVER, SECOND, to_micros, to_seconds};
 use super::disk_faults::DiskEvent;
 use super::group::BATCH_INTERVAL;
 use super::host::Host;
 use super::script::{Script, Step};
 use super::storage_report;
+use super::time::{Micros, NEVER, SECOND, to_micros, to_seconds};
 use crate::scenario::{EventKind, Fault};
 
 /// How long a device is down after a power loss.

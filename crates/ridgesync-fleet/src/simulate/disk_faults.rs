@@ -6,8 +6,8 @@ use rand::Rng;
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{DotRange, DotSet};
 
-use super::contact::Micros;
 use super::lock;
+use super::time::Micros;
 
 /// The most operations that succeed between the injection of a fault and its effect.
 const MAX_OPERATION_DELAY: u32 = 40;

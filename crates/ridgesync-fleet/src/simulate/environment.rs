@@ -6,11 +6,12 @@ use ridgesync_core::{BoardId, DeviceId};
 
 use super::SimulationOptions;
 use super::channel::{Channel, Packet};
-use super::contact::{Contact, Micros, list_contacts, to_micros};
+use super::contact::{Contact, list_contacts};
 use super::fork::{Fork, create_forks};
 use super::lock;
 use super::reader::BoardReader;
 use super::shared_log::SharedLog;
+use super::time::{Micros, to_micros};
 use crate::history::Catalog;
 use crate::prepare::InitialBoards;
 use crate::scenario::{EventKind, Fault, Scenario};

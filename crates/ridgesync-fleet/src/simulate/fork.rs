@@ -7,8 +7,9 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::contact::{Contact, Micros};
+use super::contact::Contact;
 use super::schedule::Task;
+use super::time::Micros;
 use crate::scenario::{EventKind, Scenario};
 
 /// A fork is merged before this many later ones have started, unless its contacts last longer. That bounds

@@ -6,9 +6,9 @@
 
 use rayon::prelude::*;
 
-use super::contact::{Micros, NEVER};
 use super::lock;
 use super::schedule::{Component, split_component};
+use super::time::{Micros, NEVER};
 use super::world::World;
 
 /// A group with more parts than this handles its events in batches, every `BATCH_INTERVAL`.

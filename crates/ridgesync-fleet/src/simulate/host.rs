@@ -1,17 +1,19 @@
 //! One device's replica with its history: what the node's writer thread and a client do.
 
+mod disk;
+mod forks;
+
 use std::collections::BTreeSet;
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
-    BoardId, Change, Context, Delivery, DeviceId, DotSet, Replica, ReplicaConfig, ReplicaError, Time, View,
+    BoardId, Change, Context, Delivery, DeviceId, Replica, ReplicaConfig, ReplicaError, Time, View,
 };
 
-use super::contact::{Micros, NEVER, SECOND, to_seconds};
-use super::disk_faults::DiskEvent;
+pub use self::forks::ForkLog;
 use super::environment::{Environment, START_WALL_S};
-use super::shared_log::ORIGINAL;
 use super::store::SimulatedStore;
+use super::time::{Micros, SECOND, to_seconds};
 use crate::history::{BoardContent, Detail, Disk, Outcome, Recorder, Traffic};
 use crate::scenario::{Operation, resolve_picks};
 
@@ -47,13 +49,6 @@ pub struct Host<'a> {
     next_maintenance: Micros,
     /// Present if `replica` is a fork.
     fork_log: Option<ForkLog>,
-}
-
-/// What an archive must take over from one of its forks.
-#[derive(Default)]
-pub struct ForkLog {
-    deliveries: Vec<Delivery>,
-    traffic: Vec<Traffic>,
 }
 
 /// Opens the `start_count`th run of the scenario's device `index`.
@@ -100,38 +95,6 @@ impl<'a> Host<'a> {
             next_maintenance: 0,
             fork_log: None,
         }
-    }
-
-    /// What a fork of the archive with `index` has before its start and after its end.
-    pub fn create_placeholder(environment: &'a Environment<'a>, index: usize) -> Self {
-        let id = DeviceId(index as u32);
-        let store = SimulatedStore::new(environment.shared_log.clone(), false);
-        let replica = open_replica(environment, (index, 0), id, store).expect("an empty store has no faults");
-        Self::new(environment, index, replica, &[])
-    }
-
-    /// Repairs what is due, and returns the host of the fork with `device_index`.
-    pub fn create_fork(&mut self, device_index: usize) -> Self {
-        self.ingest_deliveries(vec![Delivery::Streaming(false)]);
-        let seed = self.environment.derive_seed((device_index, 0));
-        let replica = self.replica.fork(self.replica.store().fork(), seed);
-        // The receipt for the repairs reaches only the fork. Without it, later responses would all repeat them.
-        self.ingest_deliveries(vec![Delivery::PeerStores(self.replica.view().visible_cut().clone())]);
-        let fork = Self::new(self.environment, self.index, replica, &[]);
-        Self { now: self.now, next_maintenance: NEVER, fork_log: Some(ForkLog::default()), ..fork }
-    }
-
-    /// Drops the replica of this fork.
-    pub fn finish_fork(&mut self) -> ForkLog {
-        let placeholder = Self::create_placeholder(self.environment, self.index);
-        std::mem::replace(self, placeholder).fork_log.expect("a fork is detached in its first task")
-    }
-
-    pub fn merge_fork(&mut self, mut log: ForkLog) {
-        log.deliveries.push(Delivery::Streaming(false));
-        self.ingest_deliveries(log.deliveries);
-        log.traffic.into_iter().for_each(|traffic| self.record_traffic(traffic));
-        self.record_read();
     }
 
     pub fn record_traffic(&mut self, traffic: Traffic) {
@@ -202,18 +165,14 @@ impl<'a> Host<'a> {
             let attempt = if can_fail { deliveries.clone() } else { std::mem::take(&mut deliveries) };
             attempt.into_iter().try_for_each(|delivery| replica.ingest(delivery, now))
         };
-        let Some(((), changes)) = self.write(ingest) else { return false };
-        self.record_changes(changes);
-        true
+        self.write_and_record(ingest)
     }
 
     /// Runs the periodic work if it is due.
     pub fn maintain_replica(&mut self) {
         if self.now >= self.next_maintenance {
             self.next_maintenance = self.now + MAINTENANCE_INTERVAL;
-            if let Some(((), changes)) = self.write(|replica, now| replica.maintain(now)) {
-                self.record_changes(changes);
-            }
+            self.write_and_record(|replica, now| replica.maintain(now));
         }
     }
 
@@ -245,63 +204,17 @@ impl<'a> Host<'a> {
         }
     }
 
-    pub fn back_up_disk(&mut self) {
-        self.recorder.record_backup(to_seconds(self.now));
-        let store = self.next_disk.as_ref().map_or(self.replica.store(), |(_, store)| store);
-        self.backup = Some((self.id, store.clone(), self.replica_set.clone()));
-    }
-
-    /// Makes the next start find the last backup.
-    pub fn restore_disk(&mut self) {
-        let (id, store, replica_set) =
-            self.backup.clone().expect("a valid scenario has a backup before a restore");
-        store.faults.change_damaged(|_| DotSet::new());
-        (self.id, self.next_disk, self.replica_set) = (id, Some((Disk::Restored, store)), replica_set);
-    }
-
-    /// Makes the next start find an empty disk that is enrolled as `id`.
-    pub fn wipe_disk(&mut self, id: DeviceId) {
-        (self.id, self.next_disk) = (id, Some((Disk::Wiped, self.replica.store().create_empty())));
-    }
-
-    /// Starts a new process, on a disk that works.
-    pub fn restart_replica(&mut self) -> Result<(), StoreError> {
-        self.replica.store().faults.inject_event(DiskEvent::Heal);
-        let (disk, store) =
-            self.next_disk.take().unwrap_or_else(|| (Disk::Kept, self.replica.store().clone()));
-        self.start_count += 1;
-        self.replica = open_replica(self.environment, (self.index, self.start_count), self.id, store)?;
-        let (view, now) = (self.replica.view(), self.get_time());
-        let active = self.list_indexes(view.boards().keys());
-        self.recorder.record_restart(to_seconds(self.now), disk, &active, view.visible_cut());
-        self.recorder.record_identity(to_seconds(self.now), self.id);
-        if disk == Disk::Wiped && !self.is_archive() {
-            let boards: Vec<_> =
-                self.replica_set.iter().map(|&board| self.environment.board_ids[board]).collect();
-            change_boards(&mut self.replica, &boards, &[], now)?;
-        }
-        self.ingest_deliveries(Vec::new());
-        self.record_read();
-        Ok(())
-    }
-
-    /// Damages one entry that an archive stores too. The save point keeps it out of the journal's replay,
-    /// whose failure the node handles and the core does not.
-    pub fn damage_entry(&mut self, index: usize) {
-        if let Some(((), changes)) = self.write(|replica, _| replica.save()) {
-            self.record_changes(changes);
-            let (view, store) = (self.replica.view(), self.replica.store());
-            let candidates = store.list_dots().intersection(view.archived_cut());
-            let index = index.checked_rem(candidates.count_dots() as usize);
-            let chosen = index.and_then(|index| candidates.iter().nth(index)).into_iter().collect();
-            store.faults.change_damaged(|damaged| damaged.union(&chosen));
-            self.recorder.record_damage(to_seconds(self.now), &chosen);
-        }
+    /// Writes `mutation` and records its changes. Returns whether it is durable.
+    pub fn write_and_record(
+        &mut self,
+        mutation: impl FnMut(&mut SimulatedReplica, Time) -> Result<(), StoreError>,
+    ) -> bool {
+        self.write(mutation).map(|((), changes)| self.record_changes(changes)).is_some()
     }
 
     /// Stages `mutation` and what follows from it, and flushes. Returns `None` if an injected fault
     /// prevents that.
-    pub fn write<T>(
+    fn write<T>(
         &mut self,
         mut mutation: impl FnMut(&mut SimulatedReplica, Time) -> Result<T, StoreError>,
     ) -> Option<(T, Vec<Change>)> {
@@ -328,29 +241,12 @@ impl<'a> Host<'a> {
         None
     }
 
-    /// Records the unarchived entries of `previously_stored` that the store no longer holds.
-    fn record_drop(&mut self, previously_stored: &DotSet) {
-        let view = self.replica.view();
-        let dots =
-            previously_stored.difference(&self.replica.store().list_dots()).difference(view.archived_cut());
-        let mut boards = BTreeSet::new();
-        for dot in dots.iter() {
-            let log = self.environment.shared_log.read_device(dot.writer.device());
-            let entry = log.get_writer(dot.writer).get_entry(dot, ORIGINAL);
-            boards.extend(entry.slices().map(|(board, _)| board));
-        }
-        if !dots.is_empty() {
-            let boards = self.list_indexes(boards.iter());
-            self.recorder.record_drop(to_seconds(self.now), &dots, &boards, view.visible_cut());
-        }
-    }
-
     fn get_time(&self) -> Time {
         let wall_s = (START_WALL_S as f64 + to_seconds(self.now) + self.clock_offset_s) as u64;
         Time { wall_s, monotonic_ms: self.now / 1000 }
     }
 
-    pub fn record_changes(&mut self, changes: Vec<Change>) {
+    fn record_changes(&mut self, changes: Vec<Change>) {
         for change in changes {
             let replaced = self.list_indexes(change.replaced_boards.iter());
             let removed = self.list_indexes(change.removed_boards.iter());

@@ -16,10 +16,11 @@ mod reader;
 mod sampling_codec;
 mod schedule;
 mod script;
-mod setup;
+mod set_up;
 mod shared_log;
 mod storage_report;
 mod store;
+mod time;
 mod world;
 mod writer_index;
 
@@ -28,6 +29,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result, bail};
+use clap::{Args, FromArgMatches};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use ridgesync_core::ReplicaConfig;
@@ -90,16 +92,8 @@ pub struct SimulationOptions {
 
 impl Default for SimulationOptions {
     fn default() -> Self {
-        Self {
-            seed: 1,
-            disk_faults: 0,
-            silent_cuts: false,
-            retention_s: ReplicaConfig::DEFAULT_RETENTION_S,
-            reorder_window_s: None,
-            sample_interval: None,
-            storage_report: None,
-            thread_count: count_cores(),
-        }
+        let matches = Self::augment_args(clap::Command::new("simulate")).get_matches_from(["simulate"]);
+        Self::from_arg_matches(&matches).expect("every option has a default")
     }
 }
 
@@ -142,12 +136,12 @@ fn record_simulation(
 ) -> Result<Recording> {
     let initial = InitialBoards::new(scenario, START_WALL_S)?;
     let environment = Environment::new(scenario, options, &initial);
-    let hosts = setup::create_hosts(&environment, &initial).context("cannot set the devices up")?;
+    let hosts = set_up::create_hosts(&environment, &initial).context("cannot set the devices up")?;
     drop(initial);
     let Environment { contacts, forks, end, .. } = &environment;
     let placeholders = forks.iter().map(|fork| Host::create_placeholder(&environment, fork.archive));
     let scripts =
-        script::write_scripts(&environment).into_iter().chain(std::iter::repeat_with(Default::default));
+        script::build_scripts(&environment).into_iter().chain(std::iter::repeat_with(Default::default));
     let devices = hosts.into_iter().chain(placeholders).zip(scripts).enumerate();
     let devices: Vec<_> =
         devices.map(|(index, (host, script))| Mutex::new(Device::new(index, host, script))).collect();

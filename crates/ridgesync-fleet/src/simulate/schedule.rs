@@ -8,8 +8,9 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::{Condvar, Mutex};
 
-use super::contact::{Contact, Micros};
+use super::contact::Contact;
 use super::lock;
+use super::time::Micros;
 
 /// Devices that contacts connect, directly or through a common channel.
 #[derive(Clone, Debug, Default, PartialEq)]

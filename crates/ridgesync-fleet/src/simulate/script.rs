@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::contact::{Micros, SECOND, to_micros};
 use super::disk_faults::{DiskEvent, draw_disk_events};
 use super::environment::Environment;
+use super::time::{Micros, SECOND, to_micros};
 use crate::scenario::EventKind;
 
 const STORAGE_SAMPLE_INTERVAL: Micros = 86_400 * SECOND;
@@ -24,7 +24,7 @@ pub enum Step {
 pub type Script = VecDeque<(Micros, Step)>;
 
 /// The script of each device. Disk faults end with the last transaction, so that the rest can deliver it.
-pub fn write_scripts(environment: &Environment) -> Vec<Script> {
+pub fn build_scripts(environment: &Environment) -> Vec<Script> {
     let (scenario, options) = (environment.scenario, environment.options);
     let mut scripts = vec![Vec::new(); scenario.devices.len()];
     let mut last_commit = 0;

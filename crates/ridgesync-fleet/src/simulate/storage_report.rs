@@ -2,8 +2,8 @@
 
 use std::fmt::Write;
 
-use super::contact::to_seconds;
 use super::host::Host;
+use super::time::to_seconds;
 
 /// The first line of the table.
 pub const HEADER: &str =
@@ -11,9 +11,7 @@ pub const HEADER: &str =
 
 /// Appends a row for `host` after a save point. `table_bytes` includes `board_bytes`.
 pub fn append_row(rows: &mut String, host: &mut Host) {
-    if let Some(((), changes)) = host.write(|replica, _| replica.save()) {
-        host.record_changes(changes);
-    }
+    host.write_and_record(|replica, _| replica.save());
     let (view, store) = (host.replica.view(), host.replica.store());
     let Ok(status) = view.get_status(store) else { return };
     let usage = store.measure_usage();

@@ -4,11 +4,11 @@ use std::sync::Mutex;
 
 use ridgesync_core::{DotSet, with_set_cache};
 
-use super::contact::SECOND;
 use super::device::Device;
 use super::environment::Environment;
 use super::lock;
 use super::schedule::{Scheduler, Task};
+use super::time::SECOND;
 
 /// A fork returns the archive's host after this long, even if uploads are missing.
 const UPLOAD_TIMEOUT: u64 = 30 * SECOND;
