@@ -17,6 +17,9 @@ use crate::history::{CatchUp, Traffic};
 /// The bytes of each flight: SYN, SYN-ACK, and the three flights of mutual TLS 1.3 (journal/tls.md).
 const HANDSHAKE_LENGTHS: [u64; 5] = [0, 0, 192, 534, 368];
 
+/// The flight with which the listener accepts the connection.
+const CLIENT_HELLO_FLIGHT: usize = 2;
+
 /// The header, content type and authentication tag of a TLS record.
 const RECORD_OVERHEAD: u64 = 22;
 const MAX_RECORD_LENGTH: usize = 16 << 10;
@@ -204,23 +207,23 @@ impl Connection {
 
     fn continue_handshake(&mut self, services: &Services, flight: usize, peer: DeviceId) {
         let (host, contact) = (services.host, self.get_contact(services.host));
+        let links = &host.environment.scenario.links;
+        // The devices behind a shared link have one address, and all others have their own.
+        let link_group =
+            if links[contact.link].shared { contact.link } else { links.len() + self.flow.receiver } as u64;
+        if flight == CLIENT_HELLO_FLIGHT {
+            self.hub.pause_relay_data(link_group, host.create_context(services.view).now);
+        }
         if let Some(&length) = HANDSHAKE_LENGTHS.get(flight + 1) {
             self.send_packet(host, length, Payload::Handshake(flight + 1, host.id));
         }
         if flight + 2 >= HANDSHAKE_LENGTHS.len() {
-            let scenario = host.environment.scenario;
-            // The devices behind a shared link have one address, and all others have their own.
-            let address = if scenario.links[contact.link].shared {
-                contact.link
-            } else {
-                scenario.links.len() + self.flow.receiver
-            };
             let config = SessionConfig {
                 peer,
                 is_peer_archive: host.environment.is_archive(self.flow.receiver),
                 relay: true,
                 round_trip_ms: 2 * contact.latency / 1000,
-                link_group: address as u64,
+                link_group,
             };
             let mut session = Session::new(config, &self.hub, &host.create_context(services.view));
             if host.environment.sample_interval > 0 {

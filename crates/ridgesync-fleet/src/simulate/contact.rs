@@ -23,7 +23,8 @@ pub fn list_contacts(scenario: &Scenario) -> Vec<Contact> {
     let mut contacts = Vec::new();
     for event in &scenario.events {
         if let EventKind::Meeting { duration_s, link, devices } = &event.kind {
-            let parts = subtract_intervals(event.at..event.at + duration_s, outages[*link].iter());
+            let end = scenario.duration_s.min(event.at + duration_s);
+            let parts = subtract_intervals(event.at..end, outages[*link].iter());
             let intervals = parts.into_iter().map(|part| to_micros(part.start)..to_micros(part.end));
             let latency = to_micros(scenario.links[*link].rtt_ms / 2000.0).max(1);
             contacts.extend(intervals.filter(|interval| !interval.is_empty()).map(|interval| Contact {
@@ -69,14 +70,15 @@ mod tests {
         };
         let outage = Event { at: 4.0, kind: EventKind::Outage { duration_s: 3.0, link: 0 } };
         let scenario = Scenario {
+            duration_s: 25.0,
             links: vec![Link { name: "satellite".into(), bytes_per_s: 1.0, rtt_ms: 700.0, shared: true }],
-            events: vec![meet(0.0, 10.0), meet(2.0, 3.0), outage, meet(5.0, 1.0)],
+            events: vec![meet(0.0, 10.0), meet(2.0, 3.0), outage, meet(5.0, 1.0), meet(20.0, 1e9)],
             ..Scenario::default()
         };
         let summaries: Vec<_> = list_contacts(&scenario)
             .into_iter()
             .map(|contact| (contact.interval.start / SECOND, contact.interval.end / SECOND, contact.channel))
             .collect();
-        assert_eq!(summaries, [(0, 4, 0), (2, 4, 0), (7, 10, 1)]);
+        assert_eq!(summaries, [(0, 4, 0), (2, 4, 0), (7, 10, 1), (20, 25, 2)]);
     }
 }
