@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use ridgesync_core::local::run_meeting;
 use ridgesync_core::store::Store;
-use ridgesync_core::{Replica, ReplicaError};
+use ridgesync_core::{DeviceId, MemoryStore, Replica, ReplicaConfig, ReplicaError};
 
 use super::devices::{close_replica, enroll_devices, ingest_entries};
 use super::{ConnectedFleet, InitialBoards};
@@ -37,7 +37,7 @@ pub struct PrepareArguments {
     pub output_directory: PathBuf,
 }
 
-/// The time that the tablets have missed.
+/// The time that the tablets have missed, and what precedes it.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct CatchUpPeriod {
     /// The scenario hour at which the tablets were last current.
@@ -49,6 +49,13 @@ pub struct CatchUpPeriod {
     /// How often each device restarts, and so takes a new writer id; at most once per transaction.
     #[arg(long = "restarts", value_name = "COUNT", default_value_t = 0)]
     pub restart_count: u32,
+    /// How many writer ids each device has had before the scenario starts.
+    #[arg(long = "earlier-restarts", value_name = "COUNT", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=10_000))]
+    pub earlier_restart_count: u32,
+    /// The tablets become current at --from-hour through another tablet, and so have never met the archive.
+    #[arg(long = "first-contact")]
+    pub is_first_contact: bool,
 }
 
 impl CatchUpPeriod {
@@ -99,12 +106,14 @@ pub fn prepare_catch_up(
     let now_s = SystemTime::UNIX_EPOCH.elapsed().context("the system clock is before 1970")?.as_secs();
     let initial = InitialBoards::new(&scenario, now_s.saturating_sub(to_s.ceil() as u64))?;
     let mut archive = ridgesync::open_replica(&directories[0].1)?;
+    let mut fleet = ConnectedFleet::new(&scenario, &initial);
+    fleet.restart_count = period.restart_count;
+    let earlier_entries = fleet.commit_earlier_runs(period.earlier_restart_count);
+    ingest_entries(&mut archive, earlier_entries, initial.convert_time(0.0))?;
     initial.load_archive(&scenario, &mut archive)?;
     let initial_view = archive.view();
     report_progress(format!("Created {} boards", scenario.boards.len()));
 
-    let mut fleet = ConnectedFleet::new(&scenario, &initial);
-    fleet.restart_count = period.restart_count;
     let mut commit_until = |archive: &mut Replica<_>, end_s, absent_devices| {
         let entries = fleet.commit_until(end_s, absent_devices);
         let (count, refused_count) = (entries.len(), std::mem::take(&mut fleet.refused_count));
@@ -119,7 +128,17 @@ pub fn prepare_catch_up(
         let mut tablet = ridgesync::open_replica(directory)?;
         initial.load_tablet(&scenario, &mut tablet, &boards_by_device[*device], &initial_view)?;
         let mut archive = shared_archive.lock().unwrap_or_else(PoisonError::into_inner);
-        run_meeting(&mut tablet, &mut archive, false, initial.convert_time(from_s))?;
+        let now = initial.convert_time(from_s);
+        if period.is_first_contact {
+            let config =
+                ReplicaConfig { min_coalesced_count: None, ..ReplicaConfig::new(DeviceId::MAX, false, 0) };
+            let mut courier = Replica::open(config, MemoryStore::default())?;
+            initial.load_tablet(&scenario, &mut courier, &boards_by_device[*device], &initial_view)?;
+            run_meeting(&mut courier, &mut archive, false, now)?;
+            run_meeting(&mut tablet, &mut courier, false, now)?;
+        } else {
+            run_meeting(&mut tablet, &mut archive, false, now)?;
+        }
         drop(archive);
         commit_alone(&scenario, &initial, *device, &mut tablet, from_s..to_s)?;
         close_replica(tablet)

@@ -1,14 +1,16 @@
 //! Commits a scenario's transactions as if all devices were always connected, without running them.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 
 use ridgesync_core::items::{self, BoardMap, apply_entry, build_slices};
 use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp, WriterId};
 
 use super::InitialBoards;
+use super::dependencies::DependencyTracker;
 use super::initial::derive_nonce;
 use crate::scenario::{Event, EventKind, Operation, Scenario, resolve_picks_on_boards};
+
+const DAY_S: u64 = 86_400;
 
 /// A fleet in which every device shows each entry on its own boards at once.
 ///
@@ -24,6 +26,7 @@ pub struct ConnectedFleet<'a> {
     board_ids: Vec<BoardId>,
     start_wall_s: u64,
     devices: Vec<Author>,
+    dependencies: DependencyTracker,
     /// For each board, its holders that commit at least once.
     readers: Vec<Vec<u32>>,
 }
@@ -31,35 +34,16 @@ pub struct ConnectedFleet<'a> {
 struct Author {
     boards: Vec<usize>,
     transaction_count: u32,
-    last_entry: Option<Rc<Node>>,
-    /// The maximal entries among those that it has shown since its last commit.
-    dependencies: Vec<Rc<Node>>,
-}
-
-/// An entry that a later one may depend on.
-struct Node {
-    dot: Dot,
-    stamp: Stamp,
-    /// The entry's causal past, itself included, as a count of entries for each device.
-    vector_clock: Vec<u32>,
-    /// The author's element of `vector_clock`.
-    ordinal: u32,
+    entry_count: u32,
+    /// The last entry of its runs before time 0, until it commits again.
+    earlier_entry: Option<Dot>,
 }
 
 impl<'a> ConnectedFleet<'a> {
     /// Starts at time 0.
     pub fn new(scenario: &'a Scenario, initial: &InitialBoards) -> Self {
-        let initial_dependency = initial.entries.last().map(|entry| {
-            let mut vector_clock = vec![0; scenario.devices.len()];
-            vector_clock.push(entry.dot.sequence);
-            Rc::new(Node { dot: entry.dot, stamp: entry.stamp, vector_clock, ordinal: entry.dot.sequence })
-        });
-        let create_author = |boards| Author {
-            boards,
-            transaction_count: 0,
-            last_entry: None,
-            dependencies: Vec::from_iter(initial_dependency.clone()),
-        };
+        let create_author =
+            |boards| Author { boards, transaction_count: 0, entry_count: 0, earlier_entry: None };
         let mut devices: Vec<Author> =
             scenario.list_initial_boards().into_iter().map(create_author).collect();
         for event in &scenario.events {
@@ -78,9 +62,28 @@ impl<'a> ConnectedFleet<'a> {
             events: &scenario.events,
             board_ids: initial.board_ids.clone(),
             start_wall_s: initial.start_wall_s,
+            dependencies: DependencyTracker::new(
+                devices.iter().map(|device| device.transaction_count),
+                initial.entries.last().map(|entry| (entry.dot, entry.stamp)),
+            ),
             devices,
             readers,
         }
+    }
+
+    /// Gives each device that commits `run_count` runs in the days before time 0, with one empty entry each.
+    /// Returns those entries in causal order. It must precede [`ConnectedFleet::commit_until`].
+    pub fn commit_earlier_runs(&mut self, run_count: u32) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        let authors = (0..).map(DeviceId).zip(&mut self.devices);
+        for (id, author) in authors.filter(|(_, author)| author.transaction_count > 0) {
+            for age_days in (1..=run_count).rev() {
+                let dot = Dot::new(WriterId::new(id, derive_nonce(id, age_days.wrapping_neg())), 1);
+                let stamp = Stamp::from_seconds(self.start_wall_s - u64::from(age_days) * DAY_S);
+                entries.push(Entry::new(dot, stamp, Some(author.earlier_entry.replace(dot).as_slice()), []));
+            }
+        }
+        entries
     }
 
     /// Commits the remaining transactions before `end_s`, except those of `absent_devices`. Returns their
@@ -112,50 +115,35 @@ impl<'a> ConnectedFleet<'a> {
         let resolved = resolve_picks_on_boards(operations, &self.boards, &self.board_ids);
         let operations: Vec<items::Operation> =
             resolved.iter().map(|operation| operation.to_core(&self.board_ids)).collect();
-        let author = &mut self.devices[device];
-        let parents = || author.last_entry.iter().chain(&author.dependencies);
+        let parents = || self.dependencies.list_parents(device);
         let wall_stamp = Stamp::from_seconds(self.start_wall_s + at as u64);
-        let stamp = parents().map(|node| Stamp(node.stamp.0 + 1)).fold(wall_stamp, Stamp::max);
+        let stamp = parents().map(|(_, stamp)| Stamp(stamp.0 + 1)).fold(wall_stamp, Stamp::max);
         let Ok(slices) = build_slices(&self.boards, &operations, stamp) else {
             self.refused_count += usize::from(!operations.is_empty());
             return None;
         };
-        let mut vector_clock = join_vector_clocks(parents());
-        vector_clock[device] += 1;
-        let (id, ordinal) = (DeviceId(device as u32), vector_clock[device]);
-        let run_length = author.transaction_count.div_ceil(self.restart_count.saturating_add(1));
-        let writer = WriterId::new(id, derive_nonce(id, (ordinal - 1) / run_length));
-        let dot = Dot::new(writer, (ordinal - 1) % run_length + 1);
+        let dot = self.devices[device].allocate_dot(DeviceId(device as u32), self.restart_count);
         let mut dependencies: Vec<Dot> =
-            parents().map(|node| node.dot).filter(|dot| dot.writer != writer).collect();
-        author.dependencies.clear();
+            parents().map(|(parent, _)| parent).filter(|parent| parent.writer != dot.writer).collect();
+        dependencies.extend(self.devices[device].earlier_entry.take());
         dependencies.sort_unstable();
         let slices = slices.iter().map(|(board, slice)| (*board, &slice[..]));
         let entry = Entry::new(dot, stamp, Some(&dependencies), slices);
         apply_entry(&mut self.boards, &entry);
 
-        let node = Rc::new(Node { dot, stamp, vector_clock, ordinal });
-        let is_concurrent =
-            |other: &Rc<Node>| node.vector_clock[other.dot.writer.device().0 as usize] < other.ordinal;
         let boards: BTreeSet<usize> =
             resolved.iter().flat_map(|resolved| resolved.operation.boards()).collect();
-        for &reader in boards.iter().flat_map(|&board| &self.readers[board]) {
-            let dependencies = &mut self.devices[reader as usize].dependencies;
-            if reader as usize != device && dependencies.last().is_none_or(|last| last.dot != dot) {
-                dependencies.retain(is_concurrent);
-                dependencies.push(node.clone());
-            }
-        }
-        self.devices[device].last_entry = Some(node);
+        let readers = boards.iter().flat_map(|&board| &self.readers[board]).map(|&reader| reader as usize);
+        self.dependencies.record_entry(device, dot, stamp, readers);
         Some(entry)
     }
 }
 
-/// There is at least one node: a device that can commit depends on the initial entries.
-fn join_vector_clocks<'a>(mut nodes: impl Iterator<Item = &'a Rc<Node>>) -> Vec<u32> {
-    let mut joined = nodes.next().map_or_else(Vec::new, |node| node.vector_clock.clone());
-    for node in nodes {
-        joined.iter_mut().zip(&node.vector_clock).for_each(|(joined, &other)| *joined = other.max(*joined));
+impl Author {
+    fn allocate_dot(&mut self, id: DeviceId, restart_count: u32) -> Dot {
+        let run_length = self.transaction_count.div_ceil(restart_count.saturating_add(1));
+        let (run_index, sequence) = (self.entry_count / run_length, self.entry_count % run_length + 1);
+        self.entry_count += 1;
+        Dot::new(WriterId::new(id, derive_nonce(id, run_index)), sequence)
     }
-    joined
 }

@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod connected;
+mod dependencies;
 mod devices;
 mod initial;
 
