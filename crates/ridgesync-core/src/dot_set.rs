@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::set_cache::{SetOperation, memoize_operation};
-use crate::{Dot, WriterId};
+use crate::{DeviceId, Dot, WriterId};
 
 /// The dots of `writer` from `first` to `last`, inclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,9 +24,19 @@ impl DotRange {
         Self { writer: dot.writer, first: 1, last: dot.sequence }
     }
 
+    /// The lowest dot.
+    pub fn first_dot(self) -> Dot {
+        Dot::new(self.writer, self.first)
+    }
+
     /// The highest dot.
     pub fn last_dot(self) -> Dot {
         Dot::new(self.writer, self.last)
+    }
+
+    /// The number of dots.
+    pub fn count_dots(self) -> u32 {
+        self.last - self.first + 1
     }
 
     /// Whether `first` and `last` are within their bounds.
@@ -90,7 +100,24 @@ impl DotSet {
 
     /// The number of dots.
     pub fn count_dots(&self) -> u64 {
-        self.ranges.iter().map(|range| u64::from(range.last - range.first) + 1).sum()
+        self.ranges.iter().map(|range| u64::from(range.count_dots())).sum()
+    }
+
+    /// The vector in which each device's writer with nonce 0 has as many dots as the device has here, saturating.
+    pub(crate) fn count_by_device(&self) -> Self {
+        let count_dots = |ranges: &[DotRange]| {
+            let count: u64 = ranges.iter().map(|range| u64::from(range.count_dots())).sum();
+            let writer = WriterId::new(ranges[0].writer.device(), 0);
+            DotRange::up_to(Dot::new(writer, count.min(Dot::MAX_SEQUENCE.into()) as u32))
+        };
+        let devices = self.ranges.chunk_by(|left, right| left.writer.device() == right.writer.device());
+        Self::from_normalized(devices.map(count_dots).collect())
+    }
+
+    /// The ranges of all writers of `device`.
+    pub(crate) fn get_device_ranges(&self, device: DeviceId) -> &[DotRange] {
+        let start = self.ranges.partition_point(|range| range.writer.device() < device);
+        split_while(&mut &self.ranges[start..], |range| range.writer.device() == device)
     }
 
     /// Whether every range starts at 1.
@@ -102,10 +129,7 @@ impl DotSet {
     pub fn split_ranges(&self, first_dot: Dot, dot_count: u32) -> impl Iterator<Item = Vec<DotRange>> + '_ {
         let first_index = self.ranges().partition_point(|range| range.last_dot() < first_dot);
         let mut ranges = self.ranges()[first_index..].iter().copied();
-        let clip = |range: DotRange| DotRange {
-            first: Dot::new(range.writer, range.first).max(first_dot).sequence,
-            ..range
-        };
+        let clip = |range: DotRange| DotRange { first: range.first_dot().max(first_dot).sequence, ..range };
         let mut remainder = ranges.next().map(clip);
         std::iter::from_fn(move || {
             let (mut group, mut free_count) = (Vec::new(), dot_count);

@@ -39,6 +39,11 @@ impl WriterId {
     pub fn device(self) -> DeviceId {
         DeviceId((self.0 >> 32) as u32)
     }
+
+    /// What tells this writer from the device's others.
+    pub fn nonce(self) -> u32 {
+        self.0 as u32
+    }
 }
 
 /// The identity of one entry, and the transaction id that clients see.
@@ -92,6 +97,20 @@ impl FromStr for Dot {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct BoardId(pub u64);
+
+impl BoardId {
+    const COUNTER_BITS: u32 = 40;
+
+    /// Combines `creator` and the low 40 bits of `counter`.
+    pub fn new(creator: DeviceId, counter: u64) -> Self {
+        Self(u64::from(creator.0) << Self::COUNTER_BITS | counter & ((1 << Self::COUNTER_BITS) - 1))
+    }
+
+    /// The device that created the board.
+    pub fn creator(self) -> DeviceId {
+        DeviceId((self.0 >> Self::COUNTER_BITS) as u32)
+    }
+}
 
 impl fmt::Display for BoardId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -147,6 +166,11 @@ pub struct Stamp(pub u64);
 impl Stamp {
     /// The width of the counter.
     pub const COUNTER_BITS: u32 = 24;
+
+    /// Combines the low 40 bits of `seconds` and the low 24 of `counter`.
+    pub fn new(seconds: u64, counter: u64) -> Self {
+        Self(seconds << Self::COUNTER_BITS | counter & ((1 << Self::COUNTER_BITS) - 1))
+    }
 
     /// The first stamp of the second `seconds`, saturating.
     pub fn from_seconds(seconds: u64) -> Self {

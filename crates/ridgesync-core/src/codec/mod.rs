@@ -53,6 +53,7 @@ mod writers;
 
 pub use bulk::{MAX_BULK_ENTRY_COUNT, MAX_BULK_LENGTH, decode_bulk, encode_bulk};
 pub use columns::{Column, ColumnBits};
-pub use dot_sets::{MAX_ADDED_RANGE_COUNT, decode_dot_set, encode_dot_set};
+pub(crate) use dot_sets::{decode_device_counts, encode_device_counts};
+pub use dot_sets::{decode_dot_set, encode_dot_set};
 pub use snapshot::{SnapshotDecoder, SnapshotEncoder};
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};

@@ -33,7 +33,7 @@ use self::flow::Flow;
 use self::gossip::{Gossip, compute_notice_digest};
 pub use self::hub::Hub;
 use self::hub::{Link, Registration};
-use self::sets::{Baseline, Direction, Offers, Register, Registers, load_baselines};
+use self::sets::{Baseline, Direction, Offers, Register, Registers, SummaryAttempt, load_baselines};
 use self::upload::Upload;
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Hello, Message, read_frame, write_frame};
@@ -42,7 +42,7 @@ use crate::state::CoalescedStep;
 use crate::store::{StoreError, StoreReader};
 use crate::{DecodeError, Delivery, DeviceId, DotSet, Time, View};
 
-/// From this round trip on, a link counts as slow: scarce, and possibly shared with other devices.
+/// From this round trip on, a link counts as slow.
 const SLOW_ROUND_TRIP_MS: u64 = 100;
 
 const KEEP_ALIVE_INTERVAL_MS: u64 = 10_000;
@@ -63,6 +63,13 @@ pub struct SessionConfig {
     pub round_trip_ms: u64,
     /// Equal for sessions that probably share a slow link, such as those from one IP address.
     pub link_group: u64,
+}
+
+impl SessionConfig {
+    /// Whether the link counts as slow: scarce, and possibly shared with other devices.
+    pub fn is_slow(&self) -> bool {
+        self.round_trip_ms >= SLOW_ROUND_TRIP_MS
+    }
 }
 
 /// The device's state at the time of one call.
@@ -147,10 +154,11 @@ pub struct Session {
     baseline: Baseline,
     peer_baseline: Option<Baseline>,
     offers: Offers,
+    summary_attempt: SummaryAttempt,
     has_hello: bool,
     /// Set if the peer's first request precedes its receipt of this side's notices.
     has_other_notices: bool,
-    /// Set from `UnknownBaseline` to `Restart`.
+    /// Set from `UnknownBaseline` or `SummaryRejected` to `Restart`.
     is_ignoring_sets: bool,
     peer_partial_frame: Option<(u64, u32)>,
     reassembly: Reassembly,
@@ -179,8 +187,8 @@ impl Session {
     /// Starts a session on a new connection. `hub` is the same for all sessions of the device.
     pub fn new(config: SessionConfig, hub: &Hub, context: &Context<'_>) -> Self {
         let (state, now_ms) = (&context.view.0, context.now.monotonic_ms);
-        let is_slow = config.round_trip_ms >= SLOW_ROUND_TRIP_MS;
-        let baseline = load_baselines(context.store, Direction::Outgoing, config.peer).into_iter().next();
+        let is_slow = config.is_slow();
+        let baseline = load_baselines(context.store, Direction::Outgoing, config.peer).next();
         let link = Link {
             peer: config.peer,
             is_slow,
@@ -203,6 +211,7 @@ impl Session {
             baseline: baseline.clone().unwrap_or_default(),
             peer_baseline: None,
             offers: Offers::default(),
+            summary_attempt: SummaryAttempt::default(),
             has_hello: false,
             has_other_notices: false,
             is_ignoring_sets: false,
@@ -346,15 +355,21 @@ impl Session {
         match message {
             Message::Hello(hello) => self.receive_hello(&hello, context),
             Message::UnknownBaseline => {
-                (self.outgoing, self.baseline, self.encoder) = Default::default();
-                self.send(Message::Restart);
-                self.gossip.forget_sent_inventory();
-                self.suspend_response();
-                self.download.cancel_request();
+                self.baseline = Baseline::default();
+                self.restart_outgoing_sets();
             }
-            Message::Restart => self.is_ignoring_sets = false,
-            Message::Inventory(_) | Message::Request(_) | Message::Push(_) | Message::OfferAdopted(_)
+            Message::SummaryRejected(hashes) => {
+                self.summary_attempt.record_rejection(hashes);
+                self.restart_outgoing_sets();
+            }
+            Message::Restart => self.reset_incoming_sets(),
+            Message::Inventory(_)
+            | Message::Request(_)
+            | Message::Push(_)
+            | Message::OfferAdopted(_)
+            | Message::CutSummary(_)
                 if self.is_ignoring_sets => {}
+            Message::CutSummary(summary) => self.receive_summary(&summary, context)?,
             Message::CutAdopted => self.receive_cut_adoption(),
             Message::CutOffered(hash) => self.offers.receive(hash),
             Message::OfferAdopted(hash) => self.incoming.set(Register::Archived, self.offers.get_cut(hash)?),
@@ -397,16 +412,7 @@ impl Session {
             hello.notice_digest != compute_notice_digest(state) && !state.collect_write_offs().is_empty();
         self.peer_partial_frame = hello.partial_frame;
         if let Some(id) = hello.baseline_id {
-            let mut baselines =
-                load_baselines(context.store, Direction::Incoming, self.config.peer).into_iter();
-            self.peer_baseline = baselines.find(|baseline| baseline.compute_id() == id);
-            match &self.peer_baseline {
-                Some(baseline) => self.incoming = Registers::from_baseline(baseline),
-                None => {
-                    self.is_ignoring_sets = true;
-                    self.send(Message::UnknownBaseline);
-                }
-            }
+            self.load_peer_baseline(id, context);
         }
         self.send_neighbors(context);
         self.send_join_requests(context);

@@ -6,10 +6,10 @@
 use std::fmt;
 
 use super::download::Outstanding;
-use super::wire::{Request, Response, Step, deserialize};
+use super::wire::{Request, Response, Step, load_cached};
 use super::{Context, Session};
 use crate::state::{State, compute_hash, serialize};
-use crate::store::{StoreReader, Table};
+use crate::store::StoreReader;
 use crate::{Delivery, DeviceId};
 
 /// A longer response is not stored. It takes over three minutes of a satellite link.
@@ -52,8 +52,7 @@ pub(super) struct LostResponses(usize);
 
 impl LostResponses {
     pub fn load(store: &dyn StoreReader) -> Self {
-        let value = store.get_value(Table::Baselines, LOST_RESPONSES_KEY).ok().flatten();
-        Self(value.map_or(0, |bytes| deserialize(&bytes).unwrap_or(1)))
+        Self(load_cached(store, LOST_RESPONSES_KEY).unwrap_or(0))
     }
 
     pub fn allows_coalescing(&self) -> bool {
@@ -83,8 +82,7 @@ impl Session {
 
     /// The frames of the stored response `id` from `frame_count` on; none if it is not stored.
     pub(super) fn load_response(&self, store: &dyn StoreReader, id: u64, frame_count: u32) -> Vec<Response> {
-        let bytes = store.get_value(Table::Baselines, &self.create_response_key()).ok().flatten();
-        let responses = bytes.and_then(|bytes| deserialize::<Vec<Response>>(&bytes).ok());
+        let responses: Option<Vec<Response>> = load_cached(store, &self.create_response_key());
         let responses = responses.filter(|responses| compute_hash(responses) == id);
         responses.into_iter().flatten().skip(frame_count as usize).collect()
     }

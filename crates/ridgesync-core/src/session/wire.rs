@@ -5,13 +5,14 @@ use serde::{Deserialize, Serialize};
 
 use super::forwarding::ForwardedStep;
 use super::hub::Uplink;
-use super::sets::CodedSet;
+use super::sets::{BucketHashes, CodedSet, CutSummary};
 use crate::state::{JoinRequest, serialize};
+use crate::store::{StoreReader, Table};
 use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError, Dot, DotSet, SignedNotice, Stamp};
 
 /// The version of the wire format. Hosts compare it before they start a session.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
 
 /// The longest frame: the longest entry with room for its envelope.
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
@@ -22,7 +23,7 @@ pub(super) enum Message {
     Hello(Hello),
     /// The peer's baseline is not stored here. Its coded sets and pushes are ignored until it sends `Restart`.
     UnknownBaseline,
-    /// The sender's sets now start from empty registers, and its request is void.
+    /// The sender's sets start again from the baseline, unless that was unknown, and its request is void.
     Restart,
     /// The sender's cut register now holds the last cut that it received.
     CutAdopted,
@@ -50,6 +51,10 @@ pub(super) enum Message {
     /// Ends the response to `Entries` early, unless it has ended already.
     Interrupt,
     ForwardedStep(Box<ForwardedStep>),
+    /// The sender's register for the archived cut now holds this vector. Its reference is the cut register.
+    CutSummary(CutSummary),
+    /// The summary gave another vector here, with these hashes. The effect is that of `UnknownBaseline`.
+    SummaryRejected(BucketHashes),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,7 +62,7 @@ pub(super) struct Hello {
     /// Whether the sender accepts relay data.
     pub relay: bool,
     /// The sets that the sender's registers start with.
-    pub baseline_id: Option<u32>,
+    pub baseline_id: Option<u64>,
     pub notice_digest: u32,
     /// The hash of a long frame that the sender has in part, and the length of that part.
     pub partial_frame: Option<(u64, u32)>,
@@ -234,6 +239,11 @@ pub(super) fn read_frame(input: &mut &[u8]) -> Result<Option<Message>, DecodeErr
 
 pub(super) fn deserialize<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes(bytes).map_err(|_| DecodeError("message does not follow the wire format"))
+}
+
+/// The value that a [`Delivery::Cache`](crate::Delivery::Cache) has stored under `key`, unless it is unreadable.
+pub(super) fn load_cached<T: serde::de::DeserializeOwned>(store: &dyn StoreReader, key: &[u8]) -> Option<T> {
+    deserialize(&store.get_value(Table::Baselines, key).ok()??).ok()
 }
 
 /// Codes the vector `heads`, a subset of the vector `cut`, as index gaps and distances from the cut.

@@ -10,3 +10,4 @@ mod relaying;
 mod satellite;
 mod scoped;
 mod season;
+mod vectors;

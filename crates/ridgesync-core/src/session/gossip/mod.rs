@@ -160,6 +160,9 @@ impl Session {
 
     /// Sends the inventory if it has changed or there are updates.
     pub(super) fn send_inventory(&mut self, state: &State, has_updates: bool) {
+        if self.gossip.sent_inventory.is_none() {
+            self.introduce_archived_cut(state);
+        }
         let inventory = Inventory {
             visible: state.visible.clone(),
             archived: state.archived.clone(),
@@ -243,10 +246,6 @@ impl Session {
         if is_first {
             let dots = self.select_early_upload(self.is_slow && !is_resumed, context)?;
             self.push_entries(&dots, &BoardFilter::All, context)?;
-        }
-        if is_first && let Some(hash) = self.offers.find_hash(&state.archived) {
-            self.outgoing.set(Register::Archived, &state.archived);
-            self.send(Message::OfferAdopted(hash));
         }
         self.send_inventory(state, false);
         if let Some((_, has_asked)) = &mut self.gossip.unpublished_uplink {

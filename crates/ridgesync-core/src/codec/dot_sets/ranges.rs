@@ -1,60 +1,12 @@
-//! A set of dots as its difference from a reference set that both sides know.
+//! Any set of dots, writer by writer.
 //!
 //! The writers of the reference come first, in order: runs of unchanged or absent ones, and the ranges of
 //! each changed one. The writers that the reference lacks follow.
 
-use super::numbers::{BitModel, NumberModel, SignedModel, get_width};
-use super::range_coder::{Coder, Decoder, Encoder};
-use crate::set_cache::{SetOperation, memoize_operation};
-use crate::{DecodeError, DotRange, DotSet, WriterId};
-
-/// The most ranges that a decoded set may have beyond the number in its reference.
-pub const MAX_ADDED_RANGE_COUNT: usize = 1 << 22;
-
-/// For a writer, the expected growth of its prefix over the reference, if the caller has an estimate.
-pub type GrowthPredictor<'a> = &'a dyn Fn(WriterId) -> Option<f32>;
-
-/// Encodes `set` for a peer that knows `reference`. Equal sets take no bytes.
-pub fn encode_dot_set(set: &DotSet, reference: &DotSet) -> Vec<u8> {
-    memoize_operation(SetOperation::Encode, [set, reference], |set, reference| {
-        encode_with_predictor(set, reference, &|_| None)
-    })
-}
-
-/// Reverses [`encode_dot_set`], given the same `reference`.
-pub fn decode_dot_set(bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
-    decode_with_predictor(bytes, reference, &|_| None)
-}
-
-/// Like [`encode_dot_set`], for a peer that also has the same `predictor`.
-pub fn encode_with_predictor(set: &DotSet, reference: &DotSet, predictor: GrowthPredictor<'_>) -> Vec<u8> {
-    if set == reference {
-        return Vec::new();
-    }
-    let mut encoder = Encoder::new();
-    let result = DotSetModel::default().code_set(&mut encoder, set.ranges(), reference.ranges(), predictor);
-    debug_assert!(result.is_ok(), "only a decoder fails");
-    let mut bytes = encoder.finish();
-    bytes.resize(bytes.len().max(1), 0);
-    bytes
-}
-
-/// Reverses [`encode_with_predictor`].
-pub fn decode_with_predictor(
-    bytes: &[u8],
-    reference: &DotSet,
-    predictor: GrowthPredictor<'_>,
-) -> Result<DotSet, DecodeError> {
-    if bytes.is_empty() {
-        return Ok(reference.clone());
-    }
-    let mut decoder = Decoder::new(bytes);
-    let mut model =
-        DotSetModel { decoded: Vec::with_capacity(reference.ranges().len()), ..Default::default() };
-    model.code_set(&mut decoder, &[], reference.ranges(), predictor)?;
-    decoder.finish()?;
-    Ok(model.decoded.into_iter().collect())
-}
+use super::{GrowthPredictor, MAX_ADDED_RANGE_COUNT};
+use crate::codec::numbers::{BitModel, NumberModel, SignedModel, get_width};
+use crate::codec::range_coder::Coder;
+use crate::{DecodeError, DeviceId, DotRange, DotSet, WriterId};
 
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Action {
@@ -68,7 +20,8 @@ enum Action {
 const GROWTH_CLASS_COUNT: usize = 7;
 
 #[derive(Default)]
-struct DotSetModel {
+pub struct RangeModel {
+    omits_nonces: bool,
     decoded: Vec<DotRange>,
     max_range_count: usize,
     previous_action: Action,
@@ -93,14 +46,21 @@ struct DotSetModel {
     nonce_gaps: NumberModel,
 }
 
-impl DotSetModel {
-    fn code_set<C: Coder>(
-        &mut self,
+impl RangeModel {
+    /// A model for sets in which every nonce is 0.
+    pub fn without_nonces() -> Self {
+        Self { omits_nonces: true, ..Self::default() }
+    }
+
+    /// A decoder returns the set, and an encoder an empty one.
+    pub fn code_set<C: Coder>(
+        mut self,
         coder: &mut C,
         mut set: &[DotRange],
         mut reference: &[DotRange],
         predictor: GrowthPredictor<'_>,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<DotSet, DecodeError> {
+        self.decoded.reserve(if C::IS_ENCODER { 0 } else { reference.len() });
         self.max_range_count = reference.len() + MAX_ADDED_RANGE_COUNT;
         let mut new_writers = Vec::new();
         // Where most writers have grown, a growth of 0 is shorter than a run of one unchanged writer.
@@ -138,7 +98,8 @@ impl DotSetModel {
         while !set.is_empty() {
             new_writers.push(split_writer(&mut set));
         }
-        self.code_new_writers(coder, &new_writers)
+        self.code_new_writers(coder, &new_writers)?;
+        Ok(self.decoded.into_iter().collect())
     }
 
     fn code_changed_writer<C: Coder>(
@@ -182,20 +143,23 @@ impl DotSetModel {
         coder: &mut C,
         writers: &[&[DotRange]],
     ) -> Result<(), DecodeError> {
-        let mut previous = 0;
+        let mut previous = WriterId::default();
         for index in 0..self.new_writer_count.code_count(coder, writers.len()) {
             coder.check_input()?;
             let ranges = writers.get(index).copied().unwrap_or_default();
-            let id = ranges.first().map_or(previous, |range| range.writer.0);
-            previous = match self.device_gaps.code(coder, (id >> 32) - (previous >> 32)) {
-                0 => previous.wrapping_add(self.nonce_gaps.code(coder, id - previous)),
-                gap => (previous >> 32).wrapping_add(gap) << 32 | coder.code_raw_bits(id, 32),
+            let writer = ranges.first().map_or(previous, |range| range.writer);
+            previous = match self.device_gaps.code(coder, (writer.device().0 - previous.device().0).into()) {
+                0 => WriterId(previous.0.wrapping_add(self.nonce_gaps.code(coder, writer.0 - previous.0))),
+                gap => {
+                    let nonce = coder.code_raw_bits(writer.0, if self.omits_nonces { 0 } else { u32::BITS });
+                    WriterId::new(DeviceId(previous.device().0.wrapping_add(gap as u32)), nonce as u32)
+                }
             };
             if self.is_prefix[1].code(coder, is_prefix(ranges)) {
                 let last = self.lengths[1].code(coder, ranges.first().map_or(0, |range| range.last.into()));
-                self.push_range::<C>(WriterId(previous), 1, last)?;
+                self.push_range::<C>(previous, 1, last)?;
             } else {
-                self.code_ranges(coder, WriterId(previous), ranges, 0)?;
+                self.code_ranges(coder, previous, ranges, 0)?;
             }
         }
         Ok(())

@@ -1,24 +1,17 @@
-//! Sends each set as a difference from one that both sides already have.
-//!
-//! Each direction of a session has a few registers, which both sides update in message order. They start
-//! from a *baseline* that both stored in an earlier session, so a session's cost follows what differs.
+//! The sets that one direction of a session has sent last. Each new set is coded against the nearest of them.
 
 use serde::{Deserialize, Serialize};
 
-use super::wire::{CatchUp, Request, deserialize};
-use crate::codec::{StreamContext, decode_dot_set, encode_dot_set};
-use crate::state::{compute_hash, serialize};
-use crate::store::{StoreReader, Table};
-use crate::{BoardSet, DecodeError, Delivery, DeviceId, DotSet};
+use super::Baseline;
+use crate::codec::{decode_dot_set, encode_dot_set};
+use crate::session::wire::{CatchUp, Purpose, Request};
+use crate::{DecodeError, DotSet};
 
 /// Sets with at most this many ranges are coded without a search for the nearest register.
 const SMALL_RANGE_COUNT: usize = 1;
 
-/// The most cuts that one session offers.
-const MAX_OFFER_COUNT: usize = 8;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Register {
+pub enum Register {
     // The first four make up a baseline.
     Cut,
     Unarchived,
@@ -33,17 +26,16 @@ pub(super) enum Register {
 }
 
 const REGISTER_COUNT: usize = Register::Dots as usize + 1;
-const BASELINE_REGISTER_COUNT: usize = Register::OwnScope as usize + 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct CodedSet {
+pub struct CodedSet {
     /// A register, or `REGISTER_COUNT` for the empty set.
     reference: u8,
     difference: Vec<u8>,
 }
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Registers([DotSet; REGISTER_COUNT]);
+pub struct Registers([DotSet; REGISTER_COUNT]);
 
 impl Registers {
     pub fn from_baseline(baseline: &Baseline) -> Self {
@@ -55,6 +47,10 @@ impl Registers {
         Baseline(std::array::from_fn(|index| {
             if index == Register::Cut as usize { cut } else { &self.0[index] }.clone()
         }))
+    }
+
+    pub fn get(&self, register: Register) -> &DotSet {
+        &self.0[register as usize]
     }
 
     pub fn set(&mut self, register: Register, set: &DotSet) {
@@ -123,7 +119,7 @@ impl<Set> Request<Set> {
             Self::CatchUp(request) => Request::CatchUp(CatchUp {
                 purpose: request.purpose,
                 scope: match request.purpose {
-                    super::wire::Purpose::Own => convert(Register::OwnScope, &request.scope)?,
+                    Purpose::Own => convert(Register::OwnScope, &request.scope)?,
                     _ => convert(Register::Boards, &request.scope)?,
                 },
                 local_peer_scope: convert(Register::Required, &request.local_peer_scope)?,
@@ -153,85 +149,4 @@ impl<Set> Request<Set> {
             }
         })
     }
-}
-
-/// The first registers of one direction, as both sides stored them.
-#[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub(super) struct Baseline([DotSet; BASELINE_REGISTER_COUNT]);
-
-impl Baseline {
-    /// The writers and boards that the sender's whole entries are likely to name.
-    pub fn create_context(&self) -> StreamContext {
-        let scope = BoardSet::from_dots(self.0[Register::OwnScope as usize].clone()).unwrap_or_default();
-        StreamContext { from: self.0[Register::Cut as usize].clone(), boards: scope.iter().collect() }
-    }
-
-    pub fn compute_id(&self) -> u32 {
-        compute_hash(self) as u32
-    }
-}
-
-/// Cuts that an archive has sent to other tablets on the peer's link. A peer that has caught up through one of
-/// those names the cut by its hash, instead of listing its difference from an old baseline.
-#[derive(Debug, Default)]
-pub(super) struct Offers {
-    sent: Vec<(u64, DotSet)>,
-    received: Vec<u64>,
-}
-
-impl Offers {
-    /// Returns the hash to send, unless `cut` or too many others have been offered.
-    pub fn offer_cut(&mut self, cut: DotSet) -> Option<u64> {
-        let hash = compute_hash(&cut);
-        let is_new = self.sent.len() < MAX_OFFER_COUNT && self.get_cut(hash).is_err();
-        self.sent.extend(is_new.then_some((hash, cut)));
-        is_new.then_some(hash)
-    }
-
-    pub fn get_cut(&self, hash: u64) -> Result<&DotSet, DecodeError> {
-        let offer = self.sent.iter().find(|(offered, _)| *offered == hash);
-        offer.map(|(_, cut)| cut).ok_or(DecodeError("the adopted cut was not offered"))
-    }
-
-    pub fn receive(&mut self, hash: u64) {
-        self.received.extend((self.received.len() < MAX_OFFER_COUNT).then_some(hash));
-    }
-
-    /// The hash of `cut`, if the peer has offered it.
-    pub fn find_hash(&self, cut: &DotSet) -> Option<u64> {
-        (!self.received.is_empty()).then(|| compute_hash(cut)).filter(|hash| self.received.contains(hash))
-    }
-}
-
-/// The direction whose registers a stored baseline starts.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub(super) enum Direction {
-    Outgoing,
-    Incoming,
-}
-
-/// Reads the stored baselines, newest first. Unreadable ones count as absent, which costs only bytes.
-pub(super) fn load_baselines(store: &dyn StoreReader, direction: Direction, peer: DeviceId) -> Vec<Baseline> {
-    let bytes =
-        store.get_value(Table::Baselines, &serialize(&(direction, peer))).ok().flatten().unwrap_or_default();
-    let mut baselines: Vec<Baseline> = Vec::new();
-    for differences in deserialize::<Vec<[Vec<u8>; BASELINE_REGISTER_COUNT]>>(&bytes).unwrap_or_default() {
-        let mut baseline = baselines.last().cloned().unwrap_or_default();
-        for (set, difference) in baseline.0.iter_mut().zip(differences) {
-            *set = decode_dot_set(&difference, set).unwrap_or_default();
-        }
-        baselines.push(baseline);
-    }
-    baselines
-}
-
-/// The delivery that stores `baselines`, each as a difference from the one before.
-pub(super) fn store_baselines(direction: Direction, peer: DeviceId, baselines: &[Baseline]) -> Delivery {
-    let empty = Baseline::default();
-    let encode = |(baseline, previous): (&Baseline, &Baseline)| -> [Vec<u8>; BASELINE_REGISTER_COUNT] {
-        std::array::from_fn(|index| encode_dot_set(&baseline.0[index], &previous.0[index]))
-    };
-    let differences: Vec<_> =
-        baselines.iter().zip([&empty].into_iter().chain(baselines)).map(encode).collect();
-    Delivery::Cache(serialize(&(direction, peer)), Some(serialize(&differences)))
 }
