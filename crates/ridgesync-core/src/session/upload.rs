@@ -11,7 +11,7 @@ use super::resumption::MAX_STORED_LENGTH;
 use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
 use super::snapshots::SnapshotSender;
 use super::steps::{StepSender, encode_bulk_frame, encode_entries, is_large};
-use super::wire::{CatchUp, Message, Purpose, Request, Response, Step, check_vector, write_frame};
+use super::wire::{CatchUp, Message, Purpose, Request, Response, Step, Updates, check_vector, write_frame};
 use super::{Context, Session, SessionError};
 use crate::codec::encode_dot_set;
 use crate::state::serialize;
@@ -361,7 +361,7 @@ impl Session {
         self.upload.last_cut = cut.clone();
         if self.upload.is_serving_own {
             self.upload.last_own_cut = cut;
-            self.send_inventory(&context.view.0, false);
+            self.send_inventory(&context.view.0, Updates::None);
         }
     }
 

@@ -74,10 +74,18 @@ pub(super) struct CodedInventory {
     pub archived: CodedSet,
     pub unarchived: CodedSet,
     pub directory: Option<CodedSet>,
-    /// Whether the receiver should run its requests again.
-    pub has_updates: bool,
+    pub updates: Updates,
     /// Whether the sender has received steps since its last inventory.
     pub has_steps: bool,
+}
+
+/// Whether the receiver of an inventory should run its requests again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum Updates {
+    None,
+    /// Only the archived cut has grown: it should if it still needs any archived entry.
+    Archived,
+    Any,
 }
 
 /// Why a scope is requested. The order is the priority.

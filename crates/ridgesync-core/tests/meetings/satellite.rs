@@ -200,3 +200,19 @@ fn a_tablet_waits_for_a_busy_archive_beyond_the_silence_timeout() {
     assert!(network.fleet.now.monotonic_ms > 120_000);
     assert_current(&network.fleet, 2, "A");
 }
+
+#[test]
+fn a_live_edit_of_the_archive_starts_no_round_when_it_becomes_archived() {
+    let mut network = Network::new(Fleet::new(&["*", "A"]), ARCHIVE);
+    network.dial_archive(AUTHOR);
+    let run_for_60_s = |network: &mut Network| {
+        let (end_ms, byte_count) = (network.fleet.now.monotonic_ms + 60_000, network.links[0].byte_count);
+        network.run_until(400, |network| network.fleet.now.monotonic_ms >= end_ms);
+        network.links[0].byte_count - byte_count
+    };
+    let [_, idle_bytes] = [(); 2].map(|()| run_for_60_s(&mut network));
+    let dot = network.fleet.add(ARCHIVE, "A");
+    let edit_bytes = run_for_60_s(&mut network) - idle_bytes;
+    assert!(network.fleet.replicas[AUTHOR].view().archived_cut().contains(dot));
+    assert!(edit_bytes < 100, "the edit took {edit_bytes} bytes");
+}

@@ -5,16 +5,17 @@ mod push;
 
 use super::hub::{Phase, Uplink};
 use super::sets::Register;
-use super::wire::{CodedInventory, Message, check_vector};
+use super::wire::{CodedInventory, Message, Updates, check_vector};
 use super::{Context, Progress, Session, SessionError};
 use crate::board_set::BoardFilter;
 use crate::state::{State, compute_hash};
 use crate::store::StoreError;
 use crate::{BoardSet, DecodeError, Delivery, DeviceId, DotSet, Entry, Stamp, View};
 
-/// The least time between two announcements: of updates for the peer's boards, and of other relay data.
-const FAST_INTERVALS_MS: [u64; 2] = [500, 5_000];
-const SLOW_INTERVALS_MS: [u64; 2] = [5_000, 30_000];
+/// The least time between two announcements: of updates for the peer's boards, of other relay data, and
+/// of a larger archived cut.
+const FAST_INTERVALS_MS: [u64; 3] = [500, 5_000, 5_000];
+const SLOW_INTERVALS_MS: [u64; 3] = [5_000, 30_000, 30_000];
 
 /// A live session records that the peer was met at most this often.
 const MEETING_INTERVAL_S: u64 = 600;
@@ -35,6 +36,7 @@ pub(super) struct Inventory {
 enum Urgency {
     High,
     Low,
+    Archived,
 }
 
 /// The parts of the state that the peer has been told about.
@@ -121,7 +123,7 @@ impl Session {
             self.send(Message::Uplink(uplink));
         }
         if state.is_archive && self.config.is_peer_archive && self.gossip.sent_inventory.is_none() {
-            self.send_inventory(state, true);
+            self.send_inventory(state, Updates::Any);
         }
         if let Some(hash) = self.registration.take_cut_to_offer().and_then(|cut| self.offers.offer_cut(cut)) {
             self.send(Message::CutOffered(hash));
@@ -142,14 +144,17 @@ impl Session {
         if let Some(urgency) = self.gossip.due_announcement.filter(|_| !self.upload.is_serving_own) {
             // Every announcement starts a round, and relay data from a slow link arrives for minutes.
             let is_slow = self.is_slow
-                || (urgency == Urgency::Low
+                || (urgency >= Urgency::Low
                     && !state.is_archive
                     && self.registration.lock().is_relay_data_arriving());
             let interval_ms = if is_slow { SLOW_INTERVALS_MS } else { FAST_INTERVALS_MS }[urgency as usize];
             let deadline_ms = self.gossip.last_announcement_ms + interval_ms;
             if self.wait_until(Some(deadline_ms).filter(|deadline_ms| now_ms < *deadline_ms)).is_continue() {
                 (self.gossip.due_announcement, self.gossip.last_announcement_ms) = (None, now_ms);
-                self.send_inventory(state, true);
+                self.send_inventory(
+                    state,
+                    if urgency == Urgency::Archived { Updates::Archived } else { Updates::Any },
+                );
             }
         }
         if self.progress.is_current && !self.download.is_restart_due {
@@ -159,7 +164,7 @@ impl Session {
     }
 
     /// Sends the inventory if it has changed or there are updates.
-    pub(super) fn send_inventory(&mut self, state: &State, has_updates: bool) {
+    pub(super) fn send_inventory(&mut self, state: &State, updates: Updates) {
         if self.gossip.sent_inventory.is_none() {
             self.introduce_archived_cut(state);
         }
@@ -175,7 +180,7 @@ impl Session {
         }
         let has_steps = std::mem::replace(&mut self.gossip.known_step_count, state.volatile.step_count)
             != state.volatile.step_count;
-        if has_updates || has_steps || self.gossip.sent_inventory.as_ref() != Some(&inventory) {
+        if updates != Updates::None || has_steps || self.gossip.sent_inventory.as_ref() != Some(&inventory) {
             let registers = &mut self.outgoing;
             let coded = CodedInventory {
                 visible: registers.encode(Register::Cut, &inventory.visible),
@@ -185,7 +190,7 @@ impl Session {
                     .directory
                     .as_ref()
                     .map(|boards| registers.encode(Register::Directory, boards.as_dots())),
-                has_updates,
+                updates,
                 has_steps,
             };
             self.send(Message::Inventory(coded));
@@ -216,7 +221,14 @@ impl Session {
             self.deliveries.push(Delivery::Archived(inventory.archived.clone()));
         }
         self.record_peer_stores(inventory.unarchived.union(&inventory.archived), state);
-        self.download.is_restart_due |= coded.has_updates || state.is_archive;
+        let needs_archived = || {
+            !inventory.archived.is_subset(&state.visible)
+                || !state.list_needed_snapshots().is_empty()
+                || (self.relay && !inventory.archived.is_subset(&state.whole.union(&state.relay_floor)))
+        };
+        self.download.is_restart_due |= state.is_archive
+            || coded.updates == Updates::Any
+            || (coded.updates == Updates::Archived && needs_archived());
         self.download.has_peer_steps |= coded.has_steps;
         self.gossip.peer_inventory = Some(inventory);
         Ok(())
@@ -247,7 +259,7 @@ impl Session {
             let dots = self.select_early_upload(self.is_slow && !is_resumed, context)?;
             self.push_entries(&dots, &BoardFilter::All, context)?;
         }
-        self.send_inventory(state, false);
+        self.send_inventory(state, Updates::None);
         if let Some((_, has_asked)) = &mut self.gossip.unpublished_uplink {
             *has_asked = true;
         }

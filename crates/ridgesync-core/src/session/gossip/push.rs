@@ -4,7 +4,7 @@ use super::{AnnouncedState, Urgency};
 use crate::board_set::BoardFilter;
 use crate::codec::encode_dot_set;
 use crate::session::steps::is_large;
-use crate::session::wire::Message;
+use crate::session::wire::{Message, Updates};
 use crate::store::StoreError;
 use crate::{Context, DecodeError, Delivery, DotSet, Entry, Session};
 
@@ -96,7 +96,7 @@ impl Session {
         }
         let mut stored = self.select_peer_dots(&received).intersection(&state.whole);
         if state.is_archive && self.gossip.sent_inventory.is_some() && !self.upload.is_serving_own {
-            self.send_inventory(state, false);
+            self.send_inventory(state, Updates::None);
             stored = stored.difference(&state.archived);
         }
         if !stored.is_empty() {
@@ -151,8 +151,10 @@ impl Session {
             .sent_inventory
             .as_ref()
             .is_some_and(|sent| !state.archived.is_subset(&sent.archived.union(&peer.archived)));
-        if (unseen != new && self.is_peer_relaying_tablet()) || has_new_archived {
+        if unseen != new && self.is_peer_relaying_tablet() {
             announce(Urgency::Low);
+        } else if has_new_archived {
+            announce(Urgency::Archived);
         }
         self.gossip.mark_announced(state);
         self.gossip.due_announcement = due_announcement;
