@@ -106,12 +106,15 @@ impl DotSet {
     /// The vector in which each device's writer with nonce 0 has as many dots as the device has here, saturating.
     pub(crate) fn count_by_device(&self) -> Self {
         let count_dots = |ranges: &[DotRange]| {
-            let count: u64 = ranges.iter().map(|range| u64::from(range.count_dots())).sum();
-            let writer = WriterId::new(ranges[0].writer.device(), 0);
-            DotRange::up_to(Dot::new(writer, count.min(Dot::MAX_SEQUENCE.into()) as u32))
+            DotRange::up_to(Dot::new(WriterId::new(ranges[0].writer.device(), 0), count_saturating(ranges)))
         };
         let devices = self.ranges.chunk_by(|left, right| left.writer.device() == right.writer.device());
         Self::from_normalized(devices.map(count_dots).collect())
+    }
+
+    /// The element of [`DotSet::count_by_device`] for `device`.
+    pub(crate) fn count_device_dots(&self, device: DeviceId) -> u32 {
+        count_saturating(self.get_device_ranges(device))
     }
 
     /// The ranges of all writers of `device`.
@@ -326,6 +329,10 @@ impl<Range: Into<DotRange>> FromIterator<Range> for DotSet {
         unsorted.into_iter().for_each(|range| append_range(&mut normalized, range));
         Self::from_normalized(normalized)
     }
+}
+
+fn count_saturating(ranges: &[DotRange]) -> u32 {
+    ranges.iter().map(|range| range.count_dots()).fold(0, u32::saturating_add).min(Dot::MAX_SEQUENCE)
 }
 
 /// Splits off the leading `ranges` for which `predicate` holds. It gallops, so that an operation on a long

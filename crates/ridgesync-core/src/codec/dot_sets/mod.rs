@@ -18,7 +18,7 @@ const BY_DEVICE_PROBABILITY: u32 = (1 << PROBABILITY_BITS) / 64;
 /// The most ranges that a decoded set may have beyond the number in its reference.
 const MAX_ADDED_RANGE_COUNT: usize = 1 << 22;
 
-/// For a writer, the expected growth of its prefix over the reference, if the caller has an estimate.
+/// For a writer, the expected growth of its device's entries over the reference, if the caller has an estimate.
 pub type GrowthPredictor<'a> = &'a dyn Fn(WriterId) -> Option<f32>;
 
 /// Encodes `set` for a peer that knows `reference`. Equal sets take no bytes.
@@ -99,12 +99,7 @@ fn code_set<C: Coder>(
         return RangeModel::default().code_set(coder, set.ranges(), reference.ranges(), predictor);
     }
     let (Growth { counts, added }, known_counts) = (growth.unwrap_or_default(), reference.count_by_device());
-    // The device's latest writer has had the least time to grow.
-    let predict_growth = |device: WriterId| {
-        let known = reference.get_device_ranges(device.device());
-        known.iter().filter_map(|range| predictor(range.writer)).reduce(f32::min)
-    };
-    let decoded_counts = code_device_counts(coder, &counts, &known_counts, &predict_growth)?;
+    let decoded_counts = code_device_counts(coder, &counts, &known_counts, predictor)?;
     let counts = if C::IS_ENCODER { counts } else { decoded_counts };
     let mut model = DivisionModel::default();
     for &growth in counts.difference(&known_counts).ranges() {

@@ -1,30 +1,33 @@
 //! Dots: the authors of entries, their sequence numbers, and dependencies.
+//!
+//! A writer is coded as its device, and then as one of that device's runs, so a restart resets no statistics.
+
+mod newcomers;
 
 use foldhash::HashMap;
 
+use self::newcomers::NewcomerModel;
 use super::columns::Column;
 use super::counts::{DenseCounts, SparseCounts, UNIT};
 use super::mixer::{Guess, Mixer};
-use super::numbers::{BitModel, NumberModel, SignedModel, get_half_octave, get_width};
+use super::numbers::{BitModel, NumberModel, SignedModel, get_half_octave};
 use super::range_coder::Coder;
-use crate::{DecodeError, Dot, DotSet, WriterId};
+use crate::{DecodeError, DeviceId, Dot, DotSet, WriterId};
 
-/// A writer that is new to the stream is coded as a block of `from`, and an index in the block.
-const BLOCK_LENGTH: usize = 32;
-/// Writers this close in `from` to a known writer are likelier to appear.
-const NEIGHBOR_DISTANCE: usize = 3;
+/// A writer is coded as new again once its device has had this many later ones.
+const MAX_RUN_AGE: usize = 256;
 const RATE_DECAY: f32 = 0.995;
 const GAP_CLASS_COUNT: usize = 18;
 
-/// The index of a writer in the order of first appearance.
+/// The index of a writer's device in the order of first appearance.
 pub type WriterIndex = u32;
 
 /// The writers of a stream.
 #[derive(Default)]
 pub struct WriterModel {
     from: DotSet,
-    writers: Vec<Writer>,
-    indices: HashMap<WriterId, WriterIndex>,
+    devices: Vec<Device>,
+    indices: HashMap<DeviceId, WriterIndex>,
     roles: [Role; 2],
     newcomers: NewcomerModel,
     previous_author: Option<WriterIndex>,
@@ -32,26 +35,28 @@ pub struct WriterModel {
     entry_count: u64,
     /// The last cut that the stream stated, and the value of `entry_count` at that point.
     last_cut: (DotSet, u64),
-    /// Over the writers' first entries: the sums of the skipped sequence numbers, and of the clock times the
-    /// sequence number in `from`. Their ratio is how long `from` took, on this clock.
+    /// Over the devices' first entries: the sums of the skipped sequence numbers, and of the clock times the
+    /// entry count in `from`. Their ratio is how long `from` took, on this clock.
     first_gap_sums: (f32, f32),
-    gaps: [[SignedModel; GAP_CLASS_COUNT]; 2],
+    /// For most entries, for a device's first, and for the first after a change of its run.
+    gaps: [[SignedModel; GAP_CLASS_COUNT]; 3],
     dependency_counts: [NumberModel; 2],
     dependency_offsets: [SignedModel; 3],
-    /// The size of all writers' dependency counts.
+    /// The size of all devices' dependency counts and runs.
     cell_count: usize,
 }
 
 #[derive(Default)]
-struct Writer {
-    id: WriterId,
-    /// The sequence number in `from`.
-    initial_sequence: u32,
-    /// The latest sequence number from an entry or a cut, and the value of `entry_count` then.
-    sequence: u32,
+struct Device {
+    id: DeviceId,
+    /// Its writers in the stream, and the index of the latest.
+    runs: Vec<Run>,
+    run_index: usize,
+    /// Its entries in `from`.
+    initial_count: u32,
+    /// Its entries up to its latest one or the latest cut, and the value of `entry_count` then.
+    count: u32,
     clock: u64,
-    /// The last sequence number that a dependency named.
-    dependency_sequence: u32,
     /// Decaying sums of its entries in the stream, of those that the stream skipped, and of the clock.
     delivered_sum: f32,
     skipped_sum: f32,
@@ -59,19 +64,27 @@ struct Writer {
     dependencies: SparseCounts,
 }
 
-impl Writer {
-    /// Records that `sequence` was reached at `clock`, through `skipped_count` entries that the stream lacks.
+struct Run {
+    id: WriterId,
+    /// The latest sequence number from an entry or a cut.
+    sequence: u32,
+    /// The last sequence number that a dependency named.
+    dependency_sequence: u32,
+}
+
+impl Device {
+    /// Records that by `clock` it has committed `skipped_count` further entries that the stream lacks.
     #[inline]
-    fn advance(&mut self, sequence: u32, clock: u64, skipped_count: f32) {
+    fn advance(&mut self, clock: u64, skipped_count: u32) {
         self.delivered_sum *= RATE_DECAY;
-        self.skipped_sum = self.skipped_sum * RATE_DECAY + skipped_count;
+        self.skipped_sum = self.skipped_sum * RATE_DECAY + skipped_count as f32;
         self.elapsed_sum = self.elapsed_sum * RATE_DECAY + (clock - self.clock) as f32;
-        (self.sequence, self.clock) = (sequence, clock);
+        (self.count, self.clock) = (self.count.saturating_add(skipped_count), clock);
     }
 
     fn advance_to_cut(&mut self, (cut, clock): &(DotSet, u64)) {
-        let sequence = cut.get_prefix_length(self.id).max(self.sequence);
-        self.advance(sequence, *clock, (sequence - self.sequence) as f32);
+        self.runs.iter_mut().for_each(|run| run.sequence = cut.get_prefix_length(run.id).max(run.sequence));
+        self.advance(*clock, cut.count_device_dots(self.id).saturating_sub(self.count));
     }
 }
 
@@ -82,6 +95,7 @@ struct Role {
     frequencies: DenseCounts,
     mixer: Mixer<1, 1>,
     repeat_count: usize,
+    runs: RunModel,
 }
 
 impl WriterModel {
@@ -90,7 +104,7 @@ impl WriterModel {
         Self { from, ..Self::default() }
     }
 
-    /// Codes the dot of the next entry. Also returns its writer's index, and whether that is the previous one.
+    /// Codes the dot of the next entry. Also returns its device's index, and whether that is the previous one.
     #[inline]
     pub fn code_dot<C: Coder>(
         &mut self,
@@ -98,12 +112,20 @@ impl WriterModel {
         dot: Dot,
     ) -> Result<(Dot, WriterIndex, bool), DecodeError> {
         coder.set_column(Column::Writers);
-        let index = self.code_writer(coder, dot.writer, None)?;
+        let index = self.code_device(coder, dot.writer.device(), None)?;
+        let previous_run_index = self.devices[index as usize].run_index;
+        let run_index = self.code_run(coder, index, dot.writer, false)?;
+        self.devices[index as usize].run_index = run_index;
+        let has_restarted = run_index != previous_run_index;
         let is_same_writer = self.previous_author.replace(index) == Some(index);
         let repeat_count = &mut self.roles[0].repeat_count;
         *repeat_count = if is_same_writer { (*repeat_count + 1).min(8) } else { *repeat_count / 2 };
         coder.set_column(Column::Sequences);
-        Ok((self.code_sequence(coder, index, dot.sequence), index, is_same_writer))
+        Ok((
+            self.code_sequence(coder, index, dot.sequence, has_restarted),
+            index,
+            is_same_writer && !has_restarted,
+        ))
     }
 
     /// Codes the dependencies of an entry of `author`, and leaves them in `dependencies`.
@@ -115,7 +137,7 @@ impl WriterModel {
         max_count: usize,
     ) -> Result<(), DecodeError> {
         coder.set_column(Column::Dependencies);
-        let has_history = self.writers[author as usize].dependencies.total() > 0;
+        let has_history = self.devices[author as usize].dependencies.total() > 0;
         let count = self.dependency_counts[usize::from(has_history)].code_count(coder, dependencies.len());
         if count > max_count {
             return Err(DecodeError("the dependencies of an entry exceed MAX_MODELLED_LENGTH"));
@@ -123,15 +145,17 @@ impl WriterModel {
         dependencies.resize(count, Dot::default());
         for dependency in dependencies {
             coder.check_input()?;
-            let cell_count = self.writers[author as usize].dependencies.cells().len();
-            let index = self.code_writer(coder, dependency.writer, Some(author))?;
+            let cell_count = self.devices[author as usize].dependencies.cells().len();
+            let index = self.code_device(coder, dependency.writer.device(), Some(author))?;
             self.cell_count +=
-                self.writers[author as usize].dependencies.cells().len().saturating_sub(cell_count);
-            let writer = &mut self.writers[index as usize];
+                self.devices[author as usize].dependencies.cells().len().saturating_sub(cell_count);
+            let run_index = self.code_run(coder, index, dependency.writer, true)?;
+            let device = &mut self.devices[index as usize];
+            let writer = &mut device.runs[run_index];
             let context = if writer.dependency_sequence > writer.sequence {
                 2
             } else {
-                usize::from(writer.delivered_sum > 0.0)
+                usize::from(device.delivered_sum > 0.0)
             };
             let base = writer.sequence.max(writer.dependency_sequence);
             let sequence = self.dependency_offsets[context].code_relative(
@@ -145,38 +169,38 @@ impl WriterModel {
         Ok(())
     }
 
-    /// The expected number of entries of `id` since its last one in the stream, if it has had one.
+    /// The expected number of entries of the device of `id` since its last one in the stream, if it has had one.
     pub fn predict_growth(&self, id: WriterId) -> Option<f32> {
-        self.indices.get(&id).map(|&index| self.predict_gap(&self.writers[index as usize]))
+        self.indices.get(&id.device()).map(|&index| self.predict_gap(&self.devices[index as usize]))
     }
 
     /// Records that every writer had reached `cut` after the entries so far.
     pub fn record_cut(&mut self, cut: &DotSet) {
         if self.entry_count > 0 {
             self.last_cut = (cut.clone(), self.entry_count);
-            self.writers.iter_mut().for_each(|writer| writer.advance_to_cut(&self.last_cut));
+            self.devices.iter_mut().for_each(|device| device.advance_to_cut(&self.last_cut));
         }
     }
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.writers.len() * 200 + self.cell_count * 12
+        self.devices.len() * 200 + self.cell_count * 16
     }
 
-    /// Codes an author, or a writer that `dependent` depends on.
+    /// Codes the device of an author, or of a writer that `dependent` depends on.
     #[inline]
-    fn code_writer<C: Coder>(
+    fn code_device<C: Coder>(
         &mut self,
         coder: &mut C,
-        id: WriterId,
+        id: DeviceId,
         dependent: Option<WriterIndex>,
     ) -> Result<WriterIndex, DecodeError> {
         let known = if C::IS_ENCODER { self.indices.get(&id).copied() } else { None };
         let role = &mut self.roles[usize::from(dependent.is_some())];
-        let count = self.writers.len() as u32;
+        let count = self.devices.len() as u32;
         let mut no_context = SparseCounts::default();
         let context =
-            dependent.map_or(&mut no_context, |index| &mut self.writers[index as usize].dependencies);
+            dependent.map_or(&mut no_context, |index| &mut self.devices[index as usize].dependencies);
         if count > 0 && !role.is_new[usize::from(role.repeat_count > 1)].code_drifting(coder, known.is_none())
         {
             let guess = self.previous_author.filter(|_| dependent.is_none());
@@ -191,117 +215,120 @@ impl WriterModel {
         }
         role.frequencies.add(count, UNIT * 3 / 4);
         context.observe(count);
-        let (id, sequence) = self.newcomers.code(coder, id, &self.from)?;
-        let mut writer = Writer { id, initial_sequence: sequence, sequence, ..Writer::default() };
-        writer.advance_to_cut(&self.last_cut);
-        self.writers.push(writer);
+        let (id, initial_count) = self.newcomers.code(coder, id, &self.from)?;
+        let mut device = Device { id, initial_count, count: initial_count, ..Device::default() };
+        device.advance_to_cut(&self.last_cut);
+        self.devices.push(device);
         self.indices.insert(id, count);
         Ok(count)
     }
 
-    /// The entries that a writer commits outside the scope arrive at a steady rate, which its history in the
-    /// stream and its sequence number in `from` both indicate.
+    /// Codes the writer `id` of the device at `index`, and returns its index among that device's runs.
     #[inline]
-    fn predict_gap(&self, writer: &Writer) -> f32 {
-        let skipped_share = (writer.skipped_sum + 1.0) / (writer.skipped_sum + writer.delivered_sum + 1.0);
-        // The less of a writer the stream skips, the less `from` says about how much.
-        let from_duration = (self.first_gap_sums.1 + 1.0) / (self.first_gap_sums.0 + 1e-3);
-        let count =
-            writer.skipped_sum + skipped_share * skipped_share * (writer.initial_sequence as f32 + 1.0);
-        let rate = count / (writer.elapsed_sum + skipped_share * from_duration + 1e-3);
-        rate * (self.entry_count - writer.clock) as f32
-    }
-
-    #[inline]
-    fn code_sequence<C: Coder>(&mut self, coder: &mut C, index: WriterIndex, sequence: u32) -> Dot {
-        self.entry_count += 1;
-        let mean = self.predict_gap(&self.writers[index as usize]);
-        let writer = &mut self.writers[index as usize];
-        let is_first = writer.elapsed_sum == 0.0;
-        let class = get_half_octave((mean * 16.0) as u32, GAP_CLASS_COUNT - 1);
-        let base = if class < GAP_CLASS_COUNT - 2 { 0 } else { mean as u32 };
-        let model = &mut self.gaps[usize::from(is_first && base > 0)][class];
-        let gap = i64::from(sequence) - i64::from(writer.sequence) - 1;
-        let gap = if base == 0 { model.code(coder, gap) } else { model.code_near(coder, gap, base) };
-        let skipped_count = gap.clamp(0, 1 << 24) as f32;
-        if is_first {
-            let exposure = self.entry_count as f32 * (writer.sequence as f32 + 1.0);
-            let (skipped_sum, exposure_sum) = self.first_gap_sums;
-            self.first_gap_sums = (skipped_sum * 0.98 + skipped_count, exposure_sum * 0.98 + exposure);
+    fn code_run<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        index: WriterIndex,
+        id: WriterId,
+        is_dependency: bool,
+    ) -> Result<usize, DecodeError> {
+        let (device, model) =
+            (&mut self.devices[index as usize], &mut self.roles[usize::from(is_dependency)].runs);
+        if let Some(run_index) = model.code_known(coder, id, device)? {
+            return Ok(run_index);
         }
-        writer.advance(
-            writer.sequence.wrapping_add(gap as u32).wrapping_add(1),
-            self.entry_count,
-            skipped_count,
-        );
-        writer.delivered_sum += 1.0;
-        Dot::new(writer.id, writer.sequence)
+        let id = model.code_new(coder, WriterId::new(device.id, id.nonce()), &self.from)?;
+        let sequence = self.from.get_prefix_length(id).max(self.last_cut.0.get_prefix_length(id));
+        device.run_index = device.runs.len();
+        device.runs.push(Run { id, sequence, dependency_sequence: 0 });
+        self.cell_count += 1;
+        Ok(device.run_index)
+    }
+
+    /// The entries that a device commits outside the scope arrive at a steady rate, which its history in the
+    /// stream and its count in `from` both indicate.
+    #[inline]
+    fn predict_gap(&self, device: &Device) -> f32 {
+        let skipped_share = (device.skipped_sum + 1.0) / (device.skipped_sum + device.delivered_sum + 1.0);
+        // The less of a device the stream skips, the less `from` says about how much.
+        let from_duration = (self.first_gap_sums.1 + 1.0) / (self.first_gap_sums.0 + 1e-3);
+        let count = device.skipped_sum + skipped_share * skipped_share * (device.initial_count as f32 + 1.0);
+        let rate = count / (device.elapsed_sum + skipped_share * from_duration + 1e-3);
+        rate * (self.entry_count - device.clock) as f32
+    }
+
+    #[inline]
+    fn code_sequence<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        index: WriterIndex,
+        sequence: u32,
+        has_restarted: bool,
+    ) -> Dot {
+        self.entry_count += 1;
+        let mean = self.predict_gap(&self.devices[index as usize]);
+        let device = &mut self.devices[index as usize];
+        let (is_first, run) = (device.elapsed_sum == 0.0, &mut device.runs[device.run_index]);
+        let class = get_half_octave((mean * 16.0) as u32, GAP_CLASS_COUNT - 1);
+        let base = if class < GAP_CLASS_COUNT - 2 || has_restarted { 0 } else { mean as u32 };
+        let model = &mut self.gaps[if has_restarted { 2 } else { usize::from(is_first && base > 0) }][class];
+        let gap = i64::from(sequence) - i64::from(run.sequence) - 1;
+        let gap = if base == 0 { model.code(coder, gap) } else { model.code_near(coder, gap, base) };
+        run.sequence = run.sequence.wrapping_add(gap as u32).wrapping_add(1);
+        let (dot, skipped_count) = (Dot::new(run.id, run.sequence), gap.clamp(0, 1 << 24) as u32);
+        if is_first {
+            let exposure = self.entry_count as f32 * (device.count as f32 + 1.0);
+            let (skipped_sum, exposure_sum) = self.first_gap_sums;
+            self.first_gap_sums = (skipped_sum * 0.98 + skipped_count as f32, exposure_sum * 0.98 + exposure);
+        }
+        device.advance(self.entry_count, skipped_count);
+        (device.count, device.delivered_sum) = (device.count.saturating_add(1), device.delivered_sum + 1.0);
+        dot
     }
 }
 
-/// Writers on their first appearance.
+/// Which of its device's writers a dot has.
 #[derive(Default)]
-struct NewcomerModel {
+struct RunModel {
+    is_latest: BitModel,
+    is_known: BitModel,
+    ages: NumberModel,
     is_in_from: BitModel,
-    is_next: BitModel,
-    /// Whether each range of `from` has been named.
-    is_named: Vec<bool>,
-    next_index: usize,
-    blocks: DenseCounts,
-    mixer: Mixer<1, 0>,
-    previous_device: u64,
-    devices: SignedModel,
 }
 
-impl NewcomerModel {
-    /// Codes `id`, and also returns its highest sequence number in `from`.
-    fn code<C: Coder>(
+impl RunModel {
+    /// Codes the index of `id` among the recent runs of `device`, if it is one of them.
+    #[inline]
+    fn code_known<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        id: WriterId,
+        device: &Device,
+    ) -> Result<Option<usize>, DecodeError> {
+        let Some(latest) = device.runs.get(device.run_index) else { return Ok(None) };
+        if self.is_latest.code(coder, latest.id == id) {
+            return Ok(Some(device.run_index));
+        }
+        let age = device.runs.iter().rev().take(MAX_RUN_AGE).position(|run| run.id == id);
+        if !self.is_known.code(coder, age.is_some()) {
+            return Ok(None);
+        }
+        let index = (device.runs.len() - 1).checked_sub(self.ages.code_count(coder, age.unwrap_or(0)));
+        index.map(Some).ok_or(DecodeError("the age of a writer exceeds its device's runs"))
+    }
+
+    /// Codes the nonce of `id`. A decoder passes the right device.
+    fn code_new<C: Coder>(
         &mut self,
         coder: &mut C,
         id: WriterId,
         from: &DotSet,
-    ) -> Result<(WriterId, u32), DecodeError> {
-        let ranges = from.ranges();
-        let end = ranges.partition_point(|range| range.writer <= id);
-        let index = end.checked_sub(1).filter(|&index| ranges[index].writer == id);
-        if ranges.is_empty() || !self.is_in_from.code(coder, index.is_some()) {
-            self.previous_device = self.devices.code_relative(coder, id.0 >> 32, self.previous_device);
-            return Ok((WriterId(self.previous_device << 32 | coder.code_raw_bits(id.0, 32)), 0));
+    ) -> Result<WriterId, DecodeError> {
+        let ranges = from.get_device_ranges(id.device());
+        let index = ranges.binary_search_by_key(&id, |range| range.writer);
+        if !ranges.is_empty() && self.is_in_from.code(coder, index.is_ok()) {
+            return Ok(ranges[coder.code_index(index.unwrap_or(0), ranges.len())?].writer);
         }
-        self.is_named.resize(ranges.len(), false);
-        let mut index = index.unwrap_or(0);
-        if self.next_index < ranges.len() && self.is_next.code(coder, index == self.next_index) {
-            index = self.next_index;
-        } else {
-            let symbol = ((index / BLOCK_LENGTH) as u32, ranges.len().div_ceil(BLOCK_LENGTH) as u32);
-            let guess =
-                Some(Guess { symbol: (self.next_index.saturating_sub(1) / BLOCK_LENGTH) as u32, class: 0 });
-            let start = self.mixer.code(coder, symbol, [&mut self.blocks], [], guess) as usize * BLOCK_LENGTH;
-            let mut weights = [0; BLOCK_LENGTH];
-            for (candidate, weight) in (start..ranges.len()).zip(&mut weights) {
-                let neighbors = candidate.saturating_sub(NEIGHBOR_DISTANCE)
-                    ..ranges.len().min(candidate + NEIGHBOR_DISTANCE + 1);
-                let has_neighbor = self.is_named[neighbors].contains(&true);
-                let activity = get_width(ranges[candidate].last.into(), 16).pow(2) as u32 + 2;
-                *weight = u32::from(!self.is_named[candidate]) * activity * if has_neighbor { 3 } else { 1 };
-            }
-            index = start + code_weighted(coder, index.wrapping_sub(start), &weights)?;
-        }
-        (self.is_named[index], self.next_index) = (true, index + 1);
-        Ok((ranges[index].writer, ranges[index].last))
+        Ok(WriterId::new(id.device(), coder.code_raw_bits(id.0, u32::BITS) as u32))
     }
-}
-
-/// Codes `index` with a probability in proportion to its weight.
-fn code_weighted<C: Coder>(coder: &mut C, index: usize, weights: &[u32]) -> Result<usize, DecodeError> {
-    let part = coder.divide_interval(weights.iter().sum::<u32>().max(1));
-    let mut start = 0;
-    for (candidate, &weight) in weights.iter().enumerate() {
-        if if C::IS_ENCODER { candidate == index } else { part < start + weight } {
-            coder.select_parts(start, weight);
-            return Ok(candidate);
-        }
-        start += weight;
-    }
-    Err(DecodeError("a new writer is in a block that has none"))
 }
