@@ -6,6 +6,8 @@ import { createButton, createElement, createParagraph, formatError } from "./dom
 /** @typedef {{value: string, label: string}} Choice */
 
 export const MAX_CHOICE_COUNT = 200;
+/** After these errors, this attempt or an earlier one may have been committed. */
+const UNKNOWN_OUTCOME_CODES = ["unreachable", "shutting_down", "storage_failed", "internal"];
 
 /**
  * Opens a modal form. It closes when `submit` resolves to nothing. If `submit` throws or returns a message,
@@ -61,7 +63,7 @@ export function openTransactionForm(title, submitLabel, controls, buildOperation
       throw new Error("The previous attempt may have been saved. Close this form and check the board.");
     }
     await requestJson("POST", "v1/transactions", { ops, request_id: requestId }).catch((error) => {
-      unconfirmed = error.code === "unreachable" ? JSON.stringify(ops) : null;
+      unconfirmed = UNKNOWN_OUTCOME_CODES.includes(error.code) ? JSON.stringify(ops) : null;
       throw error;
     });
   });

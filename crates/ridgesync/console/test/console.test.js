@@ -295,6 +295,22 @@ test("a retry after a lost response draws once, and the console outlasts a resta
   assertClean();
 });
 
+test("a form refuses other values after a commit with an unknown outcome", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  const { cache } = await createIncident(device);
+  const { page } = await openConsole(context, device);
+  await tapButton(findRow(page, "Hose"), "Draw");
+  const failure = { status: 500, json: { error: { code: "storage_failed", message: "I/O error" } } };
+  await page.route("**/v1/transactions", (route) => route.fetch().then(() => route.fulfill(failure)), { times: 1 });
+  const dialog = page.getByRole("dialog");
+  await tapButton(dialog, "Draw");
+  await dialog.getByText("I/O error").waitFor();
+  await dialog.getByLabel("Amount").fill("3");
+  await tapButton(dialog, "Draw");
+  await dialog.getByText("may have been saved").waitFor();
+  assert.equal((await device.readItems(cache)).hose.counters.count, 9);
+});
+
 test("pages and searches 600 boards and a board of 20,000 items", async (context) => {
   const [device] = await startDevices(context, "dispatcher");
   const boards = await Promise.all(Array.from({ length: 600 }, (_, index) => device.createBoard(`Division ${index}`)));
