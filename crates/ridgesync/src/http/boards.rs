@@ -1,20 +1,18 @@
 //! The board directory, the replica set, and queries on single boards.
 
-use std::collections::HashSet;
-
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use ridgesync_core::items::{self, BoardState, Slot, ValueRef};
-use ridgesync_core::{BoardId, View};
+use ridgesync_core::BoardId;
+use ridgesync_core::items::{OperationError, Slot, ValueRef};
 
 use super::MAX_PAGE_SIZE;
-use super::error::{ApiError, ApiResult, run_blocking};
+use super::blocking::run_blocking;
+use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString};
 use super::types::{
-    BoardList, BoardStatus, BoardsQuery, Conflict, ConflictKind, ConflictList, ConflictsQuery,
-    CreateBoardRequest, CreateBoardResponse, Empty, IdentifiedItem, ItemDetail, ItemPage, ItemQuery,
-    ItemsQuery, LastChange, ReplicaSetRequest,
+    BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty, IdentifiedItem,
+    ItemDetail, ItemPage, ItemQuery, ItemsQuery, LastChange, ReplicaSetRequest,
 };
 use crate::Node;
 
@@ -107,7 +105,7 @@ pub(super) async fn get_item(
     QueryString(ItemQuery { id }): QueryString<ItemQuery>,
 ) -> ApiResult<Json<ItemDetail>> {
     let Some(item) = node.view().get_board(board)?.get_item(board, &id) else {
-        return Err(ApiError::new("item_not_found", items::OperationError::ItemNotFound { board, item: id }));
+        return Err(ApiError::new("item_not_found", OperationError::ItemNotFound { board, item: id }));
     };
     let last_change = node.find_last_change(board, id.clone()).await?.map(|(transaction, stamp)| {
         let device = transaction.writer.device();
@@ -121,51 +119,6 @@ pub(super) async fn get_item(
     Ok(Json(ItemDetail { id, item, last_change }))
 }
 
-/// Lists superseded moves and counts below zero.
-#[utoipa::path(get, path = "/v1/conflicts", params(ConflictsQuery), responses((status = OK, body = ConflictList)))]
-pub(super) async fn list_conflicts(
-    State(node): State<Node>,
-    QueryString(query): QueryString<ConflictsQuery>,
-) -> ApiResult<Response> {
-    run_blocking(move || {
-        let view = node.view();
-        let mut list = ConflictList { conflicts: Vec::new(), total_count: 0 };
-        let mut listed_moves = HashSet::new();
-        query.board.map(|board| view.get_board(board)).transpose()?;
-        let boards = query.board.map_or(BoardId(0)..=BoardId(u64::MAX), |board| board..=board);
-        for (&board, state) in view.boards().range(boards) {
-            for conflict in state.list_conflicts(board) {
-                // Each board that was involved records a superseded move, and keeps it when the task moves on.
-                if let items::Conflict::SupersededMove { item, to, stamp, winner } = &conflict {
-                    let has_left = |winner| {
-                        view.get_board(winner).is_ok_and(|state| state.get_item(winner, item).is_none())
-                    };
-                    if winner.is_some_and(has_left) || !listed_moves.insert((item.clone(), *to, *stamp)) {
-                        continue;
-                    }
-                }
-                list.total_count += 1;
-                if query.limit.is_none_or(|limit| list.total_count <= limit) {
-                    list.conflicts.push(describe_conflict(board, state, conflict));
-                }
-            }
-        }
-        Ok(Json(list).into_response())
-    })
-    .await
-}
-
-/// Returns the states of `boards`, by default of all active ones, ascending by id and without duplicates.
-pub(super) fn select_boards(
-    view: &View,
-    boards: Option<Vec<BoardId>>,
-) -> ApiResult<Vec<(BoardId, BoardState)>> {
-    let mut boards = boards.unwrap_or_else(|| view.boards().keys().copied().collect());
-    boards.sort_unstable();
-    boards.dedup();
-    boards.into_iter().map(|board| Ok((board, view.get_board(board)?.clone()))).collect()
-}
-
 /// Whether the id or a text field contains `pattern`, which is in lower case.
 fn contains_text(slot: &Slot, pattern: &str) -> bool {
     let is_match = |text: &[u8]| match text.is_ascii() && !pattern.is_empty() {
@@ -175,23 +128,4 @@ fn contains_text(slot: &Slot, pattern: &str) -> bool {
     is_match(slot.id_bytes())
         || (slot.parse().content.fields.iter())
             .any(|field| matches!(field.value, ValueRef::Text(text) if is_match(text)))
-}
-
-fn describe_conflict(board: BoardId, state: &BoardState, conflict: items::Conflict) -> Conflict {
-    let (item, kind) = match conflict {
-        items::Conflict::SupersededMove { item, to, winner, .. } => {
-            (item, ConflictKind::SupersededMove { superseded_to: to, winner })
-        }
-        items::Conflict::NegativeCount { item, counter, value } => {
-            (item, ConflictKind::NegativeCount { counter, value })
-        }
-    };
-    // The slot of a task that has left the board still holds its fields.
-    let title = state.get_slot(item.as_bytes()).and_then(|slot| {
-        slot.parse().content.fields.iter().rev().find_map(|field| match (field.name, field.value) {
-            (b"title" | b"name", ValueRef::Text(text)) => Some(String::from_utf8_lossy(text).into_owned()),
-            _ => None,
-        })
-    });
-    Conflict { board, item, title, kind }
 }

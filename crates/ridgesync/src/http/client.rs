@@ -8,7 +8,6 @@ use std::{fmt, fs};
 use ridgesync_core::{BoardId, Dot, SignedNotice};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::json;
 use ureq::http::{Method, Request, header};
 use ureq::unversioned::transport::DefaultConnector;
 use ureq::{Agent, BodyReader};
@@ -120,7 +119,8 @@ impl Client {
 
     /// `POST /v1/boards`
     pub fn create_board(&self, name: &str) -> Result<BoardId> {
-        Ok(self.send_json::<CreateBoardResponse>(Method::POST, "/v1/boards", &json!({ "name": name }))?.id)
+        let request = CreateBoardRequest { name: name.into() };
+        Ok(self.send_json::<CreateBoardResponse>(Method::POST, "/v1/boards", &request)?.id)
     }
 
     /// `GET /v1/boards`
@@ -135,7 +135,8 @@ impl Client {
 
     /// `PATCH /v1/replica-set`
     pub fn change_replica_set(&self, join: &[BoardId], leave: &[BoardId]) -> Result<()> {
-        self.send_command(Method::PATCH, "/v1/replica-set", &json!({ "join": join, "leave": leave }))
+        let request = ReplicaSetRequest { join: join.into(), leave: leave.into() };
+        self.send_command(Method::PATCH, "/v1/replica-set", &request)
     }
 
     /// `POST /v1/transactions`
@@ -219,7 +220,8 @@ impl Client {
 
     /// `PATCH /v1/peers`
     pub fn change_peers(&self, add: &[PeerConfig], remove: &[String]) -> Result<()> {
-        self.send_command(Method::PATCH, "/v1/peers", &json!({ "add": add, "remove": remove }))
+        let request = PeersRequest { add: add.into(), remove: remove.into() };
+        self.send_command(Method::PATCH, "/v1/peers", &request)
     }
 
     /// `POST /v1/notices`

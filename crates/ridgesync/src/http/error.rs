@@ -91,10 +91,3 @@ impl From<CursorExpired> for ApiError {
         Self::new("cursor_expired", error)
     }
 }
-
-/// Runs CPU-bound `work` off the async threads.
-pub(super) async fn run_blocking<T: Send + 'static>(
-    work: impl FnOnce() -> ApiResult<T> + Send + 'static,
-) -> ApiResult<T> {
-    tokio::task::spawn_blocking(work).await.map_err(|error| ApiError::new("internal", error))?
-}

@@ -13,7 +13,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::MAX_REQUEST_LENGTH;
-use super::error::{ApiError, ApiResult, run_blocking};
+use super::blocking::run_blocking;
+use super::error::{ApiError, ApiResult};
 use super::types::TransactionRequest;
 
 /// Longer bodies are parsed off the async threads.

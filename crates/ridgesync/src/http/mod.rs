@@ -3,9 +3,11 @@
 //! [`ApiServer`] serves them, [`client::Client`] calls the API, and [`types`] holds the JSON bodies.
 
 mod access;
+mod blocking;
 mod boards;
 mod changes;
 pub mod client;
+mod conflicts;
 mod connections;
 mod console;
 mod error;

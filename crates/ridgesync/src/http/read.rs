@@ -13,8 +13,8 @@ use futures_util::{StreamExt, stream};
 use ridgesync_core::items::BoardState;
 use ridgesync_core::{BoardId, View};
 
-use super::boards::select_boards;
-use super::error::{ApiResult, run_blocking};
+use super::blocking::run_blocking;
+use super::error::ApiResult;
 use super::extract::JsonBody;
 use super::item_json::{write_item, write_json, write_key};
 use super::types::{ReadRequest, ReadResponse};
@@ -110,4 +110,12 @@ fn write_items(output: &mut Vec<u8>, state: &BoardState, start: &str) -> Option<
         write_item(output, &slot.parse());
     }
     None
+}
+
+/// Returns the states of `boards`, by default of all active ones, ascending by id and without duplicates.
+fn select_boards(view: &View, boards: Option<Vec<BoardId>>) -> ApiResult<Vec<(BoardId, BoardState)>> {
+    let mut boards = boards.unwrap_or_else(|| view.boards().keys().copied().collect());
+    boards.sort_unstable();
+    boards.dedup();
+    boards.into_iter().map(|board| Ok((board, view.get_board(board)?.clone()))).collect()
 }

@@ -13,7 +13,9 @@ use utoipa_axum::routes;
 
 use super::error::ApiError;
 use super::types::ErrorResponse;
-use super::{access, boards, changes, console, maintenance, monitoring, peers, read, transactions};
+use super::{
+    access, boards, changes, conflicts, console, maintenance, monitoring, peers, read, transactions,
+};
 use crate::Node;
 
 #[derive(Clone)]
@@ -84,7 +86,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(boards::change_replica_set))
         .routes(routes!(boards::list_items))
         .routes(routes!(boards::get_item))
-        .routes(routes!(boards::list_conflicts))
+        .routes(routes!(conflicts::list_conflicts))
         .routes(routes!(transactions::commit_transaction))
         .routes(routes!(transactions::get_transaction_state))
         .routes(routes!(read::read_snapshot))
