@@ -12,6 +12,7 @@ use super::counts::{DenseCounts, FIRST_COUNT, SparseCounts, UNIT};
 use super::mixer::Mixer;
 use super::numbers::{BitModel, SignedModel};
 use super::range_coder::Coder;
+use super::tables::get_or_grow;
 use super::writers::WriterIndex;
 use crate::{BoardId, DecodeError, DeviceId, Stamp};
 
@@ -132,8 +133,7 @@ impl BoardModel {
             Member::Writer(index, device) => (&mut self.writer_groups, index as usize, u64::from(device.0)),
             Member::Board(index) => (&mut self.board_groups, index as usize, 1 << 40 | u64::from(index)),
         };
-        groups.resize(groups.len().max(index + 1), None);
-        let group = *groups[index].get_or_insert_with(|| {
+        let group = *get_or_grow(groups, index).get_or_insert_with(|| {
             let nearby = position.saturating_sub(NEIGHBOR_DISTANCE)..=position + NEIGHBOR_DISTANCE;
             let neighbor = self.positions.range(nearby).min_by_key(|(other, _)| other.abs_diff(position));
             let (parent, candidate) =

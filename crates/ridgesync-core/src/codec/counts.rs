@@ -23,8 +23,9 @@ const MAX_SPARSE_TOTAL: u32 = UNIT << 14;
 /// An update of [`SparseCounts`] is linear in its length, so further symbols are not recorded.
 const MAX_SPARSE_LENGTH: usize = 1024;
 
-/// [`DenseCounts`] keeps one observation pending for this many symbols.
-const SYMBOLS_PER_PENDING_OBSERVATION: usize = 8;
+/// [`DenseCounts`] keeps one observation pending for this many symbols, or for this many observations if that is more.
+const SYMBOLS_PER_PENDING_OBSERVATION: usize = 4;
+const OBSERVATIONS_PER_PENDING_OBSERVATION: u32 = 32;
 /// [`SparseCounts`] with at most this many cells after a symbol count it at once.
 const MAX_IMMEDIATE_LENGTH: usize = 16;
 
@@ -98,7 +99,8 @@ impl DenseCounts {
             self.sums[symbol as usize + 1] += amount;
         }
         self.pending_count += 1;
-        if self.pending_count * SYMBOLS_PER_PENDING_OBSERVATION > self.counts.len() {
+        let min_pending_count = (self.total() / (OBSERVATIONS_PER_PENDING_OBSERVATION * UNIT)) as usize;
+        if self.pending_count > min_pending_count.max(self.counts.len() / SYMBOLS_PER_PENDING_OBSERVATION) {
             self.update_sums();
         }
     }

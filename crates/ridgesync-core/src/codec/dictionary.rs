@@ -90,10 +90,13 @@ impl Dictionary {
 
     /// What this side knows of the receiver's content of the item `id` on `board`.
     pub fn get_base(&self, board: BoardId, id: &[u8]) -> Base<'_> {
-        let Some(slot) = self.boards.get(&board).and_then(|state| state.get_slot(id)) else {
-            return Base::default();
-        };
-        let later = self.later.get(&board).map(|later| (later, xxh3_64(id)));
+        let slot = self.boards.get(&board).and_then(|state| state.get_slot(id));
+        slot.map(|slot| self.parse_base(board, slot)).unwrap_or_default()
+    }
+
+    /// Like [`Dictionary::get_base`], for a `slot` that [`Dictionary::get_slots`] has returned.
+    pub fn parse_base<'a>(&self, board: BoardId, slot: &'a Slot) -> Base<'a> {
+        let later = self.later.get(&board).map(|later| (later, xxh3_64(slot.id_bytes())));
         let is_shared = |name, stamp| {
             later.is_none_or(|(later, id_hash)| !later.writes.contains(&hash_write(id_hash, name, stamp)))
         };

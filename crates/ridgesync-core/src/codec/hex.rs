@@ -1,23 +1,36 @@
 //! Strings that are mostly hexadecimal digits.
 
-use super::numbers::BitModel;
+use super::numbers::{BitModel, NumberModel};
 use super::range_coder::Coder;
 use super::spelling::SpellingModel;
 use super::vocabulary::{Interner, Vocabulary};
 use crate::DecodeError;
 
-/// Strings such as UUIDs and hashes: a pattern, then each bit of the digits as its difference from the last
+/// Strings such as UUIDs and hashes: a pattern, then the digits as their difference from the last
 /// string with that pattern. Constant bits, sorted prefixes and timestamps then cost almost nothing.
 #[derive(Default)]
 pub struct HexModel {
     patterns: Interner,
     vocabulary: Vocabulary,
     spelling: SpellingModel,
-    /// For each pattern, each digit's last value and the models of its bits.
-    digits: Vec<Vec<(u8, [[BitModel; 4]; 2])>>,
+    models: Vec<PatternModel>,
     pattern: Vec<u8>,
     memory_usage: usize,
 }
+
+#[derive(Default)]
+struct PatternModel {
+    /// The last string's first digits, modulo [`PREFIX_COUNT`].
+    prefix: u64,
+    prefix_increments: NumberModel,
+    /// Each later digit's last value, and the models of its bits by whether an earlier digit has differed.
+    digits: Vec<(u8, [[BitModel; 4]; 2])>,
+}
+
+const DIGITS: &[u8; 16] = b"0123456789abcdef";
+/// These first digits are coded as one number, whose increments are small if the strings are sorted.
+const PREFIX_DIGIT_COUNT: usize = 4;
+const PREFIX_COUNT: u64 = 1 << (4 * PREFIX_DIGIT_COUNT);
 
 /// Stands for a digit in a pattern.
 const PLACEHOLDER: u8 = b'0';
@@ -53,16 +66,26 @@ impl HexModel {
                 if pattern.len() > MAX_HEX_LENGTH {
                     return Err(DecodeError("a pattern exceeds MAX_HEX_LENGTH"));
                 }
-                self.digits.push(vec![Default::default(); pattern.len()]);
+                let digits = vec![Default::default(); pattern.len()];
+                self.models.push(PatternModel { digits, ..PatternModel::default() });
                 self.memory_usage += 64 + pattern.len() * 40;
                 self.patterns.push(&pattern)
             }
         };
-        let digits = &mut self.digits[symbol as usize];
-        let mut has_differed = false;
+        let PatternModel { prefix, prefix_increments, digits } = &mut self.models[symbol as usize];
+        let source_digits = string.iter().filter_map(|&byte| parse_digit(byte)).take(PREFIX_DIGIT_COUNT);
+        let source_prefix = source_digits.fold(0, |prefix: u64, digit| prefix << 4 | u64::from(digit));
+        let increment = prefix_increments.code(coder, source_prefix.wrapping_sub(*prefix) % PREFIX_COUNT);
+        *prefix = prefix.wrapping_add(increment);
+        let mut prefix_digits = (0..PREFIX_DIGIT_COUNT).rev().map(|index| (*prefix >> (4 * index)) % 16);
+        let mut has_differed = increment != 0;
         for (index, (&byte, (last, models))) in self.patterns.get(symbol).iter().zip(digits).enumerate() {
             if byte != PLACEHOLDER {
                 output.push(byte);
+                continue;
+            }
+            if let Some(digit) = prefix_digits.next() {
+                output.push(DIGITS[digit as usize]);
                 continue;
             }
             let difference = string.get(index).and_then(|&byte| parse_digit(byte)).unwrap_or(0) ^ *last;
@@ -76,7 +99,7 @@ impl HexModel {
             };
             has_differed |= difference != 0;
             *last ^= difference;
-            output.push(b"0123456789abcdef"[usize::from(*last)]);
+            output.push(DIGITS[usize::from(*last)]);
         }
         Ok(())
     }

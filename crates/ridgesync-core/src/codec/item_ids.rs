@@ -6,6 +6,7 @@ use super::mixer::Mixer;
 use super::numbers::{BitModel, NumberModel};
 use super::range_coder::Coder;
 use super::spelling::SpellingModel;
+use super::tables::get_or_grow;
 use super::vocabulary::Interner;
 use crate::DecodeError;
 use crate::items::limits::MAX_ID_LENGTH;
@@ -124,8 +125,7 @@ impl ItemIdModel {
         (group, depth): (u32, usize),
         output: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
-        self.stems.resize_with(self.stems.len().max(depth + 1), StemModel::default);
-        let model = &mut self.stems[depth];
+        let model = get_or_grow(&mut self.stems, depth);
         let parts = string.split_last_chunk().filter(|(_, digits)| digits.iter().all(u8::is_ascii_digit));
         if depth == MAX_STEM_DEPTH || !model.has_stem.code(coder, parts.is_some()) {
             let hash_context = |_: &[u8], hash| hash ^ group.wrapping_mul(0x9e37_79b1);
@@ -133,8 +133,7 @@ impl ItemIdModel {
         }
         let (stem, &[tens, ones]) = parts.unwrap_or((&[], b"00"));
         let known = if C::IS_ENCODER { model.stems.find(stem) } else { None };
-        model.by_group.resize_with(model.by_group.len().max(group as usize + 1), SparseCounts::default);
-        let (counts, stem_count) = (&mut model.by_group[group as usize], model.stems.len());
+        let (counts, stem_count) = (get_or_grow(&mut model.by_group, group as usize), model.stems.len());
         if stem_count > 0 && !model.is_new.code_drifting(coder, known.is_none()) {
             let symbol = (known.unwrap_or(0), stem_count);
             let symbol = model.mixer.code(coder, symbol, [&mut model.frequencies], [counts], None);

@@ -9,6 +9,7 @@ use super::numbers::BitModel;
 use super::range_coder::Coder;
 use super::slots::KnownField;
 use super::stamps::{AgeModel, StoredStampModel, Timeline};
+use super::tables::get_or_grow;
 use super::values::NAME_CLASS_COUNT;
 use crate::Stamp;
 
@@ -88,8 +89,7 @@ impl CreatedStampModel {
         }
         let (distance, neighbor) =
             neighbors[0].map_or((7, timeline.latest), |n| (n.0, self.stamps[n.2 as usize]));
-        self.groups.resize_with(self.groups.len().max(group as usize + 1), SparseCounts::default);
-        let (group, count) = (&mut self.groups[group as usize], self.stamps.len() as u32);
+        let (group, count) = (get_or_grow(&mut self.groups, group as usize), self.stamps.len() as u32);
         let known = self.indices.get(&stamp).copied();
         if count > 0 && !self.is_new[distance].code_drifting(coder, known.is_none()) {
             let index =

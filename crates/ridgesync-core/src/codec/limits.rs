@@ -2,6 +2,7 @@
 //! refuse anything beyond these.
 
 use crate::DecodeError;
+use crate::items::SlotData;
 
 /// The longest modelled entry body or slot, and so the longest string or list of fields.
 pub const MAX_MODELLED_LENGTH: usize = 1 << 20;
@@ -25,6 +26,13 @@ pub const MAX_PEAK_MEMORY: usize = 192 << 20;
 
 /// The error of [`check_length`].
 pub const TOO_LONG: DecodeError = DecodeError("a string or an entry exceeds MAX_MODELLED_LENGTH");
+
+/// Whether `slot`, whose encoding has `length` bytes, is too large for the models.
+#[inline]
+pub fn exceeds_limits(slot: &SlotData<'_>, length: usize) -> bool {
+    length > MAX_MODELLED_LENGTH
+        || slot.content.fields.len() + slot.counters.len() + slot.locations.len() > MAX_ELEMENT_COUNT
+}
 
 /// Fails if `length` exceeds [`MAX_MODELLED_LENGTH`].
 #[inline]

@@ -13,6 +13,7 @@
 mod boards;
 mod bulk;
 mod columns;
+mod counters;
 mod counts;
 mod dictionary;
 mod difference;
@@ -41,6 +42,7 @@ mod snapshot_slots;
 mod spelling;
 mod stamps;
 mod stream;
+mod tables;
 mod targets;
 #[cfg(test)]
 mod tests;

@@ -32,6 +32,14 @@ impl BitModel {
         bit
     }
 
+    /// Codes `bit` with the one of `models` that this history's class selects, and adapts both to it.
+    #[inline(always)]
+    pub fn code_by_class<C: Coder>(&mut self, coder: &mut C, bit: bool, models: &mut [Self]) -> bool {
+        let bit = models[self.get_class()].code(coder, bit);
+        self.update(bit);
+        bit
+    }
+
     /// The probability of a true bit, as [`Coder::code_bit`] takes it.
     #[inline]
     pub fn get_probability(self) -> u32 {
@@ -140,6 +148,32 @@ impl NumberModel {
     #[inline]
     pub fn code_count<C: Coder>(&mut self, coder: &mut C, count: usize) -> usize {
         self.code(coder, count as u64).min(u32::MAX.into()) as usize
+    }
+}
+
+/// A distribution over `u64` that is faster than [`NumberModel`] for values that are mostly below `N`.
+#[derive(Clone)]
+pub struct UnaryModel<const N: usize> {
+    is_equal: [BitModel; N],
+    excesses: NumberModel,
+}
+
+impl<const N: usize> Default for UnaryModel<N> {
+    fn default() -> Self {
+        Self { is_equal: [BitModel::default(); N], excesses: NumberModel::default() }
+    }
+}
+
+impl<const N: usize> UnaryModel<N> {
+    /// Codes `value` and adapts to it.
+    #[inline]
+    pub fn code<C: Coder>(&mut self, coder: &mut C, value: u64) -> u64 {
+        for (model, candidate) in self.is_equal.iter_mut().zip(0..) {
+            if model.code(coder, value == candidate) {
+                return candidate;
+            }
+        }
+        self.excesses.code(coder, value.wrapping_sub(N as u64)).wrapping_add(N as u64)
     }
 }
 

@@ -21,6 +21,9 @@ use super::versions::{Version, VersionModel};
 use crate::items::{Amount, Effect, Field, SliceOperation, ValueRef};
 use crate::{BoardId, DecodeError, Stamp};
 
+/// A destination can be named by its position among this many slices.
+const MAX_LISTED_COUNT: usize = 8;
+
 /// An operation whose slot and version have been coded.
 #[derive(Clone, Copy)]
 struct Operation<'a, 'source> {
@@ -259,7 +262,7 @@ impl OperationModel {
                 Ok(knowledge.boards.get_id(board))
             },
         )?;
-        let winner = locations.iter().max_by_key(|location| (location.stamp, location.board));
+        let winner = locations.iter().max_by_key(|location| location.rank());
         let winner = winner.and_then(|location| location.board);
 
         for (position, board) in std::iter::once(own_board).chain(boards).enumerate() {
@@ -322,6 +325,3 @@ impl OperationModel {
         self.builder.add_operation(knowledge.boards.get_id(knowledge.slots.get(slot).board), &operation)
     }
 }
-
-/// A destination can be named by its position among this many slices.
-const MAX_LISTED_COUNT: usize = 8;

@@ -10,7 +10,7 @@ use super::knowledge::Knowledge;
 use super::limits::check_length;
 use super::numbers::BitModel;
 use super::range_coder::Coder;
-use super::shapes::{Kind, SignatureModel, write_signature_key};
+use super::shapes::SignatureModel;
 use super::slots::{KnownField, KnownFields, SlotIndex};
 use super::stamps::Timeline;
 use super::values::{NAME_CLASS_COUNT, ValueModel};
@@ -62,7 +62,6 @@ pub struct PayloadModel {
     name_lists: SignatureModel,
     field_stamps: FieldStampModel,
     created_stamps: CreatedStampModel,
-    key: Vec<u8>,
 }
 
 impl PayloadModel {
@@ -116,16 +115,9 @@ impl PayloadModel {
         });
 
         coder.set_column(Column::PayloadValues);
-        self.key.clear();
-        write_signature_key(
-            &mut self.key,
-            Kind::Update,
-            payload.fields.iter().map(|field| field.name),
-            [].into_iter(),
-        );
-        let names = self.name_lists.code(coder, &self.key, values)?;
+        let names = &self.name_lists.code_names(coder, payload.fields, &[], values)?.fields;
         let (mut fields, mut length) = (KnownFields::new(), 0);
-        for (index, &name) in self.name_lists.get(names).fields.iter().enumerate() {
+        for (index, &name) in names.iter().enumerate() {
             coder.check_input()?;
             coder.set_column(Column::PayloadReferences);
             let source = payload.fields.get(index).copied();

@@ -37,7 +37,7 @@ pub fn code_priming<C: Coder>(
 ) -> Result<UnchangedSlots, DecodeError> {
     coder.set_column(Column::Priming);
     let (mut has_room, mut has_field) = (BitModel::default(), [BitModel::default(); 3]);
-    let mut is_whole = [[[BitModel::default(); RANK_CLASS_COUNT]; BitModel::CLASS_COUNT]; 2];
+    let mut is_whole = [[[BitModel::default(); BitModel::CLASS_COUNT]; RANK_CLASS_COUNT]; 2];
     let (mut length, mut result) = (0, UnchangedSlots::new());
     for (board_index, &board) in scope.iter().enumerate() {
         result.push(Vec::new());
@@ -55,10 +55,9 @@ pub fn code_priming<C: Coder>(
                 return Ok(result);
             }
             length += slot.as_bytes().len();
-            let models = &mut is_whole[usize::from(tallies.slice_count > 1)][history.get_class()];
-            let is_unchanged =
-                models[get_half_octave(rank / 4, RANK_CLASS_COUNT - 1)].code(coder, is_unchanged);
-            history.update(is_unchanged);
+            let rank_class = get_half_octave(rank / 4, RANK_CLASS_COUNT - 1);
+            let models = &mut is_whole[usize::from(tallies.slice_count > 1)][rank_class];
+            let is_unchanged = history.code_by_class(coder, is_unchanged, models);
             result[board_index].resize(index, None);
             result[board_index].push(Some(is_unchanged));
             if is_unchanged {

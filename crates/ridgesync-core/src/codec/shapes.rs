@@ -12,6 +12,7 @@ use super::range_coder::Coder;
 use super::values::{NameSymbol, ValueModel};
 use super::vocabulary::{Interner, Vocabulary};
 use crate::DecodeError;
+use crate::items::{Counter, StampedField};
 use crate::varint::{Reader, write_prefixed, write_varint};
 
 /// Entries with more slices share a vocabulary.
@@ -115,6 +116,7 @@ pub struct SignatureModel {
     level: Level<Signature>,
     kinds: [BitModel; 8],
     name_counts: [NumberModel; 2],
+    key: Vec<u8>,
     memory_usage: usize,
 }
 
@@ -156,6 +158,26 @@ impl SignatureModel {
             }
             Ok(signature)
         })
+    }
+
+    /// Codes the names of `fields` and `counters`.
+    #[inline]
+    pub fn code_names<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        fields: &[StampedField<'_>],
+        counters: &[Counter<'_>],
+        values: &mut ValueModel,
+    ) -> Result<&Signature, DecodeError> {
+        let mut key = std::mem::take(&mut self.key);
+        if C::IS_ENCODER {
+            key.clear();
+            let names = fields.iter().map(|field| field.name);
+            write_signature_key(&mut key, Kind::Update, names, counters.iter().map(|counter| counter.name));
+        }
+        let symbol = self.code(coder, &key, values)?;
+        self.key = key;
+        Ok(self.get(symbol))
     }
 
     /// The meaning of `symbol`.

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 use super::boards::BoardIndex;
 use super::range_coder::Coder;
 use super::ranks::{Candidates, RankModel};
+use super::tables::get_or_grow;
 use super::values::{NameSymbol, ValueSymbol};
 use crate::items::Tallies;
 use crate::items::extract_prefix;
@@ -109,8 +110,7 @@ impl SlotTable {
     /// Gives `board` empty lists, and returns true, unless it has lists.
     #[inline]
     pub fn open_board(&mut self, board: BoardIndex) -> bool {
-        self.list_indices.resize(self.list_indices.len().max(board as usize + 1), 0);
-        let is_new = self.list_indices[board as usize] == 0;
+        let is_new = *get_or_grow(&mut self.list_indices, board as usize) == 0;
         if is_new {
             self.lists.push(Default::default());
             self.list_indices[board as usize] = self.lists.len() as u32;

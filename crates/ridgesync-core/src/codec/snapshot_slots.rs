@@ -4,17 +4,18 @@ use smallvec::SmallVec;
 
 use super::boards::{BoardModel, BoardRole, GroupIndex, Member};
 use super::columns::Column;
+use super::counters::CounterModel;
 use super::item_ids::ItemIdModel;
 use super::item_stamps::{CreatedStampModel, FieldStampModel};
-use super::limits::{MAX_ELEMENT_COUNT, MAX_MODELLED_LENGTH, check_length};
+use super::limits::{check_length, exceeds_limits};
 use super::locations::LocationModel;
 use super::numbers::{BitModel, NumberModel, SignedModel};
 use super::payloads::resolve_field;
 use super::range_coder::Coder;
-use super::shapes::{Kind, SignatureModel, write_signature_key};
+use super::shapes::SignatureModel;
 use super::slots::{KnownField, KnownFields};
 use super::stamps::{AgeModel, StoredStampModel, Timeline};
-use super::values::{AmountKind, NameSymbol, ValueModel};
+use super::values::{NameSymbol, ValueModel};
 use super::vocabulary::Interner;
 use crate::items::{Content, Counter, Location, Slot, SlotData, Tallies, ValueRef};
 use crate::{BoardId, DecodeError, Stamp};
@@ -67,9 +68,8 @@ pub struct SlotModel {
     boards: BoardModel,
     /// For supplies, and for tasks by whether the id is a successor.
     locations: [LocationModel; 3],
-    counter_stamps: [StoredStampModel; 2],
+    counters: CounterModel,
     ages: AgeModel,
-    sum_overflows: SignedModel,
     /// By kind, and by the number of slices that the slot shows traces of.
     slice_counts: [[NumberModel; 6]; 2],
     balances: [SignedModel; 2],
@@ -88,9 +88,7 @@ impl SlotModel {
     ) -> Result<Option<Slot>, DecodeError> {
         let source = slot.map(Slot::parse).unwrap_or_default();
         let is_raw = slot.is_some_and(|slot| {
-            slot.as_bytes().len() > MAX_MODELLED_LENGTH
-                || source.content.fields.len() + source.counters.len() + source.locations.len()
-                    > MAX_ELEMENT_COUNT
+            exceeds_limits(&source, slot.as_bytes().len())
                 || source.validate().is_err()
                 || source.to_slot(board, &mut self.buffer) != *slot
         });
@@ -235,16 +233,12 @@ impl SlotModel {
         coder.set_column(Column::Shapes);
         let model = &mut self.is_supply[usize::from(self.was_supply)][usize::from(is_successor)];
         self.was_supply = model.code(coder, !source.counters.is_empty());
-        let names = source.content.fields.iter().map(|field| field.name);
-        write_signature_key(
-            &mut self.buffer,
-            Kind::Create,
-            names,
-            source.counters.iter().map(|counter| counter.name),
-        );
-        let signatures = &mut self.signatures[usize::from(self.was_supply)];
-        let signature = signatures.code(coder, &self.buffer, &mut self.values)?;
-        let signature = signatures.get(signature);
+        let signature = self.signatures[usize::from(self.was_supply)].code_names(
+            coder,
+            &source.content.fields,
+            &source.counters,
+            &mut self.values,
+        )?;
         let (mut fields, mut length) = (KnownFields::new(), 0);
         for (index, &name) in signature.fields.iter().enumerate() {
             coder.set_column(Column::PayloadValues);
@@ -271,21 +265,8 @@ impl SlotModel {
         created: Stamp,
     ) -> Counter<'static> {
         let timeline = Timeline { latest: self.latest, likely_stamps: &self.board_stamps };
-        let [initial_stamps, changed_stamps] = &mut self.counter_stamps;
-        let initial_stamp = initial_stamps.code(
-            coder,
-            source.initial_stamp,
-            &[created, Stamp(0)],
-            (&mut self.ages, timeline),
-        );
-        let initial = self.values.code_amount(coder, name, AmountKind::Initial, source.initial);
-        let changed =
-            changed_stamps.code(coder, source.changed, &[initial_stamp], (&mut self.ages, timeline));
-        let kind = if changed == initial_stamp { AmountKind::Delta } else { AmountKind::Sum };
-        let low = self.values.code_amount(coder, name, kind, source.sum as i64);
-        let high = self.sum_overflows.code(coder, (source.sum.wrapping_sub(low.into()) >> 64) as i64);
-        let sum = (i128::from(high) << 64).wrapping_add(low.into());
-        Counter { name: &[], initial_stamp, initial, changed, sum }
+        let code_amount = |coder: &mut C, kind, amount| self.values.code_amount(coder, name, kind, amount);
+        self.counters.code(coder, source, created, timeline, code_amount)
     }
 
     fn code_tallies<C: Coder>(

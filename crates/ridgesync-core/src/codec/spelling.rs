@@ -68,10 +68,7 @@ impl SpellingModel {
             let keys = get_keys(&output[start..]);
             let contexts = self.find_contexts(keys);
             let (byte, ends) = (string.get(position).copied(), &mut self.contexts[contexts[2]].ends);
-            let is_end =
-                self.is_end[position.min(POSITION_COUNT - 1)][ends.get_class()].code(coder, byte.is_none());
-            ends.update(is_end);
-            if is_end {
+            if ends.code_by_class(coder, byte.is_none(), &mut self.is_end[position.min(POSITION_COUNT - 1)]) {
                 return Ok(());
             }
             output.push(self.code_byte(coder, byte.unwrap_or(0), keys, contexts));

@@ -1,6 +1,5 @@
 //! A stream of entries for slow links, in frames. The models persist from frame to frame.
 
-use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::columns::{Accountant, Column, ColumnBits};
@@ -12,6 +11,7 @@ use super::layout::SourceEntry;
 use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
 use super::numbers::BitModel;
 use super::range_coder::{Coder, Decoder, Encoder};
+use crate::entry::split_bodies;
 use crate::items::{BoardMap, Difference};
 use crate::{BoardId, DecodeError, Dot, DotSet, Entry, EntryRef, Stamp};
 
@@ -147,11 +147,7 @@ impl EntryDecoder {
         decoder.finish()?;
         self.0 = Some(stream);
         bodies.shrink_to_fit();
-        let mut bodies = Bytes::from(bodies);
-        Ok(headers
-            .into_iter()
-            .map(|(dot, stamp, length)| Entry { dot, stamp, body: bodies.split_to(length) })
-            .collect())
+        Ok(split_bodies(headers, bodies.into()))
     }
 
     /// Decodes the next frame of a difference, and returns the validated difference after its last frame.

@@ -12,6 +12,7 @@ use super::numbers::{BitModel, get_width};
 use super::range_coder::Coder;
 use super::shapes::{Kind, Signature};
 use super::slots::{SlotClass, SlotIndex};
+use super::tables::get_or_grow;
 use crate::{BoardId, DecodeError};
 
 /// An operation with its slot.
@@ -156,8 +157,7 @@ impl TargetModel {
         }
         let group = context.group;
         let predecessors = if kind == Kind::Create {
-            self.last_created_by_group.resize(self.last_created_by_group.len().max(group as usize + 1), None);
-            [self.last_created_by_group[group as usize], self.last_created]
+            [*get_or_grow(&mut self.last_created_by_group, group as usize), self.last_created]
         } else {
             [None; 2]
         };

@@ -16,8 +16,8 @@ const POSITION_COUNT: usize = 48;
 
 /// If the contexts leave more than this fraction of a field's tokens unexplained, only one text in
 /// [`PROBE_INTERVAL`] uses them. They take most of a token's time.
-const MAX_DENSE_FRACTION: f32 = 0.97;
-const PROBE_INTERVAL: u32 = 16;
+const MAX_DENSE_FRACTION: f32 = 0.9;
+const PROBE_INTERVAL: u32 = 32;
 
 /// See [`TextStyle::novelty`].
 const MIN_NOVELTY: f32 = 2.0;
@@ -30,8 +30,8 @@ pub struct TextModel {
     /// By token, 1 + its index in `contexts`, or 0 if it has not been a context.
     context_indices: Vec<u32>,
     contexts: Vec<TokenContext>,
-    /// For each context, the successors of its successors.
-    second_successors: Vec<SparseCounts>,
+    /// For each context, the tokens that follow it; and the tokens that follow those.
+    successors: [Vec<SparseCounts>; 2],
     phrases: PhraseHistory,
     spelling: SpellingModel,
     scratch: Vec<u8>,
@@ -41,11 +41,10 @@ pub struct TextModel {
 /// What follows one token.
 #[derive(Default)]
 struct TokenContext {
-    successors: SparseCounts,
     ends_text: BitModel,
     precedes_new: BitModel,
-    /// Once `successors` is saturated, whether it has the next token.
-    precedes_successor: BitModel,
+    /// For each list of successors that is saturated, whether it has the token.
+    precedes_successor: [BitModel; 2],
 }
 
 /// What is learned for each field.
@@ -157,18 +156,22 @@ impl TextModel {
     ) -> Result<u32, DecodeError> {
         let known = if C::IS_ENCODER { self.tokens.find(token) } else { None };
         style.novelty = style.novelty.max(0.1) * 0.998;
-        let saturated = contexts
-            .map(|[latest, _]| latest)
-            .filter(|&latest| self.contexts[latest].successors.is_saturated());
-        if let Some(latest) = saturated {
-            let TokenContext { successors, precedes_successor, .. } = &mut self.contexts[latest];
+        // The context and the distance of a list of successors that needs no mixing.
+        let saturated = contexts.and_then(|contexts| {
+            let mut lists = contexts.into_iter().zip(0..);
+            lists.find(|&(context, distance)| self.successors[distance][context].is_saturated())
+        });
+        if let Some((context, distance)) = saturated {
+            let successors = &mut self.successors[distance][context];
             let position = known.map(|symbol| find_cell(successors.cells(), symbol)).unwrap_or_default();
-            if precedes_successor.code(coder, position.count > 0) {
+            if self.contexts[context].precedes_successor[distance].code(coder, position.count > 0) {
                 return Ok(successors.code(coder, position));
             }
         }
         let symbol = self.code_by_mixture(coder, (token, known), style, contexts, scratch)?;
-        saturated.into_iter().for_each(|latest| self.contexts[latest].successors.observe(symbol));
+        if let Some((context, distance)) = saturated {
+            self.successors[distance][context].observe(symbol);
+        }
         Ok(symbol)
     }
 
@@ -196,9 +199,8 @@ impl TextModel {
             scratch.truncate(start);
             self.frequencies.add(symbol, UNIT / 2);
             style.frequencies.add(symbol, UNIT / 2);
-            if let Some([latest, second]) = contexts {
-                self.contexts[latest].successors.observe(symbol);
-                self.second_successors[second].observe(symbol);
+            for (successors, context) in self.successors.iter_mut().zip(contexts.into_iter().flatten()) {
+                successors[context].observe(symbol);
             }
             return Ok(symbol);
         }
@@ -206,9 +208,12 @@ impl TextModel {
         let dense = [&mut self.frequencies, &mut style.frequencies];
         Ok(match contexts {
             Some([latest, second]) => {
-                let sparse = [&mut self.second_successors[second], &mut self.contexts[latest].successors];
+                let [successors, second_successors] = &mut self.successors;
+                let sparse = [&mut second_successors[second], &mut successors[latest]];
                 style.context_mixer.code(coder, symbol, dense, sparse, self.phrases.guess_token())
             }
+            // The words of other fields matter only while this one still brings new words.
+            None if style.novelty < MIN_NOVELTY => dense[1].code(coder, symbol, 1),
             None => style.frequency_mixer.code(coder, symbol, dense, [], None),
         })
     }
@@ -228,7 +233,7 @@ impl TextModel {
         let index = &mut self.context_indices[symbol as usize];
         if *index == 0 {
             self.contexts.push(TokenContext::default());
-            self.second_successors.push(SparseCounts::default());
+            self.successors.iter_mut().for_each(|successors| successors.push(SparseCounts::default()));
             *index = self.contexts.len() as u32;
         }
         *index as usize - 1
@@ -248,8 +253,8 @@ fn code_flag<C: Coder>(
     models: &mut [BitModel],
     history: Option<&mut BitModel>,
 ) -> bool {
-    let class = history.as_ref().map_or(BitModel::CLASS_COUNT, |history| history.get_class());
-    let flag = models[class].code(coder, flag);
-    history.into_iter().for_each(|history| history.update(flag));
-    flag
+    match history {
+        Some(history) => history.code_by_class(coder, flag, models),
+        None => models[BitModel::CLASS_COUNT].code(coder, flag),
+    }
 }

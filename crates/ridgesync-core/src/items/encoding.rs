@@ -46,7 +46,7 @@ impl Location {
         Self { board, stamp, is_superseded: false, is_settled: false }
     }
 
-    pub(super) fn rank(&self) -> (Stamp, Option<BoardId>) {
+    pub(crate) fn rank(&self) -> (Stamp, Option<BoardId>) {
         (self.stamp, self.board)
     }
 }

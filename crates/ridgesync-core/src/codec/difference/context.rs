@@ -3,19 +3,21 @@
 use crate::codec::boards::BoardIndex;
 use crate::codec::numbers::BitModel;
 use crate::codec::slots::{KnownFields, SlotClass};
-use crate::items::{Location, Tallies};
+use crate::items::{Location, Slot, Tallies};
 use crate::{BoardId, Stamp};
 
 /// The classes of the receiver's slots, and one for a slot that it lacks.
 pub const CLASS_COUNT: usize = SlotClass::ALL.len() + 1;
-pub const HEAT_COUNT: usize = BitModel::CLASS_COUNT;
+pub const CHANGE_CLASS_COUNT: usize = BitModel::CLASS_COUNT;
+
 /// The receiver's slot by which an item is named. An item without one has no slot on the receiver.
-#[derive(Clone, Copy)]
 pub struct Anchor {
+    /// This side's copy.
+    pub slot: Slot,
     pub board: BoardIndex,
     pub tallies: Tallies,
     /// How likely the slot was to change, as a class of [`BitModel`].
-    pub heat: usize,
+    pub change_class: usize,
 }
 
 /// What the earlier slots of the current item have told.
@@ -23,7 +25,7 @@ pub struct Anchor {
 pub struct ItemHistory {
     pub id: Vec<u8>,
     pub anchor: Option<Anchor>,
-    pub heat: usize,
+    pub change_class: usize,
     /// Boards of the scope on which the item has probably changed too.
     pub expected_boards: Vec<BoardIndex>,
     pub incarnation: Stamp,
@@ -37,11 +39,12 @@ pub struct ItemHistory {
 impl ItemHistory {
     /// Starts the next item. `id` stays.
     pub fn reset(&mut self, anchor: Option<Anchor>) {
-        (self.anchor, self.heat) = (anchor, anchor.map_or(0, |anchor| anchor.heat));
+        self.change_class = anchor.as_ref().map_or(0, |anchor| anchor.change_class);
         (self.incarnation, self.created, self.location) = Default::default();
         self.fields.clear();
         self.expected_boards.clear();
-        self.expected_boards.extend(anchor.map(|anchor| anchor.board));
+        self.expected_boards.extend(anchor.as_ref().map(|anchor| anchor.board));
+        self.anchor = anchor;
     }
 
     /// Whether the item is known to be elsewhere than on `board`.

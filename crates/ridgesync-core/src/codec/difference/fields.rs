@@ -11,7 +11,7 @@ use crate::codec::limits::check_length;
 use crate::codec::numbers::BitModel;
 use crate::codec::payloads::resolve_field;
 use crate::codec::range_coder::Coder;
-use crate::codec::slots::{KnownField, KnownFields};
+use crate::codec::slots::KnownField;
 use crate::codec::values::{NAME_CLASS_COUNT, NameSymbol, ValueModel};
 use crate::items::{StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
@@ -29,6 +29,8 @@ pub struct FieldModel {
     previous_created: Stamp,
     created_stamps: CreatedStampModel,
     names: [NameModel; NAME_CLASS_COUNT],
+    /// The result of the last [`FieldModel::code_fields`].
+    pub coded: Vec<KnownField>,
 }
 
 #[derive(Default)]
@@ -56,7 +58,7 @@ impl FieldModel {
             return Ok(item.created);
         }
         let is_in_base = &mut self.is_created_in_base
-            [usize::from(item.anchor.is_some_and(|anchor| anchor.board == board))];
+            [usize::from(item.anchor.as_ref().is_some_and(|anchor| anchor.board == board))];
         if item.anchor.is_some() && is_in_base.code(coder, base_created == Some(created)) {
             return base_created.ok_or(MISSING_REFERENCE);
         }
@@ -66,7 +68,7 @@ impl FieldModel {
         self.previous_created = if is_in_span.code(coder, stamps.is_in_span(created)) {
             let context =
                 StampContext { role: StampRole::Create, board, lower: Stamp(0), upper: None, neighbor };
-            stamps.code(coder, created, context)
+            stamps.code(coder, created, context)?
         } else {
             let group = boards.find_group(Member::Board(board));
             self.created_stamps.code(coder, created, (&item.id, group), stamps.get_timeline())
@@ -74,7 +76,7 @@ impl FieldModel {
         Ok(self.previous_created)
     }
 
-    /// Codes the fields called `names`. Also returns how many of their stamps stand for slices on the slot.
+    /// Codes the fields called `names`. Returns how many of their stamps stand for slices on the slot.
     pub fn code_fields<C: Coder>(
         &mut self,
         coder: &mut C,
@@ -83,8 +85,9 @@ impl FieldModel {
         item: &mut ItemHistory,
         values: &mut ValueModel,
         stamps: &mut StepStampModel,
-    ) -> Result<(KnownFields, usize), DecodeError> {
-        let (mut fields, mut length, mut write_count) = (KnownFields::new(), 0, 0);
+    ) -> Result<usize, DecodeError> {
+        self.coded.clear();
+        let (mut length, mut write_count) = (0, 0);
         let (has_created, mut first_write, mut has_base) = (created.0 != 0, None, false);
         for (index, &name) in names.iter().enumerate() {
             coder.check_input()?;
@@ -111,14 +114,16 @@ impl FieldModel {
                     values.code_value(coder, name, source.map_or(ValueRef::Null, |field| field.value))?;
                 coder.set_column(Column::PayloadStamps);
                 let stamp = source.map_or(created, |field| field.stamp);
-                let stamp = model
-                    .code_candidate(coder, stamp, first_write, [created, context.neighbor])
-                    .unwrap_or_else(|| {
-                        let stamp = stamps.code(coder, stamp, context);
+                let stamp = match model.code_candidate(coder, stamp, first_write, [created, context.neighbor])
+                {
+                    Some(candidate) => candidate,
+                    None => {
+                        let stamp = stamps.code(coder, stamp, context)?;
                         let follows_arrival = context.upper.is_some() || stamp > context.neighbor;
                         write_count += usize::from(stamps.is_in_span(stamp) && follows_arrival);
                         stamp
-                    });
+                    }
+                };
                 first_write = first_write.or((stamp != created).then_some(stamp));
                 KnownField { name, value, stamp }
             };
@@ -128,9 +133,9 @@ impl FieldModel {
             }
             length += values.get_field_length(name, field.value);
             check_length(length)?;
-            fields.push(field);
+            self.coded.push(field);
         }
-        Ok((fields, write_count))
+        Ok(write_count)
     }
 
     /// An estimate of the bytes allocated.

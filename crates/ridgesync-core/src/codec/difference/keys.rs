@@ -2,13 +2,14 @@
 
 use smallvec::SmallVec;
 
-use super::context::{CLASS_COUNT, HEAT_COUNT, ItemHistory, SlotContext};
+use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, ItemHistory, SlotContext};
 use super::stamps::{StampContext, StampRole, StepStampModel};
 use crate::codec::boards::{BoardModel, BoardRole, Member};
 use crate::codec::columns::Column;
 use crate::codec::limits::check_count;
-use crate::codec::numbers::{BitModel, NumberModel};
+use crate::codec::numbers::{BitModel, UnaryModel};
 use crate::codec::range_coder::Coder;
+use crate::codec::tables::get_or_grow;
 use crate::items::Location;
 use crate::{DecodeError, Stamp};
 
@@ -16,7 +17,7 @@ use crate::{DecodeError, Stamp};
 #[derive(Default)]
 pub struct KeyModel {
     /// By whether the slot has a create stamp.
-    key_counts: [[[NumberModel; HEAT_COUNT]; 2]; CLASS_COUNT],
+    key_counts: [[[UnaryModel<2>; CHANGE_CLASS_COUNT]; 2]; CLASS_COUNT],
     /// For losing keys, and for winners without and with a create stamp.
     is_own_key: [[BitModel; BitModel::CLASS_COUNT]; 3],
     /// For each board, whether the items that arrive stay.
@@ -40,18 +41,21 @@ impl KeyModel {
     ) -> Result<SmallVec<[Location; 2]>, DecodeError> {
         coder.set_column(Column::Shapes);
         let (own_id, has_created) = (Some(boards.get_id(board)), usize::from(created.0 != 0));
-        let count =
-            check_count(self.key_counts[class][has_created][item.heat].code_count(coder, source.len()))?;
-        let mut keys = SmallVec::<[Location; 2]>::from_slice(source);
-        keys.sort_unstable_by_key(|key| std::cmp::Reverse((key.stamp, key.board)));
-        keys.resize(count, Location::new(None, Stamp(0)));
-        self.retention.resize(self.retention.len().max(board as usize + 1), BitModel::default());
+        let count = self.key_counts[class][has_created][item.change_class].code(coder, source.len() as u64);
+        let count = check_count(count.try_into().unwrap_or(usize::MAX))?;
+        let mut keys = SmallVec::<[Location; 2]>::new();
+        if C::IS_ENCODER {
+            keys.extend_from_slice(source);
+            keys.sort_unstable_by_key(|key| std::cmp::Reverse(key.rank()));
+        } else {
+            (0..count).for_each(|_| keys.push(Location::new(None, Stamp(0))));
+        }
         let (previous, mut upper) = (item.location.map_or(created, |previous| previous.stamp), None);
         for key in &mut keys {
             coder.check_input()?;
             coder.set_column(Column::Shapes);
             let (position, retention) =
-                (upper.map_or(1 + has_created, |_| 0), &mut self.retention[board as usize]);
+                (upper.map_or(1 + has_created, |_| 0), get_or_grow(&mut self.retention, board as usize));
             let is_own = self.is_own_key[position][retention.get_class()].code(coder, key.board == own_id);
             if position == 2 {
                 retention.update(is_own);
@@ -86,7 +90,7 @@ impl KeyModel {
                 previous
             } else {
                 let context = StampContext { role, board, lower, upper, neighbor: upper.unwrap_or(previous) };
-                stamps.code(coder, key.stamp, context)
+                stamps.code(coder, key.stamp, context)?
             };
             upper = Some(key.stamp);
         }

@@ -8,6 +8,7 @@ mod fields;
 mod keys;
 mod slots;
 mod source;
+mod span;
 mod stamps;
 
 use std::collections::VecDeque;
@@ -22,13 +23,11 @@ use crate::codec::boards::{BoardIndex, BoardRole, Member};
 use crate::codec::columns::Column;
 use crate::codec::item_ids::ItemIdModel;
 use crate::codec::knowledge::Knowledge;
-use crate::codec::limits::{
-    ELEMENT_OVERHEAD, MAX_ELEMENT_COUNT, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODELLED_LENGTH,
-};
+use crate::codec::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, exceeds_limits};
 use crate::codec::numbers::{BitModel, NumberModel, code_tree, get_half_octave};
 use crate::codec::range_coder::Coder;
 use crate::codec::slots::SlotClass;
-use crate::items::{Difference, Slot, SlotDifference};
+use crate::items::{Difference, SlotDifference};
 use crate::varint::Reader;
 
 /// A board's share of anchors is coded in this many bits.
@@ -48,7 +47,7 @@ pub struct DifferenceModel {
     /// The first board of the scope whose anchors have not been coded.
     next_board: usize,
     /// The anchors on the board before it whose items are still to come.
-    anchors: VecDeque<(Slot, Anchor)>,
+    anchors: VecDeque<Anchor>,
     board_gaps: NumberModel,
     activities: [BitModel; 1 << ACTIVITY_BITS],
     /// By the board's activity, the slot's class, what priming has told of it or else whether it has changed before,
@@ -57,8 +56,12 @@ pub struct DifferenceModel {
     has_room: BitModel,
     has_new_item: BitModel,
     item: ItemHistory,
-    /// The boards of the current item's slots so far. Empty between items.
-    item_boards: foldhash::HashSet<BoardIndex>,
+    /// The number of the current item, from 1.
+    item_number: usize,
+    /// The current item's slots so far. 0 between items.
+    item_slot_count: usize,
+    /// For each board, the number of the last item that had a slot on it.
+    last_item_numbers: Vec<usize>,
     /// By whether a board is expected, whether the item has left the last one, and whether it has had several slots.
     has_next_slot: [[[BitModel; 2]; 2]; 2],
     /// By whether the item has had a slot.
@@ -99,9 +102,10 @@ impl DifferenceModel {
             content
         });
         self.output.resize(knowledge.boards.scope().len(), Vec::new());
+        self.last_item_numbers.resize(self.output.len(), 0);
         loop {
             coder.check_input()?;
-            if self.item_boards.is_empty() && !self.code_item(coder, source, &mut content, knowledge)? {
+            if self.item_slot_count == 0 && !self.code_item(coder, source, &mut content, knowledge)? {
                 self.is_complete = true;
                 break;
             }
@@ -114,14 +118,16 @@ impl DifferenceModel {
             content_length += bytes.len() + ELEMENT_OVERHEAD;
 
             coder.set_column(Column::Boards);
-            self.item.expected_boards.retain(|board| !self.item_boards.contains(board));
+            self.item
+                .expected_boards
+                .retain(|&board| self.last_item_numbers[board as usize] != self.item_number);
             let models = &mut self.has_next_slot[self.item.expected_boards.len().min(1)];
             let has_left = self.item.has_left(knowledge.boards.get_id(board));
             let has_next_slot = source.slots.front().is_some_and(|next| next.item_index == slot.item_index);
-            if !models[usize::from(has_left)][usize::from(self.item_boards.len() > 1)]
+            if !models[usize::from(has_left)][usize::from(self.item_slot_count > 1)]
                 .code(coder, has_next_slot)
             {
-                self.item_boards.clear();
+                self.item_slot_count = 0;
             }
             coder.set_column(Column::Framing);
             if content_length >= MAX_FRAME_CONTENT
@@ -162,12 +168,13 @@ impl DifferenceModel {
         content: &mut ContentModel,
         knowledge: &Knowledge,
     ) -> Result<bool, DecodeError> {
+        self.item_number += 1;
         while self.anchors.is_empty() && self.next_board < knowledge.boards.scope().len() {
             self.code_anchors(coder, source, knowledge)?;
         }
-        if let Some((slot, anchor)) = self.anchors.pop_front() {
+        if let Some(anchor) = self.anchors.pop_front() {
+            anchor.slot.id_bytes().clone_into(&mut self.item.id);
             self.item.reset(Some(anchor));
-            slot.id_bytes().clone_into(&mut self.item.id);
             return Ok(true);
         }
         coder.set_column(Column::NewIds);
@@ -175,7 +182,7 @@ impl DifferenceModel {
             return Ok(false);
         }
         self.item.reset(None);
-        let id = parse_difference(source.slots.front().map_or(&[], |slot| &slot.bytes)).change.id;
+        let id = source.slots.front().map_or(&[][..], |slot| parse_difference(&slot.bytes).change.id);
         content.ids.code(coder, id, &[&content.previous_id], |_, hash| hash, &mut self.item.id)?;
         content.previous_id.clone_from(&self.item.id);
         Ok(true)
@@ -214,10 +221,15 @@ impl DifferenceModel {
                 };
             let models = &mut self.is_anchor[activity as usize][class][history];
             let model = &mut models[get_half_octave(ranks[class], RANK_CLASS_COUNT - 1)];
-            let heat = model.get_class();
-            let anchor = source.anchors.pop_front_if(|anchor| *anchor == (board as BoardIndex, index));
-            if model.code(coder, anchor.is_some()) {
-                self.anchors.push_back((slot.clone(), Anchor { board: board as BoardIndex, tallies, heat }));
+            let is_next = |anchor: &mut _| *anchor == (board as BoardIndex, index);
+            if model.code(coder, C::IS_ENCODER && source.anchors.pop_front_if(is_next).is_some()) {
+                let change_class = model.get_class();
+                self.anchors.push_back(Anchor {
+                    slot: slot.clone(),
+                    board: board as BoardIndex,
+                    tallies,
+                    change_class,
+                });
             }
         }
         Ok(())
@@ -232,7 +244,7 @@ impl DifferenceModel {
     ) -> Result<BoardIndex, DecodeError> {
         coder.set_column(Column::Boards);
         let (boards, is_expected) =
-            (&mut knowledge.boards, &mut self.is_board_expected[self.item_boards.len().min(1)]);
+            (&mut knowledge.boards, &mut self.is_board_expected[self.item_slot_count.min(1)]);
         let board = match self.item.expected_boards.last() {
             Some(&expected) if is_expected.code(coder, board == expected) => expected,
             _ => {
@@ -241,9 +253,11 @@ impl DifferenceModel {
                 boards.code(coder, id, group, BoardRole::TrimmedSlice)?
             }
         };
-        if board as usize >= boards.scope().len() || !self.item_boards.insert(board) {
-            return Err(DecodeError("a difference is outside the scope, or names a slot twice"));
+        match self.last_item_numbers.get_mut(board as usize) {
+            Some(number) if *number != self.item_number => *number = self.item_number,
+            _ => return Err(DecodeError("a difference is outside the scope, or names a slot twice")),
         }
+        self.item_slot_count += 1;
         self.previous_board = board;
         Ok(board)
     }
@@ -255,12 +269,9 @@ impl DifferenceModel {
         model: &mut SlotDifferenceModel,
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
-        let (source, output) = (parse_difference(bytes), &mut self.output[board as usize]);
-        let change = &source.change;
-        let is_raw = bytes.len() > MAX_MODELLED_LENGTH
-            || change.content.fields.len() + change.counters.len() + change.locations.len()
-                > MAX_ELEMENT_COUNT;
-        if !self.is_raw.code(coder, is_raw) {
+        let source = if C::IS_ENCODER { parse_difference(bytes) } else { SlotDifference::default() };
+        let output = &mut self.output[board as usize];
+        if !self.is_raw.code(coder, exceeds_limits(&source.change, bytes.len())) {
             return model.code(coder, (&source, board), &mut self.item, knowledge, output);
         }
         let mut raw = Vec::new();
@@ -274,8 +285,6 @@ impl DifferenceModel {
     }
 }
 
-/// A decoder has no `bytes`, and gets the default.
-#[inline]
 fn parse_difference(bytes: &[u8]) -> SlotDifference<'_> {
     SlotDifference::read(&mut Reader::new(bytes)).unwrap_or_default()
 }

@@ -1,22 +1,23 @@
 //! The difference of one slot, predicted from the item's previous slot and from the receiver's copy of the item.
 
-use super::context::{CLASS_COUNT, HEAT_COUNT, ItemHistory, SlotContext};
+use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, ItemHistory, SlotContext};
 use super::fields::FieldModel;
 use super::keys::KeyModel;
 use super::stamps::{StampContext, StampRole, StepStampModel};
-use crate::codec::boards::BoardIndex;
+use crate::codec::boards::{BoardIndex, BoardModel};
 use crate::codec::columns::Column;
+use crate::codec::counters::CounterModel;
 use crate::codec::dictionary::Base;
 use crate::codec::knowledge::Knowledge;
-use crate::codec::numbers::{BitModel, NumberModel, SignedModel};
+use crate::codec::numbers::{BitModel, SignedModel, UnaryModel};
 use crate::codec::payloads::resolve_field;
 use crate::codec::range_coder::Coder;
-use crate::codec::shapes::{Kind, SignatureModel, write_signature_key};
+use crate::codec::shapes::SignatureModel;
 use crate::codec::slots::SlotClass;
 use crate::codec::stamps::{AgeModel, StoredStampModel};
-use crate::codec::values::{AmountKind, NameSymbol, ValueModel};
-use crate::items::{Content, Counter, SlotData, SlotDifference, Tallies};
-use crate::{DecodeError, Stamp};
+use crate::codec::values::AmountKind;
+use crate::items::{Content, Location, SlotDifference, Tallies};
+use crate::{BoardId, DecodeError, Stamp};
 
 /// A slot that has no location key, that ends shown, or that ends hidden; without and with a create stamp.
 const OUTCOME_COUNT: usize = 6;
@@ -27,24 +28,23 @@ pub struct SlotDifferenceModel {
     /// The stamps within the step.
     pub stamps: StepStampModel,
     /// By whether the item has had a slot.
-    has_created: [[[BitModel; HEAT_COUNT]; 2]; CLASS_COUNT],
+    has_created: [[[BitModel; CHANGE_CLASS_COUNT]; 2]; CLASS_COUNT],
+    /// Whether the receiver has a slot besides the anchor, by the anchor's slice count.
+    has_slot: [[BitModel; CHANGE_CLASS_COUNT]; 3],
     incarnations: [StoredStampModel; 2],
     ages: AgeModel,
 
     signatures: [SignatureModel; OUTCOME_COUNT + 1],
     keys: KeyModel,
     fields: FieldModel,
-    counter_stamps: [StoredStampModel; 2],
-    previous_changed: Stamp,
-    sums: [SignedModel; HEAT_COUNT],
-    sum_overflows: SignedModel,
+    counters: CounterModel,
+    sums: [SignedModel; CHANGE_CLASS_COUNT],
 
     /// By the number of slices that the difference shows traces of.
-    slice_counts: [[[NumberModel; 6]; 3]; OUTCOME_COUNT],
+    slice_counts: [[[UnaryModel<4>; 6]; 3]; OUTCOME_COUNT],
     is_unusual: [BitModel; CLASS_COUNT],
     errors: [SignedModel; 3],
     flags: [BitModel; 3],
-    key: Vec<u8>,
 }
 
 impl SlotDifferenceModel {
@@ -59,98 +59,80 @@ impl SlotDifferenceModel {
     ) -> Result<(), DecodeError> {
         let Knowledge { boards, values, dictionary, .. } = knowledge;
         let (board_id, change) = (boards.get_id(board), &source.change);
-        let tallies = item.anchor.and_then(|anchor| match anchor.board == board {
-            true => Some(anchor.tallies),
-            false => dictionary.as_ref()?.get_tallies(board_id, &item.id),
+        coder.set_column(Column::Shapes);
+        let tallies = item.anchor.as_ref().and_then(|anchor| {
+            if anchor.board == board {
+                return Some(anchor.tallies);
+            }
+            // The search misses the cache several times, so a decoder is told whether it would succeed.
+            let find_tallies = || dictionary.as_ref()?.get_tallies(board_id, &item.id);
+            let has_slot = &mut self.has_slot[anchor.tallies.slice_count.min(2) as usize][item.change_class];
+            has_slot.code(coder, C::IS_ENCODER && find_tallies().is_some()).then(find_tallies)?
         });
         let class = tallies.map_or(CLASS_COUNT - 1, |tallies| SlotClass::from_tallies(tallies) as usize);
 
         coder.set_column(Column::Shapes);
-        let model = &mut self.has_created[class][usize::from(item.location.is_some())][item.heat];
+        let model = &mut self.has_created[class][usize::from(item.location.is_some())][item.change_class];
         let has_created = model.code(coder, change.content.created.0 != 0);
-        let base = match dictionary.as_ref().zip(item.anchor) {
-            Some((dictionary, anchor)) if has_created => {
-                dictionary.get_base(boards.get_id(anchor.board), &item.id)
-            }
+        let anchor = item.anchor.as_ref().filter(|_| has_created);
+        let anchor = anchor.map(|anchor| (boards.get_id(anchor.board), anchor.slot.clone()));
+        let base = match (&dictionary, &anchor) {
+            (Some(dictionary), Some((board, slot))) => dictionary.parse_base(*board, slot),
             _ => Base::default(),
         };
-        let mut created = Stamp(0);
-        if has_created {
-            let (source, stamps) = (change.content.created, &mut self.stamps);
-            created = self.fields.code_created(coder, source, (board, base.created), item, boards, stamps)?;
-            item.created = created;
-        }
-        coder.set_column(Column::SlotVersions);
-        item.incarnation = self.incarnations[usize::from(item.incarnation.0 != 0)].code(
-            coder,
-            change.content.incarnation,
-            &[item.incarnation, Stamp(0), created],
-            (&mut self.ages, self.stamps.get_timeline()),
-        );
+        let created =
+            self.code_origin(coder, (&change.content, has_created), (board, &base), item, boards)?;
         let slot = SlotContext { board, tallies: tallies.unwrap_or_default(), class, created };
-        let locations = self.keys.code(coder, &change.locations, slot, item, boards, &mut self.stamps)?;
-        let mut data = SlotData { locations, ..SlotData::default() };
-        let (winner, is_shown) = (data.location(), data.is_shown(board_id));
+        let mut result = SlotDifference::default();
+        let data = &mut result.change;
+        data.locations = self.keys.code(coder, &change.locations, slot, item, boards, &mut self.stamps)?;
+        let winner = data.location();
+        let is_shown = winner.is_some_and(|winner| winner.board == Some(board_id));
         let outcome = winner.map_or(0, |_| 2 - usize::from(is_shown)) * 2 + usize::from(has_created);
 
         coder.set_column(Column::Shapes);
-        self.key.clear();
-        let names = change.content.fields.iter().map(|field| field.name);
-        write_signature_key(
-            &mut self.key,
-            Kind::Update,
-            names,
-            change.counters.iter().map(|counter| counter.name),
-        );
         let signatures =
             &mut self.signatures[if class == SlotClass::Supply as usize { OUTCOME_COUNT } else { outcome }];
-        let signature = signatures.code(coder, &self.key, values)?;
-        let signature = signatures.get(signature).clone();
-        let winner_stamp = winner.map_or(created, |winner| winner.stamp);
-        let context = StampContext {
-            role: if has_created { StampRole::CarriedWrite } else { StampRole::Write },
-            board,
-            lower: item
-                .location
-                .filter(|_| class == CLASS_COUNT - 1)
-                .map_or(created, |previous| previous.stamp),
-            upper: winner.filter(|_| !is_shown).map(|winner| winner.stamp),
-            neighbor: winner_stamp,
-        };
-        let (fields, write_count) = self.fields.code_fields(
-            coder,
-            (&change.content.fields, &signature.fields),
-            (context, created, &base),
-            item,
-            values,
-            &mut self.stamps,
-        )?;
-        coder.set_column(Column::Amounts);
-        for (index, &name) in signature.counters.iter().enumerate() {
-            let source = change.counters.get(index).copied().unwrap_or_default();
-            data.counters.push(self.code_counter(coder, (source, name), (created, item.heat), values));
-        }
+        let names = signatures.code_names(coder, &change.content.fields, &change.counters, values)?;
+        let context = (predict_writes(slot, board_id, [item.location, winner]), created, &base);
+        let fields = (&change.content.fields[..], &names.fields[..]);
+        let write_count = self.fields.code_fields(coder, fields, context, item, values, &mut self.stamps)?;
         item.location = winner.or(item.location);
+        coder.set_column(Column::Amounts);
+        for (index, &name) in names.counters.iter().enumerate() {
+            let code_amount = |coder: &mut C, kind, amount| match kind {
+                AmountKind::Sum => self.sums[item.change_class].code(coder, amount),
+                _ => values.code_amount(coder, name, kind, amount),
+            };
+            let source = change.counters.get(index).copied().unwrap_or_default();
+            data.counters.push(self.counters.code(
+                coder,
+                source,
+                created,
+                self.stamps.get_timeline(),
+                code_amount,
+            ));
+        }
 
         coder.set_column(Column::SlotVersions);
         let trace_count = write_count + data.locations.len().saturating_sub(1) * 2;
-        let model = &mut self.slice_counts[outcome][item.heat / 3][trace_count.min(5)];
+        let model = &mut self.slice_counts[outcome][item.change_class / 3][trace_count.min(5)];
         data.tallies.slice_count = model.code(coder, change.tallies.slice_count);
-        let mut difference = SlotDifference { change: data, ..SlotDifference::default() };
-        self.code_bookkeeping(coder, source, (slot, is_shown), &mut difference);
-        if C::IS_ENCODER {
-            return Ok(());
+        if !C::IS_ENCODER {
+            (data.id, data.content.incarnation, data.content.created) = (&item.id, item.incarnation, created);
+            self.fields
+                .coded
+                .iter()
+                .for_each(|&field| data.content.fields.push(resolve_field(field, values)));
+            for (counter, &name) in data.counters.iter_mut().zip(&names.counters) {
+                counter.name = values.get_name(name);
+            }
+            data.validate()?;
         }
-        let data = &mut difference.change;
-        data.id = &item.id;
-        let fields = fields.iter().map(|&field| resolve_field(field, values)).collect();
-        data.content = Content { incarnation: item.incarnation, created, fields };
-        data.counters
-            .iter_mut()
-            .zip(signature.counters)
-            .for_each(|(counter, name)| counter.name = values.get_name(name));
-        data.validate()?;
-        difference.write(board_id, output);
+        self.code_tallies(coder, source, (slot, is_shown), &mut result);
+        if !C::IS_ENCODER {
+            result.write(board_id, output);
+        }
         Ok(())
     }
 
@@ -161,47 +143,41 @@ impl SlotDifferenceModel {
             + self.signatures.iter().map(SignatureModel::get_memory_usage).sum::<usize>()
     }
 
-    /// Codes everything but the name.
-    fn code_counter<C: Coder>(
+    /// Codes the incarnation into `item`, and the create stamp if `has_created`. Returns the latter, or 0.
+    #[inline]
+    fn code_origin<C: Coder>(
         &mut self,
         coder: &mut C,
-        (source, name): (Counter<'_>, NameSymbol),
-        (created, heat): (Stamp, usize),
-        values: &mut ValueModel,
-    ) -> Counter<'static> {
-        let ([initial_stamps, changed_stamps], timeline) =
-            (&mut self.counter_stamps, self.stamps.get_timeline());
-        let initial_stamp = initial_stamps.code(
-            coder,
-            source.initial_stamp,
-            &[created, Stamp(0)],
-            (&mut self.ages, timeline),
-        );
-        let initial = match initial_stamp {
-            Stamp(0) => 0,
-            _ => values.code_amount(coder, name, AmountKind::Initial, source.initial),
-        };
-        let changed = changed_stamps.code(
-            coder,
-            source.changed,
-            &[self.previous_changed, initial_stamp],
-            (&mut self.ages, timeline),
-        );
-        self.previous_changed = self.previous_changed.max(changed);
-        let low = self.sums[heat].code(coder, source.sum as i64);
-        let high = self.sum_overflows.code(coder, (source.sum.wrapping_sub(low.into()) >> 64) as i64);
-        Counter {
-            name: &[],
-            initial_stamp,
-            initial,
-            changed,
-            sum: (i128::from(high) << 64).wrapping_add(low.into()),
+        (source, has_created): (&Content<'_>, bool),
+        (board, base): (BoardIndex, &Base<'_>),
+        item: &mut ItemHistory,
+        boards: &mut BoardModel,
+    ) -> Result<Stamp, DecodeError> {
+        let (mut created, stamps) = (Stamp(0), &mut self.stamps);
+        if has_created {
+            created = self.fields.code_created(
+                coder,
+                source.created,
+                (board, base.created),
+                item,
+                boards,
+                stamps,
+            )?;
+            item.created = created;
         }
+        coder.set_column(Column::SlotVersions);
+        item.incarnation = self.incarnations[usize::from(item.incarnation.0 != 0)].code(
+            coder,
+            source.incarnation,
+            &[item.incarnation, Stamp(0), created],
+            (&mut self.ages, stamps.get_timeline()),
+        );
+        Ok(created)
     }
 
     /// Codes the base count, the balances and the flags into `result`. Without conflicts they follow from its
     /// location keys and its counters.
-    fn code_bookkeeping<C: Coder>(
+    fn code_tallies<C: Coder>(
         &mut self,
         coder: &mut C,
         source: &SlotDifference<'_>,
@@ -235,5 +211,25 @@ impl SlotDifferenceModel {
         result.base_count = numbers[0] as u64;
         [_, result.change.tallies.task_balance, result.change.tallies.supply_balance] = numbers;
         [result.change.is_due, result.has_stated_move, result.starts_with_departure] = flags;
+    }
+}
+
+/// What the winning keys of the item's `previous` slot and of `slot` tell about the stamps of its fields.
+#[inline]
+fn predict_writes(
+    slot: SlotContext,
+    board_id: BoardId,
+    [previous, winner]: [Option<Location>; 2],
+) -> StampContext {
+    let is_arrival = |key: &Location| key.board == Some(board_id);
+    let neighbor = winner.map_or(slot.created, |winner| winner.stamp);
+    let is_local =
+        slot.created.0 == 0 || slot.created == neighbor || previous.as_ref().is_some_and(is_arrival);
+    StampContext {
+        role: if is_local { StampRole::Write } else { StampRole::CarriedWrite },
+        board: slot.board,
+        lower: previous.map_or(slot.created, |previous| previous.stamp),
+        upper: winner.filter(|winner| !is_arrival(winner)).map(|winner| winner.stamp),
+        neighbor,
     }
 }

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use foldhash::HashMap;
 
-use super::stamps::Span;
+use super::span::Span;
 use crate::Stamp;
 use crate::codec::boards::BoardIndex;
 use crate::codec::knowledge::Knowledge;

@@ -1,20 +1,20 @@
 //! The stamps in a difference. Most lie within the time that its step spans, and between two other stamps of
 //! their item.
 
-use foldhash::HashMap;
-
-use crate::Stamp;
+use super::span::{Span, SpanHistogram};
 use crate::codec::boards::BoardIndex;
-use crate::codec::numbers::{BitModel, NumberModel, SignedModel};
+use crate::codec::numbers::{BitModel, UnaryModel, code_tree, get_width};
 use crate::codec::range_coder::Coder;
 use crate::codec::stamps::{AgeModel, Timeline};
+use crate::codec::tables::get_or_grow;
+use crate::{DecodeError, Stamp};
 
-/// The span has this many equal bins, whose frequencies follow the fleet's activity.
-const BIN_COUNT: usize = 48;
-const MAX_BIN_WIDTH_S: u64 = 1 << 16;
-/// The parts of a bin in which a bound cuts it.
-const BIN_PART_COUNT: u64 = 16;
-const MAX_BIN_FREQUENCY: u32 = 1 << 14;
+/// An insertion is linear in the length of a list, so further stamps are not listed.
+const MAX_LIST_LENGTH: usize = 1 << 14;
+const LENGTH_CLASS_COUNT: usize = 8;
+
+/// The bit width of a distance from the neighbor is coded in this many bits.
+const WIDTH_BITS: u32 = 4;
 
 /// What a stamp dates.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,156 +43,118 @@ pub struct StampContext {
     pub neighbor: Stamp,
 }
 
-/// The first and the last second of a step.
-#[derive(Clone, Copy, Default)]
-pub struct Span {
-    first_s: u64,
-    last_s: u64,
-}
-
-impl Span {
-    /// The span of `stamps`, without outliers such as those of a wrong clock.
-    pub fn from_stamps(mut stamps: Vec<Stamp>) -> Self {
-        let Some(last) = stamps.len().checked_sub(1) else { return Self::default() };
-        let [min, low, high, max] =
-            [0, last / 16, last - last / 16, last].map(|rank| stamps.select_nth_unstable(rank).1.seconds());
-        Self { first_s: min.max(low.saturating_sub(high - low)), last_s: max.min(high + (high - low)) }
-    }
-}
-
 /// The models of the stamps of one step.
 #[derive(Default)]
 pub struct StepStampModel {
-    span: Span,
-    frequencies: Vec<u32>,
+    histogram: SpanHistogram,
     boards: Vec<BoardStamps>,
-    /// Only an encoder fills it.
-    indices: HashMap<(BoardIndex, Stamp), u32>,
     listed_count: usize,
-    is_listed: [[BitModel; BitModel::CLASS_COUNT]; ROLE_COUNT],
-    /// By whether the lower bound is within the span.
-    is_within_bounds: [[BitModel; 2]; ROLE_COUNT],
-    is_near: [[BitModel; BitModel::CLASS_COUNT]; ROLE_COUNT],
-    distances: [SignedModel; ROLE_COUNT],
-    counters: NumberModel,
+    roles: [RoleModel; ROLE_COUNT],
+    counters: UnaryModel<1>,
     ages: AgeModel,
 }
 
 #[derive(Default)]
+struct RoleModel {
+    /// By whether the lower bound is within the span.
+    is_within_bounds: [BitModel; 2],
+    is_near: [BitModel; BitModel::CLASS_COUNT],
+    is_earlier: BitModel,
+    widths: [BitModel; 1 << WIDTH_BITS],
+    /// By whether the stamp is near its neighbor, and by the length of the list.
+    is_listed: [[BitModel; LENGTH_CLASS_COUNT]; 2],
+}
+
+#[derive(Default)]
 struct BoardStamps {
-    /// One entry often writes several slots of a board.
-    stamps: Vec<Stamp>,
-    is_listed: BitModel,
+    /// Ascending. One entry often writes several slots of a board.
+    list: Vec<Stamp>,
     is_near: BitModel,
 }
 
 impl StepStampModel {
     /// Codes `span`, which must precede the stamps.
     pub fn code_span<C: Coder>(&mut self, coder: &mut C, span: Span) {
-        let last_s = coder.code_raw_bits(span.last_s, 64 - Stamp::COUNTER_BITS);
-        let length_s = coder.code_raw_bits((span.last_s - span.first_s).min(u32::MAX.into()), 32);
-        let first_s = last_s.saturating_sub(length_s.min(BIN_COUNT as u64 * MAX_BIN_WIDTH_S - 1));
-        (self.span, self.frequencies) = (Span { first_s, last_s }, vec![4; BIN_COUNT]);
+        self.histogram = SpanHistogram::code_span(coder, span);
     }
 
     /// Whether `stamp` is within the span.
+    #[inline]
     pub fn is_in_span(&self, stamp: Stamp) -> bool {
-        (self.span.first_s..=self.span.last_s).contains(&stamp.seconds())
+        self.histogram.span.contains(stamp)
     }
 
     /// The timeline of the stamps before the span.
+    #[inline]
     pub fn get_timeline(&self) -> Timeline<'static> {
-        Timeline { latest: Stamp::from_seconds(self.span.first_s), likely_stamps: &[] }
+        Timeline { latest: Stamp::from_seconds(self.histogram.span.first_s), likely_stamps: &[] }
     }
 
-    /// Codes `stamp`.
-    pub fn code<C: Coder>(&mut self, coder: &mut C, stamp: Stamp, context: StampContext) -> Stamp {
-        let StampContext { role, board, .. } = context;
-        self.boards.resize_with(self.boards.len().max(board as usize + 1), BoardStamps::default);
-        let BoardStamps { stamps, is_listed, .. } = &mut self.boards[board as usize];
-        if !stamps.is_empty() {
-            let index = if C::IS_ENCODER { self.indices.get(&(board, stamp)).copied() } else { None };
-            let is_found = self.is_listed[role as usize][is_listed.get_class()].code(coder, index.is_some());
-            is_listed.update(is_found);
-            if is_found {
-                return stamps[coder.code_uniform(index.unwrap_or(0), stamps.len() as u32) as usize];
-            }
+    /// Codes `stamp`: an interval that contains it, then one of the board's stamps in that interval or a new one.
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        stamp: Stamp,
+        context: StampContext,
+    ) -> Result<Stamp, DecodeError> {
+        let (span, timeline) = (self.histogram.span, self.get_timeline());
+        let model = &mut self.roles[context.role as usize];
+        let BoardStamps { list, is_near } = get_or_grow(&mut self.boards, context.board as usize);
+        let mut bounds = Span {
+            first_s: context.lower.seconds().max(span.first_s),
+            last_s: context.upper.map_or(u64::MAX, Stamp::seconds).min(span.last_s),
+        };
+        let is_within_bounds = &mut model.is_within_bounds[usize::from(bounds.first_s > span.first_s)];
+        if bounds.first_s > bounds.last_s || !is_within_bounds.code(coder, bounds.contains(stamp)) {
+            return Ok(self.ages.code(coder, stamp, context.lower, timeline));
         }
-        let stamp = self.code_new_stamp(coder, stamp, context);
-        if self.is_in_span(stamp) {
-            let stamps = &mut self.boards[board as usize].stamps;
-            self.indices.extend(C::IS_ENCODER.then_some(((board, stamp), stamps.len() as u32)));
-            stamps.push(stamp);
+        let max_width = (self.histogram.bin_bits + 1).min((1 << WIDTH_BITS) - 1);
+        let distance_s = stamp.seconds().abs_diff(context.neighbor.seconds());
+        let is_near = bounds.contains(context.neighbor)
+            && is_near.code_by_class(coder, distance_s >> max_width == 0, &mut model.is_near);
+        if is_near {
+            bounds = model.code_distance_class(coder, stamp, context.neighbor).intersection(bounds);
+        }
+        let length_class = get_width(list.len() as u64, LENGTH_CLASS_COUNT - 1);
+        let is_listed = C::IS_ENCODER && list.binary_search(&stamp).is_ok();
+        if model.is_listed[usize::from(is_near)][length_class].code(coder, is_listed) {
+            let list = &list[list.partition_point(|stamp| stamp.seconds() < bounds.first_s)..];
+            let list = &list[..list.partition_point(|stamp| stamp.seconds() <= bounds.last_s)];
+            let index = if C::IS_ENCODER { list.partition_point(|&other| other < stamp) } else { 0 };
+            return Ok(list[coder.code_index(index, list.len())?]);
+        }
+        let seconds = match is_near {
+            true => bounds.code_uniform(coder, stamp.seconds())?,
+            false => self.histogram.code(coder, stamp.seconds(), bounds),
+        };
+        let counter = self.counters.code(coder, stamp.counter().into());
+        let stamp = Stamp(seconds << Stamp::COUNTER_BITS | counter & ((1 << Stamp::COUNTER_BITS) - 1));
+        if list.len() < MAX_LIST_LENGTH {
+            list.insert(list.partition_point(|&other| other < stamp), stamp);
             self.listed_count += 1;
         }
-        stamp
+        Ok(stamp)
     }
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.listed_count * 32
+        self.listed_count * 16
     }
+}
 
-    fn code_new_stamp<C: Coder>(&mut self, coder: &mut C, stamp: Stamp, context: StampContext) -> Stamp {
-        let (role, neighbor_s) = (context.role as usize, context.neighbor.seconds());
-        let first_s = context.lower.seconds().max(self.span.first_s);
-        let last_s = context.upper.map_or(u64::MAX, Stamp::seconds).min(self.span.last_s);
-        let model = &mut self.is_within_bounds[role][usize::from(first_s > self.span.first_s)];
-        if first_s > last_s || !model.code(coder, (first_s..=last_s).contains(&stamp.seconds())) {
-            let timeline = self.get_timeline();
-            return self.ages.code(coder, stamp, context.lower, timeline);
+impl RoleModel {
+    /// Codes the sign and the bit width of the distance of `stamp` from `neighbor`. Returns the seconds with those.
+    #[inline]
+    fn code_distance_class<C: Coder>(&mut self, coder: &mut C, stamp: Stamp, neighbor: Stamp) -> Span {
+        let neighbor_s = neighbor.seconds();
+        let width = get_width(stamp.seconds().abs_diff(neighbor_s), 64) as u32;
+        let width = code_tree(coder, &mut self.widths, width, WIDTH_BITS);
+        let (min_s, max_s) = ((1 << width) / 2, (1 << width) - 1);
+        match self.is_earlier.code(coder, stamp < neighbor) {
+            true => {
+                Span { first_s: neighbor_s.saturating_sub(max_s), last_s: neighbor_s.saturating_sub(min_s) }
+            }
+            false => Span { first_s: neighbor_s + min_s, last_s: neighbor_s + max_s },
         }
-        let is_near = self.is_in_span(context.neighbor) && {
-            let is_near = stamp.seconds().abs_diff(neighbor_s) < self.get_bin_width_s() / 2;
-            let history = &mut self.boards[context.board as usize].is_near;
-            let is_near = self.is_near[role][history.get_class()].code(coder, is_near);
-            history.update(is_near);
-            is_near
-        };
-        let seconds = match is_near {
-            true => self.distances[role].code_relative(coder, stamp.seconds(), neighbor_s),
-            false => self.code_seconds(coder, stamp.seconds(), first_s, last_s),
-        };
-        let counter = self.counters.code(coder, stamp.counter().into());
-        Stamp(seconds << Stamp::COUNTER_BITS | counter & ((1 << Stamp::COUNTER_BITS) - 1))
-    }
-
-    /// Codes `seconds`, which is in `first_s..=last_s`, as a bin and an offset.
-    fn code_seconds<C: Coder>(&mut self, coder: &mut C, seconds: u64, first_s: u64, last_s: u64) -> u64 {
-        let (origin_s, width_s) = (self.span.first_s, self.get_bin_width_s());
-        let [first_bin, source_bin, last_bin] =
-            [first_s, seconds, last_s].map(|seconds| (seconds.wrapping_sub(origin_s) / width_s) as usize);
-        let clip_bin = |bin: usize| {
-            let start_s = origin_s + bin as u64 * width_s;
-            start_s.max(first_s)..(start_s + width_s).min(last_s + 1)
-        };
-        let mut weights = [0; BIN_COUNT];
-        for (weight, frequency) in weights[first_bin..last_bin].iter_mut().zip(&self.frequencies[first_bin..])
-        {
-            *weight = frequency * BIN_PART_COUNT as u32;
-        }
-        for bin in [first_bin, last_bin] {
-            let part_count = ((clip_bin(bin).end - clip_bin(bin).start) * BIN_PART_COUNT).div_ceil(width_s);
-            weights[bin] = self.frequencies[bin] * part_count as u32;
-        }
-        let decoded_part = coder.divide_interval(weights.iter().sum());
-        let (mut bin, mut start) = (first_bin, 0);
-        while bin < last_bin
-            && if C::IS_ENCODER { bin < source_bin } else { start + weights[bin] <= decoded_part }
-        {
-            (bin, start) = (bin + 1, start + weights[bin]);
-        }
-        coder.select_parts(start, weights[bin]);
-        self.frequencies[bin] += 1;
-        if self.frequencies[bin] == MAX_BIN_FREQUENCY {
-            self.frequencies.iter_mut().for_each(|frequency| *frequency = frequency.div_ceil(2));
-        }
-        let range = clip_bin(bin);
-        let offset_s = seconds.wrapping_sub(range.start) as u32;
-        range.start + u64::from(coder.code_uniform(offset_s, (range.end - range.start) as u32))
-    }
-
-    fn get_bin_width_s(&self) -> u64 {
-        (self.span.last_s - self.span.first_s) / BIN_COUNT as u64 + 1
     }
 }
