@@ -80,7 +80,8 @@ impl EntryModel {
         coder.set_column(Column::Stamps);
         let stamp = self.stamps.code(coder, entry.stamp, is_same_writer);
         coder.set_column(Column::Framing);
-        if self.is_raw.code(coder, C::IS_ENCODER && !source.parse(entry)) {
+        if self.is_raw.code(coder, C::IS_ENCODER && !source.parse(entry, self.knowledge.dictionary.as_ref()))
+        {
             coder.code_raw_bytes(entry.body, output)?;
             return Ok((dot, stamp));
         }

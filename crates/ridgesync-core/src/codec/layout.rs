@@ -2,6 +2,9 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
+use super::dictionary::Dictionary;
 use super::limits::{MAX_ELEMENT_COUNT, MAX_MODELLED_LENGTH, check_length};
 use super::shapes::{Kind, write_signature_key};
 use crate::items::limits::MAX_ID_LENGTH;
@@ -15,8 +18,9 @@ pub struct SourceOperation<'a> {
     pub board: BoardId,
     /// The operation.
     pub operation: SliceOperation<'a>,
-    /// The operation that implies it: the source half of its move, or the first copy of its repair.
-    pub implied_by: Option<usize>,
+    /// The operation that is coded for it, which may be itself: the source half of its move, or the copy of its
+    /// repair whose slot has the most of the payload.
+    primary: Option<usize>,
     key: Range<usize>,
 }
 
@@ -45,10 +49,10 @@ pub struct SourceEntry<'a> {
 
 impl<'a> SourceEntry<'a> {
     /// Takes `entry` apart. Returns false if the models cannot reproduce its bytes.
-    pub fn parse(&mut self, entry: EntryRef<'a>) -> bool {
+    pub fn parse(&mut self, entry: EntryRef<'a>, dictionary: Option<&Dictionary>) -> bool {
         let is_modelled = entry.body.len() <= MAX_MODELLED_LENGTH && self.read_operations(entry);
         if is_modelled {
-            self.find_implied_operations();
+            self.find_implied_operations(dictionary);
             self.sort_by_shape();
         }
         is_modelled
@@ -57,9 +61,9 @@ impl<'a> SourceEntry<'a> {
     /// The operation on `board` that the one at `index` implies.
     #[inline]
     pub fn find_implied(&self, index: usize, board: BoardId) -> Option<&SliceOperation<'a>> {
-        let implied =
-            &self.operations[self.find_operation(board, self.operations.get(index)?.operation.item)?];
-        (implied.implied_by == Some(index)).then_some(&implied.operation)
+        let other = self.find_operation(board, self.operations.get(index)?.operation.item)?;
+        let SourceOperation { operation, primary, .. } = &self.operations[other];
+        (other != index && *primary == Some(index)).then_some(operation)
     }
 
     fn read_operations(&mut self, entry: EntryRef<'a>) -> bool {
@@ -87,7 +91,7 @@ impl<'a> SourceEntry<'a> {
                 }
                 element_count += count_elements(&operation.effect);
                 operation.write(&mut self.buffer);
-                self.operations.push(SourceOperation { board, operation, implied_by: None, key: 0..0 });
+                self.operations.push(SourceOperation { board, operation, primary: None, key: 0..0 });
             }
             if self.buffer != slice {
                 return false;
@@ -101,31 +105,41 @@ impl<'a> SourceEntry<'a> {
             && element_count + self.slices.len() <= MAX_ELEMENT_COUNT
     }
 
-    fn find_implied_operations(&mut self) {
+    fn find_implied_operations(&mut self, dictionary: Option<&Dictionary>) {
         for index in 0..self.operations.len() {
-            let SourceOperation { operation, implied_by: None, .. } = &self.operations[index] else {
+            let SourceOperation { board, operation, primary: None, .. } = &self.operations[index] else {
                 continue;
             };
-            let is_free = |&other: &usize| self.operations[other].implied_by.is_none();
+            let is_free = |&other: &usize| self.operations[other].primary.is_none();
             let find_free = |board| self.find_operation(board, operation.item).filter(is_free);
-            let implied: smallvec::SmallVec<[usize; 4]> = match &operation.effect {
-                Effect::MoveOut { to } => {
-                    let is_move_in = |&other: &usize| {
-                        matches!(self.operations[other].operation.effect, Effect::MoveIn { .. })
-                    };
-                    find_free(*to).filter(is_move_in).into_iter().collect()
-                }
-                Effect::Repair { locations, .. } if locations.is_sorted_by(|a, b| a.board < b.board) => {
+            let (mut group, mut primary) = (SmallVec::<[usize; 4]>::from_slice(&[index]), index);
+            match &operation.effect {
+                Effect::MoveOut { to } => group.extend(find_free(*to).filter(|&other| {
+                    matches!(self.operations[other].operation.effect, Effect::MoveIn { .. })
+                })),
+                Effect::Repair { fields, locations, .. }
+                    if locations.is_sorted_by(|a, b| a.board < b.board) =>
+                {
                     let is_copy =
                         |&other: &usize| other > index && self.operations[other].operation == *operation;
-                    locations
-                        .iter()
-                        .filter_map(|location| find_free(location.board?).filter(is_copy))
-                        .collect()
+                    group.extend(locations.iter().filter_map(|key| find_free(key.board?).filter(is_copy)));
+                    // Only a copy on a board of the location map can be implied.
+                    if let Some(dictionary) = dictionary
+                        && locations.iter().any(|key| key.board == Some(*board))
+                    {
+                        let count_unshared = |&copy: &usize| {
+                            let base = dictionary.get_base(self.operations[copy].board, operation.item);
+                            fields
+                                .iter()
+                                .filter(|&&field| base.find_shared_field(field.name) != Some(field))
+                                .count()
+                        };
+                        primary = group.iter().copied().min_by_key(count_unshared).unwrap_or(index);
+                    }
                 }
                 _ => continue,
-            };
-            implied.into_iter().for_each(|other| self.operations[other].implied_by = Some(index));
+            }
+            group.into_iter().for_each(|member| self.operations[member].primary = Some(primary));
         }
     }
 
@@ -138,7 +152,7 @@ impl<'a> SourceEntry<'a> {
             key.clear();
             for index in slice.operations.clone() {
                 let source = &mut operations[index];
-                if source.implied_by.is_none() {
+                if source.primary.is_none_or(|primary| primary == index) {
                     let key_start = key.len();
                     write_operation_key(key, &source.operation.effect);
                     source.key = key_start..key.len();

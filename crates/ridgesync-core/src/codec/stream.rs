@@ -35,7 +35,7 @@ pub struct StreamContext {
 pub struct SenderDictionary<'a> {
     /// The sender's state at a cut that contains `from`. It has every board of the scope.
     pub boards: &'a BoardMap,
-    /// The entries that will be encoded, in order.
+    /// The entries of the sender's cut that will be encoded.
     pub sent: &'a [Entry],
     /// The other entries on the scope that are in the sender's cut and not in `from`.
     pub unsent: &'a [Entry],

@@ -4,6 +4,7 @@
 //! serves the other's requests (`upload`), and keeps the peer informed while the link lasts (`gossip`).
 
 mod chunks;
+mod dictionary;
 mod download;
 mod entry_codec;
 mod flow;

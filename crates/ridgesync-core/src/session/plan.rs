@@ -2,6 +2,7 @@
 
 use foldhash::HashSet;
 
+use super::dictionary::DictionarySource;
 use super::history::History;
 use super::hold_back::PeerReplica;
 use super::hub::Registration;
@@ -10,7 +11,7 @@ use super::wire::{CatchUp, Purpose};
 use super::{Context, SessionError};
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
-use crate::items::{BoardMap, Difference, coalesce_entries};
+use crate::items::{Difference, coalesce_entries};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, DotSet, Entry, Stamp};
@@ -51,8 +52,7 @@ pub(super) struct Plan {
     history_dots: DotSet,
     pub archived: DotSet,
     pub is_coalesced: bool,
-    /// The boards of the scope, and the entries on them above `base` that are not sent.
-    pub dictionary: Option<(BoardMap, Vec<Entry>)>,
+    pub dictionary: Option<DictionarySource>,
     /// The history that this device no longer serves, if the receiver lacks some of it.
     pub expired: Option<DotSet>,
 }
@@ -185,7 +185,7 @@ impl Plan {
         if self.is_coalesced {
             self.coalesce_segments();
         }
-        if let Some((boards, _)) = &mut self.dictionary {
+        if let Some(DictionarySource { boards, .. }) = &mut self.dictionary {
             self.scope.difference(&inputs.shown).iter().for_each(|board| drop(boards.remove(&board)));
         }
         self.history.iter_mut().for_each(History::shrink_to_stamps);
@@ -219,7 +219,8 @@ impl Plan {
         if has_dictionary && !self.entries.is_empty() {
             let get_board = |board| (board, state.boards.get(&board).cloned().unwrap_or_default());
             let unsent = history.select_entries(&later.difference(&sent), &filter);
-            self.dictionary = Some((self.scope.iter().map(get_board).collect(), unsent));
+            let boards = self.scope.iter().map(get_board).collect();
+            self.dictionary = Some(DictionarySource { cut: state.visible.clone(), boards, unsent });
         }
         Ok(())
     }
@@ -261,7 +262,8 @@ impl Plan {
 
     /// Replaces the trimmed entries of each segment by their difference.
     fn coalesce_segments(&mut self) {
-        let (boards, unsent) = self.dictionary.as_mut().expect("only a plan with a dictionary is coalesced");
+        let DictionarySource { boards, unsent, .. } =
+            self.dictionary.as_mut().expect("only a plan with a dictionary is coalesced");
         let is_whole = |entry: &&Entry| entry.as_ref().is_whole();
         let (mut start, mut whole_count) = (0, 0);
         for segment in &mut self.segments {

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::chunks::LARGE_ENTRY_LENGTH;
+use super::dictionary::DictionarySource;
 use super::plan::Plan;
 use super::wire::{
     Begin, CatchUp, Purpose, Response, Step, check_vector, decode_heads, decode_vector, encode_heads,
@@ -69,8 +70,12 @@ impl StepSender {
         };
         let encoder = (begin.entry_count > 0 && bulk_length.is_none()).then(|| {
             let context = create_context(&plan.base, &plan.scope);
-            let Some((boards, mut unsent)) = dictionary else { return codec.create_encoder(&context, None) };
-            let (large, sent): (Vec<Entry>, Vec<Entry>) = plan.entries.iter().cloned().partition(is_large);
+            let Some(DictionarySource { cut, boards, mut unsent }) = dictionary else {
+                return codec.create_encoder(&context, None);
+            };
+            unsent.retain(|entry| cut.contains(entry.dot));
+            let entries = plan.entries.iter().filter(|entry| cut.contains(entry.dot));
+            let (large, sent): (Vec<Entry>, Vec<Entry>) = entries.cloned().partition(is_large);
             unsent.extend(large);
             codec.create_encoder(
                 &context,

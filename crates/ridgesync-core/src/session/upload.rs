@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
+use super::dictionary::InitialState;
 use super::flow::ACK_INTERVAL_BYTES;
 use super::hold_back::PeerReplica;
 use super::plan::Plan;
@@ -62,6 +63,9 @@ pub(super) struct Upload {
     next_baseline_ms: u64,
     /// Whether the store may have a response for the peer to resume.
     has_stored_response: bool,
+    /// On an archive, until it has planned the first response to a tablet.
+    initial_state: Option<InitialState>,
+    is_started: bool,
 }
 
 /// What remains of the current response once `frames` is empty.
@@ -124,6 +128,12 @@ impl Session {
     /// Appends response frames to `output`, as far as priorities and the window allow. Returns whether
     /// they are relay data.
     pub(super) fn serve_request(&mut self, context: &Context<'_>) -> Result<bool, SessionError> {
+        if !std::mem::replace(&mut self.upload.is_started, true)
+            && self.is_archive
+            && !self.config.is_peer_archive
+        {
+            self.upload.initial_state = Some(InitialState::new(&context.view.0));
+        }
         self.plan_response(context)?;
         let now_ms = context.now.monotonic_ms;
         let start_length = self.output.len();
@@ -220,6 +230,7 @@ impl Session {
             }
         };
         (self.upload.request, self.upload.source) = (None, Some(source));
+        self.upload.initial_state = None;
         self.upload.response_start = self.flow.sent_bytes;
         Ok(())
     }
@@ -234,8 +245,11 @@ impl Session {
         // Only a request on the active boards comes with a fresh inventory.
         let inventory = self.gossip.get_peer_inventory().filter(|_| request.purpose == Purpose::Own);
         let peer_whole = inventory.map(|inventory| inventory.unarchived.clone()).unwrap_or_default();
-        let plan =
+        let mut plan =
             Plan::new(context, request, &self.describe_peer_replica(), &peer_whole, &self.registration)?;
+        if let Some(initial_state) = &self.upload.initial_state {
+            initial_state.rewind_dictionary(&mut plan, state, context.store)?;
+        }
         if context.store.get_removal_count() != state.volatile.removal_count {
             return Ok(None);
         }

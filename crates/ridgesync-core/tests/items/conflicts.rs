@@ -79,6 +79,44 @@ fn a_copy_that_comes_back_after_a_coalesced_step_shows_the_edits_of_the_hidden_s
 }
 
 #[test]
+fn a_copy_that_arrives_after_a_coalesced_step_shows_the_values_that_an_earlier_move_carried_in() {
+    let mut network = Network::new(&[&[X, Y][..], &[X, Y], &[Y]]);
+    network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+    network.converge();
+    network.commit(0, &[set_field(X, "t", "a", Some(2))]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(0, &[set_field(Y, "t", "b", Some(3))]);
+    network.commit(0, &[move_task(Y, "t", X)]);
+    network.deliver_coalesced(2, 0, 0, 4);
+    network.commit(1, &[move_task(X, "t", Y)]);
+    network.deliver_all();
+    assert_eq!(json!(network.find_copies("t")[&Y].fields), json!({"a": 2, "b": 3}));
+}
+
+#[test]
+fn a_move_that_beats_a_coalesced_delete_shows_the_edits_of_the_deleted_task() {
+    let mut network = create_network();
+    network.commit(0, &[set_field(X, "t", "a", Some(2))]);
+    network.commit(0, &[delete_item(X, "t")]);
+    network.deliver_coalesced(2, 0, 0, 2);
+    network.commit(1, &[move_task(X, "t", Z)]);
+    network.commit(1, &[move_task(Z, "t", X)]);
+    network.deliver_all();
+    network.assert_task("t", X, json!({"a": 2}));
+}
+
+#[test]
+fn a_concurrent_create_after_a_coalesced_step_shows_the_created_values_of_the_hidden_slot() {
+    let mut network = create_network();
+    network.commit(0, &[create_task(X, "u", &[("a", 1)])]);
+    network.commit(0, &[move_task(X, "u", Y)]);
+    network.deliver_coalesced(2, 0, 0, 2);
+    network.commit(1, &[create_task(X, "u", &[("b", 2)])]);
+    network.deliver_all();
+    assert_eq!(json!(network.find_copies("u")[&X].fields), json!({"a": 1, "b": 2}));
+}
+
+#[test]
 fn a_coalesced_move_leaves_the_receivers_concurrent_edit_due() {
     let mut network = create_network();
     network.commit(2, &[set_field(X, "t", "a", Some(2))]);

@@ -78,3 +78,22 @@ fn windows_shorter_than_a_coalesced_step_still_make_progress() {
     assert!((0..40).any(|_| fleet.meet_briefly(3, ARCHIVE, 2_600)));
     assert_current(&fleet, 3);
 }
+
+#[test]
+fn the_repairs_of_an_upload_refer_to_the_values_that_the_tablet_has() {
+    // The board that the tablet lacks has the first slice of each repair.
+    let mut fleet = Fleet::new(&["AB", "B", "*"]);
+    let [destination, board] = ['A', 'B'].map(|name| fleet.boards[&name]);
+    let items = ["a", "b", "c", "d"];
+    items.iter().for_each(|item| fleet.create_large_item(0, 'B', item, 2, 1_500));
+    fleet.meet_all();
+    for item in items {
+        fleet.commit(0, json!([{"op": "move", "board": board, "item": item, "to": destination}]));
+        fleet.commit(1, json!([{"op": "set", "board": board, "item": item, "fields": {"status": 1}}]));
+    }
+    fleet.run_meeting(0, 2, false);
+    let byte_count = fleet.run_meeting(1, 2, false);
+    assert_eq!(fleet.get_status(2).repair_count, 4);
+    assert!(byte_count < 1_500, "{byte_count} B, and the values of one item take 1,760 B");
+    assert_eq!(fleet.replicas[1].view().boards()[&board], fleet.replicas[2].view().boards()[&board]);
+}

@@ -51,6 +51,17 @@ proptest! {
 }
 
 #[test]
+fn sorted_random_ids_take_little_more_than_the_entropy_of_their_set() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let mut ids: Vec<Vec<u8>> = (0..4096).map(|_| format!("{:032x}", rng.random::<u128>()).into()).collect();
+    ids.sort();
+    let mut encoder = Encoder::new();
+    code_ids(&mut encoder, &ids);
+    let (bit_count, entropy) = (encoder.count_bits() / 4096.0, 128.0 - 12.0 + std::f64::consts::LOG2_E);
+    assert!(bit_count < entropy + 0.5, "{bit_count} bits for each id, against {entropy}");
+}
+
+#[test]
 fn observed_text_shortens_text_of_the_same_vocabulary() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut draw_word = |_| format!("{:x}", draw_rank(&mut rng, 3000).wrapping_mul(0x9e37_79b9));
