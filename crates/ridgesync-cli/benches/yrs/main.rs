@@ -3,18 +3,21 @@
 //! Yrs gets its best case: one document per board, small writer ids, no concurrent edits, counts as plain
 //! values, the smaller of its two encodings, one zstd -19 stream each way, and no TLS or framing.
 
-use std::collections::{BTreeMap, HashMap};
+mod updates;
+
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use rayon::prelude::*;
-use ridgesync::core::items::{Amount, Effect, Value, ValueRef, parse_slice};
 use ridgesync::core::{BoardId, Entry};
 use ridgesync_fleet::benchmark::{BenchmarkArguments, Measurement, Table, run_benchmark, select_tablets};
 use ridgesync_fleet::prepare::{ConnectedFleet, InitialBoards};
 use yrs::updates::decoder::Decode;
 use yrs::updates::encoder::Encode;
-use yrs::{Any, Doc, Map, MapPrelim, MapRef, ReadTxn, Transact, TransactionMut, Update};
+use yrs::{Doc, ReadTxn, Transact, Update};
+
+use crate::updates::{ROOT_NAME, UpdateWriter};
 
 const ZSTD_LEVEL: i32 = 19;
 /// Yrs stores no stamps, so any time serves.
@@ -37,13 +40,6 @@ struct Exchange {
     state_vector: Vec<u8>,
     /// In Yrs's encodings 1 and 2. Empty if the board has not changed.
     differences: [Vec<u8>; 2],
-}
-
-/// One writer's replica of a board.
-struct Document {
-    doc: Doc,
-    items: MapRef,
-    update_count: usize,
 }
 
 fn main() -> Result<()> {
@@ -115,88 +111,23 @@ fn measure_yrs(arguments: &BenchmarkArguments) -> Result<Vec<(String, f64)>> {
     tablets.into_par_iter().map(measure_tablet).collect()
 }
 
-fn replay_board(history: &BoardHistory<'_>) -> Result<Exchange> {
-    let mut documents: HashMap<u32, Document> = HashMap::new();
-    let mut updates: Vec<Vec<u8>> = Vec::new();
-    for &(device, slice) in history.iter().flatten() {
-        let document = documents.entry(device).or_insert_with(|| Document::new(device));
-        document.apply_updates(&updates)?;
-        let mut transaction = document.doc.transact_mut();
-        write_slice(&mut transaction, &document.items, slice)?;
-        updates.push(transaction.encode_update_v1());
-        document.update_count += 1;
-    }
-    let mut peer = Document::new(u32::MAX);
-    peer.apply_updates(&updates[..history[0].len()])?;
-    let state_vector = peer.doc.transact().state_vector();
-    peer.apply_updates(&updates)?;
-    let transaction = peer.doc.transact();
-    let differences = match history[1].is_empty() {
+fn replay_board<'a>([earlier, later]: &BoardHistory<'a>) -> Result<Exchange> {
+    let (document, mut writer) = (Doc::with_client_id(u32::MAX.into()), UpdateWriter::default());
+    document.get_or_insert_map(ROOT_NAME);
+    let mut apply_slices = |slices: &[(u32, &'a [u8])]| {
+        let mut transaction = document.transact_mut();
+        for &(device, slice) in slices {
+            transaction.apply_update(Update::decode_v1(&writer.write_update(device, slice)?)?)?;
+        }
+        anyhow::Ok(())
+    };
+    apply_slices(earlier)?;
+    let state_vector = document.transact().state_vector();
+    apply_slices(later)?;
+    let transaction = document.transact();
+    let differences = match later.is_empty() {
         true => Default::default(),
         false => [transaction.encode_diff_v1(&state_vector), transaction.encode_diff_v2(&state_vector)],
     };
     Ok(Exchange { state_vector: state_vector.encode_v1(), differences })
-}
-
-impl Document {
-    fn new(device: u32) -> Self {
-        let doc = Doc::with_client_id(device.into());
-        Self { items: doc.get_or_insert_map("i"), doc, update_count: 0 }
-    }
-
-    /// Applies those of `updates` that it lacks.
-    fn apply_updates(&mut self, updates: &[Vec<u8>]) -> Result<()> {
-        let mut transaction = self.doc.transact_mut();
-        for update in &updates[std::mem::replace(&mut self.update_count, updates.len())..] {
-            transaction.apply_update(Update::decode_v1(update)?)?;
-        }
-        Ok(())
-    }
-}
-
-/// Each item is a nested map of its fields and counts.
-fn write_slice(transaction: &mut TransactionMut<'_>, items: &MapRef, slice: &[u8]) -> Result<()> {
-    for operation in parse_slice(slice) {
-        let id = str::from_utf8(operation.item)?;
-        let (fields, amounts): (Vec<(&[u8], ValueRef<'_>)>, &[Amount<'_>]) = match &operation.effect {
-            Effect::Create { fields, counters: amounts } | Effect::Update { fields, deltas: amounts } => {
-                (fields.iter().map(|field| (field.name, field.value)).collect(), amounts)
-            }
-            Effect::MoveIn { fields, .. } => {
-                (fields.iter().map(|field| (field.name, field.value)).collect(), &[])
-            }
-            Effect::MoveOut { .. } | Effect::Delete { .. } => {
-                items.remove(transaction, id);
-                continue;
-            }
-            Effect::Repair { .. } => continue,
-        };
-        let item: MapRef = match operation.effect {
-            Effect::Update { .. } => items.get_or_init(transaction, id),
-            _ => items.insert(transaction, id, MapPrelim::default()),
-        };
-        for (name, value) in fields {
-            match value.to_value() {
-                Some(value) => drop(item.insert(transaction, str::from_utf8(name)?, convert_value(value))),
-                None => drop(item.remove(transaction, str::from_utf8(name)?)),
-            }
-        }
-        for amount in amounts {
-            let name = str::from_utf8(amount.name)?;
-            let count = item.get(transaction, name).and_then(|count| count.cast::<f64>().ok()).unwrap_or(0.0);
-            item.insert(transaction, name, count + amount.value as f64);
-        }
-    }
-    Ok(())
-}
-
-/// Yrs writes a whole `f64` as a varint, and an `i64` as 8 bytes.
-fn convert_value(value: Value) -> Any {
-    match value {
-        Value::Bool(flag) => flag.into(),
-        Value::Int(number) => (number as f64).into(),
-        Value::UInt(number) => (number as f64).into(),
-        Value::Float(number) => number.into(),
-        Value::Text(text) => text.into(),
-    }
 }
