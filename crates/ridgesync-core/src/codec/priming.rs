@@ -1,10 +1,13 @@
 //! Priming: before a stream's first value, both sides train the value models on fields that the encoder knows to be
 //! the receiver's.
 
+use smallvec::SmallVec;
+
 use super::columns::Column;
 use super::dictionary::{Base, Dictionary};
 use super::numbers::{BitModel, get_half_octave};
 use super::range_coder::Coder;
+use super::shapes::SignatureModel;
 use super::values::ValueModel;
 use crate::items::{StampedField, ValueRef};
 use crate::{BoardId, DecodeError};
@@ -20,8 +23,9 @@ const MAX_CREDIT_FACTOR: usize = 6;
 
 /// A shorter text does not repay the bits that name its field.
 const MIN_NAMED_TEXT_LENGTH: usize = 16;
+const MAX_NAMED_TEXT_COUNT: usize = 4;
 
-const RANK_CLASS_COUNT: usize = 8;
+const RANK_CLASS_COUNT: usize = 14;
 
 /// For the first boards of the scope, by the index among a board's slots: whether the slot's fields are unchanged,
 /// if priming has told.
@@ -36,28 +40,34 @@ pub fn code_priming<C: Coder>(
     values: &mut ValueModel,
 ) -> Result<UnchangedSlots, DecodeError> {
     coder.set_column(Column::Priming);
-    let (mut has_room, mut has_field) = (BitModel::default(), [BitModel::default(); 3]);
-    let mut is_whole = [[[BitModel::default(); BitModel::CLASS_COUNT]; RANK_CLASS_COUNT]; 2];
+    let [mut has_room, mut is_hidden_unchanged] = [BitModel::default(); 2];
+    let mut name_lists = SignatureModel::default();
+    let mut is_shown_unchanged = [[[BitModel::default(); BitModel::CLASS_COUNT]; RANK_CLASS_COUNT]; 2];
     let (mut length, mut result) = (0, UnchangedSlots::new());
     for (board_index, &board) in scope.iter().enumerate() {
         result.push(Vec::new());
-        let mut history = BitModel::default();
+        let (mut history, mut rank) = (BitModel::default(), 0);
         let tasks = dictionary
             .get_slots(board)
             .enumerate()
             .filter(|(_, (_, tallies, _))| tallies.supply_balance == 0);
-        for ((index, (slot, tallies, is_unchanged)), rank) in tasks.zip(0..) {
+        for (index, (slot, tallies, is_unchanged)) in tasks {
             coder.check_input()?;
             let credit = sent_length / INITIAL_CREDIT_DIVISOR + values.count_tokens() * CREDIT_PER_TOKEN;
-            if values.get_memory_usage() > MAX_PRIMED_MEMORY
+            if values.get_memory_usage() + name_lists.get_memory_usage() > MAX_PRIMED_MEMORY
                 || !has_room.code(coder, length < credit.min(sent_length.saturating_mul(MAX_CREDIT_FACTOR)))
             {
                 return Ok(result);
             }
             length += slot.as_bytes().len();
-            let rank_class = get_half_octave(rank / 4, RANK_CLASS_COUNT - 1);
-            let models = &mut is_whole[usize::from(tallies.slice_count > 1)][rank_class];
-            let is_unchanged = history.code_by_class(coder, is_unchanged, models);
+            let is_unchanged = if tallies.task_balance > 0 {
+                rank += 1;
+                let rank_class = get_half_octave(rank, RANK_CLASS_COUNT - 1);
+                let models = &mut is_shown_unchanged[usize::from(tallies.slice_count > 1)][rank_class];
+                history.code_by_class(coder, is_unchanged, models)
+            } else {
+                is_hidden_unchanged.code(coder, is_unchanged)
+            };
             result[board_index].resize(index, None);
             result[board_index].push(Some(is_unchanged));
             if is_unchanged {
@@ -69,7 +79,7 @@ pub fn code_priming<C: Coder>(
                 code_shared_texts(
                     coder,
                     &dictionary.get_base(board, slot.id_bytes()),
-                    &mut has_field,
+                    &mut name_lists,
                     values,
                 )?;
             }
@@ -78,23 +88,19 @@ pub fn code_priming<C: Coder>(
     Ok(result)
 }
 
-/// Names and observes the texts of a changed slot that are still the receiver's. `has_field` is by their index.
+/// Names and observes the texts of a changed slot that are still the receiver's.
 fn code_shared_texts<C: Coder>(
     coder: &mut C,
     base: &Base<'_>,
-    has_field: &mut [BitModel],
+    name_lists: &mut SignatureModel,
     values: &mut ValueModel,
 ) -> Result<(), DecodeError> {
     let is_useful = |&&(field, is_shared): &&(StampedField<'_>, bool)| {
         is_shared && matches!(field.value, ValueRef::Text(text) if text.len() >= MIN_NAMED_TEXT_LENGTH)
     };
-    let mut names = base.fields.iter().filter(is_useful).map(|(field, _)| field.name);
-    for model in has_field {
-        let name = names.next();
-        if !model.code(coder, name.is_some()) {
-            break;
-        }
-        let name = values.code_name(coder, name.unwrap_or_default())?;
+    let texts: SmallVec<[_; MAX_NAMED_TEXT_COUNT]> =
+        base.fields.iter().filter(is_useful).map(|(field, _)| *field).take(MAX_NAMED_TEXT_COUNT).collect();
+    for &name in name_lists.code_names(coder, &texts, &[], values)?.fields.iter().take(MAX_NAMED_TEXT_COUNT) {
         let field = base.find_shared_field(values.get_name(name));
         values
             .observe_value(name, field.ok_or(DecodeError("a primed field is not in the dictionary"))?.value);

@@ -228,7 +228,9 @@ impl Session {
             last_sent_ms: now_ms,
             wake_ms: now_ms,
             download: Download::new(context.store),
-            upload: Upload::default(),
+            upload: Upload::new(
+                (state.is_archive && !config.is_peer_archive).then(|| dictionary::InitialState::new(state)),
+            ),
             gossip: Gossip::default(),
             forwarded_steps: Vec::new(),
             is_live: true,

@@ -65,7 +65,12 @@ pub(super) struct Upload {
     has_stored_response: bool,
     /// On an archive, until it has planned the first response to a tablet.
     initial_state: Option<InitialState>,
-    is_started: bool,
+}
+
+impl Upload {
+    pub fn new(initial_state: Option<InitialState>) -> Self {
+        Self { initial_state, ..Self::default() }
+    }
 }
 
 /// What remains of the current response once `frames` is empty.
@@ -128,12 +133,6 @@ impl Session {
     /// Appends response frames to `output`, as far as priorities and the window allow. Returns whether
     /// they are relay data.
     pub(super) fn serve_request(&mut self, context: &Context<'_>) -> Result<bool, SessionError> {
-        if !std::mem::replace(&mut self.upload.is_started, true)
-            && self.is_archive
-            && !self.config.is_peer_archive
-        {
-            self.upload.initial_state = Some(InitialState::new(&context.view.0));
-        }
         self.plan_response(context)?;
         let now_ms = context.now.monotonic_ms;
         let start_length = self.output.len();
