@@ -4,7 +4,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::wire::{Message, decode_heads, decode_vector, encode_heads};
+use super::sets::{CodedSet, Register};
+use super::wire::{Message, check_vector, decode_heads, decode_vector, encode_heads};
 use super::{Context, Session};
 use crate::codec::{decode_dot_set, encode_dot_set};
 use crate::items::SlotDifference;
@@ -16,10 +17,10 @@ use crate::{BoardId, BoardSet, DecodeError, Delivery, DotSet, Stamp};
 /// A longer step would not fit in a frame.
 const MAX_FORWARDED_LENGTH: usize = 12 << 20;
 
-/// A [`CoalescedStep`] for a fast link. Each cut is coded against `cut`.
+/// A [`CoalescedStep`] for a fast link. The other cuts are coded against `cut`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct ForwardedStep {
-    cut: Vec<u8>,
+    cut: CodedSet,
     base: Vec<u8>,
     archived: Vec<u8>,
     dominated: Vec<u8>,
@@ -66,8 +67,9 @@ impl Session {
             if parts.map(|bytes| bytes.len()).sum::<usize>() > MAX_FORWARDED_LENGTH {
                 continue;
             }
+            let cut = self.outgoing.encode(Register::Dots, &step.cut);
             self.send(Message::ForwardedStep(Box::new(ForwardedStep {
-                cut: encode_dot_set(&step.cut, &DotSet::new()),
+                cut,
                 base: encode_dot_set(&step.base, &step.cut),
                 archived: encode_dot_set(&step.archived, &step.cut),
                 dominated: encode_dot_set(&step.summary.dominated, &step.cut),
@@ -87,7 +89,7 @@ impl Session {
             return Err(DecodeError("an archive takes no coalesced step"));
         }
         coded.content.iter().try_for_each(|(_, bytes)| validate_differences(bytes))?;
-        let cut = decode_vector(&coded.cut, &DotSet::new())?;
+        let cut = check_vector(self.incoming.decode(Register::Dots, &coded.cut)?)?;
         let step = CoalescedStep {
             base: decode_vector(&coded.base, &cut)?,
             archived: decode_vector(&coded.archived, &cut)?,

@@ -37,7 +37,7 @@ use self::hub::{Link, Registration};
 use self::sets::{Baseline, Direction, Offers, Register, Registers, SummaryAttempt, load_baselines};
 use self::upload::Upload;
 pub use self::wire::PROTOCOL_VERSION;
-use self::wire::{Hello, Message, read_frame, write_frame};
+use self::wire::{Hello, Message, Response, Step, StepCut, read_frame, write_frame};
 use crate::codec::decode_dot_set;
 use crate::state::CoalescedStep;
 use crate::store::{StoreError, StoreReader};
@@ -371,7 +371,13 @@ impl Session {
             | Message::Push(_)
             | Message::OfferAdopted(_)
             | Message::CutSummary(_)
+            | Message::ForwardedStep(_)
                 if self.is_ignoring_sets => {}
+            Message::Response(Response::Step(Step { cut: StepCut::Register(_), .. }))
+                if self.is_ignoring_sets =>
+            {
+                return Err(SessionError::Protocol("a step refers to the registers of a rejected baseline"));
+            }
             Message::CutSummary(summary) => self.receive_summary(&summary, context)?,
             Message::CutAdopted => self.receive_cut_adoption(),
             Message::CutOffered(hash) => self.offers.receive(hash),

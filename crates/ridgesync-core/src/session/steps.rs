@@ -8,8 +8,9 @@ use std::sync::Arc;
 use super::chunks::LARGE_ENTRY_LENGTH;
 use super::dictionary::DictionarySource;
 use super::plan::Plan;
+use super::sets::{Register, Registers};
 use super::wire::{
-    Begin, CatchUp, Purpose, Response, Step, check_vector, decode_heads, decode_vector, encode_heads,
+    Begin, CatchUp, Purpose, Response, Step, StepCut, check_vector, decode_heads, decode_vector, encode_heads,
 };
 use super::{EntryCodec, FrameDecoder, FrameEncoder, Progress};
 use crate::board_set::Scope;
@@ -182,10 +183,10 @@ impl StepSender {
         let archived = if cut == previous_cut { cut.clone() } else { cut.intersection(&self.plan.archived) };
         let reference = previous_cut.union(&delivered);
         Step {
-            cut: match &mut self.encoder {
+            cut: StepCut::Growth(match &mut self.encoder {
                 Some(encoder) => encoder.encode_cut(&cut, &reference),
                 None => encode_dot_set(&cut, &reference),
-            },
+            }),
             archived: encode_dot_set(&archived, &cut),
             heads: heads.map(|(heads, stamp)| (encode_heads(heads, &cut), *stamp)),
             is_last: false,
@@ -338,14 +339,16 @@ impl StepReceiver {
     pub fn receive_step(
         &mut self,
         step: &Step,
+        registers: &mut Registers,
         deliveries: &mut Vec<Delivery>,
     ) -> Result<DotSet, DecodeError> {
         self.take_handed_over(deliveries);
         self.take_entries(deliveries);
         let reference = self.previous_cut.union(&self.delivered);
-        let cut = check_vector(match &mut self.decoder {
-            Some(decoder) => decoder.decode_cut(&step.cut, &reference)?,
-            None => decode_dot_set(&step.cut, &reference)?,
+        let cut = check_vector(match (&step.cut, &mut self.decoder) {
+            (StepCut::Growth(bytes), Some(decoder)) => decoder.decode_cut(bytes, &reference)?,
+            (StepCut::Growth(bytes), None) => decode_dot_set(bytes, &reference)?,
+            (StepCut::Register(coded), _) => registers.decode(Register::From, coded)?,
         })?;
         let archived = decode_vector(&step.archived, &cut)?;
         if !reference.is_subset(&cut) {

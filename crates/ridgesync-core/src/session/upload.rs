@@ -369,8 +369,8 @@ impl Session {
 
     /// The last step changes the registers, so it is written in order with the other messages that do.
     fn send_last_step(&mut self, step: Step, cut: DotSet, context: &Context<'_>) {
+        let step = Step { cut: self.register_last_cut(&cut, step.cut), ..step };
         self.send(Message::Response(Response::Step(step)));
-        self.outgoing.set(Register::From, &cut);
         self.upload.last_cut = cut.clone();
         if self.upload.is_serving_own {
             self.upload.last_own_cut = cut;

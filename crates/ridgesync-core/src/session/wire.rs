@@ -214,8 +214,7 @@ pub(super) struct Begin {
 /// Every slice on the scope up to `cut` has been sent.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Step {
-    /// Coded against the previous cut joined with the entries since.
-    pub cut: Vec<u8>,
+    pub cut: StepCut,
     /// The archived part of `cut`, coded against it.
     pub archived: Vec<u8>,
     /// The maximal dots of the response's entries so far and the request's dependencies, and their latest stamp.
@@ -223,6 +222,14 @@ pub(super) struct Step {
     pub is_last: bool,
     /// Whether the sender has stored the cut and the requester's sets as the next session's baseline.
     pub is_baseline: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum StepCut {
+    /// Coded against the previous cut joined with the entries since.
+    Growth(Vec<u8>),
+    /// Coded against a register. A response on other boards usually ends where the active boards did.
+    Register(CodedSet),
 }
 
 /// Appends `message` to `output` as a frame.

@@ -6,6 +6,7 @@ use ridgesync_core::store::{Store, Table};
 use ridgesync_core::{Delivery, DeviceId, Dot, Entry, Stamp, WriterId};
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 const ARCHIVE: usize = 0;
 const COURIER: usize = 1;
@@ -13,8 +14,8 @@ const TABLET: usize = 2;
 const DEVICE_COUNT: u32 = 300;
 const RUN_COUNT: u32 = 20;
 
-/// A fifth of the bytes of the nonces that [`Season::commit_runs`] adds.
-const MAX_MEETING_BYTES: u64 = (DEVICE_COUNT * RUN_COUNT * 4 / 5) as u64;
+/// The bytes of the nonces that [`Season::commit_runs`] adds.
+const NONCE_BYTES: u64 = (DEVICE_COUNT * RUN_COUNT * 4) as u64;
 
 /// A fleet with `DEVICE_COUNT` further devices, whose entries are empty and go directly to the archive.
 struct Season {
@@ -76,7 +77,7 @@ impl Season {
 
     fn assert_short_meeting(&mut self) {
         let byte_count = self.meet_archive();
-        assert!(byte_count < MAX_MEETING_BYTES, "the meeting took {byte_count} bytes");
+        assert!(byte_count < NONCE_BYTES / 5, "the meeting took {byte_count} bytes");
     }
 }
 
@@ -134,4 +135,25 @@ fn an_archive_with_an_empty_disk_gets_the_exact_cut() {
     fleet.run_meeting(TABLET, ARCHIVE, false);
     let [actual, expected] = [ARCHIVE, TABLET].map(|device| fleet.replicas[device].view());
     assert!(actual.archived_cut() == expected.archived_cut());
+}
+
+#[test]
+fn a_second_response_for_a_crew_mate_repeats_no_nonce() {
+    let mut season = Season::new();
+    let mate = season.fleet.add_device("YZ");
+    for (dialer, listener) in [(mate, ARCHIVE), (TABLET, ARCHIVE), (mate, TABLET)] {
+        season.fleet.run_meeting(dialer, listener, false);
+    }
+    season.commit_runs();
+    season.fleet.add(ARCHIVE, "XY");
+    season.fleet.run_meeting(COURIER, ARCHIVE, false);
+
+    let mut network = Network::new(season.fleet, ARCHIVE);
+    network.connect([TABLET, mate], 1);
+    network.run_until(usize::MAX, |network| network.links[0].get_dialer_progress().is_complete);
+    [TABLET, mate].into_iter().for_each(|tablet| network.dial_archive(tablet));
+    let links = network.complete_meetings();
+    let byte_count = (links[1].byte_count + links[2].byte_count) as u64;
+    assert_eq!(network.fleet.get_count(mate, 'Y'), Some(1));
+    assert!(byte_count < NONCE_BYTES * 6 / 5, "the satellite link carried {byte_count} bytes");
 }

@@ -88,7 +88,7 @@ impl Session {
             }
             (Response::Step(step), Request::CatchUp(request), Receiver::Steps(receiver)) => {
                 self.deliveries.push(Delivery::Streaming(true));
-                let cut = receiver.receive_step(&step, &mut self.deliveries)?;
+                let cut = receiver.receive_step(&step, &mut self.incoming, &mut self.deliveries)?;
                 self.gossip.known_step_count +=
                     u64::from(matches!(self.deliveries.last(), Some(Delivery::Cut(_))));
                 if let Some(Delivery::CoalescedStep(coalesced_step)) = self.deliveries.last() {

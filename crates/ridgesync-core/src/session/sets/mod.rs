@@ -14,9 +14,13 @@ pub(super) use self::baseline::{Baseline, Direction, load_baselines, store_basel
 pub(super) use self::offers::Offers;
 pub(super) use self::registers::{CodedSet, Register, Registers};
 pub(super) use self::summary::{BucketHashes, CutSummary, SummaryAttempt};
-use super::wire::Message;
+use super::wire::{Message, StepCut};
 use super::{Context, Session, SessionError};
-use crate::state::State;
+use crate::DotSet;
+use crate::state::{State, serialize};
+
+/// A step's cut of at most this many bytes is not coded a second time to find a shorter form.
+const MAX_SHORT_CUT_LENGTH: usize = 64;
 
 impl Session {
     /// Starts the incoming registers from the baseline `id` that the peer's `Hello` names.
@@ -58,6 +62,17 @@ impl Session {
             Err(hashes) => self.reject_sets(Message::SummaryRejected(hashes)),
         }
         Ok(())
+    }
+
+    /// Puts the last `cut` of a response into its register, and returns the shorter of `growth` and that form.
+    pub(super) fn register_last_cut(&mut self, cut: &DotSet, growth: StepCut) -> StepCut {
+        let get_length = |form: &StepCut| serialize(form).len();
+        // A peer asks for other boards only once it has accepted an inventory, and so has these registers.
+        if self.upload.is_serving_own || !self.is_slow || get_length(&growth) <= MAX_SHORT_CUT_LENGTH {
+            self.outgoing.set(Register::From, cut);
+            return growth;
+        }
+        std::cmp::min_by_key(growth, StepCut::Register(self.outgoing.encode(Register::From, cut)), get_length)
     }
 
     /// The peer has ignored the coded sets and pushes since it rejected one, so they start from `baseline` again.

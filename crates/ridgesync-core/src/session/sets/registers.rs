@@ -1,6 +1,7 @@
 //! The sets that one direction of a session has sent last. Each new set is coded against the nearest of them.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Baseline;
 use crate::codec::{decode_dot_set, encode_dot_set};
@@ -23,9 +24,11 @@ pub enum Register {
     From,
     Required,
     Dots,
+    /// The first value of `From`: a request on other boards starts where the active boards did.
+    FirstFrom,
 }
 
-const REGISTER_COUNT: usize = Register::Dots as usize + 1;
+const REGISTER_COUNT: usize = Register::FirstFrom as usize + 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CodedSet {
@@ -55,21 +58,13 @@ impl Registers {
 
     pub fn set(&mut self, register: Register, set: &DotSet) {
         self.0[register as usize] = set.clone();
+        if register == Register::From && self.get(Register::FirstFrom).is_empty() {
+            self.set(Register::FirstFrom, set);
+        }
     }
 
     pub fn encode(&mut self, register: Register, set: &DotSet) -> CodedSet {
-        let (mut reference, mut least_distance) =
-            (REGISTER_COUNT, estimate_distance(set, &DotSet::new(), usize::MAX));
-        for index in [register as usize].into_iter().chain(0..REGISTER_COUNT) {
-            if least_distance == 0 || (set.ranges().len() <= SMALL_RANGE_COUNT && index != register as usize)
-            {
-                break;
-            }
-            let distance = estimate_distance(set, &self.0[index], least_distance);
-            if distance < least_distance {
-                (reference, least_distance) = (index, distance);
-            }
-        }
+        let reference = self.find_nearest(register, set);
         let difference = encode_dot_set(set, self.0.get(reference).unwrap_or(&DotSet::new()));
         self.set(register, set);
         CodedSet { reference: reference as u8, difference }
@@ -82,6 +77,22 @@ impl Registers {
         )?;
         self.set(register, &set);
         Ok(set)
+    }
+
+    /// The `reference` of a [`CodedSet`] for `set`. Of equally near registers, `register` comes first.
+    fn find_nearest(&self, register: Register, set: &DotSet) -> usize {
+        let mut nearest = (REGISTER_COUNT, estimate_distance(set, &DotSet::new(), usize::MAX));
+        let other_count = if set.ranges().len() <= SMALL_RANGE_COUNT { 0 } else { REGISTER_COUNT };
+        let mut compared = SmallVec::<[_; REGISTER_COUNT]>::new();
+        for index in [register as usize].into_iter().chain(0..other_count) {
+            let address = self.0[index].ranges().as_ptr();
+            if nearest.1 > 0 && !compared.contains(&address) {
+                compared.push(address);
+                let candidate = (index, estimate_distance(set, &self.0[index], nearest.1));
+                nearest = std::cmp::min_by_key(nearest, candidate, |(_, distance)| *distance);
+            }
+        }
+        nearest.0
     }
 }
 
