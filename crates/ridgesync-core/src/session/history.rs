@@ -20,6 +20,8 @@ const MAX_SHARED_BYTES: usize = 448 << 20;
 /// One part in this many of that memory is reserved for new entries. No writer's entries are read into more.
 const RESERVE_DIVISOR: usize = 8;
 
+const NO_LIMITS: (usize, usize) = (usize::MAX, usize::MAX);
+
 /// Operations are aligned to this length, so that 32-bit offsets cover 32 GiB for each writer.
 const WORD_LENGTH: usize = 8;
 
@@ -51,6 +53,17 @@ struct Slice {
 }
 
 impl History {
+    /// Reads only the entries of `dots` that have slices on the boards of `filter`, with those slices.
+    pub fn read_scope(
+        store: &dyn StoreReader,
+        dots: &DotSet,
+        filter: &BoardFilter,
+    ) -> Result<Self, StoreError> {
+        let mut history = Self::default();
+        history.read_runs(store, dots, Some(filter), |_, board| filter.contains(board), NO_LIMITS)?;
+        Ok(history)
+    }
+
     /// Reads the stored entries of each writer of `dots` of which some are missing here, with the slices for
     /// which `is_kept` holds.
     pub fn read_missing(
@@ -65,7 +78,7 @@ impl History {
             self.runs[index] = None;
         }
         let missing = dots.filter_ranges(|range| writers.contains(&range.writer));
-        self.read_runs(store, &missing, is_kept, (usize::MAX, usize::MAX))
+        self.read_runs(store, &missing, None, is_kept, NO_LIMITS)
     }
 
     /// The entries of `dots` that have slices on the boards of `filter`, trimmed to those, ascending by dot.
@@ -141,18 +154,23 @@ impl History {
         dots.ranges().iter().filter_map(move |range| Some((*range, get_run(range)?)))
     }
 
-    /// Adds the entries of `dots`. They extend a writer's run if they follow it, and replace it otherwise.
+    /// Adds the entries of `dots`, or only those on `scope`. They extend a writer's run if they follow it, and
+    /// replace it otherwise.
     /// A writer is left out if its entries exceed `max_run_bytes`, or what remains of `max_bytes`.
     fn read_runs(
         &mut self,
         store: &dyn StoreReader,
         dots: &DotSet,
+        scope: Option<&BoardFilter>,
         mut is_kept: impl FnMut(Dot, BoardId) -> bool,
         (mut max_bytes, max_run_bytes): (usize, usize),
     ) -> Result<(), StoreError> {
         let (indices, runs) = (Arc::make_mut(&mut self.indices), &mut self.runs);
         let (mut run, mut author, mut is_left_out) = (Run::default(), WriterId::default(), false);
         let result = store.scan_entries(dots.ranges(), &mut |entry| {
+            if scope.is_some_and(|scope| !scope.is_touched_by(entry)) {
+                return;
+            }
             if entry.dot.writer != author {
                 max_bytes -= run.count_bytes();
                 run.move_into(runs, indices.assign_index(author), author);
@@ -301,7 +319,7 @@ impl SharedHistory {
         for (dots, max_bytes) in [(&appended, self.max_bytes), (&replaced, self.max_bytes - reserve)] {
             if !dots.is_empty() {
                 let free_bytes = max_bytes.saturating_sub(history.count_bytes());
-                history.read_runs(store, dots, |_, _| true, (free_bytes, reserve))?;
+                history.read_runs(store, dots, None, |_, _| true, (free_bytes, reserve))?;
             }
         }
         // Requests move on in time, so a history without room for new entries starts again.

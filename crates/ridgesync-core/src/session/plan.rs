@@ -47,9 +47,10 @@ pub(super) struct Plan {
     pub has_deferred_repairs: bool,
     /// Segment by segment, and in stamp order within each.
     pub entries: Vec<Entry>,
-    /// The entries of `history_dots`, which are above `base`, unless the response needs none of their slices.
+    /// Entries above `base`, unless the response needs none of their slices.
     history: Option<History>,
-    history_dots: DotSet,
+    /// The dots of which `history` has every stored entry, on the scope or not.
+    complete_dots: DotSet,
     pub archived: DotSet,
     pub is_coalesced: bool,
     pub dictionary: Option<DictionarySource>,
@@ -208,12 +209,18 @@ impl Plan {
         }
         let (filter, sent) = (BoardFilter::new(&self.scope), added.difference(skipped).union(&needed_whole));
         let later = if has_dictionary { &state.visible.difference(&self.base) } else { added };
-        // The base of a neighborhood request can be days before what the requester lacks.
+        // The base of a neighborhood request can be days before what the requester lacks. A tablet reads only what
+        // it sends, at the cost of steps that end only at known cuts.
         let is_reading_all = inputs.is_own || added.count_dots() < MIN_LONG_SPAN;
-        self.history_dots = if is_reading_all { later.clone() } else { sent.clone() };
-        let history = self.history.insert(read_history(state, store, &self.history_dots, &filter, hub)?);
+        let history = if is_reading_all || state.is_archive {
+            self.complete_dots = if is_reading_all { later.clone() } else { sent.clone() };
+            read_history(state, store, &self.complete_dots, &filter, hub)?
+        } else {
+            History::read_scope(store, &sent, &filter)?
+        };
+        let history = self.history.insert(history);
         self.entries.extend(history.select_entries(&sent.difference(&needed_whole), &filter));
-        if added.is_subset(&self.history_dots) {
+        if added.is_subset(&self.complete_dots) {
             self.omitted = find_omitted_boards(state, history, added, &filter);
         }
         if has_dictionary && !self.entries.is_empty() {
@@ -286,7 +293,7 @@ impl Plan {
             let cut = previous.union(&known.intersection(target));
             if cut != previous {
                 let is_divisible =
-                    is_whole(&previous, &cut) && cut.difference(&previous).is_subset(&self.history_dots);
+                    is_whole(&previous, &cut) && cut.difference(&previous).is_subset(&self.complete_dots);
                 self.segments.push(Segment { cut: cut.clone(), is_divisible, ..Segment::default() });
                 previous = cut;
             }

@@ -118,14 +118,15 @@ impl Session {
                     peer,
                 )
             }
-            Near => self.request_neighborhood(
-                Purpose::Neighborhood,
-                (state.neighborhood.get_boards(0).union(&state.active), DotSet::new()),
-                state,
-                peer,
-            ),
-            Far => {
-                let boards = state.neighborhood.get_boards(1).union(&state.neighborhood.get_boards(2));
+            Near | Far => {
+                let near = || state.neighborhood.get_boards(0).union(&state.active);
+                let far = || state.neighborhood.get_boards(1).union(&state.neighborhood.get_boards(2));
+                let boards = match stage {
+                    Near if self.is_slow => near(),
+                    // Each request costs the peer a scan of its log, which on a fast link outweighs the bytes.
+                    Near => near().union(&far()),
+                    _ => far(),
+                };
                 self.request_neighborhood(Purpose::Neighborhood, (boards, DotSet::new()), state, peer)
             }
             Carried => self.request_snapshots(

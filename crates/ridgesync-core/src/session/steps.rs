@@ -382,7 +382,8 @@ impl StepReceiver {
                 prepared: Default::default(),
             };
             deliveries.push(Delivery::CoalescedStep(Box::new(coalesced_step)));
-        } else {
+        } else if !archived.is_subset(&base) {
+            // Otherwise every added entry is whole, and a walk reaches the cut.
             self.deliver_coverage(&cut, deliveries);
             deliveries.push(Delivery::Cut(KnownCut { cut: cut.clone(), summary }));
         }

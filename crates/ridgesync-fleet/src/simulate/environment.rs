@@ -66,7 +66,7 @@ impl<'a> Environment<'a> {
             matches!(scenario.events[*index].kind, EventKind::Fault { fault: Fault::Wipe, .. })
         };
         let wipes: Vec<usize> = (0..scenario.events.len()).filter(is_wipe).collect();
-        let shared_log = Arc::new(SharedLog::new(scenario.devices.len() + 1 + wipes.len()));
+        let shared_log = Arc::default();
         let ends = contacts.iter().map(|contact| contact.interval.end);
         let catalog = Arc::new(Catalog::new(scenario).with_indexed_devices());
         Self {

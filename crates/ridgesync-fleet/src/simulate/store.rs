@@ -8,8 +8,11 @@ use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{Dot, DotRange, DotSet, Entry, EntryRef, WriterId};
 
 use super::disk_faults::DiskFaults;
-use super::shared_log::{ORIGINAL, SharedLog};
+use super::shared_log::{SharedLog, WriterLog};
 use super::writer_index::{StoredEntry, WriterIndex};
+
+/// A scan locates and touches this many entries before it visits them, so that their cache misses overlap.
+const PREFETCH_COUNT: usize = 128;
 
 /// A [`Store`] that returns exactly the bytes that it was given. A clone is a backup.
 #[derive(Clone)]
@@ -86,17 +89,23 @@ impl SimulatedStore {
     }
 
     fn visit_entries(&self, ranges: &[DotRange], visit: &mut dyn FnMut(EntryRef<'_>)) {
-        let mut buffer = Vec::new();
-        for &range in ranges {
-            let mut entries = self.list_entries(range).peekable();
-            if entries.peek().is_some() {
-                let device_log = self.shared_log.read_device(range.writer.device());
-                let log = device_log.get_writer(range.writer);
-                entries.for_each(|(sequence, entry)| {
-                    visit(entry.read_entry(Dot::new(range.writer, sequence), log, &mut buffer))
-                });
+        let (mut batch, mut buffer) = (Vec::new(), Vec::new());
+        let mut visit_batch = |batch: &mut Vec<(EntryRef<'_>, StoredEntry)>| {
+            std::hint::black_box(batch.iter().fold(0, |sum, (original, _)| {
+                sum ^ original.body[0] ^ original.body[original.body.len() / 2]
+            }));
+            batch.drain(..).for_each(|(original, stored)| visit(stored.read_entry(original, &mut buffer)));
+        };
+        for range in ranges {
+            let Some(index) = self.indexes.get(&range.writer) else { continue };
+            for (sequence, stored) in index.list_entries(range.first..=range.last) {
+                batch.push((index.log.get_original(Dot::new(range.writer, sequence)), stored));
+                if batch.len() == PREFETCH_COUNT {
+                    visit_batch(&mut batch);
+                }
             }
         }
+        visit_batch(&mut batch);
     }
 
     fn list_entries(&self, range: DotRange) -> impl Iterator<Item = (u32, StoredEntry)> {
@@ -104,32 +113,18 @@ impl SimulatedStore {
         index.into_iter().flat_map(move |index| index.list_entries(range.first..=range.last))
     }
 
-    /// Adds `entries`, which have one writer, to the shared log. Returns the changes that store them.
-    fn intern_entries(&self, entries: &[Entry]) -> Vec<(u32, Option<StoredEntry>)> {
-        let writer = entries[0].dot.writer;
-        let device_log = self.shared_log.read_device(writer.device());
-        let log = device_log.get_writer(writer);
-        let find_stored = |entry: &Entry| match log.find_variant(entry.as_ref()) {
-            Some(variant) => Some(StoredEntry::Shared(variant)),
-            None if log.has_room(entry.dot) => None,
-            None => Some(StoredEntry::create_private(entry, log.get_entry(entry.dot, ORIGINAL))),
-        };
-        let mut changes: Vec<_> =
-            entries.iter().map(|entry| (entry.dot.sequence, find_stored(entry))).collect();
-        drop(device_log);
-        for ((_, stored), entry) in changes.iter_mut().zip(entries) {
-            stored.get_or_insert_with(|| match self.shared_log.intern_entry(entry.as_ref()) {
-                Some(variant) => StoredEntry::Shared(variant),
-                // Another thread has added the last variant meanwhile.
-                None => StoredEntry::Literal(Arc::new(entry.as_ref().to_entry())),
-            });
-        }
-        changes
-    }
-
-    fn change_index(&mut self, writer: WriterId, changes: &[(u32, Option<StoredEntry>)]) {
-        let index = self.indexes.entry(writer).or_default();
-        self.undo_log.push(Undo::Index(writer, std::mem::replace(index, index.apply_changes(changes))));
+    /// Applies the changes that `list_changes` returns for the shared log of `writer`.
+    fn change_index(
+        &mut self,
+        writer: WriterId,
+        list_changes: impl FnOnce(&WriterLog) -> Vec<(u32, Option<StoredEntry>)>,
+    ) {
+        let index = self
+            .indexes
+            .entry(writer)
+            .or_insert_with(|| WriterIndex::new(self.shared_log.get_writer(writer)));
+        let changed = index.apply_changes(&list_changes(&index.log));
+        self.undo_log.push(Undo::Index(writer, std::mem::replace(index, changed)));
     }
 
     /// Entries that are replaced or removed are no longer damaged.
@@ -170,8 +165,14 @@ impl Store for SimulatedStore {
         assert!(entries.is_sorted_by(|left, right| left.dot < right.dot), "entries must be ascending by dot");
         self.faults.check_write(entries.len() as u64, 0)?;
         self.clear_damage(entries.iter().map(|entry| entry.dot.into()));
+        let mut buffer = Vec::new();
         for entries in entries.chunk_by(|left, right| left.dot.writer == right.dot.writer) {
-            self.change_index(entries[0].dot.writer, &self.intern_entries(entries));
+            self.change_index(entries[0].dot.writer, |log| {
+                let intern_entry = |entry: EntryRef<'_>| {
+                    (entry.dot.sequence, Some(StoredEntry::new(entry, log.intern_entry(entry), &mut buffer)))
+                };
+                entries.iter().map(Entry::as_ref).map(intern_entry).collect()
+            });
         }
         Ok(())
     }
@@ -179,14 +180,12 @@ impl Store for SimulatedStore {
     fn remove_entries(&mut self, ranges: &[DotRange]) -> Result<(), StoreError> {
         self.removal_count += 1;
         let removed = ranges.iter().flat_map(|&range| self.list_entries(range));
-        self.faults.check_write(
-            0,
-            removed.filter(|(_, entry)| *entry == StoredEntry::Shared(ORIGINAL)).count() as u64,
-        )?;
+        self.faults
+            .check_write(0, removed.filter(|(_, entry)| *entry == StoredEntry::Original).count() as u64)?;
         self.clear_damage(ranges.iter().copied());
         for &range in ranges {
             let changes: Vec<_> = self.list_entries(range).map(|(sequence, _)| (sequence, None)).collect();
-            self.change_index(range.writer, &changes);
+            self.change_index(range.writer, |_| changes);
         }
         Ok(())
     }

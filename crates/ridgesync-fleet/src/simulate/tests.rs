@@ -158,9 +158,9 @@ proptest! {
     fn the_simulated_store_matches_the_memory_store(
         operations in prop::collection::vec((0..8u8, 0..17u8, generate_dots()), 0..200),
     ) {
-        let shared_log = Arc::new(SharedLog::new(2));
+        let shared_log = Arc::new(SharedLog::default());
         for sequence in 1..9 {
-            shared_log.intern_entry(create_entry(Dot::new(WriterId::new(DeviceId(1), 0), sequence), 0).as_ref());
+            let dot = Dot::new(WriterId::new(DeviceId(1), 0), sequence); shared_log.get_writer(dot.writer).intern_entry(create_entry(dot, 0).as_ref());
         }
         let (mut actual, mut expected) = (SimulatedStore::new(shared_log, true), MemoryStore::default());
         for operation in &operations {

@@ -4,58 +4,72 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use ridgesync_core::{Dot, Entry, EntryRef};
+use ridgesync_core::{Entry, EntryRef};
 
-use super::shared_log::{ORIGINAL, Variant, WriterLog};
+use super::shared_log::WriterLog;
 
-const ABSENT: u8 = u8::MAX;
+// A lower code is the mask of a trimmed entry.
+const ORIGINAL: u8 = u8::MAX - 2;
 const PRIVATE: u8 = u8::MAX - 1;
+const ABSENT: u8 = u8::MAX;
 
 /// How a store holds an entry.
 #[derive(Clone, Debug, PartialEq)]
 pub enum StoredEntry {
-    Shared(Variant),
+    Original,
     /// The original, trimmed to the slices whose index is a set bit.
     Trimmed(u64),
     Literal(Arc<Entry>),
 }
 
 impl StoredEntry {
-    /// The smallest form of `entry` outside the shared log, which has `original`.
-    pub fn create_private(entry: &Entry, original: EntryRef<'_>) -> Self {
-        let mut kept_boards = entry.as_ref().slices().map(|(board, _)| board).peekable();
+    /// The smallest form of `entry`, whose dot has `original`. It overwrites `buffer`.
+    pub fn new(entry: EntryRef<'_>, original: EntryRef<'_>, buffer: &mut Vec<u8>) -> Self {
+        if entry == original {
+            return Self::Original;
+        }
+        let mut kept_boards = entry.slices().map(|(board, _)| board).peekable();
         let slices = original.slices().zip(0..u64::BITS);
-        let mask = slices
-            .map(|((board, _), index)| u64::from(kept_boards.next_if_eq(&board).is_some()) << index)
-            .sum();
-        match trim_entry(original, mask, &mut Vec::with_capacity(entry.body.len())) == entry.as_ref() {
-            true => Self::Trimmed(mask),
-            false => Self::Literal(Arc::new(entry.as_ref().to_entry())),
+        let bits =
+            slices.map(|((board, _), index)| u64::from(kept_boards.next_if_eq(&board).is_some()) << index);
+        let trimmed = Self::Trimmed(bits.sum());
+        if trimmed.read_entry(original, buffer) == entry {
+            trimmed
+        } else {
+            Self::Literal(Arc::new(entry.to_entry()))
         }
     }
 
-    /// The entry, which has `dot`. Its body can be in `buffer`.
+    /// The entry, whose dot has `original`. Its body can be in `buffer`.
     #[inline]
-    pub fn read_entry<'a>(&'a self, dot: Dot, log: &'a WriterLog, buffer: &'a mut Vec<u8>) -> EntryRef<'a> {
+    pub fn read_entry<'a>(&'a self, original: EntryRef<'a>, buffer: &'a mut Vec<u8>) -> EntryRef<'a> {
         match self {
-            Self::Shared(variant) => log.get_entry(dot, *variant),
-            Self::Trimmed(mask) => trim_entry(log.get_entry(dot, ORIGINAL), *mask, buffer),
+            Self::Original => original,
+            Self::Trimmed(mask) => {
+                let mut bits = (0..u64::BITS).map(|index| mask >> index & 1 == 1);
+                original.trim_into(buffer, |_| bits.next().unwrap_or(false))
+            }
             Self::Literal(entry) => Entry::as_ref(entry),
         }
     }
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct WriterIndex {
+    pub log: Arc<WriterLog>,
     /// The sequence numbers from 1 to this one are stored as originals.
     prefix_length: u32,
-    /// For each later sequence number: its variant, `ABSENT` or `PRIVATE`.
+    /// For each later sequence number: a mask, `ORIGINAL`, `PRIVATE` or `ABSENT`.
     codes: Box<[u8]>,
     /// The entries with the code `PRIVATE`, if there are any.
     private: Option<Box<OrdMap<u32, StoredEntry>>>,
 }
 
 impl WriterIndex {
+    pub fn new(log: Arc<WriterLog>) -> Self {
+        Self { log, prefix_length: 0, codes: Box::default(), private: None }
+    }
+
     /// The stored entries among `sequences`, ascending.
     #[inline]
     pub fn list_entries(&self, sequences: RangeInclusive<u32>) -> impl Iterator<Item = (u32, StoredEntry)> {
@@ -65,7 +79,8 @@ impl WriterIndex {
             match code_index.map_or(ORIGINAL, |index| self.codes[index as usize]) {
                 ABSENT => None,
                 PRIVATE => Some((sequence, self.private.as_ref()?[&sequence].clone())),
-                variant => Some((sequence, StoredEntry::Shared(variant))),
+                ORIGINAL => Some((sequence, StoredEntry::Original)),
+                mask => Some((sequence, StoredEntry::Trimmed(mask.into()))),
             }
         })
     }
@@ -88,7 +103,8 @@ impl WriterIndex {
             }
             *code = match entry {
                 None => ABSENT,
-                Some(StoredEntry::Shared(variant)) => *variant,
+                Some(StoredEntry::Original) => ORIGINAL,
+                Some(StoredEntry::Trimmed(mask)) if *mask < ORIGINAL.into() => *mask as u8,
                 Some(entry) => {
                     private.get_or_insert_default().insert(*sequence, entry.clone());
                     PRIVATE
@@ -98,11 +114,11 @@ impl WriterIndex {
         let original_count = codes.iter().take_while(|&&code| code == ORIGINAL).count();
         codes.drain(..original_count);
         private.take_if(|entries| entries.is_empty());
-        Self { prefix_length: prefix_length + original_count as u32, codes: codes.into(), private }
+        Self {
+            log: self.log.clone(),
+            prefix_length: prefix_length + original_count as u32,
+            codes: codes.into(),
+            private,
+        }
     }
-}
-
-fn trim_entry<'a>(entry: EntryRef<'_>, mask: u64, buffer: &'a mut Vec<u8>) -> EntryRef<'a> {
-    let mut bits = (0..u64::BITS).map(|index| mask >> index & 1 == 1);
-    entry.trim_into(buffer, |_| bits.next().unwrap_or(false))
 }

@@ -8,7 +8,7 @@ use ridgesync_core::{DeviceId, DotSet};
 use super::{Host, change_boards, open_replica};
 use crate::history::Disk;
 use crate::simulate::disk_faults::DiskEvent;
-use crate::simulate::shared_log::ORIGINAL;
+
 use crate::simulate::time::to_seconds;
 
 impl Host<'_> {
@@ -72,8 +72,8 @@ impl Host<'_> {
             previously_stored.difference(&self.replica.store().list_dots()).difference(view.archived_cut());
         let mut boards = BTreeSet::new();
         for dot in dots.iter() {
-            let log = self.environment.shared_log.read_device(dot.writer.device());
-            let entry = log.get_writer(dot.writer).get_entry(dot, ORIGINAL);
+            let log = self.environment.shared_log.get_writer(dot.writer);
+            let entry = log.get_original(dot);
             boards.extend(entry.slices().map(|(board, _)| board));
         }
         if !dots.is_empty() {
