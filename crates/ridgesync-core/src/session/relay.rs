@@ -14,7 +14,7 @@ const SCAN_DOT_COUNT: u32 = 1_024;
 /// Archived entries are read in batches of about this many bytes, which stay in the CPU's cache.
 const BATCH_LENGTH: u64 = 256 << 10;
 
-/// The most bytes in a batch. Unarchived entries are sorted within batches of this length.
+/// The most bytes in a batch. A longer class in stamp order is first divided into periods of this length.
 const MAX_BATCH_LENGTH: u64 = 4 << 20;
 
 const NAMES_PER_FRAME: usize = 512;
@@ -23,7 +23,8 @@ const MAX_NAME_FRAME_COUNT: usize = 16;
 /// The whole entries of a response to `Entries`, read from the log one batch at a time.
 ///
 /// The causal past of this device's own entries comes first, then the other unarchived entries, both in
-/// stamp order. Archived ones follow, oldest first, grouped by writer, which compresses best.
+/// stamp order. Archived ones follow, oldest first, grouped by writer, which compresses best. An archive
+/// would hold those back, so it gets all entries in a causal order (journal/hold-back.md).
 pub(super) struct EntrySelection {
     /// The sets that give the order, each with whether its entries are sorted by stamp.
     classes: VecDeque<(DotSet, bool)>,
@@ -41,12 +42,12 @@ pub(super) struct EntrySelection {
 
 impl EntrySelection {
     /// Selects about `byte_limit` of the entries `dots`.
-    pub fn new(state: &State, dots: DotSet, byte_limit: u32) -> Self {
-        let unarchived = dots.difference(&state.archived);
+    pub fn new(state: &State, dots: DotSet, byte_limit: u32, is_peer_archive: bool) -> Self {
+        let unarchived = if is_peer_archive { DotSet::new() } else { dots.difference(&state.archived) };
         let sorted = [unarchived.intersection(&state.visible), unarchived].map(|class| (class, true));
         let milestones = state.milestones.iter().map(|(_, cut)| cut).chain([&dots]);
         Self {
-            classes: sorted.into_iter().chain(milestones.map(|cut| (cut.clone(), false))).collect(),
+            classes: sorted.into_iter().chain(milestones.map(|cut| (cut.clone(), is_peer_archive))).collect(),
             later_dots: dots,
             current_dots: DotSet::new(),
             next_dot: None,
@@ -100,11 +101,38 @@ impl EntrySelection {
                 }
             })?;
         }
+        if self.is_sorted && next_dot.is_some() {
+            return self.split_current_class(max_length, store);
+        }
         (self.next_dot, self.free_bytes) = (next_dot, self.free_bytes.saturating_sub(length));
         (self.batch, self.sent_count) = (split_bodies(headers, bodies.into()), 0);
         if self.is_sorted {
             self.batch.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         }
+        Ok(())
+    }
+
+    /// Replaces the current class by consecutive intervals of stamps, each of which fills a batch of `max_length`.
+    fn split_current_class(&mut self, max_length: u64, store: &dyn StoreReader) -> Result<(), StoreError> {
+        let mut headers = Vec::new();
+        store.scan_entries(self.current_dots.ranges(), &mut |entry| {
+            headers.push((entry.stamp, entry.dot, entry.count_stored_bytes()));
+        })?;
+        headers.sort_unstable();
+        let (mut periods, mut dots, mut length, mut free_bytes) =
+            (Vec::new(), Vec::new(), 0, self.free_bytes);
+        for (_, dot, entry_length) in headers {
+            // What exceeds the byte limit is never read, so it stays in one period.
+            if length >= max_length && free_bytes > 0 {
+                periods.push(dots.drain(..).collect());
+                free_bytes = free_bytes.saturating_sub(std::mem::take(&mut length));
+            }
+            dots.push(dot);
+            length += entry_length;
+        }
+        periods.push(dots.into_iter().collect());
+        periods.into_iter().rev().for_each(|period| self.classes.push_front((period, true)));
+        (self.later_dots, self.next_dot) = (self.later_dots.union(&self.current_dots), None);
         Ok(())
     }
 }

@@ -209,7 +209,9 @@ impl Session {
                 } else {
                     self.describe_peer_replica().restrict_entries(dots, context)?
                 };
-                Source::Entries(Box::new(EntrySelection::new(state, dots, limit.byte_count)))
+                let selection =
+                    EntrySelection::new(state, dots, limit.byte_count, self.config.is_peer_archive);
+                Source::Entries(Box::new(selection))
             }
             Request::Resume { id, frame_count } => {
                 self.queue_responses(self.load_response(context.store, id, frame_count));

@@ -72,3 +72,24 @@ fn a_join_interrupts_relay_data_which_then_resumes() {
     run_until(&mut fleet, &mut sessions, |_, session| session.progress().is_complete);
     assert_eq!(sessions[1].progress().entries_received, ENTRY_COUNT);
 }
+
+#[test]
+fn an_archive_holds_nothing_back_while_it_refills_from_another() {
+    let mut fleet = Fleet::new(&["*", "A", "A"]);
+    // About 6 MB, so more than one batch. Each entry depends on the previous one, of the other writer.
+    for index in 0..ENTRY_COUNT as usize {
+        let (author, receiver) = (1 + index % 2, 2 - index % 2);
+        let operation = fleet.describe_large_item('A', &index.to_string(), 1, 2_000);
+        let dot = fleet.commit(author, serde_json::json!([operation]));
+        fleet.copy_entry(dot, author, receiver);
+    }
+    fleet.run_meeting(1, 0, true);
+    let refilling = fleet.add_device("*");
+    let mut interruption_count = 0;
+    while !fleet.meet_briefly(refilling, 0, 1 << 20) {
+        interruption_count += 1;
+        assert_eq!(fleet.get_status(refilling).held_back_count, 0);
+    }
+    assert!(interruption_count >= 3, "interruption_count {interruption_count}");
+    assert_eq!(fleet.hash_board(refilling, 'A'), fleet.hash_board(0, 'A'));
+}
