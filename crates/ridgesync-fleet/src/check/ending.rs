@@ -16,15 +16,15 @@ const MAX_REPAIR_DELAY_S: f64 = 72.0 * 3600.0;
 const MAX_EXAMPLE_COUNT: usize = 10;
 
 /// A device that was alive at the end.
-struct Survivor<'a> {
-    device: usize,
+struct LiveDevice<'a> {
+    index: usize,
     result: &'a DeviceResult,
     state: &'a FinalState,
     knowledge: &'a Knowledge,
     is_relay: bool,
 }
 
-impl Survivor<'_> {
+impl LiveDevice<'_> {
     fn collect_accepted(&self) -> EntrySet {
         self.knowledge.holdings.collect_accepted(self.is_relay)
     }
@@ -36,109 +36,126 @@ pub(super) fn check_ending(
     knowledge: &FinalKnowledge,
 ) -> (Ending, Findings) {
     let run = values.run;
-    let to_survivor = |device: usize| {
+    let find_live_device = |device: usize| {
         let result = &devices[device];
-        Some(Survivor {
-            device,
+        Some(LiveDevice {
+            index: device,
             result,
             state: result.final_state.as_ref()?,
             knowledge: &knowledge.by_device[device],
             is_relay: knowledge.is_relay[device],
         })
     };
-    let survivors: Vec<Survivor> = (0..devices.len()).filter_map(to_survivor).collect();
+    let live_devices: Vec<LiveDevice> = (0..devices.len()).filter_map(find_live_device).collect();
     let mut surviving = run.entries.create_empty_set();
-    survivors.iter().for_each(|survivor| surviving.union_with(&survivor.state.shown));
+    live_devices.iter().for_each(|device| surviving.union_with(&device.state.shown));
     let is_transaction = |entry: &usize| !run.entries.get(*entry as u32).is_repair();
     let transactions: FixedBitSet = (0..run.entries.all.len()).filter(is_transaction).collect();
     surviving.intersect_with(&transactions);
 
     let mut ending = Ending {
-        live_device_count: survivors.len(),
+        live_device_count: live_devices.len(),
         unobserved_device_count: devices.iter().filter(|device| device.is_sampled_out).count(),
         lost_transaction_count: transactions.difference_count(&surviving),
-        open_join_count: survivors.iter().map(|survivor| survivor.state.open_joins.len()).sum(),
+        open_join_count: live_devices.iter().map(|device| device.state.open_joins.len()).sum(),
         ..Ending::default()
     };
-    count_undelivered(run, &survivors, &mut ending);
+    count_undelivered(run, &live_devices, &mut ending);
 
     // An archive repairs at once, so its own state is final with regard to what it has received.
-    let is_complete_archive = |survivor: &&Survivor| {
-        run.scenario.devices[survivor.device].archive
-            && survivor.state.boards.len() == run.scenario.boards.len()
+    let is_complete_archive = |device: &&LiveDevice| {
+        run.scenario.devices[device.index].archive && device.state.boards.len() == run.scenario.boards.len()
     };
-    let archives: Vec<&Survivor> = survivors.iter().filter(is_complete_archive).collect();
+    let archives: Vec<&LiveDevice> = live_devices.iter().filter(is_complete_archive).collect();
     let mut findings = Findings::default();
     for archive in &archives {
         findings = findings.merge(check_final_items(values, &[archive], &archive.state.shown));
     }
     ending.is_task_placement_checked = !archives.is_empty();
 
-    let settled: Vec<&Survivor> = if let Some(archive) =
-        archives.iter().find(|archive| surviving.is_subset(&archive.state.shown))
-    {
-        let is_after = |at: Option<&f64>, since: f64| {
-            at.is_some_and(|&at| at > since.max(archive.result.last_progress_at))
-        };
-        report_open_joins(run, &survivors, &mut findings, |survivor, _, since| {
-            is_after(survivor.knowledge.direct_archive_times.get(&archive.device), since)
-        });
-        let is_settled =
-            |survivor: &&Survivor| is_after(survivor.knowledge.archive_times.get(&archive.device), 0.0);
-        std::iter::once(*archive)
-            .chain(survivors.iter().filter(|survivor| survivor.device != archive.device).filter(is_settled))
-            .collect()
-    } else if ending.unobserved_device_count == 0 && is_quiescent(&survivors) {
-        let all: Vec<&Survivor> = survivors.iter().collect();
-        let held_boards: FixedBitSet = survivors
-            .iter()
-            .flat_map(|survivor| &survivor.state.boards)
-            .map(|read| read.board as usize)
-            .collect();
-        report_open_joins(run, &survivors, &mut findings, |survivor, board, since| {
-            held_boards.contains(board) && survivor.knowledge.last_exchange_at > since + MAX_REPAIR_DELAY_S
-        });
-        findings = findings.merge(check_final_items(values, &all, &surviving));
+    let final_archive = archives.iter().find(|archive| surviving.is_subset(&archive.state.shown));
+    let settled = if let Some(archive) = final_archive {
+        check_ending_with_archive(run, &live_devices, archive, &mut findings)
+    } else if ending.unobserved_device_count == 0 && is_quiescent(&live_devices) {
+        findings = findings.merge(check_quiescent_ending(values, &live_devices, &surviving));
         ending.is_task_placement_checked = true;
-        all
+        live_devices.iter().collect()
     } else {
         Vec::new()
     };
     ending.settled_device_count = settled.len();
-    findings = findings
-        .merge(values.compare_observations(settled.iter().flat_map(|survivor| &survivor.state.boards)));
+    findings =
+        findings.merge(values.compare_observations(settled.iter().flat_map(|device| &device.state.boards)));
     ending.differing_board_count =
-        values.compare_observations(survivors.iter().flat_map(|survivor| &survivor.state.boards)).count;
+        values.compare_observations(live_devices.iter().flat_map(|device| &device.state.boards)).count;
     (ending, findings)
 }
 
+/// Reports the joins that `archive`, which shows every surviving transaction, could have served. Returns the
+/// devices that its final state has reached.
+fn check_ending_with_archive<'a>(
+    run: &Run,
+    live_devices: &'a [LiveDevice<'a>],
+    archive: &'a LiveDevice<'a>,
+    findings: &mut Findings,
+) -> Vec<&'a LiveDevice<'a>> {
+    let is_after =
+        |at: Option<&f64>, since: f64| at.is_some_and(|&at| at > since.max(archive.result.last_progress_at));
+    report_open_joins(run, live_devices, findings, |device, _, since| {
+        is_after(device.knowledge.direct_archive_times.get(&archive.index), since)
+    });
+    let is_settled = |device: &&LiveDevice| {
+        device.index != archive.index && is_after(device.knowledge.archive_times.get(&archive.index), 0.0)
+    };
+    std::iter::once(archive).chain(live_devices.iter().filter(is_settled)).collect()
+}
+
+/// Checks the joins and the items of a fleet without a complete archive, once it [`is_quiescent`].
+fn check_quiescent_ending(
+    values: &ValueChecker,
+    live_devices: &[LiveDevice],
+    surviving: &FixedBitSet,
+) -> Findings {
+    let reads = live_devices.iter().flat_map(|device| &device.state.boards);
+    let held_boards: FixedBitSet = reads.map(|read| read.board as usize).collect();
+    let mut findings = check_final_items(values, &live_devices.iter().collect::<Vec<_>>(), surviving);
+    report_open_joins(values.run, live_devices, &mut findings, |device, board, since| {
+        held_boards.contains(board) && device.knowledge.last_exchange_at > since + MAX_REPAIR_DELAY_S
+    });
+    findings
+}
+
 /// Whether all devices have exchanged all that they have, and none wrote a repair for the longest delay.
-fn is_quiescent(survivors: &[Survivor]) -> bool {
-    let last_change_at = survivors.iter().map(|survivor| survivor.result.last_change_at).fold(0.0, f64::max);
+fn is_quiescent(live_devices: &[LiveDevice]) -> bool {
+    let last_change_at = live_devices.iter().map(|device| device.result.last_change_at).fold(0.0, f64::max);
     let accepted =
-        survivors.iter().fold(EntrySet::default(), |all, survivor| all.union(&survivor.collect_accepted()));
-    !survivors.is_empty()
-        && survivors.iter().all(|survivor| {
-            survivor.knowledge.last_exchange_at > last_change_at + MAX_REPAIR_DELAY_S
-                && accepted.is_subset(&survivor.knowledge.holdings.collect_received())
+        live_devices.iter().fold(EntrySet::default(), |all, device| all.union(&device.collect_accepted()));
+    !live_devices.is_empty()
+        && live_devices.iter().all(|device| {
+            device.knowledge.last_exchange_at > last_change_at + MAX_REPAIR_DELAY_S
+                && accepted.is_subset(&device.knowledge.holdings.collect_received())
         })
 }
 
-/// Checks the first detailed read of each board among `survivors`.
-fn check_final_items(values: &ValueChecker, survivors: &[&Survivor], surviving: &FixedBitSet) -> Findings {
+/// Checks the first detailed read of each board among `live_devices`.
+fn check_final_items(
+    values: &ValueChecker,
+    live_devices: &[&LiveDevice],
+    surviving: &FixedBitSet,
+) -> Findings {
     let mut read_boards = FixedBitSet::with_capacity(values.run.scenario.boards.len());
-    let is_complete = |board: u32, survivor: &Survivor| {
+    let is_complete = |board: u32, device: &LiveDevice| {
         let mut transactions =
             values.run.entries.by_board[board as usize].iter().map(|&entry| entry as usize);
-        transactions.all(|entry| survivor.state.shown.contains(entry) || !surviving.contains(entry))
+        transactions.all(|entry| device.state.shown.contains(entry) || !surviving.contains(entry))
     };
     let mut reads = Vec::new();
-    for survivor in survivors {
-        let detailed = survivor
+    for device in live_devices {
+        let detailed = device
             .state
             .boards
             .iter()
-            .filter(|read| read.changes.is_some() && is_complete(read.board, survivor));
+            .filter(|read| read.changes.is_some() && is_complete(read.board, device));
         reads.extend(detailed.filter(|read| !read_boards.put(read.board as usize)));
     }
     values.check_final_state(&reads, surviving)
@@ -147,13 +164,13 @@ fn check_final_items(values: &ValueChecker, survivors: &[&Survivor], surviving: 
 /// `was_possible` gets the device, the board and the time of the request.
 fn report_open_joins(
     run: &Run,
-    survivors: &[Survivor],
+    live_devices: &[LiveDevice],
     findings: &mut Findings,
-    was_possible: impl Fn(&Survivor, usize, f64) -> bool,
+    was_possible: impl Fn(&LiveDevice, usize, f64) -> bool,
 ) {
-    for survivor in survivors {
+    for device in live_devices {
         for &(board, since) in
-            survivor.state.open_joins.iter().filter(|&&(board, since)| was_possible(survivor, board, since))
+            device.state.open_joins.iter().filter(|&&(board, since)| was_possible(device, board, since))
         {
             let describe = || {
                 format!(
@@ -161,15 +178,15 @@ fn report_open_joins(
                     run.get_board_name(board)
                 )
             };
-            findings.add(Promise::Join, survivor.device, survivor.state.at, describe);
+            findings.add(Promise::Join, device.index, device.state.at, describe);
         }
     }
 }
 
-fn count_undelivered(run: &Run, survivors: &[Survivor], ending: &mut Ending) {
-    let list_undelivered = |survivor: &Survivor| {
-        let assured = survivor.collect_accepted().to_frontier(run.entries);
-        let mut undelivered = survivor.state.absent.clone();
+fn count_undelivered(run: &Run, live_devices: &[LiveDevice], ending: &mut Ending) {
+    let list_undelivered = |device: &LiveDevice| {
+        let assured = device.collect_accepted().to_frontier(run.entries);
+        let mut undelivered = device.state.absent.clone();
         undelivered.retain(|&entry| run.entries.is_within(entry, &assured));
         if !undelivered.is_empty() {
             // A transaction is due only if its whole causal past had a chain of meetings too.
@@ -178,15 +195,15 @@ fn count_undelivered(run: &Run, survivors: &[Survivor], ending: &mut Ending) {
         }
         undelivered
     };
-    let by_survivor: Vec<Vec<u32>> = survivors.par_iter().map(list_undelivered).collect();
-    for (survivor, undelivered) in survivors.iter().zip(by_survivor) {
+    let by_device: Vec<Vec<u32>> = live_devices.par_iter().map(list_undelivered).collect();
+    for (device, undelivered) in live_devices.iter().zip(by_device) {
         ending.undelivered_count += undelivered.len();
-        ending.unreachable_count += survivor.state.absent.len() - undelivered.len();
+        ending.unreachable_count += device.state.absent.len() - undelivered.len();
         let first = undelivered
             .into_iter()
             .min_by(|&left, &right| run.entries.get(left).at.total_cmp(&run.entries.get(right).at));
         if let Some(entry) = first.filter(|_| ending.undelivered_examples.len() < MAX_EXAMPLE_COUNT) {
-            let name = &run.scenario.devices[survivor.device].name;
+            let name = &run.scenario.devices[device.index].name;
             ending.undelivered_examples.push(format!("{name} lacks {}", run.describe(entry)));
         }
     }

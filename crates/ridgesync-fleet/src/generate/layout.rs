@@ -111,7 +111,7 @@ impl Layout<'_> {
             .collect()
     }
 
-    /// The boards for the post of `crew`. Its share of the fleet's boards is included, so each has a holder.
+    /// The boards assigned to `crew`. Its share of the fleet's boards is included, so each has a holder.
     pub fn draw_crew_boards(self, random: &mut Random, crew: usize) -> CrewBoards {
         let count =
             (self.0.mean_boards_per_tablet() as f64 * random.random_range(0.55..1.45)).round() as usize;

@@ -26,7 +26,7 @@ pub(super) fn generate_crew_writes(options: &GenerateOptions, crew: usize) -> (V
     let mut writer = CrewWriter {
         options,
         crew,
-        post: crew,
+        assigned_crew: crew,
         random: create_random(options.seed, Stream::Writes, crew),
         replica_sets: Layout(options).get_crew_tablets(crew).map(|tablet| (tablet, Vec::new())).collect(),
         home_count: 0,
@@ -57,7 +57,7 @@ struct CrewWriter<'a> {
     options: &'a GenerateOptions,
     crew: usize,
     /// The crew whose boards this one works with: itself, until it is reassigned.
-    post: usize,
+    assigned_crew: usize,
     random: Random,
     /// Each tablet's boards, the most written first.
     replica_sets: Vec<ReplicaSet>,
@@ -70,7 +70,8 @@ struct CrewWriter<'a> {
 
 impl CrewWriter<'_> {
     fn assign_boards(&mut self, random: &mut Random) {
-        let CrewBoards { boards, home_count } = Layout(self.options).draw_crew_boards(random, self.post);
+        let CrewBoards { boards, home_count } =
+            Layout(self.options).draw_crew_boards(random, self.assigned_crew);
         self.home_count = home_count;
         for (index, (_, stored)) in self.replica_sets.iter_mut().enumerate() {
             *stored = boards[..home_count].to_vec();
@@ -100,7 +101,7 @@ impl CrewWriter<'_> {
         let lead_boards = &self.replica_sets[0].1;
         let is_join = lead_boards.len() <= self.home_count || self.random.random_bool(0.5);
         let board = if is_join {
-            let mut candidates = (0..20).map(|_| layout.draw_board(&mut self.random, self.post));
+            let mut candidates = (0..20).map(|_| layout.draw_board(&mut self.random, self.assigned_crew));
             candidates.find(|board| !lead_boards.contains(board) && !layout.hot_boards().contains(board))
         } else {
             Some(draw_element(&mut self.random, &lead_boards[self.home_count..]))
@@ -122,8 +123,8 @@ impl CrewWriter<'_> {
 
     fn add_reassignment(&mut self, at: f64) {
         let previous_sets = self.replica_sets.clone();
-        self.post = self.random.random_range(0..Layout(self.options).crew_count());
-        let mut random = create_random(self.random.random(), Stream::CrewBoards, self.post);
+        self.assigned_crew = self.random.random_range(0..Layout(self.options).crew_count());
+        let mut random = create_random(self.random.random(), Stream::CrewBoards, self.assigned_crew);
         self.assign_boards(&mut random);
         for (&(device, ref previous), (_, current)) in previous_sets.iter().zip(&self.replica_sets) {
             let left = previous.iter().filter(|board| !current.contains(board));

@@ -1,15 +1,15 @@
 //! Plays one device's steps as fast as its peers allow.
 
 use std::collections::{HashMap, VecDeque};
-use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
 use ridgesync::http::client::Client;
 
 use super::LinkConditions;
-use super::device::{Device, abandon_on_error, lock_device};
+use super::device::{Device, abandon_on_error};
 use super::fleet::{Fleet, find_current_point};
 use super::plan::Step;
 use super::signals::Stage;
@@ -56,7 +56,7 @@ pub(super) fn play_steps(fleet: &Fleet, index: usize, device: &Mutex<Device>) ->
         }
         player.wait_for_sessions(unfinished)
     })?;
-    lock_device(device).advance_time(fleet.scenario.duration_s)
+    device.lock().advance_time(fleet.scenario.duration_s)
 }
 
 struct Player<'a, 'b> {
@@ -69,19 +69,18 @@ struct Player<'a, 'b> {
 
 impl Player<'_, '_> {
     fn play_step(&self, at: f64, step: Step) -> Result<()> {
-        lock_device(self.device).advance_time(at)?;
+        self.device.lock().advance_time(at)?;
         match step {
-            Step::Event(event_index) => lock_device(self.device).play_event(event_index)?,
-            Step::Recover => lock_device(self.device).recover()?,
+            Step::Event(event_index) => self.device.lock().play_event(event_index)?,
+            Step::Recover => self.device.lock().recover()?,
             Step::Session(session) => {
-                let client =
-                    lock_device(self.device).find_client().context("the node is down in a contact")?;
+                let client = self.device.lock().find_client().context("the node is down in a contact")?;
                 let stage = self.get_finished_stage(session);
                 match stage {
                     Stage::DialerFinished => self.dial_session(session, &client)?,
                     _ => self.accept_session(session, &client)?,
                 }
-                lock_device(self.device).record_session_effects(self.fleet.plan.get_contact(session).link)?;
+                self.device.lock().record_session_effects(self.fleet.plan.get_contact(session).link)?;
                 self.fleet.signals.raise((session, stage));
             }
         }
@@ -168,7 +167,7 @@ impl Player<'_, '_> {
         signals.send((session, Stage::LinkCut), shard)?;
 
         self.add_spent_bytes(planned.contact, byte_count);
-        let mut device = lock_device(self.device);
+        let mut device = self.device.lock();
         device.record_link_bytes(contact.link, byte_count);
         if planned.is_first {
             let bytes = current_point.unwrap_or(byte_count);
@@ -201,7 +200,7 @@ impl Player<'_, '_> {
 
     /// Returns the new sum.
     fn add_spent_bytes(&self, contact: usize, byte_count: u64) -> u64 {
-        let mut spent_bytes = self.spent_bytes.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut spent_bytes = self.spent_bytes.lock();
         *spent_bytes.entry(contact).and_modify(|sum| *sum += byte_count).or_insert(byte_count)
     }
 }

@@ -10,6 +10,8 @@ pub(super) struct Contact {
     /// The index of the meeting's event.
     pub meeting: usize,
     pub link: usize,
+    /// Identifies the rate that the contact divides with others: a shared link's, or its meeting's.
+    pub medium: usize,
     /// The dialer, then the acceptor.
     pub devices: [usize; 2],
     pub interval: Range<f64>,
@@ -22,6 +24,7 @@ pub(super) fn list_contacts(scenario: &Scenario, downtimes: &[Vec<Range<f64>>]) 
     for (meeting, event) in scenario.events.iter().enumerate() {
         let EventKind::Meeting { duration_s, link, ref devices } = event.kind else { continue };
         let whole = event.at..scenario.duration_s.min(event.at + duration_s);
+        let medium = if scenario.links[link].shared { link } else { scenario.links.len() + meeting };
         for (position, &dialer) in devices.iter().enumerate() {
             for &acceptor in &devices[position + 1..] {
                 let interruptions = [&outages[link], &downtimes[dialer], &downtimes[acceptor]];
@@ -30,6 +33,7 @@ pub(super) fn list_contacts(scenario: &Scenario, downtimes: &[Vec<Range<f64>>]) 
                 contacts.extend(intervals.into_iter().map(|interval| Contact {
                     meeting,
                     link,
+                    medium,
                     devices,
                     interval,
                 }));

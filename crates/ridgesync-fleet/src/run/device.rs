@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use parking_lot::Mutex;
 use ridgesync::Enrollment;
 use ridgesync::http::client::Client;
 use ridgesync_core::DeviceId;
 
-use super::fleet::{Fleet, read_unix_time_s};
+use super::clock::read_unix_time_s;
+use super::fleet::Fleet;
 use super::observer::Observer;
 use super::plan::Step;
 use super::signals::Stage;
@@ -46,15 +47,10 @@ pub(super) struct Device<'a> {
     backup_replica_set: BTreeSet<usize>,
 }
 
-/// A poisoned lock means that a thread has panicked, which its scope reports.
-pub(super) fn lock_device<'a, 'b>(device: &'b Mutex<Device<'a>>) -> MutexGuard<'b, Device<'a>> {
-    device.lock().unwrap_or_else(PoisonError::into_inner)
-}
-
 /// If `result` is an error: reports it, stops the node for good and cancels its sessions, so no peer waits.
 pub(super) fn abandon_on_error(device: &Mutex<Device>, result: Result<()>) {
     let Err(error) = result else { return };
-    let mut device = lock_device(device);
+    let mut device = device.lock();
     let fleet = device.fleet;
     if fleet.failures.check_abort().is_err() || std::mem::replace(&mut device.has_failed, true) {
         return;
@@ -329,6 +325,5 @@ impl<'a> Device<'a> {
 }
 
 fn save_history(fleet: &Fleet, recorder: &mut Recorder) -> Result<()> {
-    let mut history = fleet.history.lock().unwrap_or_else(PoisonError::into_inner);
-    history.append(&[recorder.take_segment()]).context("cannot write the history")
+    fleet.history.lock().append(&[recorder.take_segment()]).context("cannot write the history")
 }

@@ -3,11 +3,14 @@
 //! A thread per device drives its node through the HTTP API, and every session goes through a [`Proxy`].
 
 mod arguments;
+mod board_ids;
+mod clock;
 mod compressed_time;
 mod contacts;
 mod device;
 mod failures;
 mod fleet;
+mod interrupts;
 mod observer;
 mod plan;
 mod process;
@@ -20,21 +23,23 @@ mod signals;
 mod usage;
 mod work_directory;
 
-use std::sync::{Barrier, Mutex, PoisonError};
+use std::sync::Barrier;
 use std::thread;
 
 use anyhow::{Context, Result};
+use parking_lot::Mutex;
 
 pub use arguments::{RunArguments, ShardArguments};
+pub(crate) use interrupts::create_temporary_directory;
 pub use process::{NodeCommand, NodeProcess, ResourceUsage};
 pub use proxy::{LinkConditions, Proxy, Rate};
 pub(crate) use set_up::raise_open_file_limit;
-pub(crate) use work_directory::{copy_directory, create_temporary_directory};
+pub(crate) use work_directory::copy_directory;
 
 use crate::check::check_history;
 use crate::history::{Segment, read_history};
 use crate::scenario::Scenario;
-use device::{Device, abandon_on_error, lock_device};
+use device::{Device, abandon_on_error};
 use fleet::Fleet;
 use usage::{DeviceUsage, publish_usage};
 
@@ -47,7 +52,7 @@ pub fn run_scenario(arguments: RunArguments) -> Result<()> {
     eprintln!("{scenario}");
     let (fleet, history_path) = set_up::create_fleet(arguments, scenario, temporary_directory.path())?;
     let outcome = play_devices(&fleet);
-    work_directory::replace_interrupted_run(None);
+    interrupts::replace_interrupted_run(None);
     fleet.progress.finish();
     publish_usage(&outcome?, fleet.arguments.usage.as_deref())?;
     if fleet.arguments.shard.hosts.is_some() {
@@ -72,13 +77,11 @@ fn play_devices(fleet: &Fleet) -> Result<Vec<DeviceUsage>> {
             scope.spawn(move || abandon_on_error(device, play_device(fleet, rates, barrier, index, device)));
         }
     });
-    devices.iter().for_each(|device| lock_device(device).kill_node());
-    let devices =
-        devices.into_iter().map(|device| device.into_inner().unwrap_or_else(PoisonError::into_inner));
+    devices.iter().for_each(|device| device.lock().kill_node());
+    let devices = devices.into_iter().map(Mutex::into_inner);
     let (segments, usages): (Vec<Segment>, _) =
         devices.map(|mut device| (device.recorder.take_segment(), device.usage)).unzip();
-    let mut history = fleet.history.lock().unwrap_or_else(PoisonError::into_inner);
-    history.append(&segments).context("cannot write the history")?;
+    fleet.history.lock().append(&segments).context("cannot write the history")?;
     Ok(usages)
 }
 
@@ -90,10 +93,10 @@ fn play_device(
     device: &Mutex<Device>,
 ) -> Result<()> {
     if fleet.arguments.shard.resume {
-        let past_count = real_time::resume_device(fleet, index, &mut lock_device(device))?;
+        let past_count = real_time::resume_device(fleet, index, &mut device.lock())?;
         real_time::play_steps(fleet, rates, index, device, past_count)?;
     } else {
-        let started = lock_device(device).recover();
+        let started = device.lock().recover();
         barrier.wait();
         started?;
         fleet.failures.sleep_until(fleet.get_clock().get_instant(0.0))?;
@@ -102,5 +105,5 @@ fn play_device(
             false => compressed_time::play_steps(fleet, index, device)?,
         }
     }
-    lock_device(device).finish()
+    device.lock().finish()
 }

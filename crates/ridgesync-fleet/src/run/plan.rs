@@ -133,8 +133,8 @@ struct Planner<'a> {
     has_data: Vec<[bool; 2]>,
     /// By device.
     open_contacts: Vec<Vec<usize>>,
-    /// By link and, unless the link is shared, meeting.
-    media: HashMap<(usize, Option<usize>), Medium>,
+    /// By [`Contact::medium`].
+    media: HashMap<usize, Medium>,
     /// By device: the closing contact whose search reached it last.
     last_search: Vec<usize>,
 }
@@ -223,9 +223,9 @@ impl Planner<'_> {
 
     /// Changes the number of contacts on the medium of `contact`, and returns its `share_bytes`.
     fn update_medium(&mut self, contact: usize, count_change: isize) -> f64 {
-        let Contact { meeting, link: link_index, .. } = self.plan.contacts[contact];
-        let link = &self.scenario.links[link_index];
-        let medium = self.media.entry((link_index, (!link.shared).then_some(meeting))).or_default();
+        let Contact { medium, link, .. } = self.plan.contacts[contact];
+        let link = &self.scenario.links[link];
+        let medium = self.media.entry(medium).or_default();
         if medium.open_count > 0 {
             medium.share_bytes +=
                 (self.now - medium.updated_at) * link.bytes_per_s / medium.open_count as f64;

@@ -3,9 +3,11 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -25,6 +27,11 @@ const SLOW_LINK_BYTES_PER_S: u64 = 200_000;
 const TIMER_TOLERANCE: Duration = Duration::from_millis(5);
 /// How long a peer may take to close its socket after a cut.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(60);
+/// The same as a node's, whose own probes end at the proxy. They detect a target that lost power in a handshake.
+const KEEPALIVE: TcpKeepalive = TcpKeepalive::new()
+    .with_time(Duration::from_secs(12))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(30);
 
 pub(super) static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     let worker_count = std::thread::available_parallelism().map_or(1, |count| count.get().min(8));
@@ -51,7 +58,7 @@ impl Rate {
 
     /// Queues `length` bytes and returns when their transmission ends.
     fn reserve_bytes(&self, length: usize) -> Instant {
-        let mut busy_until = self.busy_until.lock().expect("no code panics under this lock");
+        let mut busy_until = self.busy_until.lock();
         let start = (*busy_until).max(Instant::now() - TIMER_TOLERANCE);
         *busy_until = start + Duration::from_secs_f64(length as f64 / self.bytes_per_s as f64);
         *busy_until
@@ -188,6 +195,7 @@ impl Link {
         if self.target.is_ipv4() && self.target.ip().is_loopback() {
             socket.bind(self.conditions.get_loopback_address())?;
         }
+        SockRef::from(&socket).set_tcp_keepalive(&KEEPALIVE)?;
         socket.connect(self.target).await
     }
 

@@ -2,16 +2,16 @@
 //! partitioned, killed and resumed.
 
 use std::collections::{BTreeMap, HashMap};
-use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use ridgesync::http::client::Client;
 use ridgesync::http::types::SyncRequest;
 
 use super::contacts::Contact;
-use super::device::{Device, abandon_on_error, lock_device};
+use super::device::{Device, abandon_on_error};
 use super::fleet::{Fleet, find_current_point};
 use super::plan::Step;
 use super::{LinkConditions, Proxy, Rate};
@@ -25,9 +25,9 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 /// Lets nodes apply the last frames before the final read.
 const SETTLE_TIME_S: f64 = 1.0;
 
-/// The rates of this shard's links: by link and, unless the link is shared, meeting.
+/// The rates of this shard's links, by [`Contact::medium`].
 #[derive(Default)]
-pub(super) struct Rates(Mutex<HashMap<(usize, Option<usize>), Rate>>);
+pub(super) struct Rates(Mutex<HashMap<usize, Rate>>);
 
 /// Restarts `device` after its shard was killed. Returns the number of its steps that are in the past.
 ///
@@ -90,7 +90,7 @@ pub(super) fn play_steps(
         }
         poller.poll_until(end_s + SETTLE_TIME_S)
     })?;
-    lock_device(device).record_session_effects(poller.link)
+    device.lock().record_session_effects(poller.link)
 }
 
 /// Records a device's changes while it waits for its next step.
@@ -106,7 +106,7 @@ struct Poller<'a, 'b> {
 impl<'b> Poller<'_, 'b> {
     fn play_at(&mut self, at: f64, action: impl FnOnce(&mut Device<'b>) -> Result<()>) -> Result<()> {
         self.poll_until(at)?;
-        let mut device = lock_device(self.device);
+        let mut device = self.device.lock();
         device.advance_time(self.fleet.get_clock().read_time())?;
         action(&mut device)?;
         self.has_unsampled_changes = true;
@@ -117,7 +117,7 @@ impl<'b> Poller<'_, 'b> {
         let deadline = self.fleet.get_clock().get_instant(at);
         while Instant::now() < deadline {
             self.fleet.failures.sleep_until(deadline.min(Instant::now() + CHANGE_POLL_INTERVAL))?;
-            let mut device = lock_device(self.device);
+            let mut device = self.device.lock();
             device.advance_time(self.fleet.get_clock().read_time())?;
             let has_changes = device.record_changes()?;
             self.has_unsampled_changes |= has_changes;
@@ -145,7 +145,7 @@ fn dial_contact(fleet: &Fleet, rates: &Rates, device: &Mutex<Device>, contact: &
     let (mut byte_count, mut current_point) = (0, None);
     while Instant::now() < end {
         let (proxy, dial_time) = (fleet.start_proxy(contact, conditions.clone())?, start.elapsed());
-        let client = lock_device(device).find_client();
+        let client = device.lock().find_client();
         let session_point = client.and_then(|client| run_live_session(fleet, &client, &proxy));
         current_point =
             current_point.or(session_point.map(|(time, bytes)| (dial_time + time, byte_count + bytes)));
@@ -155,7 +155,7 @@ fn dial_contact(fleet: &Fleet, rates: &Rates, device: &Mutex<Device>, contact: &
     }
     let (duration, bytes) = current_point.unwrap_or((end - start, byte_count));
     let (link, duration_s) = (contact.link, duration.as_secs_f64());
-    let mut device = lock_device(device);
+    let mut device = device.lock();
     device.record_link_bytes(link, byte_count);
     device.record_catch_up(CatchUp { link, duration_s, bytes, is_complete: current_point.is_some() });
     device.save_history()
@@ -181,8 +181,8 @@ fn create_conditions(fleet: &Fleet, rates: &Rates, contact: &Contact) -> LinkCon
         return LinkConditions::default();
     }
     let link = &fleet.scenario.links[contact.link];
-    let mut rates = rates.0.lock().unwrap_or_else(PoisonError::into_inner);
-    let rate = rates.entry((contact.link, (!link.shared).then_some(contact.meeting)));
+    let mut rates = rates.0.lock();
+    let rate = rates.entry(contact.medium);
     LinkConditions {
         rate: Some(rate.or_insert_with(|| Rate::new(link.bytes_per_s as u64)).clone()),
         round_trip: Duration::from_millis(link.rtt_ms as u64),

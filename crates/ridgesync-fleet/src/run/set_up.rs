@@ -4,20 +4,25 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU16;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::RunArguments;
+use super::board_ids::BoardIds;
+use super::clock::{Clock, read_unix_time_s};
 use super::failures::Failures;
-use super::fleet::{BoardIds, Clock, Directories, Fleet, read_unix_time_s};
+use super::fleet::Fleet;
+use super::interrupts::replace_interrupted_run;
 use super::plan::Plan;
 use super::progress::Progress;
 use super::shards::{Shards, read_hosts};
 use super::signals::Signals;
+use super::work_directory::Directories;
 use crate::history::{Catalog, HistoryWriter};
 use crate::prepare::prepare_devices;
 use crate::scenario::Scenario;
@@ -62,7 +67,7 @@ pub(super) fn create_fleet(
     let history_directory = arguments.history_directory.as_deref().unwrap_or(temporary_directory);
     let history_path = create_history_path(history_directory, shards.own_index())?;
     let step_times = own_devices.iter().flat_map(|&device| &plan.steps[device]).map(|step| step.0).collect();
-    super::work_directory::replace_interrupted_run(Some(failures.clone()));
+    replace_interrupted_run(Some(failures.clone()));
     eprintln!("Set up {} devices in {:.1?}", own_devices.len(), start.elapsed());
     let fleet = Fleet {
         history: Mutex::new(HistoryWriter::create(&history_path, &catalog)?),

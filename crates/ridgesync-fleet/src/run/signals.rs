@@ -6,11 +6,12 @@
 use std::collections::{HashMap, HashSet};
 use std::io::{self, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use parking_lot::{Condvar, Mutex};
 
 use super::failures::Failures;
 
@@ -81,7 +82,7 @@ impl Signals {
     /// Raises `signal` on this shard.
     pub fn raise(&self, (session, stage): Signal) {
         let stages = self.get_stages(session);
-        *lock(&stages.bits) |= stage as u8;
+        *stages.bits.lock() |= stage as u8;
         stages.condition.notify_all();
     }
 
@@ -104,10 +105,10 @@ impl Signals {
             for _ in 0..POLLS_PER_QUERY {
                 self.failures.check_abort()?;
                 let is_pending = |bits: &mut u8| *bits & awaited_bits == 0;
-                let wait = stages.condition.wait_timeout_while(lock(&stages.bits), POLL_INTERVAL, is_pending);
-                let bits = *wait.expect("no code panics under this lock").0;
-                if bits & awaited_bits != 0 {
-                    return Ok(bits & Stage::Cancelled as u8 == 0);
+                let mut bits = stages.bits.lock();
+                stages.condition.wait_while_for(&mut bits, is_pending, POLL_INTERVAL);
+                if *bits & awaited_bits != 0 {
+                    return Ok(*bits & Stage::Cancelled as u8 == 0);
                 }
             }
             // The other shard may exit right after its signal, so a query ends when that has arrived.
@@ -121,18 +122,18 @@ impl Signals {
 
     /// Whether `signal` has been raised on this shard.
     pub fn has_reached(&self, (session, stage): Signal) -> bool {
-        *lock(&self.get_stages(session).bits) & stage as u8 != 0
+        *self.get_stages(session).bits.lock() & stage as u8 != 0
     }
 
     fn get_stages(&self, session: usize) -> Arc<ReachedStages> {
-        lock(&self.sessions).entry(session).or_default().clone()
+        self.sessions.lock().entry(session).or_default().clone()
     }
 
     /// Sends `signal` until `shard` replies or is lost, or `is_obsolete`. Returns whether the session goes on.
     fn deliver(&self, signal: Signal, shard: SocketAddr, is_obsolete: impl Fn() -> bool) -> Result<bool> {
         let deadline = Instant::now() + self.timeout;
         let error = loop {
-            if is_obsolete() || lock(&self.lost_shards).contains(&shard) {
+            if is_obsolete() || self.lost_shards.lock().contains(&shard) {
                 return Ok(is_obsolete());
             }
             match self.send_message(signal, shard) {
@@ -142,7 +143,7 @@ impl Signals {
                 Err(_) => self.failures.sleep_until(Instant::now() + RETRY_INTERVAL)?,
             }
         };
-        if lock(&self.lost_shards).insert(shard) {
+        if self.lost_shards.lock().insert(shard) {
             self.failures.report(error.context(format!("skipping all sessions with the shard at {shard}")));
         }
         Ok(false)
@@ -175,10 +176,6 @@ impl Signals {
         self.raise((session, stage));
         Ok(())
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("no code panics under this lock")
 }
 
 #[cfg(test)]

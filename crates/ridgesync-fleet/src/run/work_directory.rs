@@ -2,45 +2,23 @@
 
 use std::fs;
 use std::io;
-use std::path::Path;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
-use tempfile::TempDir;
-use tokio::signal::unix::{SignalKind, signal};
+/// The layout of the work directory. Devices go by index, because their names are arbitrary text.
+pub(super) struct Directories(pub PathBuf);
 
-use super::failures::Failures;
+impl Directories {
+    pub fn get_authority_directory(&self) -> PathBuf {
+        self.0.join("fleet")
+    }
 
-/// A node that is still running can create a file while its directory is being removed.
-const REMOVAL_ATTEMPT_COUNT: usize = 10;
-const INTERRUPTED_EXIT_CODE: i32 = 130;
+    pub fn get_data_directory(&self, device: usize) -> PathBuf {
+        self.0.join(format!("device-{device}"))
+    }
 
-/// Creates a directory that is removed on drop. From now on SIGINT and SIGTERM remove it and end the process.
-pub(crate) fn create_temporary_directory() -> Result<TempDir> {
-    let directory = TempDir::with_prefix("ridgesync-").context("cannot create a temporary directory")?;
-    let path = directory.path().to_owned();
-    let _context = super::proxy::RUNTIME.enter();
-    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    tokio::spawn(async move {
-        loop {
-            tokio::select! {
-                _ = interrupt.recv() => {}
-                _ = terminate.recv() => {}
-            }
-            let Some(failures) = replace_interrupted_run(None) else { break };
-            failures.abort();
-        }
-        let _ = (0..REMOVAL_ATTEMPT_COUNT).find(|_| fs::remove_dir_all(&path).is_ok());
-        std::process::exit(INTERRUPTED_EXIT_CODE);
-    });
-    Ok(directory)
-}
-
-/// Makes the next SIGINT or SIGTERM abort the run of `failures`, which then writes its history, instead of
-/// ending the process. Returns the previous run.
-pub(super) fn replace_interrupted_run(failures: Option<Arc<Failures>>) -> Option<Arc<Failures>> {
-    static RUN: Mutex<Option<Arc<Failures>>> = Mutex::new(None);
-    std::mem::replace(&mut RUN.lock().unwrap_or_else(PoisonError::into_inner), failures)
+    pub fn get_backup_directory(&self, device: usize) -> PathBuf {
+        self.0.join(format!("backup-{device}"))
+    }
 }
 
 /// Removes `directory` with its contents, if it exists.
