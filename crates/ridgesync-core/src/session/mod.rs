@@ -13,6 +13,7 @@ mod gossip;
 mod history;
 mod hold_back;
 mod hub;
+mod names;
 mod plan;
 mod relay;
 mod repairs;

@@ -1,12 +1,11 @@
-//! Selects the responses to `Entries` and `Names`, which need no cut.
+//! Selects the response to `Entries`, which needs no cut.
 
 use std::collections::VecDeque;
 
-use super::wire::{Response, deserialize};
 use crate::entry::split_bodies;
-use crate::state::{State, serialize};
+use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, DecodeError, Dot, DotSet, Entry, MAX_BOARD_NAME_LENGTH};
+use crate::{Dot, DotSet, Entry};
 
 /// The log is read in parts of this many dots.
 const SCAN_DOT_COUNT: u32 = 1_024;
@@ -16,9 +15,6 @@ const BATCH_LENGTH: u64 = 256 << 10;
 
 /// The most bytes in a batch. A longer class in stamp order is first divided into periods of this length.
 const MAX_BATCH_LENGTH: u64 = 4 << 20;
-
-const NAMES_PER_FRAME: usize = 512;
-const MAX_NAME_FRAME_COUNT: usize = 16;
 
 /// The whole entries of a response to `Entries`, read from the log one batch at a time.
 ///
@@ -112,7 +108,7 @@ impl EntrySelection {
         Ok(())
     }
 
-    /// Replaces the current class by consecutive intervals of stamps, each of which fills a batch of `max_length`.
+    /// Replaces the current class by consecutive intervals of stamps, each of `max_length` at most, or one entry.
     fn split_current_class(&mut self, max_length: u64, store: &dyn StoreReader) -> Result<(), StoreError> {
         let mut headers = Vec::new();
         store.scan_entries(self.current_dots.ranges(), &mut |entry| {
@@ -123,7 +119,7 @@ impl EntrySelection {
             (Vec::new(), Vec::new(), 0, self.free_bytes);
         for (_, dot, entry_length) in headers {
             // What exceeds the byte limit is never read, so it stays in one period.
-            if length >= max_length && free_bytes > 0 {
+            if length > 0 && length + entry_length > max_length && free_bytes > 0 {
                 periods.push(dots.drain(..).collect());
                 free_bytes = free_bytes.saturating_sub(std::mem::take(&mut length));
             }
@@ -135,25 +131,4 @@ impl EntrySelection {
         (self.later_dots, self.next_dot) = (self.later_dots.union(&self.current_dots), None);
         Ok(())
     }
-}
-
-/// The names of some of `boards`, and whether there are more.
-pub(super) fn encode_names(state: &State, boards: &BoardSet) -> (Vec<Response>, bool) {
-    let limit = NAMES_PER_FRAME * MAX_NAME_FRAME_COUNT;
-    let names: Vec<(BoardId, &str)> =
-        boards.iter().take(limit).map(|board| (board, &*state.names[&board])).collect();
-    let compress =
-        |names| zstd::bulk::compress(&serialize(&names), 3).expect("compressing in memory cannot fail");
-    (
-        names.chunks(NAMES_PER_FRAME).map(|names| Response::Names(compress(names))).collect(),
-        boards.len() > limit,
-    )
-}
-
-pub(super) fn decode_names(bytes: &[u8]) -> Result<Vec<(BoardId, String)>, DecodeError> {
-    let error = DecodeError("board names are malformed or too long");
-    let bytes = zstd::bulk::decompress(bytes, NAMES_PER_FRAME * (MAX_BOARD_NAME_LENGTH + 16))
-        .map_err(|_| error.clone())?;
-    let names: Vec<(BoardId, String)> = deserialize(&bytes)?;
-    if names.iter().all(|(_, name)| name.len() <= MAX_BOARD_NAME_LENGTH) { Ok(names) } else { Err(error) }
 }

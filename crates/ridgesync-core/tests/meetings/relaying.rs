@@ -79,7 +79,7 @@ fn an_archive_holds_nothing_back_while_it_refills_from_another() {
     // About 6 MB, so more than one batch. Each entry depends on the previous one, of the other writer.
     for index in 0..ENTRY_COUNT as usize {
         let (author, receiver) = (1 + index % 2, 2 - index % 2);
-        let operation = fleet.describe_large_item('A', &index.to_string(), 1, 2_000);
+        let operation = fleet.describe_large_item('A', &index.to_string(), 1, [4_000, 10][index % 2]);
         let dot = fleet.commit(author, serde_json::json!([operation]));
         fleet.copy_entry(dot, author, receiver);
     }

@@ -1,7 +1,7 @@
 //! Turns the frames of a response into deliveries.
 
 use super::Receiver;
-use crate::session::relay::decode_names;
+use crate::session::names::decode_names;
 use crate::session::resumption::ResumePoint;
 use crate::session::sets::{Direction, Register, store_baselines};
 use crate::session::steps::StepReceiver;

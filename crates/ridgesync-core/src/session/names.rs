@@ -1,0 +1,29 @@
+//! The response to `Names`.
+
+use super::wire::{Response, deserialize};
+use crate::state::{State, serialize};
+use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
+
+const NAMES_PER_FRAME: usize = 512;
+const MAX_NAME_FRAME_COUNT: usize = 16;
+
+/// The names of some of `boards`, and whether there are more.
+pub(super) fn encode_names(state: &State, boards: &BoardSet) -> (Vec<Response>, bool) {
+    let limit = NAMES_PER_FRAME * MAX_NAME_FRAME_COUNT;
+    let names: Vec<(BoardId, &str)> =
+        boards.iter().take(limit).map(|board| (board, &*state.names[&board])).collect();
+    let compress =
+        |names| zstd::bulk::compress(&serialize(&names), 3).expect("compressing in memory cannot fail");
+    (
+        names.chunks(NAMES_PER_FRAME).map(|names| Response::Names(compress(names))).collect(),
+        boards.len() > limit,
+    )
+}
+
+pub(super) fn decode_names(bytes: &[u8]) -> Result<Vec<(BoardId, String)>, DecodeError> {
+    let error = DecodeError("board names are malformed or too long");
+    let bytes = zstd::bulk::decompress(bytes, NAMES_PER_FRAME * (MAX_BOARD_NAME_LENGTH + 16))
+        .map_err(|_| error.clone())?;
+    let names: Vec<(BoardId, String)> = deserialize(&bytes)?;
+    if names.iter().all(|(_, name)| name.len() <= MAX_BOARD_NAME_LENGTH) { Ok(names) } else { Err(error) }
+}
