@@ -25,8 +25,7 @@ impl<'a> SlotData<'a> {
             Effect::MoveOut { to } => self.relocate(board, Some(*to), stamp, is_stated),
             Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
             Effect::Repair { created, fields, locations } => {
-                let has_changed = self.merge_locations(locations);
-                self.settle_locations(Location::list_settled(locations));
+                let has_changed = self.merge_repaired_locations(locations);
                 let winner = self.location();
                 let is_covered = (self.locations.iter())
                     .filter(|key| Some(**key) == winner || key.is_open_elsewhere(board))
@@ -82,6 +81,18 @@ impl<'a> SlotData<'a> {
 
     pub(super) fn names_other_board(&self, board: BoardId) -> bool {
         self.locations.iter().any(|location| location.is_open_elsewhere(board))
+    }
+
+    /// Merges the map of a repair, and settles its losing keys. Returns whether the stamp of another key changed:
+    /// no repair passes a settled key on, so one that a duplicate repair brings back is no change.
+    fn merge_repaired_locations(&mut self, locations: &[Location]) -> bool {
+        let settled: SmallVec<[Location; 4]> = Location::list_settled(locations).collect();
+        let mut has_changed = false;
+        for key in locations {
+            has_changed |= self.merge_locations(&[*key]) && find_key(&settled, key).is_none();
+        }
+        self.settle_locations(settled.into_iter());
+        has_changed
     }
 
     /// Removes `keys` from the location map. Those that the conflict report reads are only marked.

@@ -55,6 +55,10 @@ impl<S: Store> Replica<S> {
                 self.is_streaming = is_streaming;
                 Ok(())
             }
+            Delivery::Replicating(is_replicating) => {
+                self.is_replicating = is_replicating;
+                Ok(())
+            }
             Delivery::Names(mut names) => {
                 names.retain(|(board, _)| !state.directory.contains(*board));
                 if names.is_empty() { Ok(()) } else { self.record(Event::BoardsNamed(names)) }

@@ -127,6 +127,7 @@ pub struct Replica<S> {
     /// The boards that may have slots that became due, or stopped being due.
     unchecked_boards: BoardSet,
     is_streaming: bool,
+    is_replicating: bool,
     /// Log entries that failed their checksum and are still counted as held.
     damaged: Vec<DotRange>,
 }
@@ -152,6 +153,7 @@ impl<S: Store> Replica<S> {
             next_board_counter: 0,
             frontier: Frontier::default(),
             is_streaming: false,
+            is_replicating: false,
             damaged: Vec::new(),
         };
         replica.start_new_writer();

@@ -14,6 +14,9 @@ use crate::{BoardId, DotRange, DotSet, Time};
 const MIN_REPAIR_DELAY_S: u64 = 48 * 3_600;
 const REPAIR_DELAY_SPREAD_S: u64 = 24 * 3_600;
 
+/// The deadline of an archive or an author.
+const IMMEDIATE_DEADLINE_S: u64 = 0;
+
 /// The most slots that one entry repairs.
 const MAX_SLOT_COUNT: usize = 64;
 
@@ -28,14 +31,13 @@ type Slot = (BoardId, String);
 impl<S: Store> Replica<S> {
     /// Writes one entry that repairs slots whose deadline has passed. Returns whether there were any.
     pub(super) fn repair_slots(&mut self, now: Time) -> Result<bool, StoreError> {
-        if self.is_streaming {
+        if self.is_streaming || self.is_replicating {
             return Ok(false);
         }
         self.schedule_repairs(now)?;
-        // A deadline that is further away than any delay was set before the wall clock jumped back.
-        let has_passed = |deadline: u64| {
-            !(1..=MIN_REPAIR_DELAY_S + REPAIR_DELAY_SPREAD_S).contains(&deadline.saturating_sub(now.wall_s))
-        };
+        let archive_meetings = self.state.meetings.values().filter(|(_, is_archive)| *is_archive);
+        let archive_met_s = archive_meetings.map(|(met_s, _)| *met_s).max();
+        let has_passed = |deadline_s| has_deadline_passed(deadline_s, archive_met_s, now.wall_s);
         let deadlines = self.state.repair_deadlines.iter().filter(|(_, deadline)| has_passed(**deadline));
         let mut slots: Vec<Slot> = deadlines.map(|(slot, _)| slot.clone()).take(MAX_SLOT_COUNT).collect();
         if slots.is_empty() {
@@ -73,12 +75,12 @@ impl<S: Store> Replica<S> {
         let authored =
             if self.state.is_archive { newly_due.clone() } else { self.select_authored(&newly_due)? };
         for slot in newly_due {
-            let delay_s = if authored.contains(&slot) {
-                0
+            let deadline_s = if authored.contains(&slot) {
+                IMMEDIATE_DEADLINE_S
             } else {
-                MIN_REPAIR_DELAY_S + self.draw_random() % REPAIR_DELAY_SPREAD_S
+                now.wall_s.saturating_add(MIN_REPAIR_DELAY_S + self.draw_random() % REPAIR_DELAY_SPREAD_S)
             };
-            updates.push((slot, Some(now.wall_s.saturating_add(delay_s))));
+            updates.push((slot, Some(deadline_s)));
         }
         if updates.is_empty() { Ok(()) } else { self.record(Event::RepairsScheduled(updates)) }
     }
@@ -107,4 +109,16 @@ impl<S: Store> Replica<S> {
         })?;
         Ok(authored)
     }
+}
+
+/// A meeting with an archive restarts a holder's delay. That archive repairs the same conflicts, so a slot that stays
+/// due here is so only through the order of its slices, unless the archive is lost (journal/items-and-repair.md).
+fn has_deadline_passed(deadline_s: u64, archive_met_s: Option<u64>, wall_s: u64) -> bool {
+    // A time that is further away than any delay was set before the wall clock jumped back.
+    let is_pending = |time_s: u64| {
+        (1..=MIN_REPAIR_DELAY_S + REPAIR_DELAY_SPREAD_S).contains(&time_s.saturating_sub(wall_s))
+    };
+    let restarted_s = archive_met_s
+        .map(|met_s| met_s.saturating_add(MIN_REPAIR_DELAY_S + deadline_s % REPAIR_DELAY_SPREAD_S));
+    deadline_s == IMMEDIATE_DEADLINE_S || !(is_pending(deadline_s) || restarted_s.is_some_and(is_pending))
 }

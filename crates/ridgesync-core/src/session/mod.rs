@@ -337,6 +337,10 @@ impl Session {
         self.serve_request(context)
     }
 
+    fn is_between_archives(&self) -> bool {
+        self.is_archive && self.config.is_peer_archive
+    }
+
     /// Adds an acknowledgement if one is due.
     fn take_output(&mut self, is_relay_data: bool, now_ms: u64) -> Option<Vec<u8>> {
         let is_idle = self.output.is_empty() && now_ms >= self.last_sent_ms + KEEP_ALIVE_INTERVAL_MS;

@@ -229,3 +229,19 @@ fn concurrent_overflow_saturates_and_stays_exact() {
     network.converge();
     assert_count(&network, 10);
 }
+
+#[test]
+fn a_repair_that_lacks_an_edit_makes_no_slot_due_after_a_complete_one() {
+    let mut network = Network::new(&[&[X, Y][..], &[X], &[X]]);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.deliver_all();
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(1, &[set_field(X, "t", "a", Some(1))]);
+    network.deliver(1, 1);
+    network.commit(2, &[set_field(X, "t", "b", Some(2))]);
+    (1..4).for_each(|index| network.deliver(0, index));
+    (0..2).for_each(|device| network.repair(device, repair_due_slots));
+    network.converge();
+    assert_eq!(network.repair_count, 2);
+    network.assert_task("t", Y, json!({"a": 1, "b": 2}));
+}

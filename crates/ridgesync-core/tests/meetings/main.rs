@@ -7,6 +7,7 @@ mod links;
 mod long_steps;
 mod malformed;
 mod relaying;
+mod repairs;
 mod satellite;
 mod scoped;
 mod season;

@@ -44,6 +44,7 @@ impl Session {
             (Response::End { has_more }, ..) => {
                 self.deliver_buffered();
                 self.deliveries.push(Delivery::Streaming(false));
+                self.deliveries.extend(self.is_between_archives().then_some(Delivery::Replicating(has_more)));
                 self.download.ended = self.download.outstanding.take().map(|ended| (ended, has_more));
             }
             (Response::Begin(begin), Request::CatchUp(request), receiver @ Receiver::None) => {

@@ -60,7 +60,10 @@ impl Session {
                 batch.extend(entries)
             }
             _ => {
-                self.deliveries.extend(is_streaming.then_some(Delivery::Streaming(true)));
+                if is_streaming {
+                    self.deliveries.push(Delivery::Streaming(true));
+                    self.deliveries.extend(self.is_between_archives().then_some(Delivery::Replicating(true)));
+                }
                 self.deliveries.push(if is_needed {
                     Delivery::NeededEntries(entries)
                 } else {
