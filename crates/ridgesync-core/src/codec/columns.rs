@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::range_coder::{Coder, Encoder};
+use super::entropy::range_coder::{Coder, Encoder};
 
 /// A kind of information in an entry stream. Snapshots use the columns that correspond.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,22 +49,22 @@ pub enum Column {
 /// Bits by column.
 pub type ColumnBits = BTreeMap<Column, f64>;
 
-/// An encoder that keeps accounts.
-pub struct Accountant<'a> {
+/// An encoder that counts the bits of each column.
+pub struct MeteredEncoder<'a> {
     encoder: &'a mut Encoder,
     bits: &'a mut ColumnBits,
     column: Column,
     accounted_bits: f64,
 }
 
-impl<'a> Accountant<'a> {
+impl<'a> MeteredEncoder<'a> {
     /// Adds to `bits` what is coded with `encoder`, up to the last [`Coder::set_column`].
     pub fn new(encoder: &'a mut Encoder, bits: &'a mut ColumnBits) -> Self {
         Self { accounted_bits: encoder.count_bits(), encoder, bits, column: Column::Framing }
     }
 }
 
-impl Coder for Accountant<'_> {
+impl Coder for MeteredEncoder<'_> {
     const IS_ENCODER: bool = true;
 
     fn code_bit(&mut self, bit: bool, probability: u32) -> bool {

@@ -2,15 +2,14 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::columns::{Accountant, Column, ColumnBits};
-use super::dictionary::Dictionary;
+use super::columns::{Column, ColumnBits, MeteredEncoder};
 use super::difference::{DifferenceModel, DifferenceSource};
 use super::dot_sets::{decode_with_predictor, encode_with_predictor};
-use super::entries::EntryModel;
-use super::layout::SourceEntry;
+use super::entries::{EntryModel, SourceEntry};
+use super::entropy::numbers::BitModel;
+use super::entropy::range_coder::{Coder, Decoder, Encoder};
+use super::knowledge::dictionary::Dictionary;
 use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
-use super::numbers::BitModel;
-use super::range_coder::{Coder, Decoder, Encoder};
 use crate::entry::split_bodies;
 use crate::items::{BoardMap, Difference};
 use crate::{BoardId, DecodeError, Dot, DotSet, Entry, EntryRef, Stamp};
@@ -74,7 +73,10 @@ impl EntryEncoder {
         bits: &mut ColumnBits,
     ) -> (usize, Vec<u8>) {
         let mut encoder = Encoder::new();
-        (self.encode_with(&mut Accountant::new(&mut encoder, bits), entries, target_length), encoder.finish())
+        (
+            self.encode_with(&mut MeteredEncoder::new(&mut encoder, bits), entries, target_length),
+            encoder.finish(),
+        )
     }
 
     /// Starts to encode `difference`, which is on the scope and stands for `entry_count` entries. No entry may be
@@ -97,7 +99,7 @@ impl EntryEncoder {
         let mut encoder = Encoder::new();
         let result = match bits {
             Some(bits) => {
-                self.0.code_difference_frame(&mut Accountant::new(&mut encoder, bits), target_length)
+                self.0.code_difference_frame(&mut MeteredEncoder::new(&mut encoder, bits), target_length)
             }
             None => self.0.code_difference_frame(&mut encoder, target_length),
         };

@@ -7,6 +7,7 @@ mod chunks;
 mod dictionary;
 mod download;
 mod entry_codec;
+mod entry_frames;
 mod flow;
 mod forwarding;
 mod gossip;

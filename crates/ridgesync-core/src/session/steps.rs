@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use super::chunks::LARGE_ENTRY_LENGTH;
 use super::dictionary::DictionarySource;
+use super::entry_frames::{encode_bulk_frame, encode_entries, is_large};
 use super::plan::Plan;
 use super::sets::{Register, Registers};
 use super::wire::{
@@ -20,10 +20,7 @@ use crate::state::{CoalescedStep, HeadSummary, KnownCut, State};
 use crate::{BoardSet, DecodeError, Delivery, DotSet, Entry};
 
 const FIRST_FRAME_LENGTH: usize = 2 << 10;
-const MAX_FRAME_LENGTH: usize = 8 << 10;
-
-/// The usual length of an entry's header in a bulk frame, before compression.
-const BULK_HEADER_LENGTH: u64 = 5;
+const TARGET_FRAME_LENGTH: usize = 8 << 10;
 
 /// Steps double in length from the first of these to the second, so that short windows show progress.
 const FIRST_STEP_LENGTH: usize = 8 << 10;
@@ -129,7 +126,7 @@ impl StepSender {
             None => encode_bulk_frame(&*self.codec, entries, self.frame_length, progress),
         };
         self.next_index += entry_count;
-        self.frame_length = self.frame_length.max(MAX_FRAME_LENGTH.min(self.frame_length * 2));
+        self.frame_length = self.frame_length.max(TARGET_FRAME_LENGTH.min(self.frame_length * 2));
         if let Response::Entries(bytes) | Response::Bulk(bytes) = &response {
             self.step_length += bytes.len();
         }
@@ -152,14 +149,14 @@ impl StepSender {
     /// Each segment is its difference, its whole entries, and a step.
     fn encode_next_coalesced(&mut self, progress: &mut Progress) -> Option<Response> {
         let (encoder, segment) = (self.encoder.as_mut()?, &self.plan.segments[self.segment_index]);
-        if let Some((entry_count, bytes)) = encoder.encode_difference_frame(MAX_FRAME_LENGTH) {
+        if let Some((entry_count, bytes)) = encoder.encode_difference_frame(TARGET_FRAME_LENGTH) {
             progress.count_sent(entry_count, bytes.len());
             return Some(Response::Difference { bytes, entry_count: entry_count as u32 });
         }
         if self.next_index < segment.end {
             let entries = &self.plan.entries[self.next_index..segment.end];
             let (entry_count, response) =
-                encode_entries(&*self.codec, &mut **encoder, entries, MAX_FRAME_LENGTH, progress);
+                encode_entries(&*self.codec, &mut **encoder, entries, TARGET_FRAME_LENGTH, progress);
             self.next_index += entry_count;
             return Some(response);
         }
@@ -193,55 +190,6 @@ impl StepSender {
             is_baseline: false,
         }
     }
-}
-
-/// Encodes a prefix of `entries`, which is not empty, and returns its length.
-pub(super) fn encode_entries(
-    codec: &dyn EntryCodec,
-    encoder: &mut dyn FrameEncoder,
-    entries: &[Entry],
-    frame_length: usize,
-    progress: &mut Progress,
-) -> (usize, Response) {
-    // No entry takes less than a byte, so looking further ahead would be wasted.
-    match entries.iter().take(frame_length).take_while(|entry| !is_large(entry)).count() {
-        0 => (1, encode_bulk_response(codec, &entries[..1], progress)),
-        small_count => {
-            let (entry_count, bytes) = encoder.encode_frame(&entries[..small_count], frame_length);
-            progress.count_sent(entry_count, encoder.take_operation_length());
-            (entry_count, Response::Entries(bytes))
-        }
-    }
-}
-
-/// Encodes a prefix of `entries`, which is not empty, for a fast link, and returns its length.
-pub(super) fn encode_bulk_frame(
-    codec: &dyn EntryCodec,
-    entries: &[Entry],
-    frame_length: usize,
-    progress: &mut Progress,
-) -> (usize, Response) {
-    let mut length = 0;
-    let has_room = |entry: &&Entry| {
-        length += entry.body.len();
-        length - entry.body.len() < frame_length && !is_large(entry)
-    };
-    let entry_count = entries.iter().take_while(has_room).count().max(1);
-    (entry_count, encode_bulk_response(codec, &entries[..entry_count], progress))
-}
-
-/// Operations count as their share of the uncompressed entries.
-fn encode_bulk_response(codec: &dyn EntryCodec, entries: &[Entry], progress: &mut Progress) -> Response {
-    let bytes = codec.encode_bulk(entries);
-    let slices = entries.iter().flat_map(|entry| entry.as_ref().slices());
-    let slice_length: u64 = slices.map(|(_, slice)| slice.len() as u64).sum();
-    let plain_length: u64 = entries.iter().map(|entry| entry.body.len() as u64 + BULK_HEADER_LENGTH).sum();
-    progress.count_sent(entries.len(), (bytes.len() as u64 * slice_length / plain_length.max(1)) as usize);
-    Response::Bulk(bytes)
-}
-
-pub(super) fn is_large(entry: &Entry) -> bool {
-    entry.body.len() > LARGE_ENTRY_LENGTH
 }
 
 /// The smallest vector that has `entries`.

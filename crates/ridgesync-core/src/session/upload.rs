@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
 use super::dictionary::InitialState;
+use super::entry_frames::{encode_bulk_frame, encode_entries, is_large};
 use super::flow::ACK_INTERVAL_BYTES;
 use super::hold_back::PeerReplica;
 use super::names::encode_names;
@@ -12,7 +13,7 @@ use super::relay::EntrySelection;
 use super::resumption::MAX_STORED_LENGTH;
 use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
 use super::snapshots::SnapshotSender;
-use super::steps::{StepSender, encode_bulk_frame, encode_entries, is_large};
+use super::steps::StepSender;
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Step, Updates, check_vector, write_frame};
 use super::{Context, Session, SessionError};
 use crate::codec::encode_dot_set;

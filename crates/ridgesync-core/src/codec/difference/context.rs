@@ -1,8 +1,8 @@
 //! What both sides know when they code the difference of a slot.
 
-use crate::codec::boards::BoardIndex;
-use crate::codec::numbers::BitModel;
-use crate::codec::slots::{KnownFields, SlotClass};
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::knowledge::slots::{KnownFields, SlotClass};
+use crate::codec::models::boards::BoardIndex;
 use crate::items::{Location, Slot, Tallies};
 use crate::{BoardId, Stamp};
 

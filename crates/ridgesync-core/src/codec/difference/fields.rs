@@ -3,16 +3,15 @@
 
 use super::context::ItemHistory;
 use super::stamps::{StampContext, StampRole, StepStampModel};
-use crate::codec::boards::{BoardIndex, BoardModel, Member};
 use crate::codec::columns::Column;
-use crate::codec::dictionary::Base;
-use crate::codec::item_stamps::CreatedStampModel;
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::knowledge::dictionary::Base;
+use crate::codec::knowledge::slots::KnownField;
 use crate::codec::limits::check_length;
-use crate::codec::numbers::BitModel;
-use crate::codec::payloads::resolve_field;
-use crate::codec::range_coder::Coder;
-use crate::codec::slots::KnownField;
-use crate::codec::values::{NAME_CLASS_COUNT, NameSymbol, ValueModel};
+use crate::codec::models::boards::{BoardIndex, BoardModel, Member};
+use crate::codec::models::item_stamps::CreatedStampModel;
+use crate::codec::models::values::{NAME_CLASS_COUNT, NameSymbol, ValueModel};
 use crate::items::{StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
 
@@ -98,7 +97,7 @@ impl FieldModel {
             let may_be_in_base = has_created && position.is_err() && item.anchor.is_some();
             let is_in_base = &mut model.is_in_base[usize::from(has_base)];
             let field = if let Ok(known) = position.map(|index| item.fields[index])
-                && model.is_known.code(coder, C::IS_ENCODER && source == Some(resolve_field(known, values)))
+                && model.is_known.code(coder, C::IS_ENCODER && source == Some(known.resolve(values)))
             {
                 known
             } else if may_be_in_base

@@ -4,12 +4,12 @@ use smallvec::SmallVec;
 
 use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, ItemHistory, SlotContext};
 use super::stamps::{StampContext, StampRole, StepStampModel};
-use crate::codec::boards::{BoardModel, BoardRole, Member};
 use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::{BitModel, UnaryModel};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::tables::get_or_grow;
 use crate::codec::limits::check_count;
-use crate::codec::numbers::{BitModel, UnaryModel};
-use crate::codec::range_coder::Coder;
-use crate::codec::tables::get_or_grow;
+use crate::codec::models::boards::{BoardModel, BoardRole, Member};
 use crate::items::Location;
 use crate::{DecodeError, Stamp};
 

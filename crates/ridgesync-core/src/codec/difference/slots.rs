@@ -4,18 +4,17 @@ use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, ItemHistory, SlotContext};
 use super::fields::FieldModel;
 use super::keys::KeyModel;
 use super::stamps::{StampContext, StampRole, StepStampModel};
-use crate::codec::boards::{BoardIndex, BoardModel};
 use crate::codec::columns::Column;
-use crate::codec::counters::CounterModel;
-use crate::codec::dictionary::Base;
+use crate::codec::entropy::numbers::{BitModel, SignedModel, UnaryModel};
+use crate::codec::entropy::range_coder::Coder;
 use crate::codec::knowledge::Knowledge;
-use crate::codec::numbers::{BitModel, SignedModel, UnaryModel};
-use crate::codec::payloads::resolve_field;
-use crate::codec::range_coder::Coder;
-use crate::codec::shapes::SignatureModel;
-use crate::codec::slots::SlotClass;
-use crate::codec::stamps::{AgeModel, StoredStampModel};
-use crate::codec::values::AmountKind;
+use crate::codec::knowledge::dictionary::Base;
+use crate::codec::knowledge::slots::SlotClass;
+use crate::codec::models::boards::{BoardIndex, BoardModel};
+use crate::codec::models::counters::CounterModel;
+use crate::codec::models::shapes::SignatureModel;
+use crate::codec::models::stamps::{AgeModel, StoredStampModel};
+use crate::codec::models::values::AmountKind;
 use crate::items::{Content, Location, SlotDifference, Tallies};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -120,10 +119,7 @@ impl SlotDifferenceModel {
         data.tallies.slice_count = model.code(coder, change.tallies.slice_count);
         if !C::IS_ENCODER {
             (data.id, data.content.incarnation, data.content.created) = (&item.id, item.incarnation, created);
-            self.fields
-                .coded
-                .iter()
-                .for_each(|&field| data.content.fields.push(resolve_field(field, values)));
+            self.fields.coded.iter().for_each(|&field| data.content.fields.push(field.resolve(values)));
             for (counter, &name) in data.counters.iter_mut().zip(&names.counters) {
                 counter.name = values.get_name(name);
             }

@@ -7,9 +7,9 @@ use foldhash::HashMap;
 
 use super::span::Span;
 use crate::Stamp;
-use crate::codec::boards::BoardIndex;
 use crate::codec::knowledge::Knowledge;
-use crate::codec::slots::SlotClass;
+use crate::codec::knowledge::slots::SlotClass;
+use crate::codec::models::boards::BoardIndex;
 use crate::items::{Difference, SlotDifference};
 use crate::varint::Reader;
 

@@ -1,7 +1,7 @@
 //! The time that a step spans, and how the fleet's activity is distributed over it.
 
-use crate::codec::counts::{DenseCounts, find_last_index};
-use crate::codec::range_coder::Coder;
+use crate::codec::entropy::counts::{DenseCounts, find_last_index};
+use crate::codec::entropy::range_coder::Coder;
 use crate::{DecodeError, Stamp};
 
 /// The span has at most this many equal bins, and at least half as many.

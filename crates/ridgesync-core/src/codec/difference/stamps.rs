@@ -2,11 +2,11 @@
 //! their item.
 
 use super::span::{Span, SpanHistogram};
-use crate::codec::boards::BoardIndex;
-use crate::codec::numbers::{BitModel, UnaryModel, code_tree, get_width};
-use crate::codec::range_coder::Coder;
-use crate::codec::stamps::{AgeModel, Timeline};
-use crate::codec::tables::get_or_grow;
+use crate::codec::entropy::numbers::{BitModel, UnaryModel, code_tree, get_width};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::tables::get_or_grow;
+use crate::codec::models::boards::BoardIndex;
+use crate::codec::models::stamps::{AgeModel, Timeline};
 use crate::{DecodeError, Stamp};
 
 /// An insertion is linear in the length of a list, so further stamps are not listed.

@@ -3,8 +3,8 @@
 //! A device commits at a steadier rate than any of its writers, so a vector that has gained many writers goes as
 //! the number of entries of each device, and then this division.
 
-use crate::codec::numbers::{NumberModel, get_half_octave};
-use crate::codec::range_coder::Coder;
+use crate::codec::entropy::numbers::{NumberModel, get_half_octave};
+use crate::codec::entropy::range_coder::Coder;
 use crate::{DecodeError, DotRange, DotSet, WriterId};
 
 /// With fewer new writers, the passes over both vectors are not worth the few bytes that they save.

@@ -8,7 +8,7 @@ mod ranges;
 
 use self::division::{DivisionModel, Growth};
 use self::ranges::RangeModel;
-use super::range_coder::{Coder, Decoder, Encoder, PROBABILITY_BITS};
+use super::entropy::range_coder::{Coder, Decoder, Encoder, PROBABILITY_BITS};
 use crate::set_cache::{SetOperation, memoize_operation};
 use crate::{DecodeError, DotSet, WriterId};
 

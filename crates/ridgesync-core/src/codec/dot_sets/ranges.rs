@@ -4,8 +4,8 @@
 //! each changed one. The writers that the reference lacks follow.
 
 use super::{GrowthPredictor, MAX_ADDED_RANGE_COUNT};
-use crate::codec::numbers::{BitModel, NumberModel, SignedModel, get_width};
-use crate::codec::range_coder::Coder;
+use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel, get_width};
+use crate::codec::entropy::range_coder::Coder;
 use crate::{DecodeError, DeviceId, DotRange, DotSet, WriterId};
 
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -4,10 +4,10 @@ use proptest::prelude::*;
 use rand::{Rng as _, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::codec::counts::{DenseCounts, SparseCounts};
-use crate::codec::item_ids::ItemIdModel;
-use crate::codec::mixer::{Guess, Mixer};
-use crate::codec::range_coder::{Coder, Decoder, Encoder};
+use crate::codec::entropy::counts::{DenseCounts, SparseCounts};
+use crate::codec::entropy::mixer::{Guess, Mixer};
+use crate::codec::entropy::range_coder::{Coder, Decoder, Encoder};
+use crate::codec::models::item_ids::ItemIdModel;
 use crate::codec::text::TextModel;
 
 /// A symbol, its two contexts and a guess.

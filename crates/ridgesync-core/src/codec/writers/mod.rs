@@ -8,10 +8,10 @@ use foldhash::HashMap;
 
 use self::newcomers::NewcomerModel;
 use super::columns::Column;
-use super::counts::{DenseCounts, SparseCounts, UNIT};
-use super::mixer::{Guess, Mixer};
-use super::numbers::{BitModel, NumberModel, SignedModel, get_half_octave};
-use super::range_coder::Coder;
+use super::entropy::counts::{DenseCounts, SparseCounts, UNIT};
+use super::entropy::mixer::{Guess, Mixer};
+use super::entropy::numbers::{BitModel, NumberModel, SignedModel, get_half_octave};
+use super::entropy::range_coder::Coder;
 use crate::{DecodeError, DeviceId, Dot, DotSet, WriterId};
 
 /// A writer is coded as new again once its device has had this many later ones.

@@ -1,9 +1,9 @@
 //! Devices on their first appearance in a stream.
 
-use crate::codec::counts::DenseCounts;
-use crate::codec::mixer::{Guess, Mixer};
-use crate::codec::numbers::{BitModel, SignedModel, get_width};
-use crate::codec::range_coder::Coder;
+use crate::codec::entropy::counts::DenseCounts;
+use crate::codec::entropy::mixer::{Guess, Mixer};
+use crate::codec::entropy::numbers::{BitModel, SignedModel, get_width};
+use crate::codec::entropy::range_coder::Coder;
 use crate::{DecodeError, DeviceId, DotSet};
 
 /// A device that is new to the stream is coded as a block of those in `from`, and an index in the block.

@@ -3,7 +3,7 @@
 use super::{AnnouncedState, Urgency};
 use crate::board_set::BoardFilter;
 use crate::codec::encode_dot_set;
-use crate::session::steps::is_large;
+use crate::session::entry_frames::is_large;
 use crate::session::wire::{Message, Updates};
 use crate::store::StoreError;
 use crate::{Context, DecodeError, Delivery, DotSet, Entry, Session};

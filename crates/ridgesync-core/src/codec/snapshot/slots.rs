@@ -2,21 +2,20 @@
 
 use smallvec::SmallVec;
 
-use super::boards::{BoardModel, BoardRole, GroupIndex, Member};
-use super::columns::Column;
-use super::counters::CounterModel;
-use super::item_ids::ItemIdModel;
-use super::item_stamps::{CreatedStampModel, FieldStampModel};
-use super::limits::{check_length, exceeds_limits};
-use super::locations::LocationModel;
-use super::numbers::{BitModel, NumberModel, SignedModel};
-use super::payloads::resolve_field;
-use super::range_coder::Coder;
-use super::shapes::SignatureModel;
-use super::slots::{KnownField, KnownFields};
-use super::stamps::{AgeModel, StoredStampModel, Timeline};
-use super::values::{NameSymbol, ValueModel};
-use super::vocabulary::Interner;
+use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::vocabulary::Interner;
+use crate::codec::knowledge::slots::{KnownField, KnownFields};
+use crate::codec::limits::{check_length, exceeds_limits};
+use crate::codec::models::boards::{BoardModel, BoardRole, GroupIndex, Member};
+use crate::codec::models::counters::CounterModel;
+use crate::codec::models::item_ids::ItemIdModel;
+use crate::codec::models::item_stamps::{CreatedStampModel, FieldStampModel};
+use crate::codec::models::locations::LocationModel;
+use crate::codec::models::shapes::SignatureModel;
+use crate::codec::models::stamps::{AgeModel, StoredStampModel, Timeline};
+use crate::codec::models::values::{NameSymbol, ValueModel};
 use crate::items::{Content, Counter, Location, Slot, SlotData, Tallies, ValueRef};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -165,7 +164,7 @@ impl SlotModel {
             return Ok(None);
         }
         data.id = &self.id;
-        let fields = fields.iter().map(|&field| resolve_field(field, &self.values)).collect();
+        let fields = fields.iter().map(|&field| field.resolve(&self.values)).collect();
         data.content = Content { incarnation, created, fields };
         let counters = counters.into_iter().zip(counter_names);
         data.counters =
@@ -326,7 +325,7 @@ impl SlotModel {
 }
 
 fn has_content(slot: &SlotData<'_>, item: &MovedItem, values: &ValueModel) -> bool {
-    let fields = item.fields.iter().map(|&field| resolve_field(field, values));
+    let fields = item.fields.iter().map(|&field| field.resolve(values));
     item.created == slot.content.created
         && slot.counters.is_empty()
         && fields.eq(slot.content.fields.iter().copied())

@@ -1,12 +1,12 @@
 //! Field names, field values and counter amounts, modelled by name.
 
-use super::hex::HexModel;
-use super::numbers::{BitModel, NumberModel, SignedModel, code_tree, get_width};
-use super::range_coder::Coder;
-use super::spelling::SpellingModel;
-use super::text::{TextModel, TextStyle};
-use super::vocabulary::{Interner, Vocabulary};
 use crate::DecodeError;
+use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel, code_tree, get_width};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::vocabulary::{Interner, Vocabulary};
+use crate::codec::text::hex::HexModel;
+use crate::codec::text::spelling::SpellingModel;
+use crate::codec::text::{TextModel, TextStyle};
 use crate::items::ValueRef;
 
 /// The first byte of a serialized value.
@@ -39,7 +39,7 @@ pub struct ValueModel {
     names: Interner,
     name_vocabulary: Vocabulary,
     name_spelling: SpellingModel,
-    fields: Vec<FieldModel>,
+    fields: Vec<FieldValues>,
     text: TextModel,
     /// By name, modulo [`STYLE_COUNT`].
     styles: Vec<Option<Box<TextStyle>>>,
@@ -49,7 +49,7 @@ pub struct ValueModel {
 }
 
 #[derive(Default)]
-struct FieldModel {
+struct FieldValues {
     values: Interner,
     vocabulary: Vocabulary,
     tags: [BitModel; 8],
@@ -208,13 +208,13 @@ impl ValueModel {
 
     fn add_name(&mut self, name: &[u8]) -> NameSymbol {
         self.memory_usage += 2000 + name.len();
-        self.fields.push(FieldModel::default());
+        self.fields.push(FieldValues::default());
         self.styles.resize_with(self.fields.len().min(STYLE_COUNT), || None);
         self.names.push(name)
     }
 }
 
-impl FieldModel {
+impl FieldValues {
     /// Codes a float as a short decimal if it is one, and otherwise as its bits.
     fn code_float<C: Coder>(&mut self, coder: &mut C, bits: u64) -> u64 {
         let scale_value = |power: f64| (f64::from_bits(bits) * power).round() as i64;

@@ -227,8 +227,8 @@ pub fn get_half_octave(value: u32, max_class: usize) -> usize {
 mod tests {
     use proptest::prelude::*;
 
-    use super::super::range_coder::{Decoder, Encoder};
     use super::*;
+    use crate::codec::entropy::range_coder::{Decoder, Encoder};
 
     fn code_numbers(coder: &mut impl Coder, numbers: &[(u64, u32)]) -> Vec<[u64; 3]> {
         let (mut unsigned, mut signed) = (NumberModel::default(), SignedModel::default());

@@ -1,14 +1,19 @@
 //! The state that the models of operations and payloads share.
 
+pub mod dictionary;
+mod priming;
+mod ranks;
+pub mod slots;
+
 use foldhash::HashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::boards::{BoardIndex, BoardModel};
-use super::dictionary::Dictionary;
-use super::priming::{UnchangedSlots, code_priming};
-use super::range_coder::Coder;
-use super::slots::{BOARD_MEMORY, SlotClass, SlotIndex, SlotTable};
-use super::values::ValueModel;
+use self::dictionary::Dictionary;
+use self::priming::{UnchangedSlots, code_priming};
+use self::slots::{BOARD_MEMORY, SlotClass, SlotIndex, SlotTable};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::models::boards::{BoardIndex, BoardModel};
+use crate::codec::models::values::ValueModel;
 use crate::{BoardId, DecodeError};
 
 /// What both sides know about boards, slots and values.

@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 
-use super::counts::{DenseCounts, FIRST_COUNT, SparseCounts, UNIT};
-use super::mixer::Mixer;
-use super::numbers::{BitModel, SignedModel};
-use super::range_coder::Coder;
-use super::tables::get_or_grow;
-use super::writers::WriterIndex;
+use crate::codec::entropy::counts::{DenseCounts, FIRST_COUNT, SparseCounts, UNIT};
+use crate::codec::entropy::mixer::Mixer;
+use crate::codec::entropy::numbers::{BitModel, SignedModel};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::tables::get_or_grow;
+use crate::codec::writers::WriterIndex;
 use crate::{BoardId, DecodeError, DeviceId, Stamp};
 
 /// Board ids that share all but this many low bits usually have one creator.

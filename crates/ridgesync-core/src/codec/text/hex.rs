@@ -1,10 +1,10 @@
 //! Strings that are mostly hexadecimal digits.
 
-use super::numbers::{BitModel, NumberModel};
-use super::range_coder::Coder;
 use super::spelling::SpellingModel;
-use super::vocabulary::{Interner, Vocabulary};
 use crate::DecodeError;
+use crate::codec::entropy::numbers::{BitModel, NumberModel};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::vocabulary::{Interner, Vocabulary};
 
 /// Strings such as UUIDs and hashes: a pattern, then the digits as their difference from the last
 /// string with that pattern. Constant bits, sorted prefixes and timestamps then cost almost nothing.

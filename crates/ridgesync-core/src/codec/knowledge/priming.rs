@@ -3,12 +3,12 @@
 
 use smallvec::SmallVec;
 
-use super::columns::Column;
 use super::dictionary::{Base, Dictionary};
-use super::numbers::{BitModel, get_half_octave};
-use super::range_coder::Coder;
-use super::shapes::SignatureModel;
-use super::values::ValueModel;
+use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::{BitModel, get_half_octave};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::models::shapes::SignatureModel;
+use crate::codec::models::values::ValueModel;
 use crate::items::{StampedField, ValueRef};
 use crate::{BoardId, DecodeError};
 

@@ -2,18 +2,18 @@
 
 use smallvec::SmallVec;
 
-use super::boards::GroupIndex;
-use super::columns::Column;
-use super::dictionary::Base;
-use super::item_stamps::{CreatedStampModel, FieldStampModel};
-use super::knowledge::Knowledge;
-use super::limits::check_length;
-use super::numbers::BitModel;
-use super::range_coder::Coder;
-use super::shapes::SignatureModel;
-use super::slots::{KnownField, KnownFields, SlotIndex};
-use super::stamps::Timeline;
-use super::values::{NAME_CLASS_COUNT, ValueModel};
+use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::knowledge::Knowledge;
+use crate::codec::knowledge::dictionary::Base;
+use crate::codec::knowledge::slots::{KnownField, KnownFields, SlotIndex};
+use crate::codec::limits::check_length;
+use crate::codec::models::boards::GroupIndex;
+use crate::codec::models::item_stamps::{CreatedStampModel, FieldStampModel};
+use crate::codec::models::shapes::SignatureModel;
+use crate::codec::models::stamps::Timeline;
+use crate::codec::models::values::{NAME_CLASS_COUNT, ValueModel};
 use crate::items::{StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
 
@@ -114,6 +114,20 @@ impl PayloadModel {
             self.created_stamps.code(coder, payload.created, (id, context.group), timeline)
         });
 
+        let (payload, base) = (Payload { created, ..payload }, has_base.then_some(&base));
+        Ok((created, self.code_fields(coder, payload, &known, base, timeline, values)?))
+    }
+
+    /// Codes each field of `payload`, whose create stamp both sides have, as one of `known`, one of `base`, or in full.
+    fn code_fields<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        payload: Payload<'_>,
+        known: &[KnownField],
+        base: Option<&Base<'_>>,
+        timeline: Timeline<'_>,
+        values: &mut ValueModel,
+    ) -> Result<KnownFields, DecodeError> {
         coder.set_column(Column::PayloadValues);
         let names = &self.name_lists.code_names(coder, payload.fields, &[], values)?.fields;
         let (mut fields, mut length) = (KnownFields::new(), 0);
@@ -123,12 +137,12 @@ impl PayloadModel {
             let source = payload.fields.get(index).copied();
             let [is_known, is_in_base] = &mut self.is_field_known[name as usize % NAME_CLASS_COUNT];
             let known = known.iter().copied().find(|field| field.name == name);
-            let shared = base.find_shared_field(values.get_name(name));
+            let shared = base.and_then(|base| base.find_shared_field(values.get_name(name)));
             let field = if let Some(known) = known
-                && is_known.code(coder, source == Some(resolve_field(known, values)))
+                && is_known.code(coder, source == Some(known.resolve(values)))
             {
                 known
-            } else if has_base && known.is_none() && is_in_base.code(coder, source == shared) {
+            } else if base.is_some() && known.is_none() && is_in_base.code(coder, source == shared) {
                 let shared = shared.ok_or(MISSING_REFERENCE)?;
                 KnownField { name, value: values.observe_value(name, shared.value), stamp: shared.stamp }
             } else {
@@ -136,9 +150,10 @@ impl PayloadModel {
                 let value =
                     values.code_value(coder, name, source.map_or(ValueRef::Null, |field| field.value))?;
                 coder.set_column(Column::PayloadStamps);
-                let field = KnownField { name, value, stamp: source.map_or(stamp, |field| field.stamp) };
+                let field =
+                    KnownField { name, value, stamp: source.map_or(timeline.latest, |field| field.stamp) };
                 KnownField {
-                    stamp: self.field_stamps.code(coder, field, &fields, created, timeline),
+                    stamp: self.field_stamps.code(coder, field, &fields, payload.created, timeline),
                     ..field
                 }
             };
@@ -146,7 +161,7 @@ impl PayloadModel {
             check_length(length)?;
             fields.push(field);
         }
-        Ok((created, fields))
+        Ok(fields)
     }
 
     /// An estimate of the bytes allocated.
@@ -155,17 +170,9 @@ impl PayloadModel {
     }
 }
 
-/// The field that `known` stands for.
-#[inline]
-pub fn resolve_field(known: KnownField, values: &ValueModel) -> StampedField<'_> {
-    let KnownField { name, value, stamp } = known;
-    StampedField { name: values.get_name(name), stamp, value: values.get_value(name, value) }
-}
-
 /// Whether the receiver's [`merge_fields`] gives `fields`.
 fn is_merge(fields: &[StampedField<'_>], known: &[KnownField], base: &Base<'_>, values: &ValueModel) -> bool {
-    let mut merged: SmallVec<[_; 6]> =
-        known.iter().map(|&field| (resolve_field(field, values), true)).collect();
+    let mut merged: SmallVec<[_; 6]> = known.iter().map(|&field| (field.resolve(values), true)).collect();
     let is_overridden = |name| known.iter().any(|field| values.get_name(field.name) == name);
     merged.extend(base.fields.iter().copied().filter(|(field, _)| !is_overridden(field.name)));
     merged.sort_unstable_by_key(|(field, _)| field.name);

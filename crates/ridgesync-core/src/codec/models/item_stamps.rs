@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use super::boards::GroupIndex;
-use super::counts::{DenseCounts, SparseCounts, UNIT};
-use super::mixer::Mixer;
-use super::numbers::BitModel;
-use super::range_coder::Coder;
-use super::slots::KnownField;
 use super::stamps::{AgeModel, StoredStampModel, Timeline};
-use super::tables::get_or_grow;
 use super::values::NAME_CLASS_COUNT;
 use crate::Stamp;
+use crate::codec::entropy::counts::{DenseCounts, SparseCounts, UNIT};
+use crate::codec::entropy::mixer::Mixer;
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::tables::get_or_grow;
+use crate::codec::knowledge::slots::KnownField;
 
 /// The stamps of the fields of one item, in order.
 #[derive(Default)]

@@ -1,15 +1,20 @@
 //! Text as a sequence of tokens.
 
-use super::counts::{DenseCounts, SparseCounts, UNIT, find_cell};
-use super::limits::{MAX_MODELLED_LENGTH, TOO_LONG};
-use super::mixer::Mixer;
-use super::numbers::{BitModel, get_half_octave};
-use super::phrases::{PhraseHistory, SearchCredit};
-use super::range_coder::{Coder, Trainer};
-use super::spelling::SpellingModel;
-use super::tokens::{append_token, split_tokens};
-use super::vocabulary::Interner;
+pub mod hex;
+mod phrases;
+pub mod spelling;
+mod tokens;
+
+use self::phrases::{PhraseHistory, SearchCredit};
+use self::spelling::SpellingModel;
+use self::tokens::{append_token, split_tokens};
 use crate::DecodeError;
+use crate::codec::entropy::counts::{DenseCounts, SparseCounts, UNIT, find_cell};
+use crate::codec::entropy::mixer::Mixer;
+use crate::codec::entropy::numbers::{BitModel, get_half_octave};
+use crate::codec::entropy::range_coder::{Coder, Trainer};
+use crate::codec::entropy::vocabulary::Interner;
+use crate::codec::limits::{MAX_MODELLED_LENGTH, TOO_LONG};
 
 /// The number of token positions with their own probability of ending the text.
 const POSITION_COUNT: usize = 48;

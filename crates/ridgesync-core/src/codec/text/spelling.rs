@@ -8,11 +8,11 @@ use std::array::from_fn;
 use foldhash::HashMap;
 use wide::u16x32;
 
-use super::limits::MAX_MODELLED_LENGTH;
-use super::numbers::BitModel;
-use super::range_coder::Coder;
-use super::shares::{Prediction, Shares};
 use crate::DecodeError;
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::shares::{Prediction, Shares};
+use crate::codec::limits::MAX_MODELLED_LENGTH;
 
 /// Further contexts of a level are not recorded.
 const MAX_CONTEXT_COUNT: usize = 14 << 10;

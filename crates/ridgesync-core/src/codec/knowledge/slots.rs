@@ -2,13 +2,12 @@
 
 use smallvec::SmallVec;
 
-use super::boards::BoardIndex;
-use super::range_coder::Coder;
 use super::ranks::{Candidates, RankModel};
-use super::tables::get_or_grow;
-use super::values::{NameSymbol, ValueSymbol};
-use crate::items::Tallies;
-use crate::items::extract_prefix;
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::tables::get_or_grow;
+use crate::codec::models::boards::BoardIndex;
+use crate::codec::models::values::{NameSymbol, ValueModel, ValueSymbol};
+use crate::items::{StampedField, Tallies, extract_prefix};
 use crate::{DecodeError, Stamp};
 
 /// The index of a slot in the order of first appearance.
@@ -39,7 +38,7 @@ impl SlotClass {
     }
 }
 
-/// A field whose name and value the [`ValueModel`](super::values::ValueModel) has.
+/// A field whose name and value the [`ValueModel`](crate::codec::models::values::ValueModel) has.
 #[derive(Clone, Copy, Default)]
 pub struct KnownField {
     /// The name.
@@ -48,6 +47,15 @@ pub struct KnownField {
     pub value: ValueSymbol,
     /// The stamp of the write.
     pub stamp: Stamp,
+}
+
+impl KnownField {
+    /// The field that it stands for.
+    #[inline]
+    pub fn resolve(self, values: &ValueModel) -> StampedField<'_> {
+        let Self { name, value, stamp } = self;
+        StampedField { name: values.get_name(name), stamp, value: values.get_value(name, value) }
+    }
 }
 
 /// A list of fields.
@@ -88,8 +96,8 @@ const MAX_KNOWN_FIELD_COUNT: usize = 256;
 struct SlotList {
     /// Each slot with the sort key of its id.
     slots: Vec<(SortKey, SlotIndex)>,
-    heats: Vec<u16>,
-    total_heat: u64,
+    use_counts: Vec<u16>,
+    total_use_count: u64,
     last_rank: usize,
 }
 
@@ -203,16 +211,19 @@ impl SlotTable {
         if min_rank >= list.slots.len() {
             return Err(DecodeError("a rank exceeds the slots of its board"));
         }
-        let candidates =
-            Candidates { heats: &list.heats, total_heat: list.total_heat, last_rank: list.last_rank };
+        let candidates = Candidates {
+            use_counts: &list.use_counts,
+            total_use_count: list.total_use_count,
+            last_rank: list.last_rank,
+        };
         let model = self.rank_models[class as usize].get_or_insert_with(|| Box::new(RankModel::new()));
         let rank = model.code(coder, rank, &candidates, min_rank, draw_count);
-        if list.heats[rank] == u16::MAX {
-            list.heats.iter_mut().for_each(|heat| *heat = heat.div_ceil(2));
-            list.total_heat = list.heats.iter().map(|&heat| u64::from(heat)).sum();
+        if list.use_counts[rank] == u16::MAX {
+            list.use_counts.iter_mut().for_each(|use_count| *use_count = use_count.div_ceil(2));
+            list.total_use_count = list.use_counts.iter().map(|&use_count| u64::from(use_count)).sum();
         }
-        list.heats[rank] += 1;
-        (list.total_heat, list.last_rank) = (list.total_heat + 1, rank);
+        list.use_counts[rank] += 1;
+        (list.total_use_count, list.last_rank) = (list.total_use_count + 1, rank);
         Ok((list.slots[rank].1, rank))
     }
 
@@ -336,16 +347,16 @@ impl SlotTable {
 
 impl SlotList {
     #[inline]
-    fn insert(&mut self, rank: usize, slot: (SortKey, SlotIndex), heat: u16) {
+    fn insert(&mut self, rank: usize, slot: (SortKey, SlotIndex), use_count: u16) {
         self.slots.insert(rank, slot);
-        self.heats.insert(rank, heat);
-        self.total_heat += u64::from(heat);
+        self.use_counts.insert(rank, use_count);
+        self.total_use_count += u64::from(use_count);
         self.last_rank = rank;
     }
 
     fn remove(&mut self, rank: usize) {
         self.slots.remove(rank);
-        self.total_heat -= u64::from(self.heats.remove(rank));
+        self.total_use_count -= u64::from(self.use_counts.remove(rank));
         self.last_rank = usize::MAX;
     }
 }

@@ -2,10 +2,10 @@
 
 use smallvec::SmallVec;
 
-use super::limits::check_count;
-use super::numbers::{BitModel, NumberModel};
-use super::range_coder::Coder;
 use super::stamps::{AgeModel, StoredStampModel, Timeline};
+use crate::codec::entropy::numbers::{BitModel, NumberModel};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::limits::check_count;
 use crate::items::Location;
 use crate::{BoardId, DecodeError, Stamp};
 

@@ -3,8 +3,8 @@
 //! Every model is written once, generic over [`Coder`]. Its `code_*` functions take the value, which a
 //! decoder ignores, and return the value that was coded.
 
-use super::columns::Column;
 use crate::DecodeError;
+use crate::codec::columns::Column;
 
 /// Probabilities are fractions of `1 << PROBABILITY_BITS`.
 pub const PROBABILITY_BITS: u32 = 16;

@@ -1,14 +1,14 @@
 //! Item ids that the receiver does not have.
 
-use super::counts::{DenseCounts, SparseCounts, UNIT};
-use super::hex::HexModel;
-use super::mixer::Mixer;
-use super::numbers::{BitModel, NumberModel};
-use super::range_coder::Coder;
-use super::spelling::SpellingModel;
-use super::tables::get_or_grow;
-use super::vocabulary::Interner;
 use crate::DecodeError;
+use crate::codec::entropy::counts::{DenseCounts, SparseCounts, UNIT};
+use crate::codec::entropy::mixer::Mixer;
+use crate::codec::entropy::numbers::{BitModel, NumberModel};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::tables::get_or_grow;
+use crate::codec::entropy::vocabulary::Interner;
+use crate::codec::text::hex::HexModel;
+use crate::codec::text::spelling::SpellingModel;
 use crate::items::limits::MAX_ID_LENGTH;
 
 /// An id is coded as a successor if its number exceeds that of an earlier id by at most this.

@@ -1,10 +1,10 @@
 //! The counters of a slot, in a snapshot or a difference.
 
-use super::numbers::{BitModel, UnaryModel};
-use super::range_coder::Coder;
 use super::stamps::{AgeModel, StoredStampModel, Timeline};
 use super::values::AmountKind;
 use crate::Stamp;
+use crate::codec::entropy::numbers::{BitModel, UnaryModel};
+use crate::codec::entropy::range_coder::Coder;
 use crate::items::Counter;
 
 /// The models of everything in a counter but its name and its amounts.

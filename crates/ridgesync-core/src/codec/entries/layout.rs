@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use super::dictionary::Dictionary;
-use super::limits::{MAX_ELEMENT_COUNT, MAX_MODELLED_LENGTH, check_length};
-use super::shapes::{Kind, write_signature_key};
+use crate::codec::knowledge::dictionary::Dictionary;
+use crate::codec::limits::{MAX_ELEMENT_COUNT, MAX_MODELLED_LENGTH, check_length};
+use crate::codec::models::shapes::{OperationKind, write_signature_key};
 use crate::items::limits::MAX_ID_LENGTH;
 use crate::items::{Effect, SliceOperation, parse_slice};
 use crate::varint::{write_prefixed, write_varint};
@@ -195,13 +195,13 @@ fn count_elements(effect: &Effect<'_>) -> usize {
 #[inline]
 fn write_operation_key(key: &mut Vec<u8>, effect: &Effect<'_>) {
     let (kind, fields, amounts) = match effect {
-        Effect::Create { fields, counters } => (Kind::Create, &fields[..], &counters[..]),
-        Effect::Update { fields, deltas } => (Kind::Update, &fields[..], &deltas[..]),
-        Effect::MoveOut { .. } => (Kind::MoveOut, &[][..], &[][..]),
-        Effect::MoveIn { .. } => (Kind::MoveIn, &[][..], &[][..]),
-        Effect::Delete { is_supply: false } => (Kind::DeleteTask, &[][..], &[][..]),
-        Effect::Delete { is_supply: true } => (Kind::DeleteSupply, &[][..], &[][..]),
-        Effect::Repair { .. } => (Kind::Repair, &[][..], &[][..]),
+        Effect::Create { fields, counters } => (OperationKind::Create, &fields[..], &counters[..]),
+        Effect::Update { fields, deltas } => (OperationKind::Update, &fields[..], &deltas[..]),
+        Effect::MoveOut { .. } => (OperationKind::MoveOut, &[][..], &[][..]),
+        Effect::MoveIn { .. } => (OperationKind::MoveIn, &[][..], &[][..]),
+        Effect::Delete { is_supply: false } => (OperationKind::DeleteTask, &[][..], &[][..]),
+        Effect::Delete { is_supply: true } => (OperationKind::DeleteSupply, &[][..], &[][..]),
+        Effect::Repair { .. } => (OperationKind::Repair, &[][..], &[][..]),
     };
     write_signature_key(
         key,

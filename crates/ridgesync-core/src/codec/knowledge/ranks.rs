@@ -6,12 +6,12 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use super::range_coder::Coder;
+use crate::codec::entropy::range_coder::Coder;
 
 /// The number of ranks with their own counts.
 const COUNTED_RANK_COUNT: usize = 128;
 const MAX_RANK_TOTAL: u32 = 1 << 22;
-const MIN_HEAT_SHARE: f64 = 0.08;
+const MIN_USE_COUNT_SHARE: f64 = 0.08;
 /// The model learns from its first ranks, and then from one in [`LEARNING_INTERVAL`].
 const INITIAL_SAMPLE_COUNT: u64 = 4096;
 const LEARNING_INTERVAL: u64 = 5;
@@ -23,9 +23,9 @@ const TOTAL_MASS: f64 = PART_COUNT * (1 << MASS_BITS) as f64;
 /// The slots that a rank is chosen from.
 pub struct Candidates<'a> {
     /// How often each slot was used, at least 1.
-    pub heats: &'a [u16],
-    /// The sum of `heats`.
-    pub total_heat: u64,
+    pub use_counts: &'a [u16],
+    /// The sum of `use_counts`.
+    pub total_use_count: u64,
     /// The rank that was chosen last.
     pub last_rank: usize,
 }
@@ -58,47 +58,56 @@ impl RankModel {
         min_rank: usize,
         draw_count: usize,
     ) -> usize {
-        let &Candidates { heats, total_heat, last_rank } = candidates;
-        let count = heats.len();
+        let &Candidates { use_counts, total_use_count, last_rank } = candidates;
+        let count = use_counts.len();
         let get_start = |rank: usize| self.starts[rank.min(COUNTED_RANK_COUNT)];
-        let totals = [count as f64, get_start(count).into(), total_heat as f64, 1.0];
+        let totals = [count as f64, get_start(count).into(), total_use_count as f64, 1.0];
         let scales: [f64; 4] = std::array::from_fn(|index| self.shares[index] / totals[index]);
-        // Summing heats is linear in the length of the list, so it is done only where they predict.
-        let heat_scale = if self.shares[2] < MIN_HEAT_SHARE { 0.0 } else { scales[2] };
-        let sum_heats = |start: usize, end: usize| match heat_scale == 0.0 {
+        // Summing use counts is linear in the length of the list, so it is done only where they predict.
+        let use_count_scale = if self.shares[2] < MIN_USE_COUNT_SHARE { 0.0 } else { scales[2] };
+        let sum_use_counts = |start: usize, end: usize| match use_count_scale == 0.0 {
             true => 0,
-            false => heats[start..end].iter().map(|&heat| u64::from(heat)).sum::<u64>(),
+            false => use_counts[start..end].iter().map(|&use_count| u64::from(use_count)).sum::<u64>(),
         };
-        let [uniform_scale, rank_scale, heat_scale, last_scale] =
-            [scales[0], scales[1], heat_scale, scales[3]].map(|scale| (scale * TOTAL_MASS) as i64 as u64);
-        // The mass below `rank`, given the sum of the heats below it.
-        let get_mass = |rank: usize, heat_below: u64| {
+        let [uniform_scale, rank_scale, use_count_scale, last_scale] =
+            [scales[0], scales[1], use_count_scale, scales[3]]
+                .map(|scale| (scale * TOTAL_MASS) as i64 as u64);
+        // The mass below `rank`, given the sum of the use counts below it.
+        let get_mass = |rank: usize, use_count_below: u64| {
             uniform_scale * rank as u64
                 + rank_scale * u64::from(get_start(rank))
-                + heat_scale * heat_below
+                + use_count_scale * use_count_below
                 + last_scale * u64::from(last_rank < rank)
         };
-        let (total_mass, heat_below) = (get_mass(count, total_heat), sum_heats(0, min_rank));
-        let skipped_mass = get_mass(min_rank, heat_below);
+        let (total_mass, use_count_below) = (get_mass(count, total_use_count), sum_use_counts(0, min_rank));
+        let skipped_mass = get_mass(min_rank, use_count_below);
         let ranks = (rank, min_rank..count);
         let low = if draw_count == 1 {
-            let get_part =
-                |rank, heat_below| ((get_mass(rank, heat_below) - skipped_mass) >> MASS_BITS) as u32;
-            code_by_parts(coder, ranks, (heat_below, total_heat), sum_heats, get_part)
+            let get_part = |rank, use_count_below| {
+                ((get_mass(rank, use_count_below) - skipped_mass) >> MASS_BITS) as u32
+            };
+            code_by_parts(coder, ranks, (use_count_below, total_use_count), sum_use_counts, get_part)
         } else {
             let inverse_tail = 1.0 / (total_mass - skipped_mass) as i64 as f64;
-            code_by_parts(coder, ranks, (heat_below, total_heat), sum_heats, |rank, heat_below| {
-                let survival =
-                    ((total_mass - get_mass(rank, heat_below)) as i64 as f64 * inverse_tail).min(1.0);
-                let all_survive = (1..draw_count.min(16)).fold(survival, |product, _| product * survival);
-                ((1.0 - all_survive) * PART_COUNT) as u32
-            })
+            code_by_parts(
+                coder,
+                ranks,
+                (use_count_below, total_use_count),
+                sum_use_counts,
+                |rank, use_count_below| {
+                    let survival = ((total_mass - get_mass(rank, use_count_below)) as i64 as f64
+                        * inverse_tail)
+                        .min(1.0);
+                    let all_survive = (1..draw_count.min(16)).fold(survival, |product, _| product * survival);
+                    ((1.0 - all_survive) * PART_COUNT) as u32
+                },
+            )
         };
 
         self.sample_count += 1;
         if self.sample_count < INITIAL_SAMPLE_COUNT || self.sample_count.is_multiple_of(LEARNING_INTERVAL) {
             let counts =
-                [1, get_start(low + 1) - get_start(low), heats[low].into(), (low == last_rank).into()];
+                [1, get_start(low + 1) - get_start(low), use_counts[low].into(), (low == last_rank).into()];
             self.update_shares(low, std::array::from_fn(|index| scales[index] * f64::from(counts[index])));
         }
         low
@@ -118,32 +127,33 @@ impl RankModel {
     }
 }
 
-/// Codes `rank`, one of `ranks`. `get_part` gives the parts below a rank from the sum of the heats below it, and each
+/// Codes `rank`, one of `ranks`. `get_part` gives the parts below a rank from the sum of the use counts below it, and each
 /// rank gets one part more.
 #[inline(always)]
 fn code_by_parts<C: Coder>(
     coder: &mut C,
     (rank, ranks): (usize, Range<usize>),
-    (mut heat_below, total_heat): (u64, u64),
-    sum_heats: impl Fn(usize, usize) -> u64,
+    (mut use_count_below, total_use_count): (u64, u64),
+    sum_use_counts: impl Fn(usize, usize) -> u64,
     get_part: impl Fn(usize, u64) -> u32,
 ) -> usize {
-    let get_start = |rank: usize, heat_below| get_part(rank, heat_below) + (rank - ranks.start) as u32;
-    let (part, mut low) = (coder.divide_interval(get_start(ranks.end, total_heat)), ranks.start);
+    let get_start =
+        |rank: usize, use_count_below| get_part(rank, use_count_below) + (rank - ranks.start) as u32;
+    let (part, mut low) = (coder.divide_interval(get_start(ranks.end, total_use_count)), ranks.start);
     if C::IS_ENCODER {
-        (low, heat_below) = (rank, heat_below + sum_heats(low, rank));
+        (low, use_count_below) = (rank, use_count_below + sum_use_counts(low, rank));
     } else {
         let mut length = ranks.len();
         while length > 1 {
             let middle = low + length / 2;
-            let middle_heat = heat_below + sum_heats(low, middle);
-            let is_above = get_start(middle, middle_heat) <= part;
+            let middle_use_count = use_count_below + sum_use_counts(low, middle);
+            let is_above = get_start(middle, middle_use_count) <= part;
             low = select_unpredictable(is_above, middle, low);
-            heat_below = select_unpredictable(is_above, middle_heat, heat_below);
+            use_count_below = select_unpredictable(is_above, middle_use_count, use_count_below);
             length -= length / 2;
         }
     }
-    let start = get_start(low, heat_below);
-    coder.select_parts(start, get_start(low + 1, heat_below + sum_heats(low, low + 1)) - start);
+    let start = get_start(low, use_count_below);
+    coder.select_parts(start, get_start(low + 1, use_count_below + sum_use_counts(low, low + 1)) - start);
     low
 }

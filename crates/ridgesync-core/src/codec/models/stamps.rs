@@ -1,8 +1,10 @@
 //! Stamps of entries, and stamps stored with items.
 
-use super::numbers::{BitModel, NumberModel, SignedModel, code_tree, get_half_octave, get_width};
-use super::range_coder::Coder;
 use crate::Stamp;
+use crate::codec::entropy::numbers::{
+    BitModel, NumberModel, SignedModel, code_tree, get_half_octave, get_width,
+};
+use crate::codec::entropy::range_coder::Coder;
 
 const PACE_CLASS_COUNT: usize = 28;
 

@@ -2,17 +2,17 @@
 
 use smallvec::SmallVec;
 
-use super::boards::{BoardIndex, BoardRole};
-use super::columns::Column;
-use super::entries::EntryContext;
-use super::item_ids::ItemIdModel;
-use super::knowledge::Knowledge;
-use super::limits::check_length;
-use super::numbers::{BitModel, get_width};
-use super::range_coder::Coder;
-use super::shapes::{Kind, Signature};
-use super::slots::{SlotClass, SlotIndex};
-use super::tables::get_or_grow;
+use super::EntryContext;
+use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::{BitModel, get_width};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::tables::get_or_grow;
+use crate::codec::knowledge::Knowledge;
+use crate::codec::knowledge::slots::{SlotClass, SlotIndex};
+use crate::codec::limits::check_length;
+use crate::codec::models::boards::{BoardIndex, BoardRole};
+use crate::codec::models::item_ids::ItemIdModel;
+use crate::codec::models::shapes::{OperationKind, Signature};
 use crate::{BoardId, DecodeError};
 
 /// An operation with its slot.
@@ -36,7 +36,7 @@ pub type Targets = SmallVec<[Target; 4]>;
 pub struct TargetModel {
     /// By kind, likely class and what is known of the board: is the slot unknown, is it of the likely class,
     /// is it of the first other class.
-    classes: [[[[BitModel; 3]; 8]; 2]; Kind::ALL.len()],
+    classes: [[[[BitModel; 3]; 8]; 2]; OperationKind::ALL.len()],
     has_payload_slot: [BitModel; 2],
     /// For creates, and for other operations.
     ids: [ItemIdModel; 2],
@@ -58,9 +58,11 @@ impl TargetModel {
         knowledge: &mut Knowledge,
     ) -> Result<Targets, DecodeError> {
         coder.set_column(Column::Ranks);
-        let is_supply = !signature.counters.is_empty() || signature.kind == Kind::DeleteSupply;
+        let is_supply = !signature.counters.is_empty() || signature.kind == OperationKind::DeleteSupply;
         let [likely, first_other, second_other] = match signature.kind {
-            Kind::Create | Kind::MoveIn => [SlotClass::Hidden, SlotClass::Task, SlotClass::Supply],
+            OperationKind::Create | OperationKind::MoveIn => {
+                [SlotClass::Hidden, SlotClass::Task, SlotClass::Supply]
+            }
             _ if is_supply => [SlotClass::Supply, SlotClass::Hidden, SlotClass::Task],
             _ => [SlotClass::Task, SlotClass::Hidden, SlotClass::Supply],
         };
@@ -117,7 +119,7 @@ impl TargetModel {
                     id_length += self.id.len();
                     check_length(id_length)?;
                     target.slot = knowledge.add_slot(board, &self.id);
-                    if signature.kind == Kind::Create {
+                    if signature.kind == OperationKind::Create {
                         self.last_created = Some(target.slot);
                         self.last_created_by_group[context.group as usize] = self.last_created;
                     }
@@ -137,13 +139,15 @@ impl TargetModel {
         &mut self,
         coder: &mut C,
         id: &[u8],
-        kind: Kind,
+        kind: OperationKind,
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<Option<SlotIndex>, DecodeError> {
-        if matches!(kind, Kind::MoveIn | Kind::Repair) {
+        if matches!(kind, OperationKind::MoveIn | OperationKind::Repair) {
             let departure = if C::IS_ENCODER { knowledge.find_departure(id) } else { None };
-            if self.has_payload_slot[usize::from(kind == Kind::Repair)].code(coder, departure.is_some()) {
+            if self.has_payload_slot[usize::from(kind == OperationKind::Repair)]
+                .code(coder, departure.is_some())
+            {
                 let board_id = departure.map_or(BoardId(0), |(board, _)| knowledge.boards.get_id(board));
                 let board = knowledge.boards.code(coder, board_id, context.group, BoardRole::Source)?;
                 knowledge.open_board::<C>(board);
@@ -156,13 +160,13 @@ impl TargetModel {
             }
         }
         let group = context.group;
-        let predecessors = if kind == Kind::Create {
+        let predecessors = if kind == OperationKind::Create {
             [*get_or_grow(&mut self.last_created_by_group, group as usize), self.last_created]
         } else {
             [None; 2]
         };
         let predecessors = predecessors.map(|slot| slot.map_or(&[][..], |slot| knowledge.slots.get_id(slot)));
-        let ids = &mut self.ids[usize::from(kind != Kind::Create)];
+        let ids = &mut self.ids[usize::from(kind != OperationKind::Create)];
         ids.code_in_group(coder, id, &predecessors, group, &mut self.id)?;
         Ok(None)
     }

@@ -6,12 +6,12 @@
 
 use smallvec::SmallVec;
 
-use super::limits::{MAX_ELEMENT_COUNT, MAX_PEAK_MEMORY, check_count, check_length};
-use super::numbers::{BitModel, NumberModel, code_tree};
-use super::range_coder::Coder;
 use super::values::{NameSymbol, ValueModel};
-use super::vocabulary::{Interner, Vocabulary};
 use crate::DecodeError;
+use crate::codec::entropy::numbers::{BitModel, NumberModel, code_tree};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::entropy::vocabulary::{Interner, Vocabulary};
+use crate::codec::limits::{MAX_ELEMENT_COUNT, MAX_PEAK_MEMORY, check_count, check_length};
 use crate::items::{Counter, StampedField};
 use crate::varint::{Reader, write_prefixed, write_varint};
 
@@ -20,7 +20,7 @@ const MAX_SLICE_CLASS: usize = 4;
 
 /// What an operation does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
+pub enum OperationKind {
     /// The source half of a move. It implies the destination half, if the entry has it.
     MoveOut,
     /// A create.
@@ -37,7 +37,7 @@ pub enum Kind {
     Repair,
 }
 
-impl Kind {
+impl OperationKind {
     /// Every kind, by its number.
     pub const ALL: [Self; 7] = [
         Self::MoveOut,
@@ -54,7 +54,7 @@ impl Kind {
 #[derive(Clone)]
 pub struct Signature {
     /// What it does.
-    pub kind: Kind,
+    pub kind: OperationKind,
     /// The fields of a create or an update.
     pub fields: SmallVec<[NameSymbol; 4]>,
     /// The counters of a create or an update.
@@ -66,7 +66,7 @@ pub struct Signature {
 #[inline]
 pub fn write_signature_key<'a>(
     key: &mut Vec<u8>,
-    kind: Kind,
+    kind: OperationKind,
     fields: impl ExactSizeIterator<Item = &'a [u8]>,
     counters: impl Iterator<Item = &'a [u8]>,
 ) {
@@ -132,11 +132,12 @@ impl SignatureModel {
         self.level.code(coder, key, |coder| {
             let mut reader = Reader::new(key);
             let kind = code_tree(coder, &mut self.kinds, reader.read_byte().unwrap_or(0).into(), 3);
-            let kind =
-                *Kind::ALL.get(kind as usize).ok_or(DecodeError("an operation has an unknown kind"))?;
+            let kind = *OperationKind::ALL
+                .get(kind as usize)
+                .ok_or(DecodeError("an operation has an unknown kind"))?;
             let mut signature = Signature { kind, fields: SmallVec::new(), counters: SmallVec::new() };
             self.memory_usage += 100;
-            if !matches!(kind, Kind::Create | Kind::Update) {
+            if !matches!(kind, OperationKind::Create | OperationKind::Update) {
                 return Ok(signature);
             }
             let field_count = reader.read_varint().unwrap_or(0) as usize;
@@ -173,7 +174,12 @@ impl SignatureModel {
         if C::IS_ENCODER {
             key.clear();
             let names = fields.iter().map(|field| field.name);
-            write_signature_key(&mut key, Kind::Update, names, counters.iter().map(|counter| counter.name));
+            write_signature_key(
+                &mut key,
+                OperationKind::Update,
+                names,
+                counters.iter().map(|counter| counter.name),
+            );
         }
         let symbol = self.code(coder, &key, values)?;
         self.key = key;

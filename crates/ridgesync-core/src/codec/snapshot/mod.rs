@@ -1,10 +1,12 @@
 //! Board snapshots, in pieces by item id. The models persist across pieces and boards.
 
-use super::columns::{Accountant, Column, ColumnBits};
-use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY};
-use super::numbers::BitModel;
-use super::range_coder::{Coder, Decoder, Encoder};
-use super::snapshot_slots::SlotModel;
+mod slots;
+
+use self::slots::SlotModel;
+use crate::codec::columns::{Column, ColumnBits, MeteredEncoder};
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::entropy::range_coder::{Coder, Decoder, Encoder};
+use crate::codec::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY};
 use crate::items::{BoardState, Slot};
 use crate::{BoardId, DecodeError};
 
@@ -38,7 +40,7 @@ impl SnapshotEncoder {
         while let Some(start) = next_id {
             let mut encoder = Encoder::new();
             next_id = self.encode_with(
-                &mut Accountant::new(&mut encoder, bits),
+                &mut MeteredEncoder::new(&mut encoder, bits),
                 board,
                 state.slots_from(&start),
                 usize::MAX,

@@ -2,22 +2,22 @@
 
 use smallvec::SmallVec;
 
-use super::boards::{BoardIndex, BoardRole};
-use super::columns::Column;
-use super::entries::EntryContext;
-use super::knowledge::Knowledge;
+use super::EntryContext;
 use super::layout::EntryBuilder;
-use super::limits::check_length;
-use super::locations::LocationModel;
-use super::numbers::BitModel;
-use super::payloads::{Payload, PayloadContext, PayloadModel, PayloadUsage, resolve_field};
-use super::range_coder::Coder;
-use super::shapes::{Kind, Signature};
-use super::slots::{KnownField, KnownFields, SlotClass, SlotIndex};
-use super::stamps::Timeline;
+use super::payloads::{Payload, PayloadContext, PayloadModel, PayloadUsage};
 use super::targets::Target;
-use super::values::AmountKind;
 use super::versions::{Version, VersionModel};
+use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::knowledge::Knowledge;
+use crate::codec::knowledge::slots::{KnownField, KnownFields, SlotClass, SlotIndex};
+use crate::codec::limits::check_length;
+use crate::codec::models::boards::{BoardIndex, BoardRole};
+use crate::codec::models::locations::LocationModel;
+use crate::codec::models::shapes::{OperationKind, Signature};
+use crate::codec::models::stamps::Timeline;
+use crate::codec::models::values::AmountKind;
 use crate::items::{Amount, Effect, Field, SliceOperation, ValueRef};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -62,15 +62,17 @@ impl OperationModel {
         let operation = self.code_version(coder, source, (target, signature.kind), context, knowledge);
         let Operation { target: Target { slot, .. }, version, .. } = operation;
         match signature.kind {
-            Kind::Create | Kind::Update => self.code_write(coder, operation, signature, context, knowledge),
-            Kind::MoveOut => self.code_move_out(coder, operation, context, knowledge),
-            Kind::MoveIn => {
+            OperationKind::Create | OperationKind::Update => {
+                self.code_write(coder, operation, signature, context, knowledge)
+            }
+            OperationKind::MoveOut => self.code_move_out(coder, operation, context, knowledge),
+            OperationKind::MoveIn => {
                 self.code_move_in(coder, operation, PayloadUsage::UnpairedMove, context, knowledge)
             }
-            Kind::Repair => self.code_repair(coder, operation, context, knowledge),
-            Kind::DeleteTask | Kind::DeleteSupply => {
+            OperationKind::Repair => self.code_repair(coder, operation, context, knowledge),
+            OperationKind::DeleteTask | OperationKind::DeleteSupply => {
                 knowledge.slots.set_class(slot, SlotClass::Hidden)?;
-                let is_supply = signature.kind == Kind::DeleteSupply;
+                let is_supply = signature.kind == OperationKind::DeleteSupply;
                 self.emit::<C>(slot, version, knowledge, || Effect::Delete { is_supply })
             }
         }
@@ -86,7 +88,7 @@ impl OperationModel {
         &mut self,
         coder: &mut C,
         source: Option<&'a SliceOperation<'source>>,
-        (target, kind): (Target, Kind),
+        (target, kind): (Target, OperationKind),
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Operation<'a, 'source> {
@@ -133,7 +135,7 @@ impl OperationModel {
             ) => (&fields[..], &amounts[..]),
             _ => Default::default(),
         };
-        let is_create = signature.kind == Kind::Create;
+        let is_create = signature.kind == OperationKind::Create;
         coder.set_column(if is_create { Column::CreatedValues } else { Column::SetValues });
         let (mut fields, mut length) = (KnownFields::new(), 0);
         for (index, &name) in signature.fields.iter().enumerate() {
@@ -162,7 +164,7 @@ impl OperationModel {
         }
         let values = &knowledge.values;
         self.emit::<C>(slot, version, knowledge, || {
-            let fields = fields.iter().map(|&field| resolve_field(field, values));
+            let fields = fields.iter().map(|&field| field.resolve(values));
             let fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
             let amounts = signature.counters.iter().zip(amounts);
             let amounts =
@@ -206,7 +208,8 @@ impl OperationModel {
         {
             let destination = self.find_slot_on_board::<C>(slot, board, knowledge);
             let target = Target { slot: destination, payload_slot: Some(slot), ..target };
-            let move_in = self.code_version(coder, move_in, (target, Kind::MoveIn), context, knowledge);
+            let move_in =
+                self.code_version(coder, move_in, (target, OperationKind::MoveIn), context, knowledge);
             self.code_move_in(coder, move_in, PayloadUsage::PairedMove, context, knowledge)?;
             knowledge.slots.share_fields(destination, slot);
             return Ok(());
@@ -230,7 +233,7 @@ impl OperationModel {
         knowledge.slots.merge_fields(slot, &fields);
         knowledge.slots.get_mut(slot).created = created;
         knowledge.slots.set_class(slot, SlotClass::Task)?;
-        let fields = fields.iter().map(|&field| resolve_field(field, &knowledge.values));
+        let fields = fields.iter().map(|&field| field.resolve(&knowledge.values));
         self.emit::<C>(slot, version, knowledge, || Effect::MoveIn { created, fields: fields.collect() })
     }
 
@@ -284,7 +287,7 @@ impl OperationModel {
                     .slots
                     .set_class(slot, if winner == Some(id) { SlotClass::Task } else { SlotClass::Hidden })?;
             }
-            let fields = fields.iter().map(|&field| resolve_field(field, &knowledge.values));
+            let fields = fields.iter().map(|&field| field.resolve(&knowledge.values));
             let build_effect =
                 || Effect::Repair { created, fields: fields.collect(), locations: locations.clone() };
             self.emit::<C>(slot, version, knowledge, build_effect)?;

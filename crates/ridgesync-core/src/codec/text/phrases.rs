@@ -1,7 +1,7 @@
 //! Guesses the next token of a text from an earlier occurrence of the last three.
 
-use super::mixer::Guess;
-use super::numbers::get_half_octave;
+use crate::codec::entropy::mixer::Guess;
+use crate::codec::entropy::numbers::get_half_octave;
 
 const PHRASE_LENGTH: usize = 3;
 

@@ -1,21 +1,27 @@
 //! One entry of a stream: its header, its shape, its boards, then its operations.
 
+mod layout;
+mod operations;
+mod payloads;
+mod targets;
+mod versions;
+
 use smallvec::SmallVec;
 
-use super::boards::{BoardIndex, BoardRole, GroupIndex, Member};
-use super::columns::Column;
-use super::dictionary::Dictionary;
-use super::knowledge::Knowledge;
-use super::layout::SourceEntry;
-use super::limits::MAX_MODELLED_LENGTH;
-use super::numbers::BitModel;
-use super::operations::OperationModel;
-use super::range_coder::Coder;
-use super::shapes::ShapeModel;
-use super::stamps::EntryStampModel;
-use super::stream::StreamContext;
-use super::targets::TargetModel;
-use super::writers::WriterModel;
+pub use self::layout::SourceEntry;
+use self::operations::OperationModel;
+use self::targets::TargetModel;
+use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::knowledge::Knowledge;
+use crate::codec::knowledge::dictionary::Dictionary;
+use crate::codec::limits::MAX_MODELLED_LENGTH;
+use crate::codec::models::boards::{BoardIndex, BoardRole, GroupIndex, Member};
+use crate::codec::models::shapes::ShapeModel;
+use crate::codec::models::stamps::EntryStampModel;
+use crate::codec::stream::StreamContext;
+use crate::codec::writers::WriterModel;
 use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
 
 /// The entry that an operation belongs to.

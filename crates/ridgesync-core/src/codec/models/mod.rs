@@ -1,0 +1,10 @@
+//! Models of one column each, which entries, differences and snapshots share.
+
+pub mod boards;
+pub mod counters;
+pub mod item_ids;
+pub mod item_stamps;
+pub mod locations;
+pub mod shapes;
+pub mod stamps;
+pub mod values;
