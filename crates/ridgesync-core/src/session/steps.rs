@@ -296,7 +296,7 @@ impl StepReceiver {
         let cut = check_vector(match (&step.cut, &mut self.decoder) {
             (StepCut::Growth(bytes), Some(decoder)) => decoder.decode_cut(bytes, &reference)?,
             (StepCut::Growth(bytes), None) => decode_dot_set(bytes, &reference)?,
-            (StepCut::Register(coded), _) => registers.decode(Register::From, coded)?,
+            (StepCut::Register(coded), _) => registers.decode(Register::Reached, coded)?,
         })?;
         let archived = decode_vector(&step.archived, &cut)?;
         if !reference.is_subset(&cut) {

@@ -120,7 +120,7 @@ impl Session {
 
     /// The peer has received the last step of the response to `CatchUp`.
     pub(super) fn receive_cut_adoption(&mut self) {
-        self.incoming.set(Register::From, &self.upload.last_cut);
+        self.incoming.set(Register::Reached, &self.upload.last_cut);
         if std::mem::take(&mut self.upload.has_stored_response) {
             self.remove_response();
         }

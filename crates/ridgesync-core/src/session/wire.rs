@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::forwarding::ForwardedStep;
 use super::hub::Uplink;
-use super::sets::{BucketHashes, CodedSet, CutSummary};
+use super::sets::{BaselineId, BucketHashes, CodedSet, CutSummary};
 use crate::state::{JoinRequest, serialize};
 use crate::store::{StoreReader, Table};
 use crate::varint::{Reader, write_prefixed, write_varint};
@@ -62,7 +62,7 @@ pub(super) struct Hello {
     /// Whether the sender accepts relay data.
     pub relay: bool,
     /// The sets that the sender's registers start with.
-    pub baseline_id: Option<u64>,
+    pub baseline_id: Option<BaselineId>,
     pub notice_digest: u32,
     /// The hash of a long frame that the sender has in part, and the length of that part.
     pub partial_frame: Option<(u64, u32)>,

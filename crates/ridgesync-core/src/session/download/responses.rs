@@ -106,8 +106,8 @@ impl Session {
                     let baseline = self.own_registers.create_baseline(&cut);
                     self.deliveries.push(store_baselines(Direction::Outgoing, self.config.peer, &[baseline]));
                 }
-                self.incoming.set(Register::From, &cut);
-                self.outgoing.set(Register::From, &cut);
+                self.incoming.set(Register::Reached, &cut);
+                self.outgoing.set(Register::Reached, &cut);
                 self.send(Message::CutAdopted);
             }
             (response @ (Response::Entries(_) | Response::Bulk(_)), Request::Entries { limit, .. }, _) => {

@@ -11,6 +11,9 @@ use crate::{BoardSet, Delivery, DeviceId, DotSet};
 
 const BASELINE_REGISTER_COUNT: usize = Register::OwnScope as usize + 1;
 
+/// A hash of a [`Baseline`].
+pub type BaselineId = [u8; 8];
+
 /// The first registers of one direction, as both sides stored them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct Baseline(pub(super) [DotSet; BASELINE_REGISTER_COUNT]);
@@ -22,8 +25,8 @@ impl Baseline {
         StreamContext { from: self.0[Register::Cut as usize].clone(), boards: scope.iter().collect() }
     }
 
-    pub fn compute_id(&self) -> u64 {
-        compute_hash(self)
+    pub fn compute_id(&self) -> BaselineId {
+        compute_hash(self).to_le_bytes()
     }
 }
 

@@ -10,7 +10,7 @@ mod offers;
 mod registers;
 mod summary;
 
-pub(super) use self::baseline::{Baseline, Direction, load_baselines, store_baselines};
+pub(super) use self::baseline::{Baseline, BaselineId, Direction, load_baselines, store_baselines};
 pub(super) use self::offers::Offers;
 pub(super) use self::registers::{CodedSet, Register, Registers};
 pub(super) use self::summary::{BucketHashes, CutSummary, SummaryAttempt};
@@ -24,7 +24,7 @@ const MAX_SHORT_CUT_LENGTH: usize = 64;
 
 impl Session {
     /// Starts the incoming registers from the baseline `id` that the peer's `Hello` names.
-    pub(super) fn load_peer_baseline(&mut self, id: u64, context: &Context<'_>) {
+    pub(super) fn load_peer_baseline(&mut self, id: BaselineId, context: &Context<'_>) {
         let mut baselines = load_baselines(context.store, Direction::Incoming, self.config.peer);
         self.peer_baseline = baselines.find(|baseline| baseline.compute_id() == id);
         match self.peer_baseline {
@@ -69,10 +69,14 @@ impl Session {
         let get_length = |form: &StepCut| serialize(form).len();
         // A peer asks for other boards only once it has accepted an inventory, and so has these registers.
         if self.upload.is_serving_own || !self.is_slow || get_length(&growth) <= MAX_SHORT_CUT_LENGTH {
-            self.outgoing.set(Register::From, cut);
+            self.outgoing.set(Register::Reached, cut);
             return growth;
         }
-        std::cmp::min_by_key(growth, StepCut::Register(self.outgoing.encode(Register::From, cut)), get_length)
+        std::cmp::min_by_key(
+            growth,
+            StepCut::Register(self.outgoing.encode(Register::Reached, cut)),
+            get_length,
+        )
     }
 
     /// The peer has ignored the coded sets and pushes since it rejected one, so they start from `baseline` again.

@@ -24,11 +24,11 @@ pub enum Register {
     From,
     Required,
     Dots,
-    /// The first value of `From`: a request on other boards starts where the active boards did.
-    FirstFrom,
+    /// The last cut of the last response to `CatchUp`, in either direction.
+    Reached,
 }
 
-const REGISTER_COUNT: usize = Register::FirstFrom as usize + 1;
+const REGISTER_COUNT: usize = Register::Reached as usize + 1;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CodedSet {
@@ -58,9 +58,6 @@ impl Registers {
 
     pub fn set(&mut self, register: Register, set: &DotSet) {
         self.0[register as usize] = set.clone();
-        if register == Register::From && self.get(Register::FirstFrom).is_empty() {
-            self.set(Register::FirstFrom, set);
-        }
     }
 
     pub fn encode(&mut self, register: Register, set: &DotSet) -> CodedSet {
@@ -81,12 +78,16 @@ impl Registers {
 
     /// The `reference` of a [`CodedSet`] for `set`. Of equally near registers, `register` comes first.
     fn find_nearest(&self, register: Register, set: &DotSet) -> usize {
-        let mut nearest = (REGISTER_COUNT, estimate_distance(set, &DotSet::new(), usize::MAX));
         let other_count = if set.ranges().len() <= SMALL_RANGE_COUNT { 0 } else { REGISTER_COUNT };
+        let candidates = [register as usize].into_iter().chain(0..other_count);
+        if let Some(index) = candidates.clone().find(|&index| !set.is_empty() && self.0[index] == *set) {
+            return index;
+        }
+        let mut nearest = (REGISTER_COUNT, estimate_distance(set, &DotSet::new(), usize::MAX));
         let mut compared = SmallVec::<[_; REGISTER_COUNT]>::new();
-        for index in [register as usize].into_iter().chain(0..other_count) {
+        for index in candidates {
             let address = self.0[index].ranges().as_ptr();
-            if nearest.1 > 0 && !compared.contains(&address) {
+            if !compared.contains(&address) {
                 compared.push(address);
                 let candidate = (index, estimate_distance(set, &self.0[index], nearest.1));
                 nearest = std::cmp::min_by_key(nearest, candidate, |(_, distance)| *distance);
@@ -100,10 +101,7 @@ impl Registers {
 fn estimate_distance(set: &DotSet, reference: &DotSet, limit: usize) -> usize {
     const NEW_WRITER_BITS: usize = 48;
     const REMOVED_WRITER_BITS: usize = 2;
-    if set == reference {
-        return 0;
-    }
-    let (mut others, mut distance) = (reference.ranges().iter().peekable(), 1);
+    let (mut others, mut distance) = (reference.ranges().iter().peekable(), 0);
     for range in set.ranges() {
         while others.next_if(|other| other.writer < range.writer).is_some() {
             distance += REMOVED_WRITER_BITS;
