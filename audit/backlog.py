@@ -20,11 +20,18 @@ MAX_STALLED_WINDOW_COUNT = 25
 MAX_WINDOW_COUNT = 1_000
 
 
-def commit_transactions(client: Client, count: int) -> None:
+def commit_transactions(client: Client, count: int, padding_length: int = 0) -> None:
     for _ in range(count // COMMITS_PER_READ):
         boards = client.read_boards()
         for _ in range(COMMITS_PER_READ):
-            client.commit_transaction(client.generate_operations(boards))
+            operations = client.generate_operations(boards)
+            if padding_length:
+                board, fields = (
+                    operations[0]["board"],
+                    {"padding": str(len(client.states)).ljust(padding_length)},
+                )
+                operations.append({"op": "set", "board": board, "item": "ledger", "fields": fields})
+            client.commit_transaction(operations)
 
 
 class Backlog:
@@ -37,22 +44,22 @@ class Backlog:
         self.window_bytes = WINDOW_BYTES
         self.counts: Counter[str] = Counter()
 
-    def write_transactions(self) -> None:
+    def write_transactions(self, padding_length: int) -> None:
         for reader in self.readers:
             commit_transactions(reader, 60)
         with ThreadPoolExecutor() as executor:
-            list(executor.map(self.run_writers, self.authors))
+            list(executor.map(self.run_writers, self.authors, itertools.repeat(padding_length)))
         for author in self.authors * 2:
             author.node.sync(self.archive)
 
-    def run_writers(self, author: Client) -> None:
+    def run_writers(self, author: Client, padding_length: int) -> None:
         for index in range(WRITER_COUNT // len(self.authors)):
             author.node.restart()
-            commit_transactions(author, TRANSACTIONS_PER_WRITER)
+            commit_transactions(author, TRANSACTIONS_PER_WRITER, padding_length)
             if index % 8 == 0:
                 author.node.sync(self.archive)
 
-    def catch_up_separately(self) -> None:
+    def catch_up_separately(self, min_step_count: int = 2) -> None:
         resumed, after_archive_kill, killed, overtaken = self.readers
 
         def meet_author() -> None:
@@ -61,9 +68,13 @@ class Backlog:
         self.catch_up_in_windows([resumed], self.advance_archive)
         self.catch_up_in_windows([after_archive_kill], self.archive.restart)
         count = self.counts["coalesced steps"]
-        require(count >= 2, f"resumption: {count} coalesced steps were applied, expected 2")
+        require(count >= min_step_count, f"resumption: {count} coalesced steps, expected {min_step_count}")
         self.catch_up_in_windows([killed], killed.node.restart)
         self.catch_up_in_windows([overtaken], meet_author)
+
+    def catch_up_in_steps(self) -> None:
+        """A step covers 32 MiB of entries, so a padded backlog takes several, with edits between them."""
+        self.catch_up_separately(min_step_count=4)
 
     def catch_up_as_crew(self) -> None:
         """The readers share a fast network, so one downloads for all."""

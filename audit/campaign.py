@@ -11,7 +11,6 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from pathlib import Path
 
 from backlog import Backlog
 from client import Client
@@ -36,6 +35,8 @@ class Profile:
     # With it, the load follows a backlog and this catch-up on it.
     catch_up: Callable[[Backlog], None] | None = None
     tasks_per_board: int = 12
+    # The bytes that each transaction of the backlog also writes to a field that the next one overwrites.
+    padding_length: int = 0
 
 
 PROFILES = {
@@ -48,6 +49,7 @@ PROFILES = {
     "disk-full": Profile(1, ("fill", "fill"), ("archive0", "tablet0", "tablet1")),
     "live-mesh": Profile(2, is_live=True),
     "coalescing": Profile(catch_up=Backlog.catch_up_separately, tasks_per_board=50),
+    "coalesced-steps": Profile(catch_up=Backlog.catch_up_in_steps, tasks_per_board=50, padding_length=20_000),
     "crew-windows": Profile(catch_up=Backlog.catch_up_as_crew, tasks_per_board=50),
     "crew-coalescing": Profile(catch_up=Backlog.catch_up_as_crew_uncut, tasks_per_board=50),
 }
@@ -110,7 +112,7 @@ class Campaign:
             client.node.join_boards(*client.replica_set)
         self.run_meeting_round()
         backlog = Backlog(self.archives[0], authors, readers)
-        backlog.write_transactions()
+        backlog.write_transactions(self.profile.padding_length)
         return backlog
 
     def connect_mesh(self) -> None:
@@ -234,14 +236,14 @@ class Campaign:
             require(has_time, f"convergent: after {round_index} rounds: {(failures + problems)[:6]}")
         return boards
 
-    def run(self, duration_s: float, upgrade_binary: Path | None = None) -> Counter[str]:
-        """With `upgrade_binary`, the nodes change to it after the backlog or an additional load."""
+    def run(self, duration_s: float) -> Counter[str]:
+        """With `fleet.upgrade_binary`, the nodes change to it after the backlog or an additional load."""
         self.populate_boards()
         if self.profile.is_live:
             self.connect_mesh()
         try:
             backlog = self.write_backlog() if self.profile.catch_up else None
-            if upgrade_binary:
+            if upgrade_binary := self.fleet.upgrade_binary:
                 if not backlog:
                     self.run_load(duration_s)
                 self.fleet.upgrade_nodes(upgrade_binary)

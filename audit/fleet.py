@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import json
+import re
 import shutil
 import signal
 import subprocess
@@ -13,6 +14,8 @@ from typing import Any
 from proxy import NO_BYTE_LIMIT, Address, Proxy
 
 REQUEST_TIMEOUT_S = 90
+# No fault changes the bytes of a session, so a decoding error is a defect, even if a retry succeeds.
+DEFECT_PATTERN = re.compile("panicked|session failed.*(malformed data|protocol violation)")
 
 
 class Violation(Exception):
@@ -166,8 +169,9 @@ class Node:
 
 
 class Fleet:
-    def __init__(self, binary: Path, directory: Path) -> None:
+    def __init__(self, binary: Path, directory: Path, upgrade_binary: Path | None = None) -> None:
         self.binary = binary
+        self.upgrade_binary = upgrade_binary
         self.directory = directory
         self.nodes: list[Node] = []
         self.run_command("init")
@@ -203,7 +207,8 @@ class Fleet:
 
     def check_logs(self) -> None:
         for node in self.nodes:
-            require("panicked" not in node.log_path.read_text(), f"{node.log_path} reports a panic")
+            for line in node.log_path.read_text().splitlines():
+                require(not DEFECT_PATTERN.search(line), f"{node.log_path} reports: {line}")
 
     def write_statuses(self) -> None:
         for node in self.nodes:

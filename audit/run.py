@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from campaign import PROFILES, Campaign
-from cases import CASES, SLOW_CASES
+from cases import CASES, SLOW_CASES, UPGRADE_CASES
 from fleet import Fleet
 
 # A private mount namespace, in which an unprivileged user may mount a small file system.
@@ -47,12 +47,12 @@ def run_worker(arguments: argparse.Namespace) -> int:
     """Runs one campaign or case, and prints its counts as JSON."""
     name, counts = arguments.only[0], Counter[str]()
     binary, upgrade_binary = arguments.binary.resolve(), None
-    if arguments.previous_binary and name in PROFILES:
+    if arguments.previous_binary and (name in PROFILES or name in UPGRADE_CASES):
         binary, upgrade_binary = arguments.previous_binary.resolve(), binary
-    fleet = Fleet(binary, arguments.worker_directory)
+    fleet = Fleet(binary, arguments.worker_directory, upgrade_binary)
     try:
         if name in PROFILES:
-            counts = Campaign(fleet, PROFILES[name], arguments.seed).run(arguments.duration_s, upgrade_binary)
+            counts = Campaign(fleet, PROFILES[name], arguments.seed).run(arguments.duration_s)
         else:
             CASES[name](fleet)
         fleet.check_logs()
@@ -73,6 +73,9 @@ def start_worker(arguments: argparse.Namespace, name: str, seed: int) -> Counter
         shutil.which(prefix[0]) and subprocess.run([*prefix, "true"], check=False).returncode == 0
     ):
         print(f"skip {name}: `unshare` cannot create a mount namespace")
+        return Counter(skipped=1)
+    if name in UPGRADE_CASES and not arguments.previous_binary:
+        print(f"skip {name}: it needs --previous-binary")
         return Counter(skipped=1)
     directory = tempfile.mkdtemp(prefix=f"ridgesync-audit-{name}-{seed}-")
     command = [*prefix, sys.executable, __file__, "--binary", str(arguments.binary), "--only", name]

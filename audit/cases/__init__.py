@@ -1,10 +1,31 @@
 """Scripted cases, for the promises that a random run cannot reach or judge."""
 
 # Importing a module registers its cases.
-from . import clocks, limits, live_sessions, local_api, notices, recovery, relays, windows  # noqa: F401
+from . import (  # noqa: F401
+    clocks,
+    limits,
+    live_sessions,
+    local_api,
+    mirror,
+    notices,
+    recovery,
+    relays,
+    repairs,
+    summaries,
+    upgrades,
+    windows,
+)
 from .support import CASES
 
-__all__ = ["CASES", "SLOW_CASES"]
+__all__ = ["CASES", "SLOW_CASES", "UPGRADE_CASES"]
 
 # These take up to a minute each, so the quick mode omits them.
-SLOW_CASES = {"join-beside-leader", "shared-slow-link", "merged-item-above-frame-limit"}
+SLOW_CASES = {
+    "cut-summaries",
+    "join-beside-leader",
+    "merged-item-above-frame-limit",
+    "repair-shares-after-restored-archive",
+    "shared-slow-link",
+}
+# These start on `--previous-binary`.
+UPGRADE_CASES = {"previous-protocol"}

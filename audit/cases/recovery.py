@@ -1,7 +1,6 @@
 """Devices whose disk was damaged, restored or emptied."""
 
 import contextlib
-import shutil
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -71,25 +70,6 @@ def check_empty_archive(fleet: Fleet) -> None:
     for node in (author, joiner):
         node.sync(archive)
     require_equal_boards(board, holder, archive, joiner)
-
-
-@register_case
-def check_request_id_after_torn_mirror(fleet: Fleet) -> None:
-    """A crash cuts the mirror's last record. The next start completes it, before the database is lost."""
-    node = fleet.add_node("tablet")
-    board = node.create_board()
-    node.commit(build_supply(board))
-    expected = node.commit(build_add(board), request_id="once")
-    node.stop()
-    mirror = node.directory / "mirror"
-    mirror.write_bytes(mirror.read_bytes()[:-1])
-    node.start()
-    node.commit(build_create(board, "later"))
-    node.stop()
-    shutil.rmtree(node.directory / "store")
-    node.start()
-    actual = node.commit(build_add(board), request_id="once")
-    require(actual == expected, f"request_id: got {actual}, expected {expected}")
 
 
 @register_case

@@ -2,12 +2,24 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from fleet import Fleet
+from fleet import Fleet, require
+from proxy import Proxy
 
-from .support import build_create, build_set, register_case, require_equal_boards, share_board
+from .support import (
+    build_create,
+    build_set,
+    generate_text,
+    register_case,
+    require_equal_boards,
+    share_board,
+    wait_until,
+)
 
 # A quarter of an hour of the reference fleet.
 FLEET_TRANSACTION_COUNT = 3_000
+# With 4 kB of random bytes each, these take over two minutes at `THROTTLED_BYTES_PER_S`.
+RELAY_ENTRY_COUNT = 2_000
+THROTTLED_BYTES_PER_S = 60_000
 
 
 @register_case
@@ -25,4 +37,45 @@ def check_relay_behind_archive(fleet: Fleet) -> None:
     author.commit(build_create(board, "unarchived"))
     courier.sync(author)
     courier.sync(holder)
+    require_equal_boards(board, author, holder)
+
+
+@register_case
+def check_interrupted_relay_response(fleet: Fleet) -> None:
+    """Joins and another session interrupt a relay response on a fast link, which then omits no entry."""
+    author, courier, holder, visitor = map(fleet.add_node, ("author", "courier", "holder", "visitor"))
+    board, visitor_board = share_board(author, holder), share_board(visitor, courier)
+    joined_boards = [share_board(author) for _ in range(2)]
+    creations = (
+        build_create(board, f"item-{index}", text=generate_text(8_000, index))
+        for index in range(RELAY_ENTRY_COUNT)
+    )
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(author.commit, creations))
+    proxy = Proxy(lambda: author.listen_address, bytes_per_s=THROTTLED_BYTES_PER_S)
+    courier.call("PATCH", "/v1/peers", {"add": [{"address": proxy.address}]})
+
+    def get_received_count() -> int:
+        return sum(session["entries_received"] for session in courier.call("GET", "/v1/sessions")["sessions"])
+
+    def wait_for_relay_data() -> None:
+        count = get_received_count()
+        require(count < RELAY_ENTRY_COUNT, "interrupt: a request waited for the whole relay response")
+        wait_until("the relay response continues", lambda: get_received_count() > count)
+
+    for joined_board in joined_boards:
+        wait_for_relay_data()
+        courier.join_boards(joined_board)
+        wait_until("a join beside relay data", lambda: not courier.get_status()["joining_board_count"])
+        require_equal_boards(joined_board, author, courier)
+    wait_for_relay_data()
+    visitor.commit(build_create(visitor_board, "new"))
+    visitor.sync(courier, relay=False)
+    require_equal_boards(visitor_board, visitor, courier)
+    wait_for_relay_data()
+    proxy.bytes_per_s = float("inf")
+    wait_until("the end of the relay data", lambda: courier.get_status()["sessions"][0]["is_complete"])
+    author.stop()
+    holder.sync(courier)
+    author.start()
     require_equal_boards(board, author, holder)

@@ -26,6 +26,10 @@ def build_set(board: str, item: str, **fields: object) -> dict[str, Any]:
     return {"op": "set", "board": board, "item": item, "fields": fields}
 
 
+def build_move(board: str, item: str, destination: str) -> dict[str, Any]:
+    return {"op": "move", "board": board, "item": item, "to": destination}
+
+
 def build_supply(board: str) -> dict[str, Any]:
     return {"op": "create", "board": board, "item": "supply", "counters": {"count": 0}}
 
@@ -60,6 +64,13 @@ def require_equal_boards(board: str, reference: Node, *nodes: Node) -> None:
         actual = node.read_items(board)
         differing = sorted(item for item in actual | expected if actual.get(item) != expected.get(item))
         require(not differing, f"convergent: {node.name} and {reference.name} differ in {differing[:5]}")
+
+
+def require_settled(*nodes: Node) -> None:
+    for node in nodes:
+        status = node.get_status()
+        for key in ("held_back_count", "unarchived_count", "joining_board_count", "needs_snapshots"):
+            require(not status[key], f"convergent: {node.name} has {key} {status[key]}")
 
 
 def require_error(code: str, description: str, action: Callable[[], object]) -> None:
