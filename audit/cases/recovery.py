@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from fleet import Fleet, NodeUnavailable, require
+from proxy import Proxy
 
 from .support import (
     KIB,
@@ -19,10 +20,13 @@ from .support import (
     require_equal_boards,
     require_error,
     share_board,
+    wait_until,
 )
 
 # A save point is due after this many entries on 40 boards.
 SAVE_POINT_ENTRY_COUNT = 11_000
+# A node records its first milestone 5 s after its start.
+MILESTONE_DELAY_S = 7
 
 
 @register_case
@@ -70,6 +74,37 @@ def check_empty_archive(fleet: Fleet) -> None:
     for node in (author, joiner):
         node.sync(archive)
     require_equal_boards(board, holder, archive, joiner)
+
+
+@register_case
+def check_eviction_during_refill(fleet: Fleet) -> None:
+    """A tablet evicts entries that its running response to an emptied archive has not read yet."""
+    archive = fleet.add_node("archive", is_archive=True)
+    tablet, other = fleet.add_node("tablet"), fleet.add_node("other")
+    board = share_board(tablet, archive, other)
+
+    def upload_items(indexes: range) -> None:
+        for index in indexes:
+            tablet.commit(build_create(board, f"item-{index}", text=generate_text(20 * KIB, index)))
+        tablet.sync(archive)
+
+    upload_items(range(100))
+    tablet.restart()
+    time.sleep(MILESTONE_DELAY_S)
+    other.commit(build_create(board, "evicted"))
+    other.sync(tablet)
+    # More than one batch of 4 MiB follows the milestone.
+    upload_items(range(100, 350))
+    fleet.empty_disk(archive)
+    proxy = Proxy(lambda: archive.listen_address, bytes_per_s=100_000)
+    with ThreadPoolExecutor() as executor:
+        meeting = executor.submit(tablet.call, "POST", "/v1/sync", {"address": proxy.address})
+        wait_until("the refill starts", lambda: archive.get_status()["totals"]["entries_received"])
+        tablet.compact()
+        proxy.bytes_per_s = float("inf")
+    require(meeting.result()["complete"], f"the refill is incomplete: {meeting.result()}")
+    other.sync(archive)
+    require_equal_boards(board, tablet, archive)
 
 
 @register_case
