@@ -24,6 +24,7 @@ SLOW_CASES = {
     "cut-summaries",
     "join-beside-leader",
     "merged-item-above-frame-limit",
+    "repair-share-lost-with-archive",
     "repair-shares-after-restored-archive",
     "shared-slow-link",
 }

@@ -1,8 +1,10 @@
 """An archive's repairs, when its disk is replaced or its link to another archive is cut."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from fleet import Fleet, require
+from fleet import Fleet, Node, require
+from proxy import Proxy
 
 from .support import (
     back_up_node,
@@ -14,82 +16,133 @@ from .support import (
     require_equal_boards,
     require_settled,
     share_board,
+    wait_until,
 )
 
 # An entry repairs at most 64 slots, and an archive divides a backlog of more than 48 entries.
-CONFLICT_COUNT = 6_400
+TASKS = [f"task-{index}" for index in range(6_400)]
 # A response on 2,048 archived entries or more hands over one share.
 LONG_RESPONSE_ENTRY_COUNT = 2_100
 SHARE_COUNT = 4
 
 
-def replace_archive_after_shares(fleet: Fleet, is_emptied: bool) -> None:
-    archive = fleet.add_node("archive", is_archive=True)
-    first, second, editor, reader = map(fleet.add_node, ("first", "second", "editor", "reader"))
-    custodians = [fleet.add_node(f"custodian{index}", "--relay-budget", "0") for index in range(SHARE_COUNT)]
-    source, left, right = boards = [share_board(first, archive, second, editor, reader) for _ in range(3)]
-    # The repairs touch no board of their custodians.
-    other_board = share_board(first, archive, reader, *custodians)
-    tasks = [f"task-{index}" for index in range(CONFLICT_COUNT)]
-    first.commit(*(build_create(source, task) for task in tasks))
-    for node in (first, second, editor):
-        node.sync(archive, relay=False)
-    first.commit(*(build_move(source, task, left) for task in tasks))
-    second.commit(*(build_move(source, task, right) for task in tasks))
-    editor.commit(*(build_set(source, task, note="concurrent") for task in tasks))
-    edits = (build_set(other_board, "task", number=number) for number in range(LONG_RESPONSE_ENTRY_COUNT))
-    with ThreadPoolExecutor(8) as executor:
-        list(executor.map(first.commit, edits))
-    for node in (first, second):
-        node.sync(archive, relay=False)
-    # The backup has the repairs of the moves, most of them not yet handed over, and lacks those of the edits.
-    backup = back_up_node(archive)
-    editor.sync(archive, relay=False)
+class RepairBacklog:
+    """Two tablets move many tasks to different boards, and a third edits them. The archive repairs that."""
 
-    for node in custodians:
-        previous_count = archive.get_status()["unarchived_count"]
-        node.sync(archive, relay=False)
-        count = archive.get_status()["unarchived_count"]
-        require(0 < count < previous_count, f"no share: unarchived_count {previous_count} became {count}")
-        node.commit(build_create(other_board, node.name))
-        node.restart()
-    # The reader gets those shares trimmed and the others whole, and then writes after all of them.
-    for _ in range(2):
-        reader.sync(archive, relay=False)
-    require_settled(archive)
-    reader.commit(build_create(other_board, "after-repairs"))
-    expected = {board: reader.read_items(board) for board in boards}
-    notes = [
-        items[task]["fields"].get("note") for items in expected.values() for task in tasks if task in items
-    ]
-    require(notes == ["concurrent"] * len(tasks), "repair: a task is lost, is duplicated or lacks its edit")
-    tablets = [reader, *reversed(custodians), editor, second, first]
-    for node in tablets:
-        node.compact()
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.archive = archive = fleet.add_node("archive", is_archive=True)
+        first, second, editor = self.authors = [
+            fleet.add_node(name) for name in ("first", "second", "editor")
+        ]
+        self.reader = fleet.add_node("reader")
+        self.custodians = [
+            fleet.add_node(f"custodian{index}", "--relay-budget", "0") for index in range(SHARE_COUNT)
+        ]
+        self.boards = [share_board(first, archive, second, editor, self.reader) for _ in range(3)]
+        source, left, right = self.boards
+        # The repairs touch no board of their custodians.
+        self.other_board = share_board(first, archive, self.reader, *self.custodians)
+        first.commit(*(build_create(source, task) for task in TASKS))
+        for node in self.authors:
+            node.sync(archive, relay=False)
+        first.commit(*(build_move(source, task, left) for task in TASKS))
+        second.commit(*(build_move(source, task, right) for task in TASKS))
+        editor.commit(*(build_set(source, task, note="concurrent") for task in TASKS))
+        edits = (
+            build_set(self.other_board, "task", index=index) for index in range(LONG_RESPONSE_ENTRY_COUNT)
+        )
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(first.commit, edits))
+        for node in (first, second):
+            node.sync(archive, relay=False)
+        # It has the repairs of the moves, most of them not yet handed over, and lacks those of the edits.
+        self.backup = back_up_node(archive)
+        editor.sync(archive, relay=False)
 
-    if is_emptied:
-        fleet.empty_disk(archive)
-    else:
-        archive.replace_directory(backup)
-    joiner = fleet.add_node("joiner")
-    joiner.join_boards(other_board, *boards)
-    for node in [*tablets, joiner] * 3:
-        node.sync(archive, relay=False)
-    require_settled(*fleet.nodes)
-    require_equal_boards(other_board, reader, archive, joiner, *custodians)
-    for board in boards:
-        require(reader.read_items(board) == expected[board], f"convergent: the refill changed {board}")
-        require_equal_boards(board, reader, archive, joiner, first, second, editor)
+    def hand_over_share(self, custodian: Node) -> None:
+        count = self.archive.get_status()["unarchived_count"]
+        # `Node.sync` closes its proxy at once, which can discard the receipt.
+        address = self.archive.get_status()["listen_address"]
+        custodian.call("POST", "/v1/sync", {"address": address, "relay": False})
+        wait_until("the receipt of a share", lambda: self.archive.get_status()["unarchived_count"] < count)
+        require(self.archive.get_status()["unarchived_count"], f"no share: {custodian.name} got all {count}")
+        custodian.commit(build_create(self.other_board, custodian.name))
+        custodian.restart()
+
+    def hand_over_all(self) -> None:
+        """The reader gets the custodians' shares trimmed and the rest whole, and writes after all of them."""
+        for custodian in self.custodians:
+            self.hand_over_share(custodian)
+        for _ in range(2):
+            self.reader.sync(self.archive, relay=False)
+        wait_until("all repairs are archived", lambda: not self.archive.get_status()["unarchived_count"])
+        self.require_repaired(self.reader)
+        self.reader.commit(build_create(self.other_board, "after-repairs"))
+
+    def refill_archive(self) -> None:
+        """The tablets first evict all that they may. Then the archive must serve a new device."""
+        tablets = [self.reader, *reversed(self.authors + self.custodians)]
+        for node in tablets:
+            node.compact()
+        joiner = self.fleet.add_node("joiner")
+        joiner.join_boards(self.other_board, *self.boards)
+        for node in [*tablets, joiner] * 3:
+            node.sync(self.archive, relay=False)
+        require_equal_boards(self.other_board, self.reader, self.archive, joiner, *self.custodians)
+        for board in self.boards:
+            require_equal_boards(board, self.reader, self.archive, joiner, *self.authors)
+        self.require_repaired(joiner)
+
+    def require_repaired(self, node: Node) -> None:
+        boards = [node.read_items(board) for board in self.boards]
+        for task in TASKS:
+            notes = [items[task]["fields"].get("note") for items in boards if task in items]
+            require(
+                notes == ["concurrent"], f"repair: the copies of {task} on {node.name} have the notes {notes}"
+            )
 
 
 @register_case
 def check_repair_shares_after_empty_archive(fleet: Fleet) -> None:
-    replace_archive_after_shares(fleet, is_emptied=True)
+    backlog = RepairBacklog(fleet)
+    backlog.hand_over_all()
+    fleet.empty_disk(backlog.archive)
+    backlog.refill_archive()
+    require_settled(*fleet.nodes)
 
 
 @register_case
 def check_repair_shares_after_restored_archive(fleet: Fleet) -> None:
-    replace_archive_after_shares(fleet, is_emptied=False)
+    backlog = RepairBacklog(fleet)
+    backlog.hand_over_all()
+    backlog.archive.replace_directory(backlog.backup)
+    backlog.refill_archive()
+    require_settled(*fleet.nodes)
+
+
+@register_case
+def check_repair_share_lost_with_archive(fleet: Fleet) -> None:
+    """One share is in flight when the archive is lost, and the next has arrived. That must block nobody."""
+    backlog = RepairBacklog(fleet)
+    archive, reader, custodian = backlog.archive, backlog.reader, backlog.custodians[0]
+    wait_until("the archive ends its sessions", lambda: not archive.get_status()["sessions"])
+    proxy = Proxy(lambda: archive.listen_address, round_trip_s=2)
+    custodian.call("PATCH", "/v1/peers", {"add": [{"address": proxy.address, "relay": False}]})
+    wait_until(
+        "a response", lambda: any(session["entries_sent"] for session in archive.get_status()["sessions"])
+    )
+    assert custodian.process
+    custodian.process.send_signal(signal.SIGSTOP)
+    reader.sync(archive, relay=False)
+    reader.commit(build_create(backlog.other_board, "after-share"))
+    custodian.restart()
+    fleet.empty_disk(archive)
+    backlog.refill_archive()
+    # The share that arrived follows the lost one, so it stays held back.
+    for node in fleet.nodes:
+        count = node.get_status()["unarchived_count"]
+        require(not count, f"saved: {node.name} has unarchived_count {count}")
 
 
 @register_case
