@@ -64,3 +64,26 @@ priming take 30, the rest of decoding 65, applying 20, the journal record 15, an
 
 Bulk frames take about 1 microsecond per entry to encode, but 82 to 94 B against 22.5 B. A satellite link carries 890 modelled entries a second, which is about 1% of a core.
 Relay data on slow links therefore keeps the models.
+
+## Differences, in wire version 4
+
+The decoder was 60% of a tablet's 170 ms, and would have had to shrink by 45%. **That was missed too.** For the recorded stream of reference tablet 00338,
+with 27,000 slots and 76,000 tokens, it went from 365 to 298 M instructions. The best of over 200 runs went from 53 to 45 ms, at a load average of 30 to 40 where
+one binary's times vary by a factor of 2. With free text the instructions fell by 6%, and on hot boards by 4%.
+
+| change | instructions saved | cost in bytes, of 148 kB |
+|---|--:|---|
+| A saturated context two words back also codes a word alone; a field drops its contexts if they explain under 10%, not 3%; the time histogram has prefix sums | 17 M together | 120 B; -130 B; none |
+| Counts that are mostly small are unary; the slot is built in place; the anchor's slot replaces a search; an array replaces the set of an item's boards | 32 M together | -80 B |
+| A field without contexts and without new words uses its own counts instead of a mixture | 8 M | 37 B |
+| Prefix sums are updated half as often | 3 M | 50 B |
+| A flag tells whether the search for a second slot of the item would succeed | 1 M, all with cache misses | 36 B |
+
+The other 7 M came with the removal of the experiments' switches and with the changes of catch-up-floor.md.
+
+Not taken:
+
+- Saturation at a mean count of 8 or 4, not 16, costs English prose 2.1 or 3.7%.
+- Half the priming credit saves 5 M, and costs the open workload 1.1%.
+
+The profile is flat: the text model has about a fifth, and no line of the codec more than 2.2%. A further large gain would have to be paid in bytes.

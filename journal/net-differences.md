@@ -80,4 +80,4 @@ item. The release shows both. Two tests in `tests/items/conflicts.rs` keep these
 ## Left
 
 - A crew lead's upload is the largest other part: 66 of 501 kB on the worst text tablet.
-- The archive's repairs send that tablet's own stranded values back in full, for the same reason as above. I did not measure their share.
+- The archive's repairs send that tablet's own stranded values back in full, for the same reason as above. catch-up-floor.md removes that, and tries narrower rules for hidden values.
