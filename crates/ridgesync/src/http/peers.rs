@@ -16,7 +16,7 @@ pub(super) async fn sync_with_peer(
     JsonBody(request): JsonBody<SyncRequest>,
 ) -> ApiResult<Json<SyncReport>> {
     let options = SyncOptions { relay: request.relay.unwrap_or(true), live: request.live };
-    let meeting = state.node.sync_with_options(&request.address, options, |_| {});
+    let meeting = state.node.sync_without_progress(&request.address, options);
     Ok(Json(state.stop.run_until_cancelled(meeting).await.ok_or(Error::ShutDown)??))
 }
 

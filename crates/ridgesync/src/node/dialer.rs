@@ -20,12 +20,12 @@ const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
 /// The longest pause while a peer answers and no meeting completes. An attempt costs kilobytes.
 const MAX_FAILURE_DELAY: Duration = Duration::from_secs(60);
 
-/// Runs one meeting. Dropping the future ends it.
+/// Runs one meeting. Dropping the future ends it. Without `on_progress`, no timer wakes the process.
 pub(super) async fn run_meeting(
     network: &Network,
     address: &str,
     options: SyncOptions,
-    mut on_progress: impl FnMut(SessionStatus),
+    mut on_progress: Option<&mut (dyn FnMut(SessionStatus) + Send)>,
 ) -> Result<SyncReport> {
     let (start, cancellation) = (Instant::now(), network.shutdown.child_token());
     let connect = network.endpoint.connect(address, network.host.silence_timeout);
@@ -45,9 +45,11 @@ pub(super) async fn run_meeting(
         });
         tokio::select! {
             _ = wait_for_event => {}
-            _ = ticks.tick() => {}
+            _ = ticks.tick(), if on_progress.is_some() => {}
         }
-        on_progress(session.get_status());
+        if let Some(on_progress) = &mut on_progress {
+            on_progress(session.get_status());
+        }
     }
     guard.disarm();
     Ok(session.build_report())

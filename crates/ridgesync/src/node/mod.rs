@@ -189,7 +189,15 @@ impl Node {
     /// It is an error only if no session starts. If the link drops, the report is not `complete`, and every
     /// whole frame has been stored and applied. Dropping the future ends the meeting.
     pub async fn sync(&self, address: &str, relay: bool) -> Result<SyncReport> {
-        self.sync_with_progress(address, relay, |_| ()).await
+        self.sync_without_progress(address, SyncOptions { relay, live: false }).await
+    }
+
+    pub(crate) async fn sync_without_progress(
+        &self,
+        address: &str,
+        options: SyncOptions,
+    ) -> Result<SyncReport> {
+        dialer::run_meeting(&self.0.network, address, options, None).await
     }
 
     /// Like [`Node::sync`]. Calls `on_progress` ten times a second, when the boards become current, and last.
@@ -207,9 +215,9 @@ impl Node {
         &self,
         address: &str,
         options: SyncOptions,
-        on_progress: impl FnMut(SessionStatus) + Send,
+        mut on_progress: impl FnMut(SessionStatus) + Send,
     ) -> Result<SyncReport> {
-        dialer::run_meeting(&self.0.network, address, options, on_progress).await
+        dialer::run_meeting(&self.0.network, address, options, Some(&mut on_progress)).await
     }
 
     /// Keeps a live session with `peer` until it is removed or the node stops. Replaces a live peer with the
