@@ -102,8 +102,8 @@ impl<S: Store> Replica<S> {
         if !has_changed || !self.store.is_persistent() {
             return Ok(());
         }
-        let mut record = serialize(&self.state.counters);
-        record.extend(std::mem::take(&mut self.journal_record));
+        let mut record = std::mem::take(&mut self.journal_record);
+        record.splice(..0, serialize(&self.state.counters));
         let volatile = &mut self.state.volatile;
         volatile.journal_length += 1;
         volatile.journal_bytes += record.len() as u64;

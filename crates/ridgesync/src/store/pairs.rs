@@ -3,10 +3,14 @@
 //! Each row has a checksum. Their wrapping sum, the *digest*, is stored with every commit, so a lost row
 //! is detected as well.
 
-use rusqlite::{Connection, OptionalExtension, Row};
+use rusqlite::blob::ZeroBlob;
+use rusqlite::{Connection, MAIN_DB, OptionalExtension, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::database::{DiskError, DiskResult, get_blob};
+
+/// A value of this length is written straight to its pages. SQLite would first copy a bound parameter twice.
+const MIN_STREAMED_LENGTH: usize = 128 << 10;
 
 pub(super) fn get_value(connection: &Connection, table: u8, key: &[u8]) -> DiskResult<Option<Vec<u8>>> {
     let mut statement = connection.prepare_cached("SELECT key, checksum, value FROM pairs WHERE key = ?1")?;
@@ -33,9 +37,7 @@ pub(super) fn put_value(
     }
     if let Some(value) = value {
         let checksum = compute_checksum(&key, value);
-        connection
-            .prepare_cached("INSERT INTO pairs VALUES (?1, ?2, ?3)")?
-            .execute((&key, checksum, value))?;
+        insert_row(connection, &key, checksum, value)?;
         *digest = digest.wrapping_add(get_digest_term(&key, checksum));
     }
     Ok(())
@@ -88,6 +90,19 @@ pub(super) fn verify_row<'a>(row: &'a Row<'_>) -> DiskResult<(&'a [u8], &'a [u8]
         return Err(DiskError::damaged(format!("the value of key {} fails its checksum", hex::encode(key))));
     }
     Ok((key, value))
+}
+
+fn insert_row(connection: &Connection, key: &[u8], checksum: i64, value: &[u8]) -> DiskResult<()> {
+    let mut statement = connection.prepare_cached("INSERT INTO pairs VALUES (?1, ?2, ?3)")?;
+    if value.len() >= MIN_STREAMED_LENGTH {
+        let row_id = statement.insert((key, checksum, ZeroBlob(value.len() as u64)))?;
+        let mut blob = connection.blob_open(MAIN_DB, c"pairs", c"value", row_id, false)?;
+        blob.write_at(value, 0)?;
+        blob.close()?;
+    } else {
+        statement.execute((key, checksum, value))?;
+    }
+    Ok(())
 }
 
 fn compute_digest(connection: &Connection, first_table: u8, end_table: u8) -> DiskResult<u64> {
