@@ -15,6 +15,12 @@ pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
     output.push(value as u8);
 }
 
+/// Appends `value` as a zigzag varint.
+#[inline]
+pub fn write_signed(output: &mut Vec<u8>, value: i64) {
+    write_varint(output, (value << 1 ^ value >> 63) as u64);
+}
+
 /// Appends the length of `bytes`, then `bytes`.
 #[inline]
 pub fn write_prefixed(output: &mut Vec<u8>, bytes: &[u8]) {
@@ -87,6 +93,13 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     pub fn read_varint_u32(&mut self) -> Result<u32, DecodeError> {
         u32::try_from(self.read_varint()?).map_err(|_| DecodeError("varint exceeds 32 bits"))
+    }
+
+    /// Reads what [`write_signed`] wrote.
+    #[inline]
+    pub fn read_signed(&mut self) -> Result<i64, DecodeError> {
+        let value = self.read_varint()?;
+        Ok((value >> 1) as i64 ^ -((value & 1) as i64))
     }
 
     /// Reads what [`write_prefixed`] wrote.

@@ -5,7 +5,7 @@ use std::io::Read;
 use bytes::Bytes;
 
 use crate::entry::split_bodies;
-use crate::varint::{Reader, write_varint};
+use crate::varint::{Reader, write_signed, write_varint};
 use crate::{DecodeError, Dot, Entry, Stamp, WriterId};
 
 /// The most bytes that a batch may decompress to. An entry takes its body and at most 35 more.
@@ -23,6 +23,12 @@ const FORMAT_ZSTD: u8 = 1;
 
 /// Encodes `entries`, which must be within [`MAX_BULK_LENGTH`] and [`MAX_BULK_ENTRY_COUNT`].
 pub fn encode_bulk(entries: &[Entry]) -> Vec<u8> {
+    encode_bulk_with(entries, |plain| vec![compress_bulk_part(plain)])
+}
+
+/// Like [`encode_bulk`]. `compress_parts` may split its input anywhere, and returns the result of
+/// [`compress_bulk_part`] for each part. A host can thus compress on several threads.
+pub fn encode_bulk_with(entries: &[Entry], compress_parts: impl FnOnce(&[u8]) -> Vec<Vec<u8>>) -> Vec<u8> {
     let mut plain = Vec::with_capacity(entries.iter().map(|entry| entry.body.len() + 12).sum::<usize>() + 16);
     plain.push(FORMAT_PLAIN);
     write_varint(&mut plain, entries.len() as u64);
@@ -35,18 +41,22 @@ pub fn encode_bulk(entries: &[Entry]) -> Vec<u8> {
             write_varint(&mut plain, entry.dot.sequence.into());
         }
         let elapsed_s = entry.stamp.seconds() as i64 - stamp.seconds() as i64;
-        write_varint(&mut plain, (elapsed_s << 1 ^ elapsed_s >> 63) as u64);
+        write_signed(&mut plain, elapsed_s);
         write_varint(&mut plain, entry.stamp.counter().into());
         (dot, stamp) = (entry.dot, entry.stamp);
     }
     entries.iter().for_each(|entry| plain.extend_from_slice(&entry.body));
-    if plain.len() >= MIN_COMPRESSED_LENGTH
-        && let Ok(mut compressed) = zstd::bulk::compress(&plain[1..], COMPRESSION_LEVEL)
-    {
-        compressed.insert(0, FORMAT_ZSTD);
-        return compressed;
+    if plain.len() < MIN_COMPRESSED_LENGTH {
+        return plain;
     }
-    plain
+    let mut parts = compress_parts(&plain[1..]);
+    parts.insert(0, vec![FORMAT_ZSTD]);
+    parts.concat()
+}
+
+/// Returns one zstd frame. Concatenated frames decompress as one.
+pub fn compress_bulk_part(part: &[u8]) -> Vec<u8> {
+    zstd::bulk::compress(part, COMPRESSION_LEVEL).expect("compressing in memory cannot fail")
 }
 
 /// Reverses [`encode_bulk`]. The bodies share one buffer, and are not validated.
@@ -69,8 +79,7 @@ pub fn decode_bulk(bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
             0 => Dot::new(WriterId(reader.read_u64()?), reader.read_varint_u32()?),
             _ => Dot::new(dot.writer, dot.sequence.wrapping_add(1)),
         };
-        let zigzag = reader.read_varint()?;
-        seconds = seconds.wrapping_add(zigzag >> 1 ^ (zigzag & 1).wrapping_neg());
+        seconds = seconds.wrapping_add_signed(reader.read_signed()?);
         let stamp = Stamp(seconds << Stamp::COUNTER_BITS | reader.read_varint()?);
         headers.push((dot, stamp, length_and_flag as usize >> 1));
     }

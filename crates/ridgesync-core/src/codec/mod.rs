@@ -25,7 +25,9 @@ mod tests;
 mod text;
 mod writers;
 
-pub use bulk::{MAX_BULK_ENTRY_COUNT, MAX_BULK_LENGTH, decode_bulk, encode_bulk};
+pub use bulk::{
+    MAX_BULK_ENTRY_COUNT, MAX_BULK_LENGTH, compress_bulk_part, decode_bulk, encode_bulk, encode_bulk_with,
+};
 pub use columns::{Column, ColumnBits};
 pub(crate) use dot_sets::{decode_device_counts, encode_device_counts};
 pub use dot_sets::{decode_dot_set, encode_dot_set};

@@ -4,7 +4,7 @@ use smallvec::{Array, SmallVec};
 
 use super::ValueRef;
 use super::limits::{MAX_ID_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
-use crate::varint::{Reader, write_prefixed, write_varint};
+use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
 /// A field that is written with the entry's own stamp.
@@ -96,7 +96,7 @@ impl<'a> Element<'a> for Field<'a> {
         let value = match reader.read_varint_u32()? {
             0 => ValueRef::Null,
             tag @ (1 | 2) => ValueRef::Bool(tag == 2),
-            3 => ValueRef::Int(read_signed(reader)?),
+            3 => ValueRef::Int(reader.read_signed()?),
             4 => ValueRef::UInt(reader.read_u64()?),
             5 => ValueRef::Float(reader.read_u64()?),
             tag => ValueRef::Text(reader.read_bytes(tag as usize - 6)?),
@@ -212,18 +212,6 @@ fn is_valid_text(text: &[u8], max_length: usize) -> bool {
     text.len() <= max_length && (text.is_ascii() || str::from_utf8(text).is_ok())
 }
 
-/// Appends `value` as a zigzag varint.
-#[inline]
-pub(super) fn write_signed(output: &mut Vec<u8>, value: i64) {
-    write_varint(output, (value << 1 ^ value >> 63) as u64);
-}
-
-#[inline]
-pub(super) fn read_signed(reader: &mut Reader<'_>) -> Result<i64, DecodeError> {
-    let value = reader.read_varint()?;
-    Ok((value >> 1) as i64 ^ -((value & 1) as i64))
-}
-
 /// Appends the difference in seconds from `base`, and the counter if it differs from that of `base`.
 #[inline]
 pub(super) fn write_stamp(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
@@ -236,7 +224,7 @@ pub(super) fn write_stamp(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
 
 #[inline]
 pub(super) fn read_stamp(reader: &mut Reader<'_>, base: Stamp) -> Result<Stamp, DecodeError> {
-    let head = read_signed(reader)?;
+    let head = reader.read_signed()?;
     let counter = if head & 1 == 0 { base.counter().into() } else { reader.read_varint()? };
     Ok(Stamp(base.seconds().wrapping_add_signed(head >> 1) << Stamp::COUNTER_BITS | counter))
 }

@@ -3,12 +3,11 @@
 use smallvec::SmallVec;
 
 use super::encoding::{
-    Element, is_valid_id, is_valid_list, is_valid_name, read_list, read_signed, read_stamp, write_list,
-    write_signed, write_stamp,
+    Element, is_valid_id, is_valid_list, is_valid_name, read_list, read_stamp, write_list, write_stamp,
 };
 use super::value::to_str;
 use super::{Field, Location, StampedField};
-use crate::varint::{Reader, write_prefixed, write_varint};
+use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
 const KIND_MASK: u8 = 7;
@@ -176,7 +175,7 @@ impl<'a> Element<'a> for Amount<'a> {
 
     #[inline]
     fn read(_: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        Ok(Self { name: reader.read_prefixed()?, value: read_signed(reader)? })
+        Ok(Self { name: reader.read_prefixed()?, value: reader.read_signed()? })
     }
 
     fn is_valid(&self) -> bool {

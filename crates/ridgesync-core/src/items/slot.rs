@@ -6,12 +6,11 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::encoding::{
-    Element, is_valid_id, is_valid_list, is_valid_name, read_list, read_signed, read_stamp, write_list,
-    write_signed, write_stamp,
+    Element, is_valid_id, is_valid_list, is_valid_name, read_list, read_stamp, write_list, write_stamp,
 };
 use super::value::to_str;
 use super::{Effect, ItemKind, Location, StampedField};
-use crate::varint::{Reader, write_prefixed, write_varint};
+use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
 const IS_SHOWN: u8 = 1;
@@ -247,7 +246,7 @@ fn read_head<'a>(reader: &mut Reader<'a>) -> Result<(u8, &'a [u8], Tallies), Dec
     let (flags, id) = (reader.read_byte()?, reader.read_prefixed()?);
     let slice_count = reader.read_varint()?;
     let tallies =
-        Tallies { slice_count, task_balance: read_signed(reader)?, supply_balance: read_signed(reader)? };
+        Tallies { slice_count, task_balance: reader.read_signed()?, supply_balance: reader.read_signed()? };
     Ok((flags, id, tallies))
 }
 
@@ -286,9 +285,9 @@ impl<'a> Element<'a> for Counter<'a> {
         Ok(Self {
             name: reader.read_prefixed()?,
             initial_stamp: read_stamp(reader, base)?,
-            initial: read_signed(reader)?,
+            initial: reader.read_signed()?,
             changed: read_stamp(reader, base)?,
-            sum: i128::from(read_signed(reader)?).wrapping_add(i128::from(read_signed(reader)?) << 64),
+            sum: i128::from(reader.read_signed()?).wrapping_add(i128::from(reader.read_signed()?) << 64),
         })
     }
 

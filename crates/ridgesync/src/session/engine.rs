@@ -102,7 +102,11 @@ impl Engine {
     }
 
     fn take_session(&mut self, context: &Context<'_>) -> Session {
-        let create_session = || Session::new(self.config, &self.host.hub, context).with_live(self.is_live);
+        let create_session = || {
+            Session::new(self.config, &self.host.hub, context)
+                .with_codec(self.host.codec.clone())
+                .with_live(self.is_live)
+        };
         self.session.take().unwrap_or_else(create_session)
     }
 }

@@ -3,6 +3,7 @@
 mod compute_pool;
 mod driver;
 mod engine;
+mod parallel_codec;
 mod registry;
 mod transport;
 
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::compute_pool::ComputePool;
+use self::parallel_codec::ParallelCodec;
 pub(crate) use self::registry::{SessionHandle, SessionRegistry};
 use crate::clock::Clock;
 use crate::config::get_core_count;
@@ -38,6 +40,7 @@ pub(crate) struct SessionHost {
     pub registry: SessionRegistry,
     pub tasks: TaskTracker,
     pub silence_timeout: Duration,
+    codec: Arc<ParallelCodec>,
     hub: Hub,
     hub_version: watch::Sender<u64>,
     compute_pool: ComputePool,
@@ -69,6 +72,7 @@ impl SessionHost {
             registry: SessionRegistry::default(),
             tasks: TaskTracker::new(),
             silence_timeout,
+            codec: Arc::new(ParallelCodec { max_thread_count: planner_count }),
             hub: Hub::default(),
             hub_version: watch::Sender::new(0),
             compute_pool: ComputePool::start(planner_count + 1)?,
