@@ -38,7 +38,8 @@ pub struct NodeConfig {
     /// Seconds added to the wall clock.
     pub clock_offset_s: i64,
     /// A handshake that takes this long, or a session that receives nothing for this long, is ended.
-    /// Peers send keep-alives, and the default outlasts them plus a 70 s satellite stall.
+    /// Peers send keep-alives, and the default outlasts them plus a 70 s satellite stall. The protocol itself ends a
+    /// session after 100 s of silence, so a longer timeout applies only to handshakes.
     pub silence_timeout: Duration,
 }
 

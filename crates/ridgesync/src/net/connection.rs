@@ -24,6 +24,14 @@ const MAX_HANDSHAKE_LENGTH: u64 = 32 << 10;
 #[cfg(any(target_os = "linux", target_os = "android"))]
 const MAX_UNSENT_LENGTH: u32 = 8 << 10;
 
+/// A dialer that waits in the handshake sends nothing, so only a probe gets the reset of a peer that has lost power.
+/// A session's own keep-alives come sooner than the first probe, and the retries outlast its silence timeout.
+#[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
+const TCP_KEEPALIVE: socket2::TcpKeepalive = socket2::TcpKeepalive::new()
+    .with_time(Duration::from_secs(12))
+    .with_interval(Duration::from_secs(5))
+    .with_retries(30);
+
 /// How long a closed connection waits for the peer to close it too.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -167,6 +175,10 @@ fn configure_socket(socket: &TcpStream) -> io::Result<SocketAddr> {
     #[cfg(any(target_os = "linux", target_os = "android"))]
     if let Err(error) = socket2::SockRef::from(socket).set_tcp_notsent_lowat(MAX_UNSENT_LENGTH) {
         tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT");
+    }
+    #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
+    if let Err(error) = socket2::SockRef::from(socket).set_tcp_keepalive(&TCP_KEEPALIVE) {
+        tracing::debug!(%error, "cannot enable TCP keepalive");
     }
     socket.peer_addr()
 }
