@@ -51,21 +51,19 @@ impl BoardState {
 
     /// Applies one operation of a slice.
     pub fn apply_operation(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'_>) {
-        let position = self.slots.find(operation.item);
-        let mut data = self.open_slot(position, operation.item);
-        data.apply(board, stamp, operation);
-        self.put_slot(position, encode_slot(data, board));
+        let (position, slot) =
+            self.build_slot(board, operation.item, |data| data.apply(board, stamp, operation));
+        self.put_slot(position, slot);
     }
 
     /// Applies the part on `board` of a [`Difference`](super::Difference), up to the first malformed slot. Call it
     /// once, in place of the slices that it stands for.
     pub fn apply_difference(&mut self, board: BoardId, bytes: &[u8]) {
-        let mut reader = Reader::new(bytes);
-        while let Ok(difference) = &SlotDifference::read(&mut reader) {
-            let position = self.slots.find(difference.change.id);
-            let mut data = self.open_slot(position, difference.change.id);
-            data.apply_difference(board, difference);
-            self.put_slot(position, encode_slot(data, board));
+        let (mut reader, mut difference) = (Reader::new(bytes), SlotDifference::default());
+        while difference.read_in_place(&mut reader).is_ok() {
+            let (position, slot) = self
+                .build_slot(board, difference.change.id, |data| data.apply_difference(board, &difference));
+            self.put_slot(position, slot);
         }
     }
 
@@ -206,9 +204,22 @@ impl BoardState {
         Ok(state)
     }
 
+    /// The position of `id`, and its slot after `update`.
     #[inline]
-    fn open_slot<'a>(&'a self, position: Position, id: &'a [u8]) -> SlotData<'a> {
-        self.slots.get(position).map_or_else(|| SlotData { id, ..SlotData::default() }, Slot::parse)
+    fn build_slot<'a>(
+        &'a self,
+        board: BoardId,
+        id: &'a [u8],
+        update: impl FnOnce(&mut SlotData<'a>),
+    ) -> (Position, Slot) {
+        let position = self.slots.find(id);
+        let mut data = SlotData::default();
+        match self.slots.get(position) {
+            Some(slot) => slot.parse_into(&mut data),
+            None => data.id = id,
+        }
+        update(&mut data);
+        (position, SLOT_BUFFER.with_borrow_mut(|buffer| data.to_slot(board, buffer)))
     }
 
     #[inline]
@@ -234,11 +245,6 @@ impl BoardState {
             self.push_slot(slot.clone()).ok();
         }
     }
-}
-
-#[inline]
-fn encode_slot(data: SlotData<'_>, board: BoardId) -> Slot {
-    SLOT_BUFFER.with_borrow_mut(|buffer| data.to_slot(board, buffer))
 }
 
 fn show_item(slot: &Slot, board: BoardId) -> Option<Item> {

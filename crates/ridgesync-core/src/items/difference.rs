@@ -34,12 +34,17 @@ impl<'a> SlotDifference<'a> {
     /// Reads one difference. Only [`SlotData::validate`] checks text and order.
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let mut difference = Self::default();
+        difference.read_in_place(reader)?;
+        Ok(difference)
+    }
+
+    /// See [`SlotData::read_in_place`].
+    #[inline]
+    pub(super) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
         let flags = reader.read_byte()?;
-        Ok(Self {
-            base_count: reader.read_varint()?,
-            has_stated_move: flags & 1 != 0,
-            starts_with_departure: flags & 2 != 0,
-            change: SlotData::read(reader)?,
-        })
+        (self.has_stated_move, self.starts_with_departure) = (flags & 1 != 0, flags & 2 != 0);
+        self.base_count = reader.read_varint()?;
+        self.change.read_in_place(reader)
     }
 }

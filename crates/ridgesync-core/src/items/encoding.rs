@@ -69,7 +69,7 @@ impl<'a> Element<'a> for Field<'a> {
         self.name
     }
 
-    #[inline]
+    #[inline(always)]
     fn write(&self, _: Stamp, output: &mut Vec<u8>) {
         write_prefixed(output, self.name);
         match self.value {
@@ -90,7 +90,7 @@ impl<'a> Element<'a> for Field<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn read(_: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let name = reader.read_prefixed()?;
         let value = match reader.read_varint_u32()? {
@@ -190,10 +190,21 @@ pub(super) fn read_list<'a, A: Array<Item: Element<'a>>>(
     base: Stamp,
 ) -> Result<SmallVec<A>, DecodeError> {
     let mut elements = SmallVec::new();
+    read_list_into(reader, base, &mut elements)?;
+    Ok(elements)
+}
+
+#[inline(always)]
+pub(super) fn read_list_into<'a, A: Array<Item: Element<'a>>>(
+    reader: &mut Reader<'a>,
+    base: Stamp,
+    elements: &mut SmallVec<A>,
+) -> Result<(), DecodeError> {
+    elements.clear();
     for _ in 0..reader.read_varint()? {
         elements.push(A::Item::read(base, reader)?);
     }
-    Ok(elements)
+    Ok(())
 }
 
 pub(super) fn is_valid_list<'a, T: Element<'a>>(elements: &[T]) -> bool {
@@ -213,7 +224,7 @@ fn is_valid_text(text: &[u8], max_length: usize) -> bool {
 }
 
 /// Appends the difference in seconds from `base`, and the counter if it differs from that of `base`.
-#[inline]
+#[inline(always)]
 pub(super) fn write_stamp(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
     let has_counter = stamp.counter() != base.counter();
     write_signed(output, (stamp.seconds() as i64 - base.seconds() as i64) << 1 | i64::from(has_counter));
@@ -222,7 +233,7 @@ pub(super) fn write_stamp(output: &mut Vec<u8>, stamp: Stamp, base: Stamp) {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn read_stamp(reader: &mut Reader<'_>, base: Stamp) -> Result<Stamp, DecodeError> {
     let head = reader.read_signed()?;
     let counter = if head & 1 == 0 { base.counter().into() } else { reader.read_varint()? };

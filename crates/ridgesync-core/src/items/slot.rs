@@ -6,7 +6,7 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::encoding::{
-    Element, is_valid_id, is_valid_list, is_valid_name, read_list, read_stamp, write_list, write_stamp,
+    Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, write_list, write_stamp,
 };
 use super::value::to_str;
 use super::{Effect, ItemKind, Location, StampedField};
@@ -127,8 +127,15 @@ impl Slot {
     /// Parses the slot.
     #[inline]
     pub fn parse(&self) -> SlotData<'_> {
-        SlotData::read(&mut Reader::new(&self.0))
-            .expect("a Slot is written by SlotData or checked by from_bytes")
+        let mut data = SlotData::default();
+        self.parse_into(&mut data);
+        data
+    }
+
+    #[inline]
+    pub(super) fn parse_into<'a>(&'a self, data: &mut SlotData<'a>) {
+        data.read_in_place(&mut Reader::new(&self.0))
+            .expect("a Slot is written by SlotData or checked by from_bytes");
     }
 
     /// The item id.
@@ -227,17 +234,22 @@ impl<'a> SlotData<'a> {
 
     #[inline]
     pub(super) fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let mut data = Self::default();
+        data.read_in_place(reader)?;
+        Ok(data)
+    }
+
+    /// Overwrites every member. A loop saves the moves of this large value.
+    #[inline]
+    pub(super) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
         let (flags, id, tallies) = read_head(reader)?;
-        let incarnation = Stamp(reader.read_varint()?);
+        (self.id, self.is_due, self.tallies) = (id, flags & IS_DUE != 0, tallies);
+        self.content.incarnation = Stamp(reader.read_varint()?);
         let created = read_stamp(reader, Stamp(0))?;
-        Ok(Self {
-            id,
-            is_due: flags & IS_DUE != 0,
-            tallies,
-            content: Content { incarnation, created, fields: read_list(reader, created)? },
-            locations: read_list(reader, created)?,
-            counters: read_list(reader, created)?,
-        })
+        self.content.created = created;
+        read_list_into(reader, created, &mut self.content.fields)?;
+        read_list_into(reader, created, &mut self.locations)?;
+        read_list_into(reader, created, &mut self.counters)
     }
 }
 
