@@ -12,7 +12,6 @@ mod error;
 mod files;
 pub mod http;
 mod identity;
-mod last_change;
 mod mirroring;
 mod net;
 mod node;

@@ -109,7 +109,7 @@ fn encode_missing_records(
 fn encode_replica_set(view: &View, config: &ReplicaConfig, contents: &MirrorContents<'_>) -> Vec<u8> {
     let mut records = Vec::new();
     for board in view.list_boards().iter().filter(|board| board.state != BoardStatus::Absent) {
-        let name = board.name.as_deref().filter(|_| board.id.0 >> 40 == u64::from(config.device.0));
+        let name = board.name.as_deref().filter(|_| board.id.creator() == config.device);
         let is_recorded = contents.memberships.get(&board.id) == Some(&true)
             && (name.is_none() || contents.created_boards.contains_key(&board.id));
         if !is_recorded && (name.is_some() || !config.is_archive) {

@@ -1,4 +1,4 @@
-//! What a tablet's user feels: start time, memory and commit latency.
+//! Start time, memory and commit latency of a tablet.
 
 use std::fs::File;
 use std::io::Write;

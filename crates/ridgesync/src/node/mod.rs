@@ -2,6 +2,7 @@
 
 mod dialer;
 mod disk_usage;
+mod last_change;
 mod listener;
 mod neighbors;
 
@@ -19,10 +20,10 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::last_change::find_last_change;
 use crate::changes::Snapshot;
 use crate::clock::Clock;
 use crate::identity::Identity;
-use crate::last_change::find_last_change;
 use crate::net::{Discovery, Endpoint, bind_listener};
 use crate::session::SessionHost;
 use crate::store::{DirectoryLock, MirrorRecord};

@@ -13,9 +13,8 @@ use crate::changes::Snapshot;
 /// A step that has sent this much gives its thread to another session, and looks at its input.
 const MAX_STEP_OUTPUT_LENGTH: usize = 256 << 10;
 
-/// On a link with a round trip this long, frames are made just in time, so that a more urgent one never
+/// On a slow link, frames are made just in time, so that a more urgent one never
 /// waits behind them. On other links the next frames are made while the last are written.
-const SLOW_ROUND_TRIP_MS: u64 = 100;
 const SLOW_LINK_BACKLOG_LIMIT: usize = 1 << 10;
 const FAST_LINK_BACKLOG_LIMIT: usize = 64 << 10;
 
@@ -47,8 +46,7 @@ impl Engine {
         let link_group = compute_link_group(handle.address);
         let (peer, is_peer_archive) = (handle.peer.device, handle.peer.is_archive);
         let config = SessionConfig { peer, is_peer_archive, relay, round_trip_ms, link_group };
-        let is_slow = round_trip_ms >= SLOW_ROUND_TRIP_MS;
-        let backlog_limit = if is_slow { SLOW_LINK_BACKLOG_LIMIT } else { FAST_LINK_BACKLOG_LIMIT };
+        let backlog_limit = if config.is_slow() { SLOW_LINK_BACKLOG_LIMIT } else { FAST_LINK_BACKLOG_LIMIT };
         Self { host, config, is_live: handle.options.live, output, session: None, backlog_limit }
     }
 

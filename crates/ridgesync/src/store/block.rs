@@ -3,10 +3,11 @@
 //! The intervals of all blocks partition the space of dots. So a row that the database has lost is
 //! detected, instead of being mistaken for entries that were never stored.
 
-use ridgesync_core::varint::{Reader, write_prefixed, write_varint};
+use ridgesync_core::varint::{Reader, write_varint};
 use ridgesync_core::{DecodeError, Dot, DotRange, EntryRef, WriterId};
 
-use super::run::{Run, decode_run, get_first_dot};
+use super::checksum::{read_checksum, read_checksummed, write_checksummed};
+use super::run::{Run, decode_run};
 
 /// A block is closed once its runs reach this length.
 pub(super) const TARGET_BLOCK_LENGTH: usize = 16 << 10;
@@ -48,15 +49,12 @@ impl<'a> Block<'a> {
         while !header.is_empty() {
             let Dot { writer, sequence: first } = read_dot(&mut header)?;
             let range = DotRange { writer, first, last: header.read_varint_u32()? };
-            let follows_previous = runs.last().is_none_or(|run| run.range.last_dot() < get_first_dot(range));
-            if !range.is_valid()
-                || !follows_previous
-                || get_first_dot(range) < start
-                || end <= range.last_dot()
+            let follows_previous = runs.last().is_none_or(|run| run.range.last_dot() < range.first_dot());
+            if !range.is_valid() || !follows_previous || range.first_dot() < start || end <= range.last_dot()
             {
                 return Err(DecodeError("runs are not ascending within the block's interval"));
             }
-            let (length, checksum) = (header.read_varint_u32()?, read_u32(&mut header)?);
+            let (length, checksum) = (header.read_varint_u32()?, read_checksum(&mut header)?);
             runs.push(StoredRun { range, checksum, bytes: reader.read_bytes(length as usize)? });
         }
         Ok(Self { start, end, runs })
@@ -118,7 +116,7 @@ impl BlockBuilder {
     }
 
     fn append_run(&mut self, range: DotRange, bytes: &[u8]) {
-        write_dot(&mut self.directory, get_first_dot(range));
+        write_dot(&mut self.directory, range.first_dot());
         write_varint(&mut self.directory, range.last.into());
         write_varint(&mut self.directory, bytes.len() as u64);
         self.directory.extend_from_slice(&crc32fast::hash(bytes).to_le_bytes());
@@ -136,22 +134,6 @@ impl BlockBuilder {
         bytes.append(&mut self.payload);
         self.blocks.push((std::mem::replace(&mut self.start, end), bytes));
     }
-}
-
-/// Appends the CRC-32 of `bytes`, their length, and `bytes`.
-pub(super) fn write_checksummed(output: &mut Vec<u8>, bytes: &[u8]) {
-    output.extend_from_slice(&crc32fast::hash(bytes).to_le_bytes());
-    write_prefixed(output, bytes);
-}
-
-/// Reads and verifies what [`write_checksummed`] wrote.
-pub(super) fn read_checksummed<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
-    let (checksum, bytes) = (read_u32(reader)?, reader.read_prefixed()?);
-    if crc32fast::hash(bytes) == checksum { Ok(bytes) } else { Err(DecodeError("checksum mismatch")) }
-}
-
-fn read_u32(reader: &mut Reader<'_>) -> Result<u32, DecodeError> {
-    Ok(u32::from_le_bytes(reader.read_bytes(4)?.try_into().expect("read_bytes returned 4 bytes")))
 }
 
 fn write_dot(output: &mut Vec<u8>, dot: Dot) {

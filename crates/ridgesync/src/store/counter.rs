@@ -10,7 +10,7 @@ use std::path::Path;
 
 use ridgesync_core::varint::Reader;
 
-use super::block::{read_checksummed, write_checksummed};
+use super::checksum::{read_checksummed, write_checksummed};
 use super::mirror::MirrorDigest;
 use crate::files::open_private_file;
 

@@ -6,7 +6,7 @@ use rusqlite::Connection;
 
 use super::block::{Block, BlockBuilder, LOG_END, LOG_START};
 use super::database::{DiskError, DiskResult, get_blob};
-use super::run::{RangeCursor, get_first_dot, merge_entries};
+use super::run::{RangeCursor, merge_entries};
 
 /// Inserts the one empty block of a new store.
 pub(super) fn create_log(connection: &Connection) -> DiskResult<()> {
@@ -25,7 +25,7 @@ pub(super) fn scan_log(
     let mut cursor = RangeCursor(ranges);
     let mut position = LOG_START;
     while let Some(range) = cursor.seek(position) {
-        position = read_block(connection, position.max(get_first_dot(range)), |block| {
+        position = read_block(connection, position.max(range.first_dot()), |block| {
             for run in &block.runs {
                 if !cursor.overlaps(run.range) {
                     continue;
@@ -61,8 +61,8 @@ pub(super) fn remove_entries(connection: &Connection, ranges: &[DotRange]) -> Di
     let mut cursor = RangeCursor(ranges);
     let mut position = LOG_START;
     while let Some(range) = cursor.seek(position) {
-        let (start, end, builder) = read_block(connection, position.max(get_first_dot(range)), |block| {
-            let removals = &cursor.0[..cursor.0.partition_point(|&range| get_first_dot(range) < block.end)];
+        let (start, end, builder) = read_block(connection, position.max(range.first_dot()), |block| {
+            let removals = &cursor.0[..cursor.0.partition_point(|&range| range.first_dot() < block.end)];
             let is_affected = block.runs.iter().any(|run| cursor.overlaps(run.range));
             Ok((block.start, block.end, is_affected.then(|| rebuild_block(block, &[], removals))))
         })?;

@@ -11,7 +11,7 @@ use ridgesync_core::varint::Reader;
 use ridgesync_core::{BoardId, Dot, Stamp};
 use serde::{Deserialize, Serialize};
 
-use super::block::{read_checksummed, write_checksummed};
+use super::checksum::{read_checksummed, write_checksummed};
 use crate::files::{open_private_file, replace_file};
 
 const MIRROR_FILE_NAME: &str = "mirror";

@@ -2,6 +2,7 @@
 
 mod block;
 mod checkpoint;
+mod checksum;
 mod counter;
 mod database;
 mod lock;
@@ -15,6 +16,7 @@ mod run;
 mod salvage;
 #[cfg(test)]
 mod tests;
+mod writer;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::path::Path;
@@ -23,19 +25,15 @@ use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef};
 use rusqlite::Connection;
 
-use self::checkpoint::Checkpointer;
-use self::counter::CommitCounter;
 pub use self::database::STORE_FORMAT_VERSION;
 use self::database::{DiskError, DiskResult};
 pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
 pub(crate) use self::mirror::{MirrorRecord, MirrorVerifier, decode_mirror, read_mirror};
 pub use self::reader::DiskReader;
-use self::recent::RecentEntries;
-use self::reserve::Reserve;
 pub(crate) use self::salvage::DamagedStore;
-use crate::files::{create_private_directory, sync_parent_directory};
-use crate::{Error, Result};
+use self::writer::{Contents, StoreWriter};
+use crate::Result;
 
 /// The subdirectory of a data directory that holds the database.
 pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
@@ -53,38 +51,8 @@ pub struct DiskStore {
     writer: RefCell<StoreWriter>,
     reader: DiskReader,
     device: DeviceId,
-    lost_commit_count: u64,
     has_removed_own_entries: Cell<bool>,
     lock: DirectoryLock,
-}
-
-struct StoreWriter {
-    /// Dropped before `connection`, which must be the last to close.
-    checkpointer: Checkpointer,
-    connection: Connection,
-    transaction: TransactionState,
-    staged: Contents,
-    committed: Contents,
-    staged_mirror_records: Vec<u8>,
-    mirror: Mirror,
-    counter: CommitCounter,
-    reserve: Reserve,
-    is_full: bool,
-    /// Whether the next commit must raise the format version, so that an older release refuses the store.
-    has_old_format: bool,
-}
-
-#[derive(Clone, Default)]
-struct Contents {
-    recent: RecentEntries,
-    pair_digest: u64,
-}
-
-enum TransactionState {
-    Idle,
-    Open,
-    /// A write failed, and SQLite may have rolled back by itself. Nothing commits until `roll_back`.
-    Failed(StoreError),
 }
 
 impl DiskStore {
@@ -100,64 +68,11 @@ impl DiskStore {
     }
 
     pub(crate) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {
-        let directory = lock.path.join(STORE_DIRECTORY_NAME);
-        let path = directory.join(DATABASE_FILE_NAME);
-        create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
-        let (mut reserve, mirror, (counter, recorded_commit_count, mirror_digest)) = (|| {
-            let counter = CommitCounter::open(&directory.join("commit-count"))?;
-            Ok((Reserve::open(&directory.join("reserve"))?, Mirror::open(&lock.path)?, counter))
-        })()
-        .map_err(Error::for_path("open the files in", &lock.path))?;
-        let connection = database::connect_writer(&path).or_else(|error| match error.0 {
-            StoreError::Full => {
-                reserve.release().map_err(DiskError::from).and_then(|()| database::connect_writer(&path))
-            }
-            _ => Err(error),
-        })?;
-        let format_version = database::read_format_version(&connection)?;
-        let contents = match format_version {
-            Some(database::MIN_STORE_FORMAT_VERSION..=STORE_FORMAT_VERSION) => {
-                let (recent, pair_digest) = RecentEntries::load(&connection)?;
-                pairs::check_digest(&connection, pair_digest)?;
-                Contents { recent, pair_digest }
-            }
-            Some(found) => {
-                return Err(Error::UnsupportedFormat { path, found, supported: STORE_FORMAT_VERSION });
-            }
-            None if recorded_commit_count > 0 => {
-                return Err(DiskError::damaged("the database is empty").into());
-            }
-            None => {
-                let contents = create_database(&connection)?;
-                sync_parent_directory(&path)
-                    .and_then(|()| sync_parent_directory(&directory))
-                    .map_err(Error::for_path("sync", &directory))?;
-                contents
-            }
-        };
-        let lost_commit_count = recorded_commit_count.saturating_sub(contents.recent.get_commit_count());
-        let mirror_digest =
-            mirror_digest.filter(|_| recorded_commit_count == contents.recent.get_commit_count());
-        let reader = DiskReader::new(path.clone(), contents.recent.clone());
-        let mut writer = StoreWriter {
-            checkpointer: Checkpointer::new(path),
-            connection,
-            transaction: TransactionState::Idle,
-            staged: contents.clone(),
-            committed: contents,
-            staged_mirror_records: Vec::new(),
-            mirror: mirror.with_recorded_digest(mirror_digest),
-            counter,
-            reserve,
-            is_full: false,
-            has_old_format: format_version.is_some_and(|version| version < STORE_FORMAT_VERSION),
-        };
-        writer.grow_reserve();
+        let (writer, reader) = StoreWriter::open(&lock.path)?;
         Ok(Self {
             writer: RefCell::new(writer),
             reader,
             device,
-            lost_commit_count,
             has_removed_own_entries: Cell::new(false),
             lock,
         })
@@ -195,8 +110,7 @@ impl DiskStore {
 
     /// Runs the checkpoint that the last commit left for an idle moment. Nothing may be staged.
     pub(crate) fn run_deferred_checkpoint(&self) {
-        let StoreWriter { checkpointer, connection, .. } = &mut *self.writer.borrow_mut();
-        checkpointer.run_deferred(connection).unwrap_or_else(log_checkpoint_failure);
+        self.writer.borrow_mut().run_deferred_checkpoint();
     }
 
     /// The bytes of recent entries that the next start would replay.
@@ -210,7 +124,7 @@ impl DiskStore {
 
     /// How many acknowledged commits the database had lost when it was opened.
     pub(crate) fn lost_commit_count(&self) -> u64 {
-        self.lost_commit_count
+        self.writer.borrow().lost_commit_count
     }
 
     /// Whether entries of this device were removed since the last call. Only damage causes that.
@@ -229,12 +143,7 @@ impl DiskStore {
 
     /// Gives up the reserve and the write-ahead log's space. Nothing may be staged.
     pub(crate) fn release_reserve(&self) -> Result<(), StoreError> {
-        let mut writer = self.writer.borrow_mut();
-        writer.is_full = true;
-        writer.checkpointer.wait_for_thread();
-        writer.checkpointer.log_length = 0;
-        writer.reserve.release().map_err(DiskError::from)?;
-        Ok(writer.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)").map_err(DiskError::from)?)
+        Ok(self.writer.borrow_mut().release_reserve()?)
     }
 
     /// Takes the reserve again if there is space for it.
@@ -279,11 +188,7 @@ impl DiskStore {
     }
 
     fn read<T>(&self, read: impl FnOnce(&Connection, &Contents) -> DiskResult<T>) -> Result<T, StoreError> {
-        let writer = self.writer.borrow();
-        if let TransactionState::Failed(error) = &writer.transaction {
-            return Err(error.clone());
-        }
-        Ok(read(&writer.connection, &writer.staged)?)
+        self.writer.borrow().read(read)
     }
 
     fn write_and_commit(
@@ -291,7 +196,7 @@ impl DiskStore {
         write: impl FnOnce(&Connection, &mut Contents) -> DiskResult<()>,
     ) -> Result<(), StoreError> {
         let mut writer = self.writer.borrow_mut();
-        assert!(matches!(writer.transaction, TransactionState::Idle), "the replica has staged writes");
+        assert!(writer.is_idle(), "the replica has staged writes");
         writer.write(write).and_then(|()| writer.commit(&self.reader)).inspect_err(|_| writer.roll_back())
     }
 }
@@ -370,84 +275,7 @@ impl Drop for DiskStore {
     /// Closes the readers first, so that the writer's connection is the last and checkpoints.
     fn drop(&mut self) {
         self.reader.close();
-        let writer = self.writer.get_mut();
-        if let Ok(database_length) = database::get_database_length(&writer.connection) {
-            let _ = writer.reserve.shrink(database_length);
-        }
     }
-}
-
-impl StoreWriter {
-    /// Runs `write` in the current transaction, and begins one if there is none.
-    fn write(
-        &mut self,
-        write: impl FnOnce(&Connection, &mut Contents) -> DiskResult<()>,
-    ) -> Result<(), StoreError> {
-        let begun = match &self.transaction {
-            TransactionState::Failed(error) => return Err(error.clone()),
-            TransactionState::Open => Ok(()),
-            TransactionState::Idle => execute(&self.connection, "BEGIN IMMEDIATE"),
-        };
-        let result = begun.and_then(|()| write(&self.connection, &mut self.staged)).map_err(StoreError::from);
-        self.transaction = result.clone().map_or_else(TransactionState::Failed, |()| TransactionState::Open);
-        result
-    }
-
-    fn commit(&mut self, reader: &DiskReader) -> Result<(), StoreError> {
-        if matches!(self.transaction, TransactionState::Idle) {
-            return Ok(());
-        }
-        let has_old_format = self.has_old_format;
-        self.write(|connection, contents| {
-            if has_old_format {
-                database::write_format_version(connection)?;
-            }
-            contents.recent.write_row(connection, contents.pair_digest)?;
-            execute(connection, "COMMIT")
-        })?;
-        self.has_old_format = false;
-        self.transaction = TransactionState::Idle;
-        self.committed = self.staged.clone();
-        reader.publish(self.staged.recent.clone());
-        self.mirror.append(&std::mem::take(&mut self.staged_mirror_records));
-        self.counter.write(self.staged.recent.get_commit_count(), self.mirror.digest);
-        self.checkpointer.checkpoint_if_due(&self.connection).unwrap_or_else(log_checkpoint_failure);
-        if !self.is_full {
-            self.grow_reserve();
-        }
-        Ok(())
-    }
-
-    fn roll_back(&mut self) {
-        let result =
-            if self.connection.is_autocommit() { Ok(()) } else { execute(&self.connection, "ROLLBACK") };
-        self.transaction =
-            result.map_or_else(|error| TransactionState::Failed(error.0), |()| TransactionState::Idle);
-        self.staged = self.committed.clone();
-        self.staged_mirror_records = Vec::new();
-    }
-
-    fn grow_reserve(&mut self) {
-        if let Ok(database_length) = database::get_database_length(&self.connection) {
-            let allocate = if self.is_full { Reserve::restore } else { Reserve::grow };
-            self.is_full =
-                allocate(&mut self.reserve, database_length, self.checkpointer.log_length).is_err();
-        }
-    }
-}
-
-fn log_checkpoint_failure(DiskError(error): DiskError) {
-    tracing::debug!(%error, "a checkpoint failed");
-}
-
-fn create_database(connection: &Connection) -> DiskResult<Contents> {
-    let mut contents = Contents::default();
-    execute(connection, "BEGIN IMMEDIATE")?;
-    database::create_schema(connection)?;
-    log::create_log(connection)?;
-    contents.recent.write_row(connection, contents.pair_digest)?;
-    execute(connection, "COMMIT")?;
-    Ok(contents)
 }
 
 /// A damaged baseline reads as missing, because losing one costs only bytes.
@@ -456,9 +284,4 @@ fn read_table_value(connection: &Connection, table: Table, key: &[u8]) -> DiskRe
         Err(DiskError(StoreError::Damaged(_))) if table == Table::Baselines => Ok(None),
         result => result,
     }
-}
-
-fn execute(connection: &Connection, sql: &str) -> DiskResult<()> {
-    connection.prepare_cached(sql)?.execute([])?;
-    Ok(())
 }

@@ -11,7 +11,8 @@ use ridgesync_core::varint::{Reader, write_prefixed, write_varint};
 use ridgesync_core::{DecodeError, DotRange, EntryRef, WriterId};
 use rusqlite::Connection;
 
-use super::block::{TARGET_BLOCK_LENGTH, read_checksummed, write_checksummed};
+use super::block::TARGET_BLOCK_LENGTH;
+use super::checksum::{read_checksummed, write_checksummed};
 use super::database::{DiskError, DiskResult, get_blob};
 use super::log;
 use super::run::{RangeCursor, Run, decode_run, merge_entries};

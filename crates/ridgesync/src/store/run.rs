@@ -100,16 +100,11 @@ impl RangeCursor<'_> {
 
     #[inline]
     pub(super) fn overlaps(&mut self, range: DotRange) -> bool {
-        self.seek(get_first_dot(range)).is_some_and(|next| get_first_dot(next) <= range.last_dot())
+        self.seek(range.first_dot()).is_some_and(|next| next.first_dot() <= range.last_dot())
     }
 
     #[inline]
     pub(super) fn contains(&mut self, dot: Dot) -> bool {
         self.overlaps(dot.into())
     }
-}
-
-#[inline]
-pub(super) fn get_first_dot(range: DotRange) -> Dot {
-    Dot::new(range.writer, range.first)
 }

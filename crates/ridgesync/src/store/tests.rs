@@ -14,6 +14,7 @@ use tempfile::{TempDir, tempdir};
 use super::block::Block;
 use super::recent::CommitRecord;
 use super::*;
+use crate::Error;
 
 const DEVICE: DeviceId = DeviceId(0);
 const WRITER_COUNT: u64 = 40;
@@ -381,7 +382,7 @@ proptest! {
         payload in prop::collection::vec(prop_oneof![0..3u8, any::<u8>()], 0..80),
     ) {
         let mut bytes = Vec::new();
-        block::write_checksummed(&mut bytes, &header);
+        checksum::write_checksummed(&mut bytes, &header);
         bytes.extend_from_slice(&payload);
         if let Ok(block) = Block::decode(&bytes) {
             prop_assert!(block.runs.is_sorted_by(|left, right| left.range.last_dot() < right.range.last_dot()));

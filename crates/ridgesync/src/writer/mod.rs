@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::event_loop::EventLoop;
 pub(crate) use self::request::WriteContext;
-use self::request::{IngestJob, LocalWriteFn, Reply, Request, split_deliveries};
+use self::request::{IngestJob, LocalWriteFn, MaintenanceRequest, Reply, Request, split_deliveries};
 use crate::changes::Publisher;
 use crate::clock::Clock;
 use crate::store::DirectoryLock;
@@ -52,7 +52,8 @@ impl Writer {
             let _shutdown_guard = shutdown.drop_guard();
             match EventLoop::open(lock, config, clock) {
                 Ok(event_loop) => {
-                    let _ = start_sender.send(Ok(event_loop.get_shared_state()));
+                    let (publisher, counts) = (event_loop.publisher.clone(), event_loop.counts.clone());
+                    let _ = start_sender.send(Ok((publisher, counts, event_loop.load_peer_names())));
                     let _ = exit_sender.send(event_loop.run(request_receiver));
                 }
                 Err(error) => drop(start_sender.send(Err(error))),
@@ -90,11 +91,12 @@ impl Writer {
     }
 
     pub(crate) async fn maintain(&self, is_compaction: bool) -> Result<()> {
-        self.call(|reply| Request::Maintain { is_compaction, reply: Some(reply) }).await
+        self.call(|reply| Request::Maintain(MaintenanceRequest { is_compaction, reply: Some(reply) })).await
     }
 
     pub(crate) fn schedule_maintenance(&self) {
-        let _ = self.requests.send(Request::Maintain { is_compaction: false, reply: None });
+        let _ =
+            self.requests.send(Request::Maintain(MaintenanceRequest { is_compaction: false, reply: None }));
     }
 
     /// Starts recovery if `error`, from a reader of the store of `generation`, is damage.

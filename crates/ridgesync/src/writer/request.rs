@@ -15,10 +15,7 @@ const INGEST_UNIT_LENGTH: usize = 2048;
 pub(super) enum Request {
     Local(Box<dyn LocalWrite>),
     Ingest(IngestJob),
-    Maintain {
-        is_compaction: bool,
-        reply: Option<Reply<()>>,
-    },
+    Maintain(MaintenanceRequest),
     /// A reader of the store of `generation` failed.
     Recover {
         error: StoreError,
@@ -29,6 +26,11 @@ pub(super) enum Request {
 }
 
 pub(super) type Reply<T> = oneshot::Sender<Result<T>>;
+
+pub(super) struct MaintenanceRequest {
+    pub is_compaction: bool,
+    pub reply: Option<Reply<()>>,
+}
 
 /// What a local write runs on.
 pub(crate) struct WriteContext<'a> {

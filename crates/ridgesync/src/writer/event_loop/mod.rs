@@ -1,7 +1,9 @@
-//! The writer thread's schedule, and its response to a full disk and to damage.
+//! The writer thread's schedule.
 //!
 //! It alternates between all waiting local writes, which share one flush, and one short unit of
 //! background work. So a commit waits for at most one unit, and commits cannot starve a catch-up.
+
+mod failures;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -13,13 +15,13 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{BoardId, Change, Delivery, DeviceId, Replica, ReplicaConfig};
 
 use super::WriterCounts;
-use super::request::{IngestJob, LocalWrite, Reply, Request, WriteContext};
+use super::request::{IngestJob, LocalWrite, MaintenanceRequest, Reply, Request, WriteContext};
 use crate::changes::{Publisher, Snapshot};
 use crate::clock::Clock;
 use crate::mirroring::{complete_mirror, trim_mirror};
-use crate::recovery::{open_or_recover, rebuild_replica, restore_own_entries};
+use crate::recovery::{open_or_recover, restore_own_entries};
 use crate::store::{DirectoryLock, MirrorVerifier};
-use crate::{DiskStore, Error, Result};
+use crate::{DiskStore, Result};
 
 const FIRST_MAINTENANCE_DELAY: Duration = Duration::from_secs(5);
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(60);
@@ -39,8 +41,8 @@ pub(super) struct EventLoop {
     config: ReplicaConfig,
     lock: DirectoryLock,
     clock: Arc<Clock>,
-    publisher: Arc<Publisher>,
-    counts: Arc<WriterCounts>,
+    pub publisher: Arc<Publisher>,
+    pub counts: Arc<WriterCounts>,
     generation: u64,
     published_commit_count: u64,
 
@@ -50,7 +52,7 @@ pub(super) struct EventLoop {
     current_jobs: VecDeque<IngestJob>,
     /// Those who wait for the current advance to end and be flushed.
     staged_replies: Vec<Reply<()>>,
-    maintenance_requests: Vec<(bool, Option<Reply<()>>)>,
+    maintenance_requests: Vec<MaintenanceRequest>,
     reported_errors: Vec<StoreError>,
     unsaved_peer_names: Vec<(DeviceId, String)>,
     /// Where the next maintenance continues to save boards, or `None` once it has passed them all.
@@ -92,9 +94,9 @@ impl EventLoop {
         })
     }
 
-    /// Also returns the stored names of peers. They are only labels, so damaged ones are left out.
-    pub(super) fn get_shared_state(&self) -> (Arc<Publisher>, Arc<WriterCounts>, Vec<(DeviceId, String)>) {
-        (self.publisher.clone(), self.counts.clone(), self.store().load_peer_names().unwrap_or_default())
+    /// The names are only labels, so damaged ones are left out.
+    pub(super) fn load_peer_names(&self) -> Vec<(DeviceId, String)> {
+        self.store().load_peer_names().unwrap_or_default()
     }
 
     /// Runs until it is told to stop, or a damaged store cannot be rebuilt.
@@ -144,9 +146,7 @@ impl EventLoop {
             match request {
                 Request::Local(write) => self.local_writes.push_back(write),
                 Request::Ingest(job) => self.waiting_jobs.push_back(job),
-                Request::Maintain { is_compaction, reply } => {
-                    self.maintenance_requests.push((is_compaction, reply))
-                }
+                Request::Maintain(request) => self.maintenance_requests.push(request),
                 Request::Recover { error, generation } => {
                     if generation == self.generation && !self.reported_errors.contains(&error) {
                         self.reported_errors.push(error);
@@ -158,7 +158,7 @@ impl EventLoop {
         }
         if Instant::now() >= self.next_maintenance {
             self.next_maintenance = Instant::now() + MAINTENANCE_INTERVAL;
-            self.maintenance_requests.push((false, None));
+            self.maintenance_requests.push(MaintenanceRequest { is_compaction: false, reply: None });
         }
     }
 
@@ -267,8 +267,8 @@ impl EventLoop {
         }
         self.next_saved_board = Some(BoardId(0));
         let requests = std::mem::take(&mut self.maintenance_requests);
-        let is_compaction = requests.iter().any(|&(is_compaction, _)| is_compaction);
-        self.staged_replies.extend(requests.into_iter().filter_map(|(_, reply)| reply));
+        let is_compaction = requests.iter().any(|request| request.is_compaction);
+        self.staged_replies.extend(requests.into_iter().filter_map(|request| request.reply));
         self.store().restore_reserve();
         self.store().reader().release_memory();
         if !self.store().is_full() {
@@ -321,58 +321,6 @@ impl EventLoop {
         let generation = self.generation;
         let snapshot = take_snapshot(self.replica(), generation);
         self.publisher.publish(snapshot, changes);
-    }
-
-    /// Fails the work that was rolled back, and removes the cause of `error` if it can. Returns an error
-    /// only if the node cannot go on.
-    fn handle_failure(&mut self, error: &StoreError) -> Result<()> {
-        let replies = self.staged_replies.drain(..).chain(self.current_jobs.drain(..).map(|job| job.reply));
-        let replies: Vec<_> = replies.collect();
-        (self.needs_advance, self.needs_merge) = (false, false);
-        let result = match self.remove_cause(error) {
-            Err(StoreError::Damaged(cause)) => self.rebuild(&cause),
-            Err(error) => {
-                tracing::error!(%error, "a write to the store failed");
-                Ok(())
-            }
-            Ok(()) => Ok(()),
-        };
-        if result.is_ok() {
-            self.publish(Vec::new());
-        }
-        replies.into_iter().for_each(|reply| drop(reply.send(Err(Error::Store(error.clone())))));
-        result
-    }
-
-    fn remove_cause(&mut self, error: &StoreError) -> Result<(), StoreError> {
-        match *error {
-            StoreError::Full => {
-                if !self.store().is_full() {
-                    tracing::warn!("the disk is full; dropping relay data");
-                }
-                self.store().release_reserve()?;
-                self.replica().release_space()?;
-                self.flush()?;
-                self.store().release_reserve()
-            }
-            StoreError::DamagedEntries(range) => {
-                self.ingest(Delivery::Damaged(range))?;
-                self.flush()?;
-                self.needs_advance = true;
-                Ok(())
-            }
-            _ => Err(error.clone()),
-        }
-    }
-
-    fn rebuild(&mut self, cause: &str) -> Result<()> {
-        self.counts.count_damage();
-        self.replica = None;
-        self.replica = Some(rebuild_replica(&self.lock, &self.config, cause, self.clock.now())?);
-        self.generation += 1;
-        self.reported_errors.clear();
-        self.needs_advance = true;
-        Ok(())
     }
 
     fn replica(&mut self) -> &mut Replica<DiskStore> {

@@ -11,7 +11,7 @@ const MAX_THREAD_COUNT: usize = 8;
 const MIN_DOT_COUNT_PER_THREAD: u32 = 1_024;
 
 /// The latest visible transaction in the retained history that changed `item` on `board`.
-pub(crate) fn find_last_change(
+pub(super) fn find_last_change(
     snapshot: &Snapshot,
     board: BoardId,
     item: &str,
