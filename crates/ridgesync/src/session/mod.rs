@@ -72,7 +72,7 @@ impl SessionHost {
             registry: SessionRegistry::default(),
             tasks: TaskTracker::new(),
             silence_timeout,
-            codec: Arc::new(ParallelCodec { max_thread_count: planner_count }),
+            codec: Arc::new(ParallelCodec::new(planner_count)),
             hub: Hub::default(),
             hub_version: watch::Sender::new(0),
             compute_pool: ComputePool::start(planner_count + 1)?,

@@ -1,7 +1,9 @@
 //! The wire codec, with the work on a long bulk frame spread over threads (journal/relay-throughput.md).
 
-use std::thread;
+use std::sync::OnceLock;
 
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use ridgesync_core::codec::{
     SenderDictionary, StreamContext, compress_bulk_part, decode_bulk, encode_bulk_with,
 };
@@ -13,7 +15,9 @@ use ridgesync_core::{DecodeError, Entry, EntryCodec, FrameDecoder, FrameEncoder,
 const MIN_PART_LENGTH: usize = 128 << 10;
 
 pub(super) struct ParallelCodec {
-    pub max_thread_count: usize,
+    thread_count: usize,
+    /// Started for the first long frame. `None` if that has failed.
+    pool: OnceLock<Option<ThreadPool>>,
 }
 
 impl EntryCodec for ParallelCodec {
@@ -48,29 +52,33 @@ impl EntryCodec for ParallelCodec {
 }
 
 impl ParallelCodec {
-    /// Maps consecutive parts of `elements`, which hold `byte_count` bytes. The calling thread takes the first part,
-    /// and any for which no thread can be started.
+    pub(super) const fn new(thread_count: usize) -> Self {
+        Self { thread_count, pool: OnceLock::new() }
+    }
+
+    /// Maps consecutive parts of `elements`, which hold `byte_count` bytes.
     fn map_parts<T: Sync, U: Send>(
         &self,
         elements: &[T],
         byte_count: usize,
         map_part: fn(&[T]) -> U,
     ) -> Vec<U> {
-        let part_count = (byte_count / MIN_PART_LENGTH).clamp(1, self.max_thread_count);
-        let mut parts = elements.chunks(elements.len().div_ceil(part_count).max(1));
-        let first_part = parts.next();
-        thread::scope(|scope| {
-            let start_thread = |part| {
-                let builder = thread::Builder::new().name("ridgesync-bulk".into());
-                builder.spawn_scoped(scope, move || map_part(part)).map_err(|_| part)
-            };
-            let threads: Vec<_> = parts.map(start_thread).collect();
-            let later_results = threads.into_iter().map(|thread| match thread {
-                Ok(thread) => thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
-                Err(part) => map_part(part),
-            });
-            first_part.map(map_part).into_iter().chain(later_results).collect()
-        })
+        let part_count = (byte_count / MIN_PART_LENGTH).min(self.thread_count);
+        if part_count > 1
+            && let Some(pool) = self.pool.get_or_init(|| self.start_pool())
+        {
+            pool.install(|| elements.par_chunks(elements.len().div_ceil(part_count)).map(map_part).collect())
+        } else {
+            vec![map_part(elements)]
+        }
+    }
+
+    fn start_pool(&self) -> Option<ThreadPool> {
+        ThreadPoolBuilder::new()
+            .num_threads(self.thread_count)
+            .thread_name(|_| "ridgesync-bulk".into())
+            .build()
+            .ok()
     }
 }
 
@@ -80,7 +88,7 @@ mod tests {
 
     use super::*;
 
-    const CODEC: ParallelCodec = ParallelCodec { max_thread_count: 4 };
+    static CODEC: ParallelCodec = ParallelCodec::new(4);
 
     fn build_entry(sequence: u32, slice: &[u8]) -> Entry {
         Entry::new(Dot::new(WriterId(1), sequence), Stamp(1), Some(&[]), [(BoardId(sequence.into()), slice)])
