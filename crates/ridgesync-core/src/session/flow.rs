@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 
+use crate::{Session, Time};
+
 /// Data may wait in queues for this long, or for half a round trip if that is longer.
 const TARGET_QUEUE_DELAY_MS: u64 = 300;
 
@@ -43,6 +45,14 @@ struct TimedWrite {
     sent_ms: u64,
     /// When it was sent, itself included.
     unacked_bytes: u64,
+}
+
+impl Session {
+    /// Returns an acknowledgement, if one is due and no other message precedes it. A host may call it while it
+    /// ingests deliveries, which keeps the peer's window open: it says only that bytes have arrived.
+    pub fn poll_ack(&mut self, now: Time) -> Option<Vec<u8>> {
+        if self.output.is_empty() { self.poll_keep_alive(now) } else { None }
+    }
 }
 
 impl Flow {

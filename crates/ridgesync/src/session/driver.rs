@@ -33,6 +33,9 @@ const QUEUED_POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
 const MIN_OVERLAP_LENGTH: usize = 64 << 10;
 
+/// After this long, the overlap pauses so that the session can send more than acknowledgements.
+const MAX_OVERLAP_DURATION: Duration = Duration::from_millis(200);
+
 pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, handle: Arc<SessionHandle>) {
     let Connection { mut reader, mut writer, .. } = connection;
     let (peer, address) = (&handle.peer.name, handle.address);
@@ -176,8 +179,12 @@ impl<'a> Driver<'a> {
         if step.has_urgent_frames && has_delivered && step.deliveries.iter().all(Delivery::is_advisory) {
             host.writer.schedule_ingest(std::mem::take(&mut step.deliveries), Some(generation));
         }
+        let overlap_deadline = Instant::now() + MAX_OVERLAP_DURATION;
         while !step.deliveries.is_empty() {
-            if step.result.is_ok() && self.input.count_bytes() >= MIN_OVERLAP_LENGTH {
+            if step.result.is_ok()
+                && self.input.count_bytes() >= MIN_OVERLAP_LENGTH
+                && Instant::now() < overlap_deadline
+            {
                 let byte_count = self.byte_count;
                 let (ingested, next) = tokio::join!(ingest(&mut step), self.run_step(engine, false));
                 ingested?;

@@ -16,7 +16,7 @@ const MAX_STEP_OUTPUT_LENGTH: usize = 256 << 10;
 /// On a slow link, frames are made just in time, so that a more urgent one never
 /// waits behind them. On other links the next frames are made while the last are written.
 const SLOW_LINK_BACKLOG_LIMIT: usize = 1 << 10;
-const FAST_LINK_BACKLOG_LIMIT: usize = 64 << 10;
+const FAST_LINK_BACKLOG_LIMIT: usize = 2 * MAX_STEP_OUTPUT_LENGTH;
 
 /// A protocol session with the queue that it sends to.
 pub(super) struct Engine {
@@ -51,7 +51,7 @@ impl Engine {
     }
 
     /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
-    /// the queue is full.
+    /// the queue is full. Otherwise it only acknowledges the input.
     pub(super) fn run_step(&mut self, input: &[u8], snapshot: &Snapshot, may_transmit: bool) -> Step {
         let context = Context { view: &snapshot.view, store: &snapshot.reader, now: self.host.clock.now() };
         let mut session = self.take_session(&context);
@@ -73,6 +73,12 @@ impl Engine {
                 false
             });
             deliveries = session.take_deliveries();
+        }
+        if !may_transmit
+            && result.is_ok()
+            && let Some(frame) = session.poll_ack(context.now)
+        {
+            self.output.send_frame(frame);
         }
         for delivery in &mut deliveries {
             if let Delivery::Notices(notices) = delivery {
