@@ -20,7 +20,7 @@ pub struct CursorExpired;
 
 /// A durable state and the store that holds its entries.
 #[derive(Clone)]
-pub(crate) struct Snapshot {
+pub(crate) struct PublishedState {
     pub view: View,
     pub reader: DiskReader,
     /// Counts rebuilds of the store. A view can go back in time when this changes.
@@ -30,7 +30,7 @@ pub(crate) struct Snapshot {
 
 /// Written by the writer thread, and read by everything else without waiting for it.
 pub(crate) struct Publisher {
-    snapshot: watch::Sender<Snapshot>,
+    published: watch::Sender<PublishedState>,
     history: Mutex<ChangeHistory>,
 }
 
@@ -46,31 +46,31 @@ struct ChangeHistory {
 }
 
 impl Publisher {
-    pub(crate) fn new(snapshot: Snapshot) -> Self {
+    pub(crate) fn new(published: PublishedState) -> Self {
         Self {
-            history: Mutex::new(ChangeHistory::new(&snapshot.view, 0)),
-            snapshot: watch::Sender::new(snapshot),
+            history: Mutex::new(ChangeHistory::new(&published.view, 0)),
+            published: watch::Sender::new(published),
         }
     }
 
-    pub(crate) fn get_snapshot(&self) -> Snapshot {
-        self.snapshot.borrow().clone()
+    pub(crate) fn get_state(&self) -> PublishedState {
+        self.published.borrow().clone()
     }
 
-    pub(crate) fn watch_snapshots(&self) -> watch::Receiver<Snapshot> {
-        self.snapshot.subscribe()
+    pub(crate) fn watch_states(&self) -> watch::Receiver<PublishedState> {
+        self.published.subscribe()
     }
 
     /// Publishes `snapshot` and the `changes` that led to it as one step, so that the cursor of any
     /// published view is in the history.
-    pub(crate) fn publish(&self, snapshot: Snapshot, changes: Vec<Change>) {
+    pub(crate) fn publish(&self, published: PublishedState, changes: Vec<Change>) {
         let mut history = self.history.lock();
-        if snapshot.generation == self.snapshot.borrow().generation {
+        if published.generation == self.published.borrow().generation {
             history.append(changes);
         } else {
-            *history = ChangeHistory::new(&snapshot.view, history.get_end_index() + 1);
+            *history = ChangeHistory::new(&published.view, history.get_end_index() + 1);
         }
-        let _previous = self.snapshot.send_replace(snapshot);
+        let _previous = self.published.send_replace(published);
         drop(history);
     }
 
@@ -91,7 +91,7 @@ impl Publisher {
             history.changes.range(offset..).flat_map(|change| change.cut.ranges().iter().copied());
         Ok(Subscription {
             publisher: self.clone(),
-            snapshots: self.watch_snapshots(),
+            published_states: self.watch_states(),
             shutdown,
             next_index: history.first_index + offset as u64,
             cut: history.latest_cut.difference(&later_dots.collect()),
@@ -139,7 +139,7 @@ fn measure_change(change: &Change) -> usize {
 /// that stops reading costs no memory and delays nobody.
 pub struct Subscription {
     publisher: Arc<Publisher>,
-    snapshots: watch::Receiver<Snapshot>,
+    published_states: watch::Receiver<PublishedState>,
     shutdown: CancellationToken,
     next_index: u64,
     cut: DotSet,
@@ -153,7 +153,7 @@ impl Subscription {
             if let Some(change) = self.try_next_change()? {
                 return Ok(Some(change));
             }
-            if self.shutdown.run_until_cancelled(self.snapshots.changed()).await.is_none() {
+            if self.shutdown.run_until_cancelled(self.published_states.changed()).await.is_none() {
                 return Ok(None);
             }
         }

@@ -6,18 +6,18 @@ use std::path::Path;
 use ridgesync_core::store::StoreError;
 
 use crate::DiskUsage;
-use crate::changes::Snapshot;
+use crate::changes::PublishedState;
 
 pub(super) fn measure_disk_usage(
     data_directory: &Path,
-    snapshot: &Snapshot,
+    published: &PublishedState,
 ) -> Result<DiskUsage, StoreError> {
-    let database = snapshot.reader.measure_usage()?;
+    let database = published.reader.measure_usage()?;
     let (board_bytes, reclaimable_bytes) = (database.board_bytes, database.free_bytes);
     let log_bytes = database.used_bytes.saturating_sub(board_bytes + database.other_pair_bytes);
     let attributed_bytes = log_bytes + board_bytes + reclaimable_bytes;
     let total_bytes = measure_directory(data_directory).max(attributed_bytes);
-    let (other_bytes, is_full) = (total_bytes - attributed_bytes, snapshot.is_disk_full);
+    let (other_bytes, is_full) = (total_bytes - attributed_bytes, published.is_disk_full);
     Ok(DiskUsage { total_bytes, log_bytes, board_bytes, other_bytes, reclaimable_bytes, is_full })
 }
 

@@ -4,7 +4,7 @@ use ridgesync_core::items::parse_slice;
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, Dot, DotRange, DotSet, EntryRef, Stamp};
 
-use crate::changes::Snapshot;
+use crate::changes::PublishedState;
 use crate::config::get_core_count;
 
 const MAX_THREAD_COUNT: usize = 8;
@@ -12,7 +12,7 @@ const MIN_DOT_COUNT_PER_THREAD: u32 = 1_024;
 
 /// The latest visible transaction in the retained history that changed `item` on `board`.
 pub(super) fn find_last_change(
-    snapshot: &Snapshot,
+    published: &PublishedState,
     board: BoardId,
     item: &str,
 ) -> Result<Option<(Dot, Stamp)>, StoreError> {
@@ -25,7 +25,7 @@ pub(super) fn find_last_change(
         let visit = &mut |entry: EntryRef<'_>| {
             latest = latest.max(is_match(entry).then_some((entry.stamp, entry.dot)))
         };
-        snapshot.reader.scan_entries(&ranges, visit).map(|()| latest)
+        published.reader.scan_entries(&ranges, visit).map(|()| latest)
     };
     let scan_period = |period: DotSet| {
         let share = period.count_dots().div_ceil(get_core_count().min(MAX_THREAD_COUNT) as u64);
@@ -38,6 +38,6 @@ pub(super) fn find_last_change(
         })
     };
     // Most items changed recently, so the history is read backwards.
-    let latest = snapshot.view.list_history_periods().find_map(|period| scan_period(period).transpose());
+    let latest = published.view.list_history_periods().find_map(|period| scan_period(period).transpose());
     Ok(latest.transpose()?.map(|(stamp, dot)| (dot, stamp)))
 }

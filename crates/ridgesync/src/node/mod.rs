@@ -21,7 +21,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use self::last_change::find_last_change;
-use crate::changes::Snapshot;
+use crate::changes::PublishedState;
 use crate::clock::Clock;
 use crate::identity::Identity;
 use crate::net::{Discovery, Endpoint, bind_listener};
@@ -80,7 +80,7 @@ impl Node {
         };
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
         let publisher = writer.publisher.clone();
-        let is_revoked = Box::new(move |device| publisher.get_snapshot().view.is_revoked(device));
+        let is_revoked = Box::new(move |device| publisher.get_state().view.is_revoked(device));
         let endpoint = Endpoint::new(&identity, is_revoked, config.silence_timeout)
             .map_err(|reason| Error::invalid_file(&config.data_directory, reason))?;
         let host = SessionHost::new(writer, clock, identity.trust, config.silence_timeout, info.is_archive)
@@ -144,7 +144,7 @@ impl Node {
 
     /// The latest durable state, with every acknowledged write. It is immutable and cheap to keep.
     pub fn view(&self) -> View {
-        self.writer().publisher.get_snapshot().view
+        self.writer().publisher.get_state().view
     }
 
     /// Follows the changes after `after`, the cursor of a view or of a change, or from now if it is `None`.
@@ -260,10 +260,10 @@ impl Node {
     /// Reports on the boards, the sessions and the disk.
     pub async fn get_status(&self) -> Result<NodeStatus> {
         let directory = self.0.data_directory.clone();
-        let read = self.read_store(move |snapshot| {
+        let read = self.read_store(move |published| {
             Ok((
-                snapshot.view.get_status(&snapshot.reader)?,
-                disk_usage::measure_disk_usage(&directory, snapshot)?,
+                published.view.get_status(&published.reader)?,
+                disk_usage::measure_disk_usage(&directory, published)?,
             ))
         });
         let (replica, disk) = read.await?;
@@ -289,7 +289,7 @@ impl Node {
 
     /// The latest transaction on `item` that the log still holds.
     pub async fn find_last_change(&self, board: BoardId, item: String) -> Result<Option<(Dot, Stamp)>> {
-        self.read_store(move |snapshot| find_last_change(snapshot, board, &item)).await
+        self.read_store(move |published| find_last_change(published, board, &item)).await
     }
 
     /// Drops all history that an archive has, as if it were past the retention period.
@@ -311,7 +311,7 @@ impl Node {
             )));
         }
         if let ridgesync_core::Notice::WriteOff { range } = notice.notice {
-            self.read_store(move |snapshot| Ok(snapshot.view.check_write_off(&snapshot.reader, range)))
+            self.read_store(move |published| Ok(published.view.check_write_off(&published.reader, range)))
                 .await??;
         }
         self.writer().ingest(vec![Delivery::Notices(vec![notice])], None).await
@@ -331,20 +331,20 @@ impl Node {
     /// Runs `read` on a blocking thread. If it finds damage, it runs again after the recovery.
     async fn read_store<T: Send + 'static>(
         &self,
-        read: impl Fn(&Snapshot) -> Result<T, StoreError> + Clone + Send + 'static,
+        read: impl Fn(&PublishedState) -> Result<T, StoreError> + Clone + Send + 'static,
     ) -> Result<T> {
         let (mut remaining_attempt_count, mut last_error) = (3, None);
         loop {
             if self.0.network.shutdown.is_cancelled() {
                 return Err(Error::ShutDown);
             }
-            let (snapshot, read) = (self.writer().publisher.get_snapshot(), read.clone());
-            let generation = snapshot.generation;
+            let (published, read) = (self.writer().publisher.get_state(), read.clone());
+            let generation = published.generation;
             match self
                 .0
                 .network
                 .runtime
-                .spawn_blocking(move || read(&snapshot))
+                .spawn_blocking(move || read(&published))
                 .await
                 .map_err(|_| Error::Panicked)?
             {

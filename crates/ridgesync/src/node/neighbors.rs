@@ -103,7 +103,7 @@ impl Neighbors {
     /// Dials the chosen neighbors and ends the other dials. Returns when a device is next due a retry.
     fn update_dials(&mut self) -> Option<Instant> {
         let (now, sessions) = (Instant::now(), self.network.host.registry.list_sessions());
-        let view = self.network.host.writer.publisher.get_snapshot().view;
+        let view = self.network.host.writer.publisher.get_state().view;
         // A device that has failed is dialed on trial, beside its replacement, so that the ring stays
         // closed while the trial times out.
         let is_healthy = |device: DeviceId, candidate: &Candidate| {

@@ -1,4 +1,4 @@
-//! The task of one session: decides when to step the protocol, and when the session is over.
+//! The task of one session: decides when to call the protocol, and when the session is over.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -8,10 +8,10 @@ use ridgesync_core::{Delivery, SessionError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use super::engine::{Engine, Step};
+use super::engine::{CallOutcome, Engine};
 use super::transport::{CONNECTION_CLOSED, Input, Output, build_transport};
 use super::{SessionHandle, SessionHost};
-use crate::changes::Snapshot;
+use crate::changes::PublishedState;
 use crate::net::{Connection, close_stream};
 use crate::{SessionKind, SyncOptions};
 
@@ -23,7 +23,7 @@ const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
 const NEIGHBOR_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 
 /// Each flush concerns every session, and each session causes flushes. So a session that has just reacted
-/// to one waits this long for each other session before it reacts again, which bounds such steps at about
+/// to one waits this long for each other session before it reacts again, which bounds such calls at about
 /// 500 a second on the whole node. The first write after a pause is still sent at once.
 const UPDATE_INTERVAL_PER_SESSION: Duration = Duration::from_millis(2);
 
@@ -65,7 +65,7 @@ struct Driver<'a> {
     handle: &'a SessionHandle,
     input: Input,
     output: Output,
-    snapshots: watch::Receiver<Snapshot>,
+    published_states: watch::Receiver<PublishedState>,
     hub_versions: watch::Receiver<u64>,
     /// The store that the session began on.
     generation: u64,
@@ -76,7 +76,7 @@ struct Driver<'a> {
     is_streaming: bool,
     /// Whether it has ever sent entries or a stored response, or its peer is an archive.
     is_admitted: bool,
-    /// The earliest time at which a change of the view or the hub causes a step.
+    /// The earliest time at which a change of the view or the hub causes a call.
     next_update_time: Instant,
     /// The bytes of the stream, in both directions, when input was last taken.
     byte_count: u64,
@@ -84,14 +84,14 @@ struct Driver<'a> {
 
 impl<'a> Driver<'a> {
     fn new(host: &'a Arc<SessionHost>, handle: &'a SessionHandle, input: Input, output: Output) -> Self {
-        let snapshots = host.writer.publisher.watch_snapshots();
-        let Snapshot { generation, is_disk_full, .. } = *snapshots.borrow();
+        let published_states = host.writer.publisher.watch_states();
+        let PublishedState { generation, is_disk_full, .. } = *published_states.borrow();
         Self {
             host,
             handle,
             input,
             output,
-            snapshots,
+            published_states,
             hub_versions: host.hub_version.subscribe(),
             generation,
             is_relay_suspended: is_disk_full && handle.options.relay,
@@ -114,17 +114,17 @@ impl<'a> Driver<'a> {
         );
         let mut completion = Completion::Incomplete;
         loop {
-            let (step, has_delivered);
-            (engine, step, has_delivered) = self.run_steps(engine).await?;
-            self.handle.set_progress(step.progress, self.byte_count);
-            let is_drained = step.result.map_err(|error| self.report_error(&error))?;
+            let (outcome, has_delivered);
+            (engine, outcome, has_delivered) = self.call_and_ingest(engine).await?;
+            self.handle.set_progress(outcome.progress, self.byte_count);
+            let is_drained = outcome.result.map_err(|error| self.report_error(&error))?;
             let has_sent_entries =
-                std::mem::replace(&mut self.entries_sent, step.progress.entries_sent) < self.entries_sent;
+                std::mem::replace(&mut self.entries_sent, outcome.progress.entries_sent) < self.entries_sent;
             self.is_streaming =
-                !is_drained && (self.is_streaming || has_sent_entries || step.has_urgent_frames);
-            self.is_admitted |= has_sent_entries || step.has_urgent_frames;
+                !is_drained && (self.is_streaming || has_sent_entries || outcome.has_urgent_frames);
+            self.is_admitted |= has_sent_entries || outcome.has_urgent_frames;
 
-            if completion.update(step.progress.is_complete, is_drained && !has_delivered) {
+            if completion.update(outcome.progress.is_complete, is_drained && !has_delivered) {
                 let _ = timeout(COMPLETION_TIMEOUT, self.output.wait_for_backlog_below(1)).await;
                 self.handle.mark_completed();
                 if !live {
@@ -137,14 +137,14 @@ impl<'a> Driver<'a> {
             if let Some(end_reason) = self.input.end_reason.take() {
                 return if end_reason == CONNECTION_CLOSED { Ok(end_reason) } else { Err(end_reason) };
             }
-            if self.is_relay_suspended && live && !self.snapshots.borrow().is_disk_full {
+            if self.is_relay_suspended && live && !self.published_states.borrow().is_disk_full {
                 return Ok("the disk has space again, so a new session can download relay data".into());
             }
             let next_update_time = self.next_update_time;
             let wait_for_update = async {
                 tokio::select! {
                     _ = self.hub_versions.changed(), if is_drained => {}
-                    _ = self.snapshots.changed() => {}
+                    _ = self.published_states.changed() => {}
                 }
                 if next_update_time > Instant::now() {
                     sleep_until(next_update_time).await;
@@ -156,48 +156,53 @@ impl<'a> Driver<'a> {
             tokio::select! {
                 () = self.input.wait_for_bytes() => {}
                 () = self.output.wait_for_backlog_below(engine.backlog_limit), if !is_drained => {}
-                () = sleep(self.host.clock.get_duration_until(step.deadline_ms)), if is_drained => {}
+                () = sleep(self.host.clock.get_duration_until(outcome.deadline_ms)), if is_drained => {}
                 () = completion.wait_for_deadline() => {}
                 () = wait_for_update => {}
             }
         }
     }
 
-    /// Runs a step and makes its deliveries durable. Also returns whether there were any.
+    /// Runs a call and makes its deliveries durable. Also returns whether there were any.
     ///
     /// While they are written, input that has piled up is already decoded. That equals one `receive` of
     /// all the bytes, since the session is not polled in between.
-    async fn run_steps(&mut self, engine: Engine) -> Result<(Engine, Step, bool), String> {
+    async fn call_and_ingest(&mut self, engine: Engine) -> Result<(Engine, CallOutcome, bool), String> {
         let (host, generation) = (self.host, self.generation);
-        let ingest = async |step: &mut Step| {
-            let deliveries = std::mem::take(&mut step.deliveries);
+        let ingest = async |outcome: &mut CallOutcome| {
+            let deliveries = std::mem::take(&mut outcome.deliveries);
             host.writer.ingest(deliveries, Some(generation)).await.map_err(|error| error.to_string())
         };
-        let (mut engine, mut step) = self.run_step(engine, true).await?;
-        let has_delivered = !step.deliveries.is_empty();
+        let (mut engine, mut outcome) = self.call_session(engine, true).await?;
+        let has_delivered = !outcome.deliveries.is_empty();
         // A busy writer takes seconds, and the link would be idle meanwhile.
-        if step.has_urgent_frames && has_delivered && step.deliveries.iter().all(Delivery::is_advisory) {
-            host.writer.schedule_ingest(std::mem::take(&mut step.deliveries), Some(generation));
+        if outcome.has_urgent_frames && has_delivered && outcome.deliveries.iter().all(Delivery::is_advisory)
+        {
+            host.writer.schedule_ingest(std::mem::take(&mut outcome.deliveries), Some(generation));
         }
         let overlap_deadline = Instant::now() + MAX_OVERLAP_DURATION;
-        while !step.deliveries.is_empty() {
-            if step.result.is_ok()
+        while !outcome.deliveries.is_empty() {
+            if outcome.result.is_ok()
                 && self.input.count_bytes() >= MIN_OVERLAP_LENGTH
                 && Instant::now() < overlap_deadline
             {
                 let byte_count = self.byte_count;
-                let (ingested, next) = tokio::join!(ingest(&mut step), self.run_step(engine, false));
+                let (ingested, next) = tokio::join!(ingest(&mut outcome), self.call_session(engine, false));
                 ingested?;
-                self.handle.set_progress(step.progress, byte_count);
-                (engine, step) = next?;
+                self.handle.set_progress(outcome.progress, byte_count);
+                (engine, outcome) = next?;
             } else {
-                ingest(&mut step).await?;
+                ingest(&mut outcome).await?;
             }
         }
-        Ok((engine, step, has_delivered))
+        Ok((engine, outcome, has_delivered))
     }
 
-    async fn run_step(&mut self, mut engine: Engine, may_transmit: bool) -> Result<(Engine, Step), String> {
+    async fn call_session(
+        &mut self,
+        mut engine: Engine,
+        may_transmit: bool,
+    ) -> Result<(Engine, CallOutcome), String> {
         let queues = [
             (&self.host.admission_permits, !self.is_admitted),
             (&self.host.planning_permits, !self.is_streaming),
@@ -214,16 +219,16 @@ impl<'a> Driver<'a> {
         let permits = loop {
             match timeout(QUEUED_POLL_INTERVAL, &mut acquire_permits).await {
                 Ok(permits) => break permits,
-                Err(_) if may_transmit => engine.send_keep_alive(&self.host.writer.publisher.get_snapshot()),
+                Err(_) if may_transmit => engine.send_keep_alive(&self.host.writer.publisher.get_state()),
                 Err(_) => {}
             }
         };
         self.hub_versions.mark_unchanged();
-        let snapshot = self.snapshots.borrow_and_update().clone();
-        if snapshot.view.is_revoked(self.handle.peer.device) {
+        let published = self.published_states.borrow_and_update().clone();
+        if published.view.is_revoked(self.handle.peer.device) {
             return Err("the peer is revoked".into());
         }
-        if snapshot.generation != self.generation {
+        if published.generation != self.generation {
             return Err("this device's store was damaged and has been rebuilt".into());
         }
         let bytes = self.input.take_bytes();
@@ -232,8 +237,8 @@ impl<'a> Driver<'a> {
         }
         let task = self.host.compute_pool.run(move || {
             let _permits = permits;
-            let step = engine.run_step(&bytes, &snapshot, may_transmit);
-            (engine, step)
+            let outcome = engine.call_session(&bytes, &published, may_transmit);
+            (engine, outcome)
         });
         task.await.ok_or_else(|| "the session panicked".into())
     }

@@ -8,15 +8,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::transport::Output;
 use super::{SessionHandle, SessionHost};
-use crate::changes::Snapshot;
+use crate::changes::PublishedState;
 
-/// A step that has sent this much gives its thread to another session, and looks at its input.
-const MAX_STEP_OUTPUT_LENGTH: usize = 256 << 10;
+/// A call that has sent this much gives its thread to another session, and looks at its input.
+const MAX_CALL_OUTPUT_LENGTH: usize = 256 << 10;
 
 /// On a slow link, frames are made just in time, so that a more urgent one never
 /// waits behind them. On other links the next frames are made while the last are written.
 const SLOW_LINK_BACKLOG_LIMIT: usize = 1 << 10;
-const FAST_LINK_BACKLOG_LIMIT: usize = 2 * MAX_STEP_OUTPUT_LENGTH;
+const FAST_LINK_BACKLOG_LIMIT: usize = 2 * MAX_CALL_OUTPUT_LENGTH;
 
 /// A protocol session with the queue that it sends to.
 pub(super) struct Engine {
@@ -24,13 +24,13 @@ pub(super) struct Engine {
     config: SessionConfig,
     is_live: bool,
     output: Output,
-    /// Created by the first step.
+    /// Created by the first call.
     session: Option<Session>,
     pub backlog_limit: usize,
 }
 
-/// What one step did.
-pub(super) struct Step {
+/// What one call did.
+pub(super) struct CallOutcome {
     /// Must be durable before the session is polled again, also if `result` is an error.
     pub deliveries: Vec<Delivery>,
     /// Whether the session has nothing more to send.
@@ -52,8 +52,13 @@ impl Engine {
 
     /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
     /// the queue is full. Otherwise it only acknowledges the input.
-    pub(super) fn run_step(&mut self, input: &[u8], snapshot: &Snapshot, may_transmit: bool) -> Step {
-        let context = Context { view: &snapshot.view, store: &snapshot.reader, now: self.host.clock.now() };
+    pub(super) fn call_session(
+        &mut self,
+        input: &[u8],
+        published: &PublishedState,
+        may_transmit: bool,
+    ) -> CallOutcome {
+        let context = Context { view: &published.view, store: &published.reader, now: self.host.clock.now() };
         let mut session = self.take_session(&context);
         let mut result =
             if input.is_empty() { Ok(false) } else { session.receive(input, &context).map(|()| false) };
@@ -62,7 +67,7 @@ impl Engine {
         while may_transmit
             && matches!(result, Ok(false))
             && deliveries.is_empty()
-            && output_length < MAX_STEP_OUTPUT_LENGTH
+            && output_length < MAX_CALL_OUTPUT_LENGTH
             && self.output.get_backlog() < self.backlog_limit
         {
             let context = Context { now: self.host.clock.now(), ..context };
@@ -87,7 +92,7 @@ impl Engine {
         }
         self.host.publish_hub_version();
         let session = self.session.insert(session);
-        Step {
+        CallOutcome {
             deliveries,
             result,
             has_urgent_frames: session.has_urgent_frames(),
@@ -96,9 +101,9 @@ impl Engine {
         }
     }
 
-    /// Keeps the peer from timing out while the next step waits for a planner.
-    pub(super) fn send_keep_alive(&mut self, snapshot: &Snapshot) {
-        let context = Context { view: &snapshot.view, store: &snapshot.reader, now: self.host.clock.now() };
+    /// Keeps the peer from timing out while the next call waits for a planner.
+    pub(super) fn send_keep_alive(&mut self, published: &PublishedState) {
+        let context = Context { view: &published.view, store: &published.reader, now: self.host.clock.now() };
         let session = self.take_session(&context);
         if let Some(frame) = self.session.insert(session).poll_keep_alive(context.now) {
             self.output.send_frame(frame);

@@ -16,7 +16,7 @@ use ridgesync_core::{BoardId, Change, Delivery, DeviceId, Replica, ReplicaConfig
 
 use super::WriterCounts;
 use super::request::{IngestJob, LocalWrite, MaintenanceRequest, Reply, Request, WriteContext};
-use crate::changes::{Publisher, Snapshot};
+use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
 use crate::mirroring::{complete_mirror, trim_mirror};
 use crate::recovery::{open_or_recover, restore_own_entries};
@@ -70,7 +70,7 @@ impl EventLoop {
         let counts = WriterCounts { damage_count: u64::from(was_damaged).into(), ..WriterCounts::default() };
         let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
         Ok(Self {
-            publisher: Arc::new(Publisher::new(take_snapshot(&replica, 0))),
+            publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
             replica: Some(replica),
             config,
@@ -222,7 +222,7 @@ impl EventLoop {
         if let Some(job) = self.current_jobs.front_mut() {
             self.needs_advance = true;
             if let Some(Delivery::CoalescedStep(step)) = job.units.front_mut()
-                && step.prepare_boards(&self.publisher.get_snapshot().view)
+                && step.prepare_boards(&self.publisher.get_state().view)
             {
                 return Ok(());
             }
@@ -310,7 +310,7 @@ impl EventLoop {
         let commit_count = self.store().get_commit_count();
         let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
         self.counts.flush_count.fetch_add(has_committed.into(), Ordering::Relaxed);
-        let is_full_changed = self.publisher.get_snapshot().is_disk_full != self.store().is_full();
+        let is_full_changed = self.publisher.get_state().is_disk_full != self.store().is_full();
         if has_committed || is_full_changed || !self.staged_replies.is_empty() {
             self.publish(changes);
         }
@@ -319,8 +319,8 @@ impl EventLoop {
 
     fn publish(&mut self, changes: Vec<Change>) {
         let generation = self.generation;
-        let snapshot = take_snapshot(self.replica(), generation);
-        self.publisher.publish(snapshot, changes);
+        let published = build_published_state(self.replica(), generation);
+        self.publisher.publish(published, changes);
     }
 
     fn replica(&mut self) -> &mut Replica<DiskStore> {
@@ -332,7 +332,7 @@ impl EventLoop {
     }
 }
 
-fn take_snapshot(replica: &Replica<DiskStore>, generation: u64) -> Snapshot {
+fn build_published_state(replica: &Replica<DiskStore>, generation: u64) -> PublishedState {
     let store = replica.store();
-    Snapshot { view: replica.view(), reader: store.reader(), generation, is_disk_full: store.is_full() }
+    PublishedState { view: replica.view(), reader: store.reader(), generation, is_disk_full: store.is_full() }
 }
