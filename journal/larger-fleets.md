@@ -23,6 +23,26 @@ one run each. Preparing the larger fleet, with 8.8 million transactions, took 69
 That misses the target by 0.02. The two samples have different tablets, and those of the larger fleet upload twice as much, which the count of delivered
 transactions leaves out. Wire version 2 took 1,788,320 B for the larger fleet.
 
+## Wire version 4
+
+The same prepared directories, one run each, with a trace of the messages. Release 0.2.0 gave 1,510,544 B again. The gain is from the entry and difference
+models; a fleet without restarts has the same cuts as before.
+
+| sum over eight tablets, just before `00656eb` | 4,000 | 40,000 | growth |
+|---|--:|--:|--:|
+| Differences | 1,043,383 | 1,077,148 | 33,765 |
+| Steps, nearly all of it cuts | 24,715 | 239,682 | 214,967 |
+| Uploaded entries | 40,445 | 83,735 | 43,290 |
+| Whole entries downloaded, which are repairs | 31,344 | 62,278 | 30,934 |
+| All bytes | 1,153,639 | 1,477,492 | 323,853 |
+| **Per delivered transaction** | 6.32 | 7.96 | **1.26x** |
+
+That still misses, by 1.4 kB per tablet. The cuts alone would give 1.18x. Most of the rest is that these eight tablets happen to upload twice as much, and cause
+twice the repairs.
+
+Preparing now takes 47 minutes (load average 35) and 17 GB. Its vector clocks have 16-bit elements, and a parent that another already includes is not joined. The
+load differed from the 69-minute run's, so that is no exact comparison. Tracking dependencies is still half of the time.
+
 ## The floor
 
 A step ends with a cut, which states how far each writer has advanced. On simulated counts of 40,000 writers with the reference's rates:
@@ -33,12 +53,13 @@ A step ends with a cut, which states how far each writer has advanced. On simula
 | Ideal code, with each rate estimated from the receiver's cut | 29,584 |
 | Ideal code, if the receiver knew the true rates | 25,579 |
 
-So the further 36,000 writers cost 27 kB of the 35 kB that a download grows by, and the model is within 2% of its floor. I did not trace the rest;
-larger uploads cause more repairs. A coalesced catch-up of this size already has one step. Each gain in the payload raises the ratio.
+So the further 36,000 writers cost 27 kB of the 35 kB that a download grows by, and the model is within 2% of its floor.
+A coalesced catch-up of this size already has one step. Each gain in the payload raises the ratio.
 
 ## Options not built
 
 - **Rounding each writer's count down** would save about a bit for each doubling of the unit, but the result is not closed under dependencies. A tablet passes its cut on to peers
   with other boards, which rely on that.
 - **Advancing only the causal past of the delivered entries.** Shared boards connect the incidents, so I expect that past to include nearly every writer.
-- **Predicting a writer's rate from its crew** can gain at most the 4 kB between the last two rows.
+- **Predicting a writer's rate from its crew** can gain at most the 4 kB between the last two rows. The target needs 5% of the cut, and an ideal code
+  gives 2%. The remainder would have to come from knowing that a crew is five consecutive devices with the lead first, which is a property of the generator.

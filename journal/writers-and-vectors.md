@@ -11,7 +11,7 @@ Each start takes a new writer id, so that a restored disk cannot reuse a dot. A 
 |---|---|
 | Send the vector | 20 kB each way. Kept as the fallback. |
 | Rateless IBLT or another sketch | After 8 hours nearly every writer differs, where a sketch is larger than the vector (prior work, section 3). |
-| Device index and run number without the nonce, plus a checksum | Saves the nonces at first contact only, and needs a second path for restored devices. |
+| Device index and run number without the nonce, plus a checksum | Saves the nonces at first contact only, and needs a second path for restored devices. Built later, as the [summary](restart-cost.md). |
 | **A baseline per peer** | Built. Both sides store the last catch-up's cut and sets, and `Hello` names them by hash. |
 
 The sender stores the baseline before the receiver can, and keeps the previous one too, so a cut link never
@@ -36,6 +36,6 @@ them into one entry's dependencies. Above 128, the pending dependencies replace 
 
 ## Left
 
-Vectors never shrink. On the wire only differences count, but each set operation and each stored cut is linear in
+Vectors never shrink. [On the wire](restart-cost.md) only differences count, but each set operation and each stored cut is linear in
 all writers that ever committed. The next step is to order writers by start time and share the unchanged chunks
 between sets, or to fold the finished writers of the expired cut into one implicit floor.
