@@ -41,8 +41,9 @@ pub enum Delivery {
     Expired(DotSet),
     /// Whether a response is still arriving. Repairs wait, since the rest may hold the same ones.
     Streaming(bool),
-    /// The same for the history from another archive, which outlasts the responses of other sessions.
-    Replicating(bool),
+    /// Whether more follows of the steps on the active boards or, on an archive, of another archive's history.
+    /// Repairs and joins wait for it, whatever other sessions receive meanwhile.
+    CatchingUp(bool),
     /// Board names.
     Names(Vec<(BoardId, String)>),
     /// The host must drop the notices whose signature is invalid before it ingests these.

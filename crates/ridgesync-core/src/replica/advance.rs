@@ -61,8 +61,9 @@ impl<S: Store> Replica<S> {
     /// Does one bounded unit of applying, activating or repairing. Returns whether there may be more.
     pub fn advance(&mut self, now: Time) -> Result<bool, StoreError> {
         self.run_staged(|replica| {
-            let has_worked =
-                replica.install_snapshots()? || replica.extend_visible_cut()? || replica.repair_slots(now)?;
+            let has_worked = replica.install_snapshots(now)?
+                || replica.extend_visible_cut()?
+                || replica.repair_slots(now)?;
             replica.state.counters.clock.synchronize(now.wall_s);
             if !has_worked {
                 replica.publish_join_request(now)?;
@@ -115,7 +116,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Activates joining boards at the visible cut, or replaces all active boards at a later cut.
-    fn install_snapshots(&mut self) -> Result<bool, StoreError> {
+    fn install_snapshots(&mut self, now: Time) -> Result<bool, StoreError> {
         let state = &self.state;
         if state.is_archive {
             let unseen = state.directory.difference(&state.active);
@@ -151,7 +152,14 @@ impl<S: Store> Replica<S> {
         } else {
             choose_snapshots(&state.joining, &state.visible)
         };
-        if boards.is_empty() {
+        // The steps that have been requested do not cover these boards, so an activation would hold them all back.
+        if boards.is_empty()
+            || now.monotonic_ms < self.catch_up_deadline_ms
+            || self
+                .frontier
+                .find_joinable_cut(state, &self.frontier.reachable.union(&state.visible))
+                .is_some()
+        {
             Ok(false)
         } else {
             self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)

@@ -50,7 +50,7 @@ impl<S: Store> Replica<S> {
             {
                 replica.trim_to_active_boards(&cut.clone())?;
             }
-            (replica.is_streaming, replica.is_replicating) = (false, false);
+            replica.is_streaming = false;
             while replica.repair_slots(now)? {}
             if replica.is_save_point_due() { replica.write_save_point() } else { Ok(()) }
         })

@@ -7,14 +7,17 @@ use crate::state::{Event, JoinRequest, Origin, Piece};
 use crate::store::{Store, StoreError, Table};
 use crate::{BoardId, Delivery, Dot, DotSet, Entry, EntryRef, Notice, SignedNotice, Stamp, Time};
 
+/// A catch-up that has delivered nothing for this long counts as interrupted.
+const CATCH_UP_TIMEOUT_MS: u64 = 30_000;
+
 impl<S: Store> Replica<S> {
     /// Stages `delivery`. Call [`Replica::advance`] afterwards.
     pub fn ingest(&mut self, delivery: Delivery, now: Time) -> Result<(), StoreError> {
-        self.run_staged(|replica| replica.ingest_delivery(delivery, now.wall_s))
+        self.run_staged(|replica| replica.ingest_delivery(delivery, now))
     }
 
-    fn ingest_delivery(&mut self, delivery: Delivery, wall_s: u64) -> Result<(), StoreError> {
-        let state = &self.state;
+    fn ingest_delivery(&mut self, delivery: Delivery, now: Time) -> Result<(), StoreError> {
+        let (state, wall_s) = (&self.state, now.wall_s);
         match delivery {
             Delivery::Entries(entries) => {
                 let admitted = self.admit_entries(entries)?;
@@ -55,8 +58,8 @@ impl<S: Store> Replica<S> {
                 self.is_streaming = is_streaming;
                 Ok(())
             }
-            Delivery::Replicating(is_replicating) => {
-                self.is_replicating = is_replicating;
+            Delivery::CatchingUp(has_more) => {
+                self.catch_up_deadline_ms = if has_more { now.monotonic_ms + CATCH_UP_TIMEOUT_MS } else { 0 };
                 Ok(())
             }
             Delivery::Names(mut names) => {

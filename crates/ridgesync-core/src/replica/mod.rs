@@ -127,7 +127,8 @@ pub struct Replica<S> {
     /// The boards that may have slots that became due, or stopped being due.
     unchecked_boards: BoardSet,
     is_streaming: bool,
-    is_replicating: bool,
+    /// Until this monotonic time, more of a catch-up is expected.
+    catch_up_deadline_ms: u64,
     /// Log entries that failed their checksum and are still counted as held.
     damaged: Vec<DotRange>,
 }
@@ -153,7 +154,7 @@ impl<S: Store> Replica<S> {
             next_board_counter: 0,
             frontier: Frontier::default(),
             is_streaming: false,
-            is_replicating: false,
+            catch_up_deadline_ms: 0,
             damaged: Vec::new(),
         };
         replica.start_new_writer();

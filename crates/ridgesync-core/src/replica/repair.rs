@@ -31,7 +31,7 @@ type Slot = (BoardId, String);
 impl<S: Store> Replica<S> {
     /// Writes one entry that repairs slots whose deadline has passed. Returns whether there were any.
     pub(super) fn repair_slots(&mut self, now: Time) -> Result<bool, StoreError> {
-        if self.is_streaming || self.is_replicating {
+        if self.is_streaming || now.monotonic_ms < self.catch_up_deadline_ms {
             return Ok(false);
         }
         self.schedule_repairs(now)?;

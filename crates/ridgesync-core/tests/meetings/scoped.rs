@@ -173,3 +173,25 @@ fn a_courier_that_is_far_behind_still_carries_other_boards() {
     fleet.run_meeting(courier, holder, true);
     assert_eq!((fleet.get_count(holder, 'x'), fleet.get_status(courier).held_back_count), (Some(2), 0));
 }
+
+#[test]
+fn a_join_that_becomes_possible_within_a_catch_up_does_not_block_its_later_steps() {
+    let mut fleet = Fleet::new(&["*", "AB", "A", "B", "A"]);
+    let [archive, author, sender, holder, joiner] = [0, 1, 2, 3, 4];
+    for (period, receivers) in [&[sender, holder][..], &[sender]].into_iter().enumerate() {
+        fleet.add(author, "B");
+        (0..20)
+            .for_each(|index| fleet.create_large_item(author, 'A', &format!("{period}-{index}"), 1, 2_000));
+        fleet.run_meeting(author, archive, false);
+        receivers.iter().for_each(|&receiver| _ = fleet.run_meeting(receiver, archive, false));
+    }
+    // The snapshot of B needs the first period on A, and the sender has nothing on B.
+    fleet.change_replica_set(joiner, "B", "");
+    fleet.run_meeting(joiner, holder, false);
+    assert_eq!(fleet.get_count(joiner, 'B'), None);
+    fleet.run_meeting(joiner, sender, false);
+    assert_eq!(fleet.get_status(joiner).held_back_count, 0);
+    assert_eq!(fleet.hash_board(joiner, 'A'), fleet.hash_board(sender, 'A'));
+    fleet.run_meeting(joiner, archive, false);
+    assert_eq!(fleet.get_count(joiner, 'B'), Some(2));
+}

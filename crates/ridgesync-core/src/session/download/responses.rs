@@ -44,7 +44,7 @@ impl Session {
             (Response::End { has_more }, ..) => {
                 self.deliver_buffered();
                 self.deliveries.push(Delivery::Streaming(false));
-                self.deliveries.extend(self.is_between_archives().then_some(Delivery::Replicating(has_more)));
+                self.deliveries.extend(self.is_between_archives().then_some(Delivery::CatchingUp(has_more)));
                 self.download.ended = self.download.outstanding.take().map(|ended| (ended, has_more));
             }
             (Response::Begin(begin), Request::CatchUp(request), receiver @ Receiver::None) => {
@@ -89,6 +89,8 @@ impl Session {
             }
             (Response::Step(step), Request::CatchUp(request), Receiver::Steps(receiver)) => {
                 self.deliveries.push(Delivery::Streaming(true));
+                let is_own = request.purpose == Purpose::Own;
+                self.deliveries.extend(is_own.then_some(Delivery::CatchingUp(!step.is_last)));
                 let cut = receiver.receive_step(&step, &mut self.incoming, &mut self.deliveries)?;
                 self.gossip.known_step_count +=
                     u64::from(matches!(self.deliveries.last(), Some(Delivery::Cut(_))));
@@ -98,7 +100,7 @@ impl Session {
                 if !step.is_last {
                     return Ok(());
                 }
-                if request.purpose == Purpose::Own {
+                if is_own {
                     self.registration.lock().is_dictionary_suspect = false;
                     self.download.own_cut = cut.clone();
                 }

@@ -62,7 +62,7 @@ impl Session {
             _ => {
                 if is_streaming {
                     self.deliveries.push(Delivery::Streaming(true));
-                    self.deliveries.extend(self.is_between_archives().then_some(Delivery::Replicating(true)));
+                    self.deliveries.extend(self.is_between_archives().then_some(Delivery::CatchingUp(true)));
                 }
                 self.deliveries.push(if is_needed {
                     Delivery::NeededEntries(entries)
