@@ -29,7 +29,13 @@ const SESSION_END_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Plays all steps of the running `device`, whose index is `index`.
 pub(super) fn play_steps(fleet: &Fleet, index: usize, device: &Mutex<Device>) -> Result<()> {
-    let player = Player { fleet, index, device, spent_bytes: Mutex::default() };
+    let player = Player {
+        fleet,
+        index,
+        device,
+        spent_bytes: Mutex::default(),
+        last_observation: Mutex::new(Instant::now()),
+    };
     thread::scope(|scope| {
         let mut unfinished = VecDeque::new();
         for &(at, step) in &fleet.plan.steps[index] {
@@ -65,6 +71,8 @@ struct Player<'a, 'b> {
     device: &'a Mutex<Device<'b>>,
     /// By contact that this device dials.
     spent_bytes: Mutex<HashMap<usize, u64>>,
+    /// When the latest recording of the effects of sessions began.
+    last_observation: Mutex<Instant>,
 }
 
 impl Player<'_, '_> {
@@ -80,12 +88,23 @@ impl Player<'_, '_> {
                     Stage::DialerFinished => self.dial_session(session, &client)?,
                     _ => self.accept_session(session, &client)?,
                 }
-                self.device.lock().record_session_effects(self.fleet.plan.get_contact(session).link)?;
+                self.record_session_effects(session)?;
                 self.fleet.signals.raise((session, stage));
             }
         }
         self.fleet.progress.count_step();
         Ok(())
+    }
+
+    /// The sessions of an archive that end during one observation share the next.
+    fn record_session_effects(&self, session: usize) -> Result<()> {
+        let session_end = Instant::now();
+        let (mut device, mut last_observation) = (self.device.lock(), self.last_observation.lock());
+        if *last_observation > session_end {
+            return Ok(());
+        }
+        *last_observation = Instant::now();
+        device.record_session_effects(self.fleet.plan.get_contact(session).link)
     }
 
     fn get_finished_stage(&self, session: usize) -> Stage {

@@ -139,6 +139,14 @@ fn dial_contact(fleet: &Fleet, rates: &Rates, device: &Mutex<Device>, contact: &
     let start = fleet.get_clock().get_instant(contact.interval.start);
     let end = fleet.get_clock().get_instant(contact.interval.end);
     if Instant::now() >= end {
+        // The two are equal for a meeting that ended before the shard was resumed.
+        if start < end {
+            let (name, at) = (&fleet.scenario.devices[contact.devices[0]].name, contact.interval.start);
+            eprintln!(
+                "warning: {name:?} is {:.0?} behind the scenario, and skips its meeting at {at:.0} s",
+                start.elapsed()
+            );
+        }
         return Ok(());
     }
     let conditions = LinkConditions { cut_at: Some(end), ..create_conditions(fleet, rates, contact) };
