@@ -54,11 +54,10 @@ class RepairBacklog:
         )
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(first.commit, edits))
-        for node in (first, second):
-            node.sync(archive, relay=False)
-        # It has the repairs of the moves, most of them not yet handed over, and lacks those of the edits.
+        first.sync(archive, relay=False)
         self.backup = back_up_node(archive)
-        editor.sync(archive, relay=False)
+        for node in (second, editor):
+            node.sync(archive, relay=False)
 
     def hand_over_share(self, custodian: Node) -> None:
         count = self.archive.get_status()["unarchived_count"]
