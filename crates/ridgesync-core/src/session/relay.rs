@@ -114,6 +114,9 @@ impl EntrySelection {
         store.scan_entries(self.current_dots.ranges(), &mut |entry| {
             headers.push((entry.stamp, entry.dot, entry.count_stored_bytes()));
         })?;
+        // Entries that have been evicted since the request are in no period, and leave the selection.
+        self.later_dots.insert_all(&headers.iter().map(|(_, dot, _)| *dot).collect());
+        self.next_dot = None;
         headers.sort_unstable();
         let (mut periods, mut dots, mut length, mut free_bytes) =
             (Vec::new(), Vec::new(), 0, self.free_bytes);
@@ -128,7 +131,6 @@ impl EntrySelection {
         }
         periods.push(dots.into_iter().collect());
         periods.into_iter().rev().for_each(|period| self.classes.push_front((period, true)));
-        (self.later_dots, self.next_dot) = (self.later_dots.union(&self.current_dots), None);
         Ok(())
     }
 }

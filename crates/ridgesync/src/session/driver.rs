@@ -53,10 +53,24 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
         () = handle.cancellation.cancelled() => "this device ended the session".to_owned(),
         never = pump => match never {},
     };
+    end_interrupted_response(&host, &handle).await;
     tracing::debug!(peer, %address, end_reason, bytes = handle.get_byte_count(), "session ended");
     host.registry.unregister(&handle, end_reason);
     // Not tracked: neither the meeting's report nor a shutdown waits for the peer to close.
     tokio::spawn(close_stream(reader, writer));
+}
+
+/// Starts the repairs and joins that wait for the rest of a response, if the session can have ended within one.
+async fn end_interrupted_response(host: &SessionHost, handle: &SessionHandle) {
+    let progress = handle.watch_state().borrow().progress;
+    if progress.entries_received > 0 && (handle.options.live || !progress.is_complete) {
+        let mut deliveries = vec![Delivery::Streaming(false)];
+        // An archive catches up only from another archive.
+        deliveries
+            .extend((handle.peer.is_archive || !host.is_archive).then_some(Delivery::CatchingUp(false)));
+        // After a failure the next maintenance does the same.
+        let _ = host.writer.ingest(deliveries, None).await;
+    }
 }
 
 /// An `Err` holds the failure that ends the session.
