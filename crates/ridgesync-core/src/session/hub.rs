@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use serde::{Deserialize, Serialize};
 
-use super::history::SharedHistory;
 use super::resumption::SuspendedResponse;
+use super::upload::SharedHistory;
 use crate::state::CoalescedStep;
 use crate::{BoardSet, DeviceId, DotSet, Time};
 

@@ -4,20 +4,14 @@
 //! serves the other's requests (`upload`), and keeps the peer informed while the link lasts (`gossip`).
 
 mod chunks;
-mod dictionary;
 mod download;
 mod entry_codec;
 mod entry_frames;
 mod flow;
 mod forwarding;
 mod gossip;
-mod history;
-mod hold_back;
 mod hub;
 mod names;
-mod plan;
-mod relay;
-mod repairs;
 mod resumption;
 mod schedule;
 mod sets;
@@ -37,7 +31,7 @@ use self::gossip::{Gossip, compute_notice_digest};
 pub use self::hub::Hub;
 use self::hub::{Link, Registration};
 use self::sets::{Baseline, Direction, Offers, Register, Registers, SummaryAttempt, load_baselines};
-use self::upload::Upload;
+use self::upload::{InitialState, Upload};
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Hello, Message, Response, Step, StepCut, read_frame, write_frame};
 use crate::codec::decode_dot_set;
@@ -231,7 +225,7 @@ impl Session {
             wake_ms: now_ms,
             download: Download::new(context.store),
             upload: Upload::new(
-                (state.is_archive && !config.is_peer_archive).then(|| dictionary::InitialState::new(state)),
+                (state.is_archive && !config.is_peer_archive).then(|| InitialState::new(state)),
             ),
             gossip: Gossip::default(),
             forwarded_steps: Vec::new(),

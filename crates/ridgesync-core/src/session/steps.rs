@@ -5,10 +5,9 @@
 
 use std::sync::Arc;
 
-use super::dictionary::DictionarySource;
 use super::entry_frames::{encode_bulk_frame, encode_entries, is_large};
-use super::plan::Plan;
 use super::sets::{Register, Registers};
+use super::upload::{DictionarySource, Plan};
 use super::wire::{
     Begin, CatchUp, Purpose, Response, Step, StepCut, check_vector, decode_heads, decode_vector, encode_heads,
 };

@@ -4,7 +4,7 @@
 //! boards, archived entries on the others could only wait there. Unarchived entries, and steps on boards that
 //! the peer does not store, are never withheld.
 
-use super::Context;
+use crate::session::Context;
 
 use crate::board_set::BoardFilter;
 use crate::store::StoreError;
@@ -18,7 +18,7 @@ const SCAN_DOT_COUNT: u32 = 16_384;
 
 /// What the peer shows once it has applied the last response on its active boards.
 #[derive(Default)]
-pub(super) struct PeerReplica {
+pub struct PeerReplica {
     pub active: BoardSet,
     pub visible: DotSet,
 }

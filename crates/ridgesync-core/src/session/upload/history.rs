@@ -27,7 +27,7 @@ const WORD_LENGTH: usize = 8;
 
 /// Cloning costs one reference count per writer.
 #[derive(Clone, Debug, Default)]
-pub(super) struct History {
+pub struct History {
     /// For each author and each writer that a dependency names, its index in `runs`.
     indices: Arc<WriterIndices>,
     runs: Vec<Option<Arc<Run>>>,
@@ -276,7 +276,7 @@ fn append_exact<T>(target: &mut Vec<T>, source: &mut Vec<T>) {
 
 /// The history that the sessions of an archive share, with every slice. It changes no result.
 #[derive(Debug)]
-pub(super) struct SharedHistory {
+pub struct SharedHistory {
     history: History,
     /// The first dots of the ranges that did not fit.
     rejected: DotSet,

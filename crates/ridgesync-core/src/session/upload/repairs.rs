@@ -3,8 +3,8 @@
 //! Until another device stores it, such an entry must be sent whole, with all earlier ones. So a long response
 //! starts with them, and a backlog is divided among the sessions instead of being sent to each.
 
-use super::hub::Registration;
 use crate::items::{Effect, parse_slice};
+use crate::session::hub::Registration;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::{Dot, DotSet, EntryRef};

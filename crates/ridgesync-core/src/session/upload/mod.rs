@@ -1,15 +1,23 @@
 //! Serves the peer's requests.
 
+mod dictionary;
+mod history;
+mod hold_back;
+mod plan;
+mod relay;
+mod repairs;
+
 use std::collections::VecDeque;
 
+pub(super) use self::dictionary::{DictionarySource, InitialState};
+pub(super) use self::history::SharedHistory;
+use self::hold_back::PeerReplica;
+pub(super) use self::plan::Plan;
+use self::relay::EntrySelection;
 use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
-use super::dictionary::InitialState;
 use super::entry_frames::{encode_bulk_frame, encode_entries, is_large};
 use super::flow::ACK_INTERVAL_BYTES;
-use super::hold_back::PeerReplica;
 use super::names::encode_names;
-use super::plan::Plan;
-use super::relay::EntrySelection;
 use super::resumption::MAX_STORED_LENGTH;
 use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
 use super::snapshots::SnapshotSender;

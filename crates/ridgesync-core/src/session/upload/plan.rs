@@ -5,13 +5,13 @@ use foldhash::HashSet;
 use super::dictionary::DictionarySource;
 use super::history::History;
 use super::hold_back::PeerReplica;
-use super::hub::Registration;
 use super::repairs::RepairShare;
-use super::wire::{CatchUp, Purpose};
-use super::{Context, SessionError};
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
 use crate::items::{Difference, coalesce_entries};
+use crate::session::hub::Registration;
+use crate::session::wire::{CatchUp, Purpose};
+use crate::session::{Context, SessionError};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, DotSet, Entry, Stamp};
@@ -36,7 +36,7 @@ const MIN_LONG_SPAN: u64 = 2_048;
 const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
 
 #[derive(Default)]
-pub(super) struct Plan {
+pub struct Plan {
     pub base: DotSet,
     pub scope: BoardSet,
     pub omitted: Option<BoardSet>,
@@ -59,7 +59,7 @@ pub(super) struct Plan {
 }
 
 #[derive(Default)]
-pub(super) struct Segment {
+pub struct Segment {
     pub cut: DotSet,
     /// The index in `entries` after the segment's last entry.
     pub end: usize,

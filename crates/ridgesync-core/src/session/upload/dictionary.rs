@@ -13,7 +13,7 @@ use crate::{DotSet, Entry};
 const MAX_REPLAYED_COUNT: u64 = 16_384;
 
 /// The sender's side of a dictionary.
-pub(super) struct DictionarySource {
+pub struct DictionarySource {
     /// A cut that contains the base of the response.
     pub cut: DotSet,
     /// The boards of the scope at `cut`.
@@ -23,7 +23,7 @@ pub(super) struct DictionarySource {
 }
 
 /// An archive's visible cut and its boards at the start of a session.
-pub(super) struct InitialState {
+pub struct InitialState {
     cut: DotSet,
     boards: BoardMap,
 }
