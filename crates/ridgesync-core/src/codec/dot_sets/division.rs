@@ -150,6 +150,15 @@ mod tests {
         })
     }
 
+    #[test]
+    fn a_division_against_a_reference_that_is_no_vector_is_refused() {
+        let create_dot = |nonce, sequence| Dot::new(WriterId::new(DeviceId(1), nonce), sequence);
+        let set = DotSet::from_prefixes((0..100).map(|nonce| create_dot(nonce, 9)));
+        let [reference, other] =
+            [1, Dot::MAX_SEQUENCE].map(|sequence| DotSet::from_iter([create_dot(0, sequence)]));
+        assert!(decode_dot_set(&encode_dot_set(&set, &reference), &other).is_err());
+    }
+
     proptest! {
         #[test]
         fn a_vector_with_many_new_writers_round_trips((set, reference) in generate_vectors()) {

@@ -98,6 +98,9 @@ fn code_set<C: Coder>(
     if reference.is_empty() || !coder.code_bit(growth.is_some(), BY_DEVICE_PROBABILITY) {
         return RangeModel::default().code_set(coder, set.ranges(), reference.ranges(), predictor);
     }
+    if !reference.is_vector() {
+        return Err(DecodeError("a set goes by device, but its reference is not a vector"));
+    }
     let (Growth { counts, added }, known_counts) = (growth.unwrap_or_default(), reference.count_by_device());
     let decoded_counts = code_device_counts(coder, &counts, &known_counts, predictor)?;
     let counts = if C::IS_ENCODER { counts } else { decoded_counts };
