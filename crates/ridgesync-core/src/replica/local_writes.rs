@@ -15,8 +15,6 @@ pub const MAX_REQUEST_ID_LENGTH: usize = 256;
 /// The most boards that a tablet stores or joins.
 pub const MAX_REPLICA_SET_SIZE: usize = 250_000;
 
-const BOARD_COUNTER_BITS: u32 = 40;
-
 impl<S: Store> Replica<S> {
     /// Creates a board that is active here at once.
     pub fn create_board(&mut self, name: &str, _now: Time) -> Result<BoardId, ReplicaError> {
@@ -25,10 +23,8 @@ impl<S: Store> Replica<S> {
             check_limit("board count", self.state.boards.len() + 1, MAX_REPLICA_SET_SIZE)?;
         }
         let board = loop {
-            self.next_board_counter =
-                self.next_board_counter.wrapping_add(1) & ((1 << BOARD_COUNTER_BITS) - 1);
-            let board =
-                BoardId(u64::from(self.config.device.0) << BOARD_COUNTER_BITS | self.next_board_counter);
+            self.next_board_counter = self.next_board_counter.wrapping_add(1);
+            let board = BoardId::new(self.config.device, self.next_board_counter);
             if !self.state.directory.contains(board) {
                 break board;
             }

@@ -42,7 +42,7 @@ impl InitialBoards {
         is_needed: impl Fn(usize) -> bool + Sync,
     ) -> Result<Self> {
         let author = DeviceId(scenario.devices.len() as u32);
-        let first_id = u64::from(author.0) << 40 | u64::from(derive_nonce(author, 0)) << 7;
+        let first_id = BoardId::new(author, u64::from(derive_nonce(author, 0)) << 7).0;
         let board_ids: Vec<_> = (first_id..).map(BoardId).take(scenario.boards.len()).collect();
         let first_stamp = Stamp::from_seconds(start_wall_s.saturating_sub(AGE_S));
         let build_entry = |(index, batch): (usize, Batch<'_>)| {

@@ -128,7 +128,7 @@ impl StepStampModel {
             false => self.histogram.code(coder, stamp.seconds(), bounds),
         };
         let counter = self.counters.code(coder, stamp.counter().into());
-        let stamp = Stamp(seconds << Stamp::COUNTER_BITS | counter & ((1 << Stamp::COUNTER_BITS) - 1));
+        let stamp = Stamp::new(seconds, counter);
         if list.len() < MAX_LIST_LENGTH {
             list.insert(list.partition_point(|&other| other < stamp), stamp);
             self.listed_count += 1;

@@ -47,7 +47,7 @@ impl EntryStampModel {
         };
         let mask = (1 << Stamp::COUNTER_BITS) - 1;
         let offset = self.counters[context].code(coder, u64::from(stamp.counter().wrapping_sub(base)) & mask);
-        self.previous = Stamp(seconds << Stamp::COUNTER_BITS | offset.wrapping_add(base.into()) & mask);
+        self.previous = Stamp::new(seconds, offset.wrapping_add(base.into()));
         self.previous
     }
 }
@@ -131,7 +131,7 @@ impl AgeModel {
         };
         let model = &mut self.counters[usize::from(is_same_second)];
         let counter = model.code_relative(coder, stamp.counter().into(), base_counter.into());
-        Stamp(seconds << Stamp::COUNTER_BITS | counter & ((1 << Stamp::COUNTER_BITS) - 1))
+        Stamp::new(seconds, counter)
     }
 
     fn code_seconds<C: Coder>(&mut self, coder: &mut C, seconds: u64, latest_s: u64) -> u64 {
