@@ -20,6 +20,7 @@ pub mod items;
 pub mod local;
 pub mod memory_store;
 mod notice;
+mod peer_cache;
 mod replica;
 mod session;
 mod set_cache;

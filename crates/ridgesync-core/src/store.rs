@@ -10,7 +10,7 @@ pub enum StoreError {
     #[error("the disk is full")]
     Full,
     /// The stored entries in this range fail their checksum. Other data is readable.
-    #[error("log entries {} to {} are damaged", crate::Dot::new(.0.writer, .0.first), .0.last_dot())]
+    #[error("log entries {} to {} are damaged", .0.first_dot(), .0.last_dot())]
     DamagedEntries(DotRange),
     /// Stored data other than log entries is damaged.
     #[error("the store is damaged: {0}")]

@@ -61,7 +61,7 @@ impl Publisher {
         self.published.subscribe()
     }
 
-    /// Publishes `snapshot` and the `changes` that led to it as one step, so that the cursor of any
+    /// Sets the state to `published` and appends the `changes` that led to it as one step, so that the cursor of any
     /// published view is in the history.
     pub(crate) fn publish(&self, published: PublishedState, changes: Vec<Change>) {
         let mut history = self.history.lock();

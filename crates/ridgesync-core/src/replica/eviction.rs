@@ -1,13 +1,20 @@
-//! Keeps the log within the retention period and the relay budget, and forgets damaged entries.
+//! Keeps the log within the retention period and the relay budget, expires cached values, and forgets
+//! damaged entries.
+
+use std::ops::RangeBounds;
 
 use super::{Frontier, Replica};
 use crate::board_set::Scope;
+use crate::peer_cache::CacheKey;
 use crate::state::Event;
-use crate::store::{Store, StoreError};
+use crate::store::{Store, StoreError, Table};
 use crate::{DotSet, Time};
 
 /// History expires in this many parts per retention period.
 const MILESTONES_PER_RETENTION: u64 = 10;
+
+/// A peer's cached values are kept this long after the last meeting. Each baseline is as large as a cut.
+const CACHE_LIFETIME_S: u64 = 14 * 86_400;
 
 impl<S: Store> Replica<S> {
     /// Stages the periodic work: expiry, eviction, delayed repairs and save points.
@@ -33,6 +40,9 @@ impl<S: Store> Replica<S> {
             if replica.state.neighborhood.is_expiry_due(wall_s) {
                 replica.record(Event::NeighborhoodExpired { wall_s })?;
             }
+            let cutoff_s = wall_s.saturating_sub(CACHE_LIFETIME_S);
+            replica.remove_cached_values(replica.cache_cutoff_s..cutoff_s)?;
+            replica.cache_cutoff_s = cutoff_s;
             if replica.state.count_relay_bytes() > replica.config.relay_budget_bytes {
                 replica.free_relay_budget(0)?;
             }
@@ -61,7 +71,7 @@ impl<S: Store> Replica<S> {
         self.run_staged(|replica| replica.expire_history(replica.state.find_evictable()))
     }
 
-    /// Drops all relay data that custody allows, to make room on a full disk.
+    /// Drops a tablet's cached values and all relay data that custody allows, to make room on a full disk.
     pub fn release_space(&mut self) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let state = &replica.state;
@@ -69,6 +79,7 @@ impl<S: Store> Replica<S> {
                 return Ok(());
             }
             let waiting = state.whole.difference(&state.visible);
+            replica.remove_cached_values(..)?;
             replica.trim_to_active_boards(&replica.state.find_evictable())?;
             let mut foreign = Vec::new();
             replica.store.scan_entries(waiting.ranges(), &mut |entry| {
@@ -112,6 +123,13 @@ impl<S: Store> Replica<S> {
         self.store
             .scan_entries(dots.ranges(), &mut |entry| byte_count += self.state.count_foreign_bytes(entry))?;
         Ok(byte_count)
+    }
+
+    /// Removes the cached values of each peer whose last meeting is within `times_s`.
+    fn remove_cached_values(&mut self, times_s: impl RangeBounds<u64>) -> Result<(), StoreError> {
+        let meetings = self.state.meetings.iter().filter(|(_, (met_s, _))| times_s.contains(met_s));
+        let mut keys = meetings.flat_map(|(peer, _)| CacheKey::list_peer_keys(*peer));
+        keys.try_for_each(|key| self.store.put_value(Table::Baselines, &key.to_bytes(), None))
     }
 
     fn expire_history(&mut self, cut: DotSet) -> Result<(), StoreError> {

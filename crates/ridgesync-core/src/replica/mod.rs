@@ -129,6 +129,8 @@ pub struct Replica<S> {
     is_streaming: bool,
     /// Until this monotonic time, more of a catch-up is expected.
     catch_up_deadline_ms: u64,
+    /// The cached values of the peers that were last met before this wall time have been removed.
+    cache_cutoff_s: u64,
     /// Log entries that failed their checksum and are still counted as held.
     damaged: Vec<DotRange>,
 }
@@ -155,6 +157,7 @@ impl<S: Store> Replica<S> {
             frontier: Frontier::default(),
             is_streaming: false,
             catch_up_deadline_ms: 0,
+            cache_cutoff_s: 0,
             damaged: Vec::new(),
         };
         replica.start_new_writer();

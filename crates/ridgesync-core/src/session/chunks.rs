@@ -3,8 +3,9 @@
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::wire::{MAX_FRAME_LENGTH, Response, deserialize};
+use crate::peer_cache::CacheKey;
 use crate::state::serialize;
-use crate::store::{StoreReader, Table};
+use crate::store::StoreReader;
 use crate::{DecodeError, Delivery, DeviceId};
 
 /// Entries above this length get a stateless frame of their own, which is the same from every peer.
@@ -33,7 +34,7 @@ pub(super) fn split_response(response: Response, partial_frame: Option<(u64, u32
 /// The receiving side.
 #[derive(Debug)]
 pub(super) struct Reassembly {
-    key: Vec<u8>,
+    key: CacheKey,
     /// The part from an earlier session, which the peer may continue at any time.
     resumable: Option<(u64, Vec<u8>)>,
     current: Option<(u64, Vec<u8>)>,
@@ -43,10 +44,8 @@ pub(super) struct Reassembly {
 impl Reassembly {
     /// An archive keeps a part for each `peer`; a tablet passes `None` and keeps one for all peers.
     pub fn load(store: &dyn StoreReader, peer: Option<DeviceId>) -> Self {
-        let key = serialize(&("partial frame", peer));
-        let resumable =
-            store.get_value(Table::Baselines, &key).ok().flatten().and_then(|bytes| deserialize(&bytes).ok());
-        Self { key, resumable, current: None, saved_length: 0 }
+        let key = CacheKey::PartialFrame(peer);
+        Self { key, resumable: key.load_value(store), current: None, saved_length: 0 }
     }
 
     pub fn describe_partial_frame(&self) -> Option<(u64, u32)> {
@@ -73,7 +72,7 @@ impl Reassembly {
             return Ok(None);
         }
         self.saved_length = 0;
-        deliveries.push(Delivery::Cache(self.key.clone(), None));
+        deliveries.push(self.key.remove_value());
         if xxh3_64(&bytes) != hash {
             return Err(DecodeError("chunks do not match their hash"));
         }
@@ -87,6 +86,6 @@ impl Reassembly {
             .as_ref()
             .filter(|(_, bytes)| bytes.len() > self.saved_length + self.saved_length / 128)?;
         self.saved_length = current.1.len();
-        Some(Delivery::Cache(self.key.clone(), Some(serialize(current))))
+        Some(self.key.store_value(current))
     }
 }

@@ -6,9 +6,10 @@
 use std::fmt;
 
 use super::download::Outstanding;
-use super::wire::{Request, Response, Step, load_cached};
+use super::wire::{Request, Response, Step};
 use super::{Context, Session};
-use crate::state::{State, compute_hash, serialize};
+use crate::peer_cache::CacheKey;
+use crate::state::{State, compute_hash};
 use crate::store::StoreReader;
 use crate::{Delivery, DeviceId};
 
@@ -20,8 +21,6 @@ const MAX_LOST_RESPONSE_COUNT: usize = 2;
 
 /// A response is given up after this many sessions without a frame: they may be shorter than one.
 const MAX_ATTEMPT_COUNT: u32 = 3;
-
-const LOST_RESPONSES_KEY: &[u8] = b"lost difference";
 
 /// How far a stored response has been received.
 #[derive(Clone, Copy)]
@@ -52,7 +51,7 @@ pub(super) struct LostResponses(usize);
 
 impl LostResponses {
     pub fn load(store: &dyn StoreReader) -> Self {
-        Self(load_cached(store, LOST_RESPONSES_KEY).unwrap_or(0))
+        Self(CacheKey::LostResponseCount.load_value(store).unwrap_or(0))
     }
 
     pub fn allows_coalescing(&self) -> bool {
@@ -61,11 +60,11 @@ impl LostResponses {
 
     pub fn increment(&mut self) -> Delivery {
         self.0 = self.0.saturating_add(1);
-        Delivery::Cache(LOST_RESPONSES_KEY.to_vec(), Some(serialize(&self.0)))
+        CacheKey::LostResponseCount.store_value(&self.0)
     }
 
     pub fn reset(&mut self) -> Option<Delivery> {
-        (std::mem::take(&mut self.0) > 0).then(|| Delivery::Cache(LOST_RESPONSES_KEY.to_vec(), None))
+        (std::mem::take(&mut self.0) > 0).then(|| CacheKey::LostResponseCount.remove_value())
     }
 }
 
@@ -75,20 +74,19 @@ impl Session {
         // A resumed response changes no register, so none of its steps is the last.
         let step = Response::Step(Step { is_last: false, is_baseline: false, ..last_step.clone() });
         let responses: Vec<&Response> = responses.iter().chain([&step]).collect();
-        let (id, key) = (compute_hash(&responses), self.create_response_key());
-        self.deliveries.push(Delivery::Cache(key, Some(serialize(&responses))));
-        id
+        self.deliveries.push(self.create_response_key().store_value(&responses));
+        compute_hash(&responses)
     }
 
     /// The frames of the stored response `id` from `frame_count` on; none if it is not stored.
     pub(super) fn load_response(&self, store: &dyn StoreReader, id: u64, frame_count: u32) -> Vec<Response> {
-        let responses: Option<Vec<Response>> = load_cached(store, &self.create_response_key());
+        let responses: Option<Vec<Response>> = self.create_response_key().load_value(store);
         let responses = responses.filter(|responses| compute_hash(responses) == id);
         responses.into_iter().flatten().skip(frame_count as usize).collect()
     }
 
     pub(super) fn remove_response(&mut self) {
-        self.deliveries.push(Delivery::Cache(self.create_response_key(), None));
+        self.deliveries.push(self.create_response_key().remove_value());
     }
 
     /// Keeps the outstanding response for a later session, if the peer has stored it.
@@ -114,8 +112,8 @@ impl Session {
         Some(suspended.outstanding)
     }
 
-    fn create_response_key(&self) -> Vec<u8> {
-        serialize(&("coalesced response", self.config.peer))
+    fn create_response_key(&self) -> CacheKey {
+        CacheKey::CoalescedResponse(self.config.peer)
     }
 }
 

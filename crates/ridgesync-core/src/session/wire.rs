@@ -7,7 +7,6 @@ use super::forwarding::ForwardedStep;
 use super::hub::Uplink;
 use super::sets::{BaselineId, BucketHashes, CodedSet, CutSummary};
 use crate::state::{JoinRequest, serialize};
-use crate::store::{StoreReader, Table};
 use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError, Dot, DotSet, SignedNotice, Stamp};
 
@@ -25,7 +24,7 @@ pub(super) enum Message {
     UnknownBaseline,
     /// The sender's sets start again from the baseline, unless that was unknown, and its request is void.
     Restart,
-    /// The sender's cut register now holds the last cut that it received.
+    /// The sender's register `Reached` now holds the last cut that it received.
     CutAdopted,
     /// The hash of the archived cut that the sender has sent to another tablet on the receiver's link.
     CutOffered(u64),
@@ -254,11 +253,6 @@ pub(super) fn read_frame(input: &mut &[u8]) -> Result<Option<Message>, DecodeErr
 
 pub(super) fn deserialize<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     postcard::from_bytes(bytes).map_err(|_| DecodeError("message does not follow the wire format"))
-}
-
-/// The value that a [`Delivery::Cache`](crate::Delivery::Cache) has stored under `key`, unless it is unreadable.
-pub(super) fn load_cached<T: serde::de::DeserializeOwned>(store: &dyn StoreReader, key: &[u8]) -> Option<T> {
-    deserialize(&store.get_value(Table::Baselines, key).ok()??).ok()
 }
 
 /// Codes the vector `heads`, a subset of the vector `cut`, as index gaps and distances from the cut.

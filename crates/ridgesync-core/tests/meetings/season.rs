@@ -1,7 +1,7 @@
 //! Compaction, devices that are staler than all history, and write-offs.
 
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::store::StoreReader;
+use ridgesync_core::store::{Store, StoreReader, Table};
 use ridgesync_core::{Delivery, DotRange, MemoryStore, Notice, SignedNotice, TransactionState};
 use serde_json::json;
 
@@ -174,4 +174,39 @@ fn a_full_disk_keeps_the_entries_on_joining_boards() {
     fleet.flush(joiner);
     fleet.run_meeting(joiner, holder, true);
     assert_eq!((fleet.get_count(joiner, 'a'), fleet.get_count(holder, 'a')), (Some(1), Some(1)));
+}
+
+fn count_cached_values(fleet: &Fleet, device: usize) -> usize {
+    let mut value_count = 0;
+    fleet.replicas[device].store().scan_table(Table::Baselines, &mut |_, _| value_count += 1).unwrap();
+    value_count
+}
+
+#[test]
+fn baselines_expire_14_days_after_the_last_meeting_with_their_peer() {
+    let mut fleet = Fleet::new(&["*", "X", "X"]);
+    let maintain_after = |fleet: &mut Fleet, day_count: u64| {
+        fleet.now.wall_s += day_count * 86_400;
+        [0, 1, 2].map(|device| {
+            fleet.replicas[device].maintain(fleet.now).unwrap();
+            fleet.flush(device);
+            count_cached_values(fleet, device)
+        })
+    };
+    assert_eq!(maintain_after(&mut fleet, 13), [2, 3, 3]);
+    fleet.run_meeting(1, 0, true);
+    fleet.restart(2);
+    assert_eq!(maintain_after(&mut fleet, 2), [1, 1, 0]);
+}
+
+#[test]
+fn a_full_tablet_drops_its_baselines_and_still_meets_a_peer_that_names_one() {
+    let mut fleet = Fleet::new(&["X", "X"]);
+    fleet.replicas[0].release_space().unwrap();
+    fleet.flush(0);
+    assert_eq!([0, 1].map(|device| count_cached_values(&fleet, device)), [0, 2]);
+    fleet.add(0, "X");
+    fleet.add(1, "X");
+    fleet.run_meeting(1, 0, true);
+    assert_eq!([0, 1].map(|device| fleet.get_count(device, 'X')), [Some(2); 2]);
 }

@@ -1,9 +1,10 @@
 //! Turns the frames of a response into deliveries.
 
 use super::Receiver;
+use crate::peer_cache::Direction;
 use crate::session::names::decode_names;
 use crate::session::resumption::ResumePoint;
-use crate::session::sets::{Direction, Register, store_baselines};
+use crate::session::sets::{Register, store_baselines};
 use crate::session::steps::StepReceiver;
 use crate::session::wire::{Message, Purpose, Request, Response, decode_vector};
 use crate::{Delivery, Session, SessionError};

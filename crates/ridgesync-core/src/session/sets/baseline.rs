@@ -4,8 +4,8 @@ use serde::Serialize;
 
 use super::Register;
 use crate::codec::{StreamContext, decode_dot_set, encode_dot_set};
-use crate::session::wire::load_cached;
-use crate::state::{compute_hash, serialize};
+use crate::peer_cache::{CacheKey, Direction};
+use crate::state::compute_hash;
 use crate::store::StoreReader;
 use crate::{BoardSet, Delivery, DeviceId, DotSet};
 
@@ -30,13 +30,6 @@ impl Baseline {
     }
 }
 
-/// The direction whose registers a stored baseline starts.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub enum Direction {
-    Outgoing,
-    Incoming,
-}
-
 /// The stored baselines, newest first, each decoded on demand. An unreadable one costs only bytes.
 pub fn load_baselines(
     store: &dyn StoreReader,
@@ -44,7 +37,7 @@ pub fn load_baselines(
     peer: DeviceId,
 ) -> impl Iterator<Item = Baseline> {
     let stored: Vec<[Vec<u8>; BASELINE_REGISTER_COUNT]> =
-        load_cached(store, &serialize(&(direction, peer))).unwrap_or_default();
+        CacheKey::Baselines(direction, peer).load_value(store).unwrap_or_default();
     stored.into_iter().scan(Baseline::default(), |baseline, differences| {
         for (set, difference) in baseline.0.iter_mut().zip(differences) {
             *set = decode_dot_set(&difference, set).ok()?;
@@ -61,5 +54,5 @@ pub fn store_baselines(direction: Direction, peer: DeviceId, baselines: &[Baseli
     };
     let differences: Vec<_> =
         baselines.iter().zip([&empty].into_iter().chain(baselines)).map(encode).collect();
-    Delivery::Cache(serialize(&(direction, peer)), Some(serialize(&differences)))
+    CacheKey::Baselines(direction, peer).store_value(&differences)
 }

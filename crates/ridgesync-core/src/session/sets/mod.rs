@@ -10,13 +10,14 @@ mod offers;
 mod registers;
 mod summary;
 
-pub(super) use self::baseline::{Baseline, BaselineId, Direction, load_baselines, store_baselines};
+pub(super) use self::baseline::{Baseline, BaselineId, load_baselines, store_baselines};
 pub(super) use self::offers::Offers;
 pub(super) use self::registers::{CodedSet, Register, Registers};
 pub(super) use self::summary::{BucketHashes, CutSummary, SummaryAttempt};
 use super::wire::{Message, StepCut};
 use super::{Context, Session, SessionError};
 use crate::DotSet;
+use crate::peer_cache::Direction;
 use crate::state::{State, serialize};
 
 /// A step's cut of at most this many bytes is not coded a second time to find a shorter form.

@@ -4,9 +4,8 @@
 //! boards, archived entries on the others could only wait there. Unarchived entries, and steps on boards that
 //! the peer does not store, are never withheld.
 
-use crate::session::Context;
-
 use crate::board_set::BoardFilter;
+use crate::session::Context;
 use crate::store::StoreError;
 use crate::{BoardSet, Dot, DotRange, DotSet};
 

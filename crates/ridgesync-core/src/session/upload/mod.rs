@@ -19,12 +19,13 @@ use super::entry_frames::{encode_bulk_frame, encode_entries, is_large};
 use super::flow::ACK_INTERVAL_BYTES;
 use super::names::encode_names;
 use super::resumption::MAX_STORED_LENGTH;
-use super::sets::{Baseline, Direction, Register, Registers, store_baselines};
+use super::sets::{Baseline, Register, Registers, store_baselines};
 use super::snapshots::SnapshotSender;
 use super::steps::StepSender;
 use super::wire::{CatchUp, Message, Purpose, Request, Response, Step, Updates, check_vector, write_frame};
 use super::{Context, Session, SessionError};
 use crate::codec::encode_dot_set;
+use crate::peer_cache::Direction;
 use crate::state::serialize;
 use crate::{BoardSet, DecodeError, DotSet, Entry};
 

@@ -84,7 +84,7 @@ impl EntrySelection {
         let (mut headers, mut bodies, mut length, mut next_dot) = (Vec::new(), Vec::new(), 0, None);
         for ranges in self.current_dots.split_ranges(first_dot, SCAN_DOT_COUNT) {
             if length >= target_length {
-                next_dot.get_or_insert(Dot::new(ranges[0].writer, ranges[0].first));
+                next_dot.get_or_insert(ranges[0].first_dot());
                 break;
             }
             store.scan_entries(&ranges, &mut |entry| {

@@ -1,0 +1,61 @@
+//! The values that sessions keep in [`Table::Baselines`] for later sessions. Losing one costs only bytes.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::state::serialize;
+use crate::store::{StoreReader, Table};
+use crate::{Delivery, DeviceId};
+
+/// The direction whose registers a stored baseline starts.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub(crate) enum Direction {
+    Outgoing,
+    Incoming,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum CacheKey {
+    Baselines(Direction, DeviceId),
+    CoalescedResponse(DeviceId),
+    /// An archive keeps one for each peer, and a tablet one for all.
+    PartialFrame(Option<DeviceId>),
+    LostResponseCount,
+}
+
+impl CacheKey {
+    /// The keys that only sessions with `peer` use.
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 4] {
+        [
+            Self::Baselines(Direction::Outgoing, peer),
+            Self::Baselines(Direction::Incoming, peer),
+            Self::CoalescedResponse(peer),
+            Self::PartialFrame(Some(peer)),
+        ]
+    }
+
+    /// These bytes are part of the store format.
+    pub fn to_bytes(self) -> Vec<u8> {
+        match self {
+            Self::Baselines(direction, peer) => serialize(&(direction, peer)),
+            Self::CoalescedResponse(peer) => serialize(&("coalesced response", peer)),
+            Self::PartialFrame(peer) => serialize(&("partial frame", peer)),
+            Self::LostResponseCount => b"lost difference".to_vec(),
+        }
+    }
+
+    /// The stored value, unless it is unreadable.
+    pub fn load_value<T: DeserializeOwned>(self, store: &dyn StoreReader) -> Option<T> {
+        postcard::from_bytes(&store.get_value(Table::Baselines, &self.to_bytes()).ok()??).ok()
+    }
+
+    /// The delivery that stores `value`.
+    pub fn store_value(self, value: &impl Serialize) -> Delivery {
+        Delivery::Cache(self.to_bytes(), Some(serialize(value)))
+    }
+
+    /// The delivery that removes the value.
+    pub fn remove_value(self) -> Delivery {
+        Delivery::Cache(self.to_bytes(), None)
+    }
+}
