@@ -14,8 +14,9 @@ BACKLOG_END_S = 160
 CATCH_UP_START_S = 200
 CATCH_UP_SPREAD_S = 20
 PASS_DURATION_S = 25
-# All writes and faults end at this time. Fault-free rounds of meetings with an archive follow.
-ACTIVE_END_S = 360
+# All writes and faults end at these times. Fault-free rounds of meetings with an archive follow.
+CATCH_UP_END_S = 360
+LIVE_END_S = 600
 FINAL_ROUND_DURATIONS_S = [50, 25, 20, 20]
 TABLETS_PER_CREW = 5
 
@@ -44,7 +45,7 @@ def list_catch_up_events(writes, meetings, tablets, archives):
     def scale_time(at):
         if at <= backlog_s:
             return at / backlog_s * BACKLOG_END_S
-        return BACKLOG_END_S + (at - backlog_s) / (last_write_s - backlog_s) * (ACTIVE_END_S - BACKLOG_END_S)
+        return BACKLOG_END_S + (at - backlog_s) / (last_write_s - backlog_s) * (CATCH_UP_END_S - BACKLOG_END_S)
 
     yield from ({**write, "at": scale_time(write["at"])} for write in writes)
     for meeting in meetings:
@@ -61,23 +62,28 @@ def list_catch_up_events(writes, meetings, tablets, archives):
         fraction = index * 0.618034 % 1
         if is_offline(tablet):
             at = CATCH_UP_START_S + fraction * CATCH_UP_SPREAD_S
-            yield create_visit(at, ACTIVE_END_S - at, "satellite", tablet, archives)
+            yield create_visit(at, CATCH_UP_END_S - at, "satellite", tablet, archives)
         else:
             at = BACKLOG_END_S + fraction * (CATCH_UP_START_S - BACKLOG_END_S - PASS_DURATION_S)
             yield create_visit(at, PASS_DURATION_S, "pass", tablet, archives)
 
 
 def list_live_events(writes, _meetings, tablets, archives):
-    """Every tablet writes during one live session with an archive."""
-    yield from ({**write, "at": write["at"] / writes[-1]["at"] * ACTIVE_END_S} for write in writes)
-    yield from (create_visit(0, ACTIVE_END_S, "wifi", tablet, archives) for tablet in tablets)
+    """All devices write at a constant total rate, while each tablet has one live session with an archive."""
+    for index, write in enumerate(writes):
+        archive_index = index % (len(tablets) + len(archives))
+        if write["type"] == "transaction" and archive_index < len(archives):
+            write = {**write, "device": archives[archive_index]}
+        yield {**write, "at": index / len(writes) * LIVE_END_S}
+    yield from (create_visit(0, LIVE_END_S, "wifi", tablet, archives) for tablet in tablets)
 
 
 def main():
-    kinds = {"catch-up": list_catch_up_events, "live": list_live_events}
+    kinds = {"catch-up": (list_catch_up_events, CATCH_UP_END_S), "live": (list_live_events, LIVE_END_S)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=kinds)
     kind = parser.parse_args().kind
+    list_events, active_end_s = kinds[kind]
     lines = [json.loads(line) for line in sys.stdin]
 
     def select_lines(*types):
@@ -85,9 +91,9 @@ def main():
 
     archives = [device["name"] for device in select_lines("device") if device.get("archive")]
     tablets = [device["name"] for device in select_lines("device") if not device.get("archive")]
-    events = list(kinds[kind](select_lines("transaction", "join", "leave"), select_lines("meeting"), tablets, archives))
+    events = list(list_events(select_lines("transaction", "join", "leave"), select_lines("meeting"), tablets, archives))
     end_s = 0
-    for duration_s in [ACTIVE_END_S + 5, *FINAL_ROUND_DURATIONS_S]:
+    for duration_s in [active_end_s + 5, *FINAL_ROUND_DURATIONS_S]:
         if len(archives) > 1:
             events.append(create_meeting(end_s, duration_s - 1, "wifi", archives))
         if end_s > 0:
