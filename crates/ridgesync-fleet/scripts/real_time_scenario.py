@@ -7,6 +7,10 @@ docs/fleet-run.md has the commands, and the faults of machines that each scenari
 import argparse
 import json
 import sys
+from collections.abc import Iterator
+from typing import Any
+
+Line = dict[str, Any]
 
 HOUR_S = 3600
 BACKLOG_HOURS = 48
@@ -21,31 +25,35 @@ FINAL_ROUND_DURATIONS_S = [50, 25, 20, 20]
 TABLETS_PER_CREW = 5
 
 
-def create_meeting(at, duration_s, link, devices):
+def create_meeting(at: float, duration_s: float, link: str, devices: list[str]) -> Line:
     return {"type": "meeting", "at": at, "duration_s": duration_s, "link": link, "devices": devices}
 
 
-def create_visit(at, duration_s, link, tablet, archives):
+def create_visit(at: float, duration_s: float, link: str, tablet: str, archives: list[str]) -> Line:
     return create_meeting(at, duration_s, link, [tablet, archives[get_crew_index(tablet) % len(archives)]])
 
 
-def get_crew_index(tablet):
+def get_crew_index(tablet: str) -> int:
     return int(tablet.removeprefix("tablet-")) // TABLETS_PER_CREW
 
 
-def is_offline(tablet):
+def is_offline(tablet: str) -> bool:
     """Whether `tablet` meets only its own crew before the catch-up."""
     return get_crew_index(tablet) % 5 < 2
 
 
-def list_catch_up_events(writes, meetings, tablets, archives):
+def list_catch_up_events(
+    writes: list[Line], meetings: list[Line], tablets: list[str], archives: list[str]
+) -> Iterator[Line]:
     """Two crews in five miss 48 hours of writes, and then all catch up at once while the writes continue."""
-    backlog_s, last_write_s = BACKLOG_HOURS * HOUR_S, writes[-1]["at"]
+    backlog_s, last_write_s = BACKLOG_HOURS * HOUR_S, float(writes[-1]["at"])
 
-    def scale_time(at):
+    def scale_time(at: float) -> float:
         if at <= backlog_s:
             return at / backlog_s * BACKLOG_END_S
-        return BACKLOG_END_S + (at - backlog_s) / (last_write_s - backlog_s) * (CATCH_UP_END_S - BACKLOG_END_S)
+        return BACKLOG_END_S + (at - backlog_s) / (last_write_s - backlog_s) * (
+            CATCH_UP_END_S - BACKLOG_END_S
+        )
 
     yield from ({**write, "at": scale_time(write["at"])} for write in writes)
     for meeting in meetings:
@@ -68,7 +76,9 @@ def list_catch_up_events(writes, meetings, tablets, archives):
             yield create_visit(at, PASS_DURATION_S, "pass", tablet, archives)
 
 
-def list_live_events(writes, _meetings, tablets, archives):
+def list_live_events(
+    writes: list[Line], _meetings: list[Line], tablets: list[str], archives: list[str]
+) -> Iterator[Line]:
     """All devices write at a constant total rate, while each tablet has one live session with an archive."""
     for index, write in enumerate(writes):
         archive_index = index % (len(tablets) + len(archives))
@@ -78,7 +88,7 @@ def list_live_events(writes, _meetings, tablets, archives):
     yield from (create_visit(0, LIVE_END_S, "wifi", tablet, archives) for tablet in tablets)
 
 
-def main():
+def main() -> None:
     kinds = {"catch-up": (list_catch_up_events, CATCH_UP_END_S), "live": (list_live_events, LIVE_END_S)}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=kinds)
@@ -86,12 +96,14 @@ def main():
     list_events, active_end_s = kinds[kind]
     lines = [json.loads(line) for line in sys.stdin]
 
-    def select_lines(*types):
+    def select_lines(*types: str) -> list[Line]:
         return [line for line in lines if line["type"] in types]
 
     archives = [device["name"] for device in select_lines("device") if device.get("archive")]
     tablets = [device["name"] for device in select_lines("device") if not device.get("archive")]
-    events = list(list_events(select_lines("transaction", "join", "leave"), select_lines("meeting"), tablets, archives))
+    events = list(
+        list_events(select_lines("transaction", "join", "leave"), select_lines("meeting"), tablets, archives)
+    )
     end_s = 0
     for duration_s in [active_end_s + 5, *FINAL_ROUND_DURATIONS_S]:
         if len(archives) > 1:
