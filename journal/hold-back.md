@@ -25,8 +25,31 @@ visits to the archive deliver everything.
 Refusing entries at the receiver was not built: it would download them again in every round. Unarchived entries are
 never withheld, since the copy may be the only one.
 
+## Archives
+
+On real processes at full size, each archive held back about 22,000 transactions (22,249 on 1,000 machines, a93fadc).
+Archived entries were sent grouped by writer, which compresses best. A tablet only relays those, but an archive must show
+them, and each waits for writers later in the response.
+
+An archive now gets all entries in stamp order, which is a causal order (b2d0ec6). A selection longer than a batch of
+4 MiB is first divided into periods of stamps, so the sender never sorts more than one batch of bodies (8e1b7c4).
+
+| | By writer | By stamp |
+|---|--:|--:|
+| An archive's peak, 4,000 tablets on 102 machines | 21,794 | 1,451 |
+| Refilling an empty archive with 963,000 entries | 41 s | 99 s |
+
+These are single runs, and their histories were not kept. The slower refill was accepted because it is rare.
+
+The division had a defect, which the audit found: an entry that was evicted after the request belonged to no period, but
+stayed in the selection, so the response never ended properly (b5e292a).
+
+## A join in the middle of a catch-up
+
+The same run still had 12,571 on a tablet. A board that is joining becomes active as soon as the visible cut reaches its
+snapshot. If that happened after the first step of a long catch-up, all later steps lacked the new board, and were held
+back. A join now waits until the catch-up ends, or has delivered nothing for 30 s (d31bdb9).
+
 ## Left
 
 - The rule is a trade: a courier that stores X and Y does not carry a large backlog on X from a peer that lacks Y.
-- An archive that refills from another gets entries grouped by writer, and holds them back until the response ends
-  (19,054 in one run). Sending them in the order of a walk would bound that.

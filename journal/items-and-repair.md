@@ -110,3 +110,19 @@ Wrong guesses:
 
 The model now also has 10 boards with up to 632 steps, slots and location maps of the release for the first two thirds of an execution, and coalesced steps from an
 archive that is lost before the final repairs. 880,000 executions found no failure.
+
+## Repairs that kept a large fleet from settling
+
+With 4,000 tablets and two archives on real processes, 1 of 4,002 devices had settled after one closing round of visits, and 421 after two. No final
+board differed, but tablets and archives still wrote repairs in the last hour. There were three causes:
+
+| cause | change (85383b0) |
+|---|---|
+| A duplicate repair brought back a key that the first had settled. That counted as a change, and made the slot due again. | A settled key is no change. |
+| An archive repaired conflicts in the other's history while the other's repairs were still to arrive, because the end of any tablet's response cleared the flag that defers repairs. | Replication has its own flag. |
+| A slot can be due on a holder only through the order of its slices. The archive sees no reason to repair it, so each such holder did, 48 to 72 hours later. | A meeting with an archive restarts the delay. |
+
+Together they gave 4,002 of 4,002 settled, in one run on 102 machines whose history was not kept. They were not measured apart; each has a test.
+
+The third departs from the starting design, in which the delay runs from the conflict. Its price: a tablet whose meetings with an archive are frequent but
+all too short to fetch the repair keeps showing the duplicate, where it used to repair it within 72 hours. If the archive is lost, the delay runs out as before.
