@@ -1,7 +1,7 @@
 //! Long responses with relay data on a fast link.
 
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Context, DeviceId, Hub, Session, SessionConfig};
+use ridgesync_core::{Context, DeviceId, Hub, MemoryStore, Session, SessionConfig};
 
 use crate::fleet::Fleet;
 
@@ -19,15 +19,20 @@ fn start_relay_download(is_archived: bool) -> (Fleet, [Session; 2]) {
     if is_archived {
         fleet.run_meeting(author, 0, true);
     }
-    let sessions = [0, 1].map(|device| {
+    let sessions = open_sessions(&fleet, None);
+    (fleet, sessions)
+}
+
+/// The sessions of devices 0 and 1 with each other.
+fn open_sessions(fleet: &Fleet, archive: Option<DeviceId>) -> [Session; 2] {
+    [0, 1].map(|device| {
         let peer = DeviceId(1 - device as u32);
-        let config =
-            SessionConfig { peer, is_peer_archive: false, relay: true, round_trip_ms: 0, link_group: 0 };
+        let is_peer_archive = archive == Some(peer);
+        let config = SessionConfig { peer, is_peer_archive, relay: true, round_trip_ms: 0, link_group: 0 };
         let replica = &fleet.replicas[device];
         let context = Context { view: &replica.view(), store: replica.store(), now: fleet.now };
         Session::new(config, &Hub::default(), &context)
-    });
-    (fleet, sessions)
+    })
 }
 
 /// Passes one transmission each way in every 20 ms, until `condition` holds for device 1's session.
@@ -92,4 +97,28 @@ fn an_archive_holds_nothing_back_while_it_refills_from_another() {
     }
     assert!(interruption_count >= 3, "interruption_count {interruption_count}");
     assert_eq!(fleet.hash_board(refilling, 'A'), fleet.hash_board(0, 'A'));
+}
+
+#[test]
+fn a_refill_completes_although_the_tablet_evicts_entries_that_it_has_not_sent() {
+    let mut fleet = Fleet::new(&["A", "*", "A"]);
+    let [tablet, archive, other] = [0, 1, 2];
+    for index in 0..ENTRY_COUNT {
+        // More than one batch follows the milestone and the entry that will be evicted.
+        if index == ENTRY_COUNT / 5 {
+            fleet.run_meeting(tablet, archive, true);
+            fleet.replicas[tablet].maintain(fleet.now).unwrap();
+            let dot = fleet.add(other, "A");
+            fleet.copy_entry(dot, other, tablet);
+        }
+        fleet.create_large_item(tablet, 'A', &index.to_string(), 1, 2_000);
+    }
+    fleet.run_meeting(tablet, archive, true);
+    fleet.replicas[archive] = fleet.open_replica(archive, true, MemoryStore::new());
+    let mut sessions = open_sessions(&fleet, Some(DeviceId(archive as u32)));
+    run_until(&mut fleet, &mut sessions, |_, session| session.progress().entries_received > 0);
+    fleet.compact(tablet);
+    run_until(&mut fleet, &mut sessions, |_, session| session.progress().is_complete);
+    fleet.run_meeting(other, archive, true);
+    assert_eq!(fleet.hash_board(archive, 'A'), fleet.hash_board(tablet, 'A'));
 }

@@ -6,6 +6,7 @@ mod identity;
 mod lifecycle;
 mod links;
 mod released_formats;
+mod repairs;
 #[cfg(target_os = "linux")]
 mod resources;
 mod support;
