@@ -50,6 +50,13 @@ pub enum Delivery {
     Notices(Vec<SignedNotice>),
     /// The boards of tablets that are one, two and three meetings away.
     Neighbors([BoardSet; 3]),
+    /// A tablet has reached this archive over a slow link.
+    LinkUsed {
+        /// The session's [`SessionConfig::link_group`](crate::SessionConfig::link_group).
+        link_group: u64,
+        /// The tablet's active boards.
+        boards: BoardSet,
+    },
     /// The join requests that a peer knows of.
     JoinRequests(Vec<JoinRequest>),
     /// The own boards are current with a peer.
@@ -68,6 +75,6 @@ pub enum Delivery {
 impl Delivery {
     /// Whether its session can go on before the replica has ingested it.
     pub fn is_advisory(&self) -> bool {
-        matches!(self, Self::PeerStores(_) | Self::Met { .. } | Self::Cache(..))
+        matches!(self, Self::PeerStores(_) | Self::Met { .. } | Self::Cache(..) | Self::LinkUsed { .. })
     }
 }

@@ -70,7 +70,14 @@ impl<S: Store> Replica<S> {
                 notices.into_iter().try_for_each(|signed| self.learn_notice(signed))
             }
             Delivery::Neighbors(boards) if state.neighborhood.is_known(&boards) => Ok(()),
-            Delivery::Neighbors(boards) => self.record(Event::NeighborsLearned(boards)),
+            Delivery::Neighbors(boards) => {
+                self.state.volatile.neighbors_learned_s = wall_s;
+                self.record(Event::NeighborsLearned(boards))
+            }
+            Delivery::LinkUsed { link_group, boards } => {
+                self.state.volatile.link_boards.insert(link_group, boards);
+                Ok(())
+            }
             Delivery::JoinRequests(requests) => {
                 requests.into_iter().try_for_each(|request| self.learn_request(request, wall_s))
             }

@@ -21,7 +21,7 @@ pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
 pub use self::neighborhood::JoinRequest;
-pub(crate) use self::neighborhood::{BoardsByDistance, MAX_REQUEST_COUNT, Neighborhood};
+pub(crate) use self::neighborhood::{BoardsByDistance, LinkBoards, MAX_REQUEST_COUNT, Neighborhood};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::snapshots::{Origin, Piece};
 pub(crate) use self::snapshots::{Snapshots, board_bytes};
@@ -114,6 +114,9 @@ pub(crate) struct Volatile {
     pub update_count: u64,
     /// Counts the steps received. Trimmed entries can be served only once a step has followed them.
     pub step_count: u64,
+    /// When the neighborhood last grew, in Unix seconds.
+    pub neighbors_learned_s: u64,
+    pub link_boards: LinkBoards,
     /// The boards that differ from their copy in the store.
     pub unsaved_boards: OrdSet<BoardId>,
     /// The boards that were left since the last save point.

@@ -19,6 +19,10 @@ pub(crate) const MAX_REQUEST_COUNT: usize = 32;
 /// The most relays between a joiner and a holder.
 const MAX_HOP_COUNT: u8 = 16;
 
+/// An archive forgets the boards of a link above the first count, and of all links above the second.
+const MAX_LINK_BOARD_COUNT: usize = 4_096;
+const MAX_LINK_COUNT: usize = 1_024;
+
 /// Index `n` has the boards of the tablets that are `n + 1` meetings away.
 pub(crate) type BoardsByDistance = [BoardSet; 3];
 
@@ -102,6 +106,25 @@ impl Neighborhood {
                 .fold(BoardSet::default(), |boards, (request, _)| boards.union(&request.boards))
         };
         self.requested_boards.get_or_init(collect).clone()
+    }
+}
+
+/// On an archive, the boards of the tablets that have used each slow link. Such tablets are likely to meet.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LinkBoards(OrdMap<u64, BoardSet>);
+
+impl LinkBoards {
+    pub fn get(&self, link_group: u64) -> Option<&BoardSet> {
+        self.0.get(&link_group)
+    }
+
+    pub fn insert(&mut self, link_group: u64, boards: BoardSet) {
+        let union = self.0.remove(&link_group).map(|known| known.union(&boards));
+        if self.0.len() >= MAX_LINK_COUNT {
+            self.0.clear();
+        }
+        let kept = union.into_iter().chain([boards]).find(|boards| boards.len() <= MAX_LINK_BOARD_COUNT);
+        self.0.extend(kept.map(|boards| (link_group, boards)));
     }
 }
 

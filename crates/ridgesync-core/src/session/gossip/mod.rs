@@ -58,6 +58,8 @@ pub(super) struct Gossip {
     sent_inventory: Option<Inventory>,
     /// The device and the version of each join request in the last message.
     sent_requests: Vec<(DeviceId, Stamp)>,
+    /// The neighbors' boards that the peer has been told about.
+    sent_neighbors: Option<[BoardSet; 2]>,
     sent_uplink: Option<Uplink>,
     announced: Option<AnnouncedState>,
     /// The step count at the last inventory, plus the steps from the peer since, which are no news to it.
@@ -133,6 +135,7 @@ impl Session {
             && !self.gossip.checked_view.as_ref().is_some_and(|view| view.is_same(context.view))
         {
             self.gossip.checked_view = self.gossip.announced.is_some().then(|| context.view.clone());
+            self.send_neighbors(context);
             self.send_join_requests(context);
             self.push_new_entries(context)?;
         }
@@ -284,9 +287,12 @@ impl Session {
     }
 
     pub(super) fn learn_peer_scope(&mut self, scope: BoardSet, cut: &DotSet) {
+        let is_new = self.registration.get_peer_scope() != scope;
         self.registration.update_link(|link| (link.peer_scope, link.peer_cut) = (scope.clone(), cut.clone()));
         if self.relay && !self.is_archive {
             self.deliveries.push(Delivery::Neighbors([scope, BoardSet::default(), BoardSet::default()]));
+        } else if self.is_archive && self.is_slow && is_new {
+            self.deliveries.push(Delivery::LinkUsed { link_group: self.config.link_group, boards: scope });
         }
     }
 

@@ -5,7 +5,7 @@ use crate::session::wire::Message;
 use crate::state::{JoinRequest, MAX_REQUEST_COUNT};
 use crate::{BoardSet, Context, DecodeError, Delivery, DotSet, Session};
 
-/// The boards of neighbors are sent only to a peer that has not been met for this long.
+/// Unless they have grown, the boards of neighbors are sent only to a peer that has not been met for this long.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
 
 impl Session {
@@ -36,19 +36,39 @@ impl Session {
     /// Tells a relaying tablet which boards this device's neighbors store.
     pub(in crate::session) fn send_neighbors(&mut self, context: &Context<'_>) {
         let state = &context.view.0;
-        let is_recent = |(met_s, _): &(u64, bool)| met_s.abs_diff(context.now.wall_s) < NEIGHBORS_INTERVAL_S;
+        if !self.is_peer_relaying_tablet() || self.is_slow {
+            return;
+        }
         let near = state.neighborhood.get_boards(0);
-        if self.is_peer_relaying_tablet()
-            && !self.is_slow
-            && !near.is_empty()
-            && !state.meetings.get(&self.config.peer).is_some_and(is_recent)
+        let boards = [near.clone(), state.neighborhood.get_boards(1).union(&near)];
+        let is_informed = |(met_s, _): &(u64, bool)| {
+            *met_s >= state.volatile.neighbors_learned_s
+                && met_s.abs_diff(context.now.wall_s) < NEIGHBORS_INTERVAL_S
+        };
+        if self.gossip.sent_neighbors.is_none()
+            && (boards[1].is_empty() || state.meetings.get(&self.config.peer).is_some_and(is_informed))
         {
-            let far = state.neighborhood.get_boards(1).union(&near);
-            let coded = [
-                encode_dot_set(near.as_dots(), &DotSet::new()),
-                encode_dot_set(far.as_dots(), near.as_dots()),
-            ];
-            self.send(Message::Neighbors(coded));
+            self.gossip.sent_neighbors = Some(boards);
+        } else {
+            self.send_new_neighbors(boards);
+        }
+    }
+
+    /// Tells a tablet which boards the other tablets on its link to this archive store.
+    pub(in crate::session) fn send_link_boards(&mut self, context: &Context<'_>) {
+        let boards = context.view.0.volatile.link_boards.get(self.config.link_group);
+        if let Some(boards) = boards.filter(|boards| {
+            self.gossip.sent_neighbors.is_none() && !boards.is_subset(&self.registration.get_peer_scope())
+        }) {
+            self.send_new_neighbors([boards.clone(), boards.clone()]);
+        }
+    }
+
+    fn send_new_neighbors(&mut self, boards: [BoardSet; 2]) {
+        if self.gossip.sent_neighbors.as_ref() != Some(&boards) {
+            let [near, far] = boards.each_ref().map(BoardSet::as_dots);
+            self.send(Message::Neighbors([encode_dot_set(near, &DotSet::new()), encode_dot_set(far, near)]));
+            self.gossip.sent_neighbors = Some(boards);
         }
     }
 

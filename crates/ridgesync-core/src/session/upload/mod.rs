@@ -200,6 +200,9 @@ impl Session {
                     return Ok(());
                 }
 
+                if request.purpose == Purpose::Neighborhood {
+                    self.send_link_boards(context);
+                }
                 let Some(source) = self.plan_steps(&request, context)? else { return Ok(()) };
                 source
             }
