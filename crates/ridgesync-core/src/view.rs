@@ -178,7 +178,7 @@ impl View {
 
 impl State {
     pub fn get_board(&self, board: BoardId) -> Result<&BoardState, ReplicaError> {
-        self.boards.get(&board).ok_or_else(|| match self.joining.contains(board) {
+        self.boards.get(&board).ok_or_else(|| match self.is_archive || self.joining.contains(board) {
             true => ReplicaError::BoardJoining(board),
             false => ReplicaError::BoardNotReplicated(board),
         })

@@ -195,3 +195,13 @@ fn a_join_that_becomes_possible_within_a_catch_up_does_not_block_its_later_steps
     fleet.run_meeting(joiner, archive, false);
     assert_eq!(fleet.get_count(joiner, 'B'), Some(2));
 }
+
+#[test]
+fn an_empty_archive_reports_a_board_as_joining_until_it_arrives() {
+    let mut fleet = Fleet::new(&["A"]);
+    let archive = fleet.add_device("*");
+    let error = fleet.replicas[archive].view().get_board(fleet.boards[&'A']).unwrap_err();
+    assert_eq!(error.code(), "board_joining");
+    fleet.run_meeting(0, archive, false);
+    assert_eq!(fleet.get_count(archive, 'A'), Some(0));
+}
