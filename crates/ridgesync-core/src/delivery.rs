@@ -42,7 +42,7 @@ pub enum Delivery {
     /// Whether a response is still arriving. Repairs wait, since the rest may hold the same ones.
     Streaming(bool),
     /// Whether more follows of the steps on the active boards or, on an archive, of another archive's history.
-    /// Repairs and joins wait for it, whatever other sessions receive meanwhile.
+    /// Repairs and joins wait for it. The latest value from any session counts, for 30 seconds at most.
     CatchingUp(bool),
     /// Board names.
     Names(Vec<(BoardId, String)>),
@@ -73,6 +73,14 @@ pub enum Delivery {
 }
 
 impl Delivery {
+    /// What a host ingests when a session may have ended within a response. It starts the repairs and joins
+    /// that wait for the rest.
+    pub fn end_response(is_archive: bool, is_peer_archive: bool) -> Vec<Self> {
+        // An archive catches up only from another archive.
+        let catch_up_end = (is_peer_archive || !is_archive).then_some(Self::CatchingUp(false));
+        [Self::Streaming(false)].into_iter().chain(catch_up_end).collect()
+    }
+
     /// Whether its session can go on before the replica has ingested it.
     pub fn is_advisory(&self) -> bool {
         matches!(self, Self::PeerStores(_) | Self::Met { .. } | Self::Cache(..) | Self::LinkUsed { .. })

@@ -211,6 +211,10 @@ impl Registration {
         self.lock().get_link(self.id).peer_scope.clone()
     }
 
+    pub fn get_peer_cut(&self) -> DotSet {
+        self.lock().get_link(self.id).peer_cut.clone()
+    }
+
     pub fn take_cut_to_offer(&self) -> Option<DotSet> {
         self.lock().get_link(self.id).cut_to_offer.take()
     }

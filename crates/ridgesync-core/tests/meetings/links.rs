@@ -12,6 +12,8 @@ pub struct Network {
     pub fleet: Fleet,
     pub hubs: Vec<Hub>,
     pub links: Vec<Link>,
+    /// Whether tablets download relay data.
+    pub relay: bool,
     archive: usize,
 }
 
@@ -38,16 +40,17 @@ impl Network {
             hubs: fleet.replicas.iter().map(|_| Hub::default()).collect(),
             fleet,
             links: Vec::new(),
+            relay: false,
             archive,
         }
     }
 
-    /// Neither side downloads relay data, unless it is the archive.
     pub fn connect(&mut self, devices: [usize; 2], round_trip_ms: u64) {
         let sessions = [0, 1].map(|side| {
             let (replica, peer) = (&self.fleet.replicas[devices[side]], devices[1 - side]);
             let (is_peer_archive, peer) = (peer == self.archive, DeviceId(peer as u32));
-            let config = SessionConfig { peer, is_peer_archive, relay: false, round_trip_ms, link_group: 0 };
+            let config =
+                SessionConfig { peer, is_peer_archive, relay: self.relay, round_trip_ms, link_group: 0 };
             let context = Context { view: &replica.view(), store: replica.store(), now: self.fleet.now };
             Session::new(config, &self.hubs[devices[side]], &context)
         });

@@ -216,3 +216,38 @@ fn a_live_edit_of_the_archive_starts_no_round_when_it_becomes_archived() {
     assert!(network.fleet.replicas[AUTHOR].view().archived_cut().contains(dot));
     assert!(edit_bytes < 100, "the edit took {edit_bytes} bytes");
 }
+
+#[test]
+fn a_short_window_brings_the_boards_of_a_tablet_that_has_used_the_same_link() {
+    let [courier, stranger, _] = TABLETS;
+    let mut network = Network::new(Fleet::new(&["*", "ABX", "A", "B"]), ARCHIVE);
+    network.relay = true;
+    // Tablets forget whose boards they have seen after two periods.
+    for _ in 0..2 {
+        network.fleet.now.wall_s += 3 * 86_400;
+        network.fleet.replicas[courier].maintain(network.fleet.now).unwrap();
+        network.fleet.flush(courier);
+    }
+    network.meet_archive(stranger);
+    (0..2_100).for_each(|index| network.fleet.create_large_item(AUTHOR, 'X', &index.to_string(), 1, 60));
+    network.fleet.add(AUTHOR, "B");
+    network.fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    interrupt_meeting(&mut network, courier, 10_000);
+    network.fleet.run_meeting(stranger, courier, false);
+    assert_eq!(network.fleet.get_count(stranger, 'B'), Some(1));
+}
+
+#[test]
+fn a_join_from_a_holder_does_not_wait_for_another_sessions_catch_up() {
+    let (mut network, [joiner, ..], holder) = (create_backlog(["A"; 3]), TABLETS, 5);
+    // The default threshold leaves this catch-up uncoalesced, so it has several steps.
+    network.fleet.restart(joiner);
+    network.fleet.run_meeting(holder, ARCHIVE, false);
+    let cut = network.fleet.replicas[joiner].view().visible_cut().clone();
+    network.dial_archive(joiner);
+    network.run_until(400, |network| *network.fleet.replicas[joiner].view().visible_cut() != cut);
+    assert!(!network.links[0].get_dialer_progress().is_current);
+    network.fleet.change_replica_set(joiner, "X", "");
+    network.fleet.run_meeting(joiner, holder, false);
+    assert_eq!(network.fleet.get_count(joiner, 'X'), Some(0));
+}

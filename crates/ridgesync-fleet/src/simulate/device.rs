@@ -99,6 +99,9 @@ impl<'a> Device<'a> {
             !is_silent || !connection.has_session()
         };
         self.connections.extract_if((index, 0)..=(index, usize::MAX), is_finished).for_each(drop);
+        if self.is_running() && !is_silent && self.connections.is_empty() {
+            self.host.ingest_deliveries(Delivery::end_response(self.host.is_archive(), true));
+        }
         // A fork has no later contact, and its hub can hold a shared history.
         if self.index != self.host.index && self.connections.is_empty() {
             self.hub = Hub::default();

@@ -160,7 +160,8 @@ proptest! {
     ) {
         let shared_log = Arc::new(SharedLog::default());
         for sequence in 1..9 {
-            let dot = Dot::new(WriterId::new(DeviceId(1), 0), sequence); shared_log.get_writer(dot.writer).intern_entry(create_entry(dot, 0).as_ref());
+            let dot = Dot::new(WriterId::new(DeviceId(1), 0), sequence);
+            shared_log.get_writer(dot.writer).intern_entry(create_entry(dot, 0).as_ref());
         }
         let (mut actual, mut expected) = (SimulatedStore::new(shared_log, true), MemoryStore::default());
         for operation in &operations {

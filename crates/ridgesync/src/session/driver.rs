@@ -64,10 +64,7 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
 async fn end_interrupted_response(host: &SessionHost, handle: &SessionHandle) {
     let progress = handle.watch_state().borrow().progress;
     if progress.entries_received > 0 && (handle.options.live || !progress.is_complete) {
-        let mut deliveries = vec![Delivery::Streaming(false)];
-        // An archive catches up only from another archive.
-        deliveries
-            .extend((handle.peer.is_archive || !host.is_archive).then_some(Delivery::CatchingUp(false)));
+        let deliveries = Delivery::end_response(host.is_archive, handle.peer.is_archive);
         // After a failure the next maintenance does the same.
         let _ = host.writer.ingest(deliveries, None).await;
     }

@@ -42,9 +42,16 @@ impl Session {
         let unexpected = SessionError::Protocol("a response does not fit the outstanding request");
         let Some(outstanding) = &mut self.download.outstanding else { return Err(unexpected) };
         match (response, &outstanding.request, &mut outstanding.receiver) {
-            (Response::End { has_more }, ..) => {
+            (Response::End { has_more }, request, _) => {
+                // A join that this peer has served does not wait for the catch-up of another session.
+                let is_for_join = match request {
+                    Request::Snapshots { limit, .. } => limit.is_urgent,
+                    Request::CatchUp(request) => request.purpose == Purpose::Joining,
+                    _ => false,
+                };
                 self.deliver_buffered();
                 self.deliveries.push(Delivery::Streaming(false));
+                self.deliveries.extend(is_for_join.then_some(Delivery::CatchingUp(false)));
                 self.deliveries.extend(self.is_between_archives().then_some(Delivery::CatchingUp(has_more)));
                 self.download.ended = self.download.outstanding.take().map(|ended| (ended, has_more));
             }

@@ -51,7 +51,6 @@ struct AnnouncedState {
 #[derive(Default)]
 pub(super) struct Gossip {
     peer_inventory: Option<Inventory>,
-
     pub is_peer_relaying: bool,
     /// The digest of the notices that the peer is known to have.
     pub peer_notice_digest: Option<u32>,

@@ -1,8 +1,9 @@
 //! What relaying tablets tell each other about other tablets: their boards, and their join requests.
 
 use crate::codec::{decode_dot_set, encode_dot_set};
+use crate::session::upload::MIN_LONG_SPAN;
 use crate::session::wire::Message;
-use crate::state::{JoinRequest, MAX_REQUEST_COUNT};
+use crate::state::{JoinRequest, MAX_REQUEST_COUNT, State};
 use crate::{BoardSet, Context, DecodeError, Delivery, DotSet, Session};
 
 /// Unless they have grown, the boards of neighbors are sent only to a peer that has not been met for this long.
@@ -54,12 +55,15 @@ impl Session {
         }
     }
 
-    /// Tells a tablet which boards the other tablets on its link to this archive store.
-    pub(in crate::session) fn send_link_boards(&mut self, context: &Context<'_>) {
-        let boards = context.view.0.volatile.link_boards.get(self.config.link_group);
-        if let Some(boards) = boards.filter(|boards| {
-            self.gossip.sent_neighbors.is_none() && !boards.is_subset(&self.registration.get_peer_scope())
-        }) {
+    /// After a long catch-up, tells a relaying tablet the boards of the others on its slow link to this archive.
+    pub(in crate::session) fn send_link_boards(&mut self, state: &State) {
+        let Some(boards) = state.volatile.link_boards.get(self.config.link_group) else { return };
+        let (peer_scope, peer_cut) = (self.registration.get_peer_scope(), self.registration.get_peer_cut());
+        if self.is_slow
+            && self.is_peer_relaying_tablet()
+            && !boards.is_subset(&peer_scope)
+            && state.archived.difference(&peer_cut).count_dots() >= MIN_LONG_SPAN
+        {
             self.send_new_neighbors([boards.clone(), boards.clone()]);
         }
     }

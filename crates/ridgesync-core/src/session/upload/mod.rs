@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 pub(super) use self::dictionary::{DictionarySource, InitialState};
 pub(super) use self::history::SharedHistory;
 use self::hold_back::PeerReplica;
-pub(super) use self::plan::Plan;
+pub(super) use self::plan::{MIN_LONG_SPAN, Plan};
 use self::relay::EntrySelection;
 use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
 use super::entry_frames::{encode_bulk_frame, encode_entries, is_large};
@@ -198,10 +198,6 @@ impl Session {
                     && self.download.is_awaiting_urgent()
                 {
                     return Ok(());
-                }
-
-                if request.purpose == Purpose::Neighborhood {
-                    self.send_link_boards(context);
                 }
                 let Some(source) = self.plan_steps(&request, context)? else { return Ok(()) };
                 source
@@ -391,6 +387,7 @@ impl Session {
         if self.upload.is_serving_own {
             self.upload.last_own_cut = cut;
             self.send_inventory(&context.view.0, Updates::None);
+            self.send_link_boards(&context.view.0);
         }
     }
 

@@ -30,7 +30,7 @@ const MAX_KNOWN_SHARE: u64 = 16;
 const COALESCED_STEP_LENGTH_PER_ENTRY: usize = 8 << 10;
 
 /// A response that spans this many archived entries is long: it can take seconds on a slow link.
-const MIN_LONG_SPAN: u64 = 2_048;
+pub const MIN_LONG_SPAN: u64 = 2_048;
 
 /// An archive shares its history from this catch-up on. For a single one, reading only the scope is cheaper.
 const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;

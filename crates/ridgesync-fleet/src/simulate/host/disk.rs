@@ -8,7 +8,6 @@ use ridgesync_core::{DeviceId, DotSet};
 use super::{Host, change_boards, open_replica};
 use crate::history::Disk;
 use crate::simulate::disk_faults::DiskEvent;
-
 use crate::simulate::time::to_seconds;
 
 impl Host<'_> {
