@@ -1,7 +1,8 @@
 //! The listening socket and its lifetime.
 
+use std::io::Write;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
@@ -12,6 +13,7 @@ use tokio_util::task::TaskTracker;
 use super::ADDRESS_FILE_NAME;
 use super::connections::Connections;
 use super::router::{ApiState, build_router};
+use crate::files::open_private_file;
 use crate::{Node, read_api_token};
 
 /// How long [`ApiServer::stop`] waits for responses in progress.
@@ -39,7 +41,7 @@ impl ApiServer {
         }
         let address_path = node.data_directory().join(ADDRESS_FILE_NAME);
         // A node with a full disk must still serve reads.
-        if let Err(error) = fs::write(&address_path, format!("{}\n", replace_wildcard(address))) {
+        if let Err(error) = write_address(&address_path, replace_wildcard(address)) {
             tracing::warn!("cannot write {}: {error}", address_path.display());
         }
 
@@ -64,6 +66,13 @@ impl ApiServer {
         drop(self.stop_guard);
         tokio::time::timeout(STOP_TIMEOUT, self.tasks.wait()).await.ok();
     }
+}
+
+/// The file is not synced, since each start writes it.
+fn write_address(path: &Path, address: SocketAddr) -> io::Result<()> {
+    let mut file = open_private_file(path)?;
+    file.set_len(0)?;
+    file.write_all(format!("{address}\n").as_bytes())
 }
 
 /// Returns an address at which a local client reaches a socket that is bound to `address`.
