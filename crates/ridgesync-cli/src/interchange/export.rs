@@ -1,6 +1,6 @@
 //! `ridgesync export`: writes one atomic snapshot of boards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
@@ -41,7 +41,7 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
     let json = client.read_json(&request)?;
     let mut boards = Vec::from_iter(serde_json::from_slice::<UnparsedResponse>(&json)?.boards);
     boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
-    let snapshot = Snapshot { boards, directory: &directory };
+    let snapshot = Snapshot { boards, directory: &directory, board_counts: count_boards_by_name(&directory) };
 
     let Some(path) = &arguments.output_path else {
         let format = arguments.format.unwrap_or(if output.is_json { Format::Jsonl } else { Format::Csv });
@@ -66,6 +66,8 @@ struct UnparsedResponse<'a> {
 struct Snapshot<'a> {
     boards: Vec<(BoardId, &'a RawValue)>,
     directory: &'a Directory,
+    /// The number of known boards for each name in lower case.
+    board_counts: HashMap<String, usize>,
 }
 
 impl Snapshot<'_> {
@@ -81,8 +83,7 @@ impl Snapshot<'_> {
     fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
         let BoardContent { items, .. } = serde_json::from_str(json.get())?;
         let name = self.directory.get_summary(id).name;
-        let is_name_unique =
-            name.as_ref().is_some_and(|name| self.directory.get_ids_by_name(name).len() == 1);
+        let is_name_unique = name.as_ref().is_some_and(|name| self.board_counts[&name.to_lowercase()] == 1);
         let board_id = (!is_name_unique || items.is_empty()).then(|| id.to_string());
         let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
         if items.is_empty() {
@@ -92,6 +93,14 @@ impl Snapshot<'_> {
             |(id, Item { fields, counters, .. })| Row { item: Some(id), fields, counters, ..create_row() };
         Ok(items.into_iter().map(convert_item).collect())
     }
+}
+
+fn count_boards_by_name(directory: &Directory) -> HashMap<String, usize> {
+    let mut board_counts = HashMap::new();
+    for name in directory.list_names() {
+        *board_counts.entry(name.to_lowercase()).or_default() += directory.get_ids_by_name(name).len();
+    }
+    board_counts
 }
 
 /// Replaces a regular file only once the new one is complete, and keeps its permissions.

@@ -105,6 +105,15 @@ proptest! {
 }
 
 #[test]
+fn exported_boards_whose_names_differ_only_in_letter_case_import_without_a_warning() {
+    let fleet = Fleet::new();
+    let [source, target] = ["source", "target"].map(|name| fleet.start_tablet(name));
+    source.run(&["import", source.write_file("source.csv", "board,item\nTasks,t-1\ntasks,t-2\n")]);
+    source.run(&["export", "--output", "export.csv"]);
+    assert_eq!(target.run_json(&["import", "export.csv"])["warnings"], json!([]));
+}
+
+#[test]
 fn exported_text_is_not_a_formula() {
     let fleet = Fleet::new();
     let device = fleet.start_tablet("tablet");
