@@ -149,16 +149,21 @@ pub fn list_other_counters(
     counter: &str,
 ) -> Result<Option<Vec<String>>> {
     // Unlike `get_item`, this does not search the history.
-    let query = ItemsQuery {
+    let mut query = ItemsQuery {
         search: Some(item.to_owned()),
         kind: Some(ItemKind::Supply),
         limit: Some(MAX_PAGE_SIZE),
         after: None,
     };
-    let supply = client.list_items(board, &query)?.items.into_iter().find(|supply| supply.id == item);
-    let counters =
-        supply.map(|supply| supply.item.counters).filter(|counters| !counters.contains_key(counter));
-    Ok(counters.map(|counters| counters.into_keys().collect()))
+    loop {
+        let page = client.list_items(board, &query)?;
+        if let Some(supply) = page.items.into_iter().find(|supply| supply.id == item) {
+            let counters = supply.item.counters;
+            return Ok((!counters.contains_key(counter)).then(|| counters.into_keys().collect()));
+        }
+        let Some(next) = page.next else { return Ok(None) };
+        query.after = Some(next);
+    }
 }
 
 fn parse_draw(text: &str) -> Result<(String, i64)> {

@@ -175,3 +175,14 @@ fn mistyped_counter_or_field_is_reported() {
     let output = device.create_command(&["item", "set", "hose", "=5"]).output().unwrap();
     assert_eq!(output.status.code(), Some(2));
 }
+
+#[test]
+fn mistyped_counter_is_reported_when_a_full_page_of_supplies_contains_the_id() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("dispatcher");
+    let rows: String =
+        (0..ridgesync::http::MAX_PAGE_SIZE).map(|index| format!("Cache,{index}-hose,1\n")).collect();
+    device
+        .run(&["import", device.write_file("cache.csv", format!("board,item,count\n{rows}Cache,hose,1\n"))]);
+    assert_contains(&device.run(&["item", "add", "hose", "3", "--counter", "damaged"]), &["starts at 0"]);
+}
