@@ -45,6 +45,12 @@ With the link cut as soon as the dialer reports completion, each of the eight re
 than with an intact link, which is the lost message (58d9980, one run each). The cost of a kill is in
 coalesced-resumption.md.
 
+## A share must not fill the window
+
+The promise audit found that a share was bounded only in entries, and that every long response began with a new one. With
+80 kB fields, 32 windows in a row showed nothing. Refusing a second share until the first is visible did not pass the audit's
+case, since one share alone took several windows. A share ahead of the steps now also ends at 64 KiB before compression.
+
 ## Left
 
 In a burst, a tablet can be current without the repairs of its own conflicts, as before. Entries that clients commit on

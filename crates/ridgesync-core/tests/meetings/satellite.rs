@@ -126,6 +126,15 @@ fn repairs_are_archived_early_in_a_catch_up_and_outlive_the_archive() {
 }
 
 #[test]
+fn an_interrupted_catch_up_takes_only_one_share_of_a_backlog_of_repairs() {
+    let mut network = create_backlog(["AY"; 3]);
+    network.fleet.restart(2);
+    create_repairs(&mut network.fleet, 80);
+    (0..3).for_each(|_| interrupt_meeting(&mut network, 2, 20_000));
+    assert_eq!(count_unarchived(&network.fleet), 80 - 8);
+}
+
+#[test]
 fn simultaneous_catch_ups_divide_a_backlog_of_repairs() {
     let mut network = create_backlog(["AY"; 3]);
     create_repairs(&mut network.fleet, 60);

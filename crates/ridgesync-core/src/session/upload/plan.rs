@@ -5,7 +5,7 @@ use foldhash::HashSet;
 use super::dictionary::DictionarySource;
 use super::history::History;
 use super::hold_back::PeerReplica;
-use super::repairs::RepairShare;
+use super::repairs::{RepairShare, ResponseKind};
 use crate::board_set::BoardFilter;
 use crate::causality::Walker;
 use crate::items::{Difference, coalesce_entries};
@@ -121,7 +121,12 @@ impl Plan {
         if is_own && state.is_archive && !prefers_snapshots {
             let is_long = state.archived.difference(&base).count_dots() >= MIN_LONG_SPAN;
             hub.lock().catch_up_count += u64::from(is_long);
-            repairs = RepairShare::new(state, store, &base.union(peer_whole), is_long, hub)?;
+            let kind = match is_long {
+                false => ResponseKind::Short,
+                true if state.select_own_dots(&have).is_subset(&base) => ResponseKind::Long,
+                true => ResponseKind::Continued,
+            };
+            repairs = RepairShare::new(state, store, &base.union(peer_whole), kind, hub)?;
         }
         let (have, peer_whole) = (have.union(&repairs.handed_over), peer_whole.union(&repairs.handed_over));
         let is_empty =

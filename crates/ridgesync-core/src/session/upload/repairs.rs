@@ -15,6 +15,19 @@ const MAX_UNDIVIDED_COUNT: usize = 48;
 /// A session's least share of a backlog: about 6 kB, and three times what the average upload causes.
 const SHARE_COUNT: usize = 8;
 
+/// The most uncompressed bytes of repairs that precede the steps of a long response.
+const MAX_SHARE_LENGTH: usize = 64 << 10;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ResponseKind {
+    Short,
+    /// It takes seconds.
+    Long,
+    /// It takes seconds, and the receiver does not show its last share yet. A share can fill a short meeting, so
+    /// another one could displace the steps again.
+    Continued,
+}
+
 /// What one response does with the repairs that no other device is known to store.
 #[derive(Default)]
 pub(super) struct RepairShare {
@@ -25,12 +38,12 @@ pub(super) struct RepairShare {
 }
 
 impl RepairShare {
-    /// `state` is an archive's. `peer_stored` holds the entries that the receiver has. `is_long` says that the response takes seconds.
+    /// `state` is an archive's. `peer_stored` holds the entries that the receiver has.
     pub fn new(
         state: &State,
         store: &dyn StoreReader,
         peer_stored: &DotSet,
-        is_long: bool,
+        kind: ResponseKind,
         hub: &Registration,
     ) -> Result<Self, StoreError> {
         let latest = list_latest_repairs(state, store, hub)?;
@@ -38,25 +51,41 @@ impl RepairShare {
         if repairs.is_empty() {
             return Ok(Self::default());
         }
-        let mut share = Self::default();
+        let (mut is_divided, mut handed_over) = (false, DotSet::new());
         hub.claim_repairs(|claimed, session_count| {
             let unclaimed = repairs.iter().copied().filter(|dot| !claimed.contains(*dot));
             let is_backlog = repairs.len() > MAX_UNDIVIDED_COUNT.min(unclaimed.clone().count() + SHARE_COUNT);
-            if is_backlog && (is_long || session_count > 1) {
-                let count =
-                    if is_long { SHARE_COUNT } else { SHARE_COUNT.max(repairs.len() / session_count) };
-                share.handed_over = unclaimed.take(count).collect();
-                let deferred = latest
-                    .iter()
-                    .skip_while(|dot| peer_stored.contains(**dot) || share.handed_over.contains(**dot));
-                share.deferred = deferred.copied().collect();
-            } else if is_long {
-                share.handed_over = repairs.iter().copied().collect();
-            }
-            share.handed_over.clone()
+            is_divided = is_backlog && (kind != ResponseKind::Short || session_count > 1);
+            handed_over = match (kind, is_divided) {
+                (ResponseKind::Short, true) => {
+                    unclaimed.take(SHARE_COUNT.max(repairs.len() / session_count)).collect()
+                }
+                (ResponseKind::Long, true) => unclaimed.take(SHARE_COUNT).collect(),
+                (ResponseKind::Long, false) => repairs.iter().copied().collect(),
+                (ResponseKind::Short, false) | (ResponseKind::Continued, _) => DotSet::new(),
+            };
+            handed_over.clone()
         });
-        Ok(share)
+        if kind == ResponseKind::Long {
+            handed_over = limit_share(store, repairs.into_iter().filter(|dot| handed_over.contains(*dot)))?;
+        }
+        let is_included = |dot: &Dot| !is_divided || peer_stored.contains(*dot) || handed_over.contains(*dot);
+        let deferred = latest.iter().copied().skip_while(is_included).collect();
+        Ok(Self { handed_over, deferred })
     }
+}
+
+/// The longest prefix of `dots` within `MAX_SHARE_LENGTH`.
+fn limit_share(store: &dyn StoreReader, dots: impl Iterator<Item = Dot>) -> Result<DotSet, StoreError> {
+    let (mut share, mut length) = (Vec::new(), 0);
+    for dot in dots {
+        store.scan_entries(&[dot.into()], &mut |entry| length += entry.body.len())?;
+        if length > MAX_SHARE_LENGTH {
+            break;
+        }
+        share.push(dot);
+    }
+    Ok(share.into_iter().collect())
 }
 
 /// The repairs at the end of an archive's unforwarded entries, in commit order. No other entry follows them.
