@@ -63,7 +63,7 @@ impl<'a> ConnectedFleet<'a> {
             board_ids: initial.board_ids.clone(),
             start_wall_s: initial.start_wall_s,
             dependencies: DependencyTracker::new(
-                devices.iter().map(|device| device.transaction_count),
+                devices.len(),
                 initial.entries.last().map(|entry| (entry.dot, entry.stamp)),
             ),
             devices,

@@ -1,61 +1,49 @@
 //! Finds the dependencies of each entry in a fleet whose devices show every entry on their boards at once.
-
-use std::rc::Rc;
+//!
+//! Only an entry that is still some device's parent is ever looked up in a causal past. So a past is a bit set over
+//! those entries, which is several times smaller than a vector clock.
 
 use ridgesync_core::{Dot, Stamp};
 
-/// Joining vector clocks takes most of the time of a large fleet, and every x86-64 processor has a SIMD maximum
-/// for this type. A device gets one clock element for each `Count::MAX` entries.
-type Count = i16;
-const ENTRIES_PER_ELEMENT: usize = Count::MAX as usize;
+const WORD_BITS: usize = u64::BITS as usize;
 
 /// The pending dependencies of every device.
 pub(super) struct DependencyTracker {
     devices: Vec<Device>,
+    nodes: Vec<Node>,
+    /// The indexes of `nodes` that no device and no other node's past refers to.
+    free_indexes: Vec<usize>,
 }
 
+/// Entries are indexes of `DependencyTracker::nodes`.
+#[derive(Clone, Default)]
 struct Device {
-    /// The next entry's index in a sequence in which each clock element has `ENTRIES_PER_ELEMENT` entries.
-    next_position: usize,
-    last_entry: Option<Node>,
+    last_entry: Option<usize>,
     /// The maximal entries among those that it has shown since its last commit.
-    shown: Vec<Node>,
+    shown: Vec<usize>,
 }
 
 /// An entry that a later one may depend on.
-#[derive(Clone)]
+#[derive(Default)]
 struct Node {
-    /// The entry's element of every vector clock, and the count from which that includes the entry.
-    element: u32,
-    count: Count,
-    header: Rc<Header>,
-}
-
-struct Header {
     dot: Dot,
     stamp: Stamp,
-    /// The entry's causal past, itself included.
-    vector_clock: Vec<Count>,
+    /// One bit for each node in the entry's causal past, itself included.
+    past: Vec<u64>,
 }
 
 impl DependencyTracker {
-    /// Each device commits at most its element of `entry_counts`, and has shown the entry `initial`.
-    pub fn new(entry_counts: impl Iterator<Item = u32>, initial: Option<(Dot, Stamp)>) -> Self {
-        let mut element_count = 1;
-        let create_device = |entry_count: u32| {
-            let next_position = element_count * ENTRIES_PER_ELEMENT;
-            element_count += (entry_count as usize).div_ceil(ENTRIES_PER_ELEMENT);
-            Device { next_position, last_entry: None, shown: Vec::new() }
-        };
-        let mut devices: Vec<Device> = entry_counts.map(create_device).collect();
-        let initial = initial.map(|(dot, stamp)| Node::new(dot, stamp, 0, vec![0; element_count]));
-        devices.iter_mut().for_each(|device| device.shown.extend(initial.clone()));
-        Self { devices }
+    /// Each device has shown the entry `initial`.
+    pub fn new(device_count: usize, initial: Option<(Dot, Stamp)>) -> Self {
+        let mut tracker = Self { devices: Vec::new(), nodes: Vec::new(), free_indexes: Vec::new() };
+        let shown = initial.map(|(dot, stamp)| tracker.add_node(dot, stamp, &[])).into_iter().collect();
+        tracker.devices = vec![Device { last_entry: None, shown }; device_count];
+        tracker
     }
 
     /// The entries that the next one of `device` directly follows, its own previous one included.
     pub fn list_parents(&self, device: usize) -> impl Iterator<Item = (Dot, Stamp)> {
-        self.devices[device].list_parents().map(|node| (node.header.dot, node.header.stamp))
+        self.devices[device].list_parents().map(|index| (self.nodes[index].dot, self.nodes[index].stamp))
     }
 
     /// Records the next entry of `author`, which the devices `readers` show. They may repeat.
@@ -66,72 +54,98 @@ impl DependencyTracker {
         stamp: Stamp,
         readers: impl Iterator<Item = usize>,
     ) {
-        let device = &mut self.devices[author];
-        let node = Node::new(dot, stamp, device.next_position, device.join_vector_clocks());
-        device.next_position += 1;
-        device.shown.clear();
+        let parents: Vec<usize> = self.devices[author].list_parents().collect();
+        let index = self.add_node(dot, stamp, &parents);
+        self.devices[author].shown.clear();
+        self.devices[author].last_entry = Some(index);
+        let past = &self.nodes[index].past;
         for reader in readers.filter(|&reader| reader != author) {
             let shown = &mut self.devices[reader].shown;
-            if shown.last().is_none_or(|last| !Rc::ptr_eq(&last.header, &node.header)) {
-                shown.retain(|other| !other.is_within(&node.header.vector_clock));
-                shown.push(node.clone());
+            shown.retain(|&other| !has_bit(past, other));
+            shown.push(index);
+        }
+    }
+
+    /// Returns the new node's index. A device must still refer to each of `parents`.
+    fn add_node(&mut self, dot: Dot, stamp: Stamp, parents: &[usize]) -> usize {
+        if self.free_indexes.is_empty() {
+            self.collect_garbage();
+        }
+        let index = self.free_indexes.pop().expect("a collection leaves free nodes");
+        let mut past = std::mem::take(&mut self.nodes[index].past);
+        past.clear();
+        past.resize(self.nodes.len() / WORD_BITS, 0);
+        for &parent in parents {
+            if !has_bit(&past, parent) {
+                past.iter_mut().zip(&self.nodes[parent].past).for_each(|(word, other)| *word |= other);
             }
         }
-        self.devices[author].last_entry = Some(node);
+        set_bit(&mut past, index);
+        self.nodes[index] = Node { dot, stamp, past };
+        index
+    }
+
+    /// Frees the nodes that no device refers to, and adds nodes until over a third of all are free.
+    fn collect_garbage(&mut self) {
+        let mut live = vec![0; self.nodes.len() / WORD_BITS];
+        self.devices.iter().flat_map(Device::list_parents).for_each(|index| set_bit(&mut live, index));
+        let live_count: usize = live.iter().map(|word| word.count_ones() as usize).sum();
+        live.resize(live.len().max(live_count * 3 / 2 / WORD_BITS + 1), 0);
+        self.nodes.resize_with(live.len() * WORD_BITS, Node::default);
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            if has_bit(&live, index) {
+                node.past.iter_mut().zip(&live).for_each(|(word, mask)| *word &= mask);
+            } else {
+                self.free_indexes.push(index);
+            }
+        }
     }
 }
 
 impl Device {
-    fn list_parents(&self) -> impl Iterator<Item = &Node> {
-        self.shown.iter().chain(&self.last_entry)
-    }
-
-    /// There is at least one parent: a device that can commit has shown the initial entry.
-    fn join_vector_clocks(&self) -> Vec<Count> {
-        let mut parents = self.list_parents();
-        let mut joined = parents.next().map_or_else(Vec::new, |node| node.header.vector_clock.clone());
-        for node in parents {
-            if !node.is_within(&joined) {
-                let pairs = joined.iter_mut().zip(&node.header.vector_clock);
-                pairs.for_each(|(count, &other)| *count = other.max(*count));
-            }
-        }
-        joined
+    fn list_parents(&self) -> impl Iterator<Item = usize> {
+        self.shown.iter().copied().chain(self.last_entry)
     }
 }
 
-impl Node {
-    /// `vector_clock` is the causal past without the entry itself.
-    fn new(dot: Dot, stamp: Stamp, position: usize, mut vector_clock: Vec<Count>) -> Self {
-        let (element, count) =
-            (position / ENTRIES_PER_ELEMENT, (position % ENTRIES_PER_ELEMENT + 1) as Count);
-        vector_clock[element] = count;
-        Self { element: element as u32, count, header: Rc::new(Header { dot, stamp, vector_clock }) }
-    }
+fn has_bit(words: &[u64], index: usize) -> bool {
+    words[index / WORD_BITS] >> (index % WORD_BITS) & 1 == 1
+}
 
-    fn is_within(&self, vector_clock: &[Count]) -> bool {
-        self.count <= vector_clock[self.element as usize]
-    }
+fn set_bit(words: &mut [u64], index: usize) {
+    words[index / WORD_BITS] |= 1 << (index % WORD_BITS);
 }
 
 #[cfg(test)]
 mod tests {
-    use ridgesync_core::WriterId;
+    use std::collections::BTreeSet;
+
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
 
     use super::*;
 
     #[test]
-    fn only_maximal_entries_are_parents_when_a_device_has_several_clock_elements() {
-        let entry_count = ENTRIES_PER_ELEMENT as u32 + 2;
-        let create_dot = |device, sequence| Dot::new(WriterId(device), sequence);
-        let mut tracker = DependencyTracker::new([entry_count; 3].into_iter(), Some(Default::default()));
-        for sequence in 1..=entry_count {
-            tracker.record_entry(0, create_dot(0, sequence), Stamp(0), [1, 2].into_iter());
-            let last_parent = tracker.list_parents(2).last();
-            assert_eq!(last_parent, Some((create_dot(0, sequence), Stamp(0))));
-            assert_eq!(tracker.list_parents(2).count(), if sequence == 1 { 1 } else { 2 });
-            tracker.record_entry(1, create_dot(1, sequence), Stamp(0), [2].into_iter());
-            assert!(tracker.list_parents(2).eq([(create_dot(1, sequence), Stamp(0))]));
+    fn parents_equal_those_of_explicit_causal_pasts_while_nodes_are_reused() {
+        const DEVICE_COUNT: usize = 100;
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let mut tracker = DependencyTracker::new(DEVICE_COUNT, Some(Default::default()));
+        // An entry is identified by its stamp.
+        let mut pasts = vec![BTreeSet::from([0])];
+        let mut devices = vec![Device { last_entry: None, shown: vec![0] }; DEVICE_COUNT];
+        for entry in 1..1500 {
+            let [author, readers @ ..] = [(); 4].map(|()| random.random_range(0..DEVICE_COUNT));
+            let expected: Vec<usize> = devices[author].list_parents().collect();
+            let actual: Vec<_> = tracker.list_parents(author).map(|(_, stamp)| stamp.0 as usize).collect();
+            assert_eq!(actual, expected, "parents of entry {entry}");
+            tracker.record_entry(author, Dot::default(), Stamp(entry as u64), readers.into_iter());
+
+            pasts.push(expected.iter().flat_map(|&parent| &pasts[parent]).copied().chain([entry]).collect());
+            for reader in readers {
+                devices[reader].shown.retain(|other| !pasts[entry].contains(other));
+                devices[reader].shown.push(entry);
+            }
+            devices[author] = Device { last_entry: Some(entry), shown: Vec::new() };
         }
     }
 }
