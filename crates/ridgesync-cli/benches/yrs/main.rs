@@ -76,8 +76,10 @@ fn measure_yrs(arguments: &BenchmarkArguments) -> Result<Vec<(String, f64)>> {
             .push((name, boards_by_device[device].iter().map(|&board| initial.board_ids[board]).collect()));
     }
     let mut fleet = ConnectedFleet::new(&scenario, &initial);
-    let entries: [Vec<Entry>; 2] =
-        [[initial.entries, fleet.commit_until(from_s, &[])].concat(), fleet.commit_until(to_s, &[])];
+    let entries: [Vec<Entry>; 2] = [
+        [initial.entries, fleet.commit_until(&scenario.events, from_s, &[])].concat(),
+        fleet.commit_until(&scenario.events, to_s, &[]),
+    ];
     let mut histories: BTreeMap<BoardId, BoardHistory<'_>> = tablets
         .iter()
         .flat_map(|(_, boards)| boards)

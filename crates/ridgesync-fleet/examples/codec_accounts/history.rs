@@ -75,7 +75,7 @@ impl History {
 fn play_scenario(scenario: &Scenario, tablets: &[String], [from_hour, to_hour]: [f64; 2]) -> Result<Cache> {
     let initial = InitialBoards::new(scenario, START_WALL_S)?;
     let mut fleet = ConnectedFleet::new(scenario, &initial);
-    let earlier = fleet.commit_until(from_hour * 3600.0, &[]);
+    let earlier = fleet.commit_until(&scenario.events, from_hour * 3600.0, &[]);
     let from = DotSet::from_prefixes(initial.entries.iter().chain(&earlier).map(|entry| entry.dot));
     let replica_sets = scenario.list_initial_boards();
     let cache_tablet = |name: &String| {
@@ -86,7 +86,7 @@ fn play_scenario(scenario: &Scenario, tablets: &[String], [from_hour, to_hour]: 
         Ok(CachedTablet { name: name.clone(), device: DeviceId(device as u32), boards })
     };
     let tablets = tablets.iter().map(cache_tablet).collect::<Result<_>>()?;
-    let mut entries = fleet.commit_until(to_hour * 3600.0, &[]);
+    let mut entries = fleet.commit_until(&scenario.events, to_hour * 3600.0, &[]);
     entries.sort_by_key(|entry| (entry.stamp, entry.dot));
     Ok(Cache { from, batches: entries.chunks(10_000).map(encode_bulk).collect(), tablets })
 }

@@ -114,14 +114,13 @@ pub fn prepare_catch_up(
     let initial_view = archive.view();
     report_progress(format!("Created {} boards", scenario.boards.len()));
 
-    let mut commit_until = |archive: &mut Replica<_>, end_s, absent_devices| {
-        let entries = fleet.commit_until(end_s, absent_devices);
+    let commit_until = |fleet: &mut ConnectedFleet, end_s, absent_devices| {
+        let entries = fleet.commit_until(&scenario.events, end_s, absent_devices);
         let (count, refused_count) = (entries.len(), std::mem::take(&mut fleet.refused_count));
-        ingest_entries(archive, entries, initial.convert_time(end_s))?;
         report_progress(format!("Hour {}: {count} transactions, {refused_count} refused", end_s / HOUR_S));
-        anyhow::Ok(())
+        entries
     };
-    commit_until(&mut archive, from_s, &[])?;
+    ingest_entries(&mut archive, commit_until(&mut fleet, from_s, &[]), initial.convert_time(from_s))?;
     let boards_by_device = scenario.list_initial_boards();
     let shared_archive = Mutex::new(&mut archive);
     directories[1..].par_iter().try_for_each(|(device, directory)| {
@@ -144,7 +143,10 @@ pub fn prepare_catch_up(
         close_replica(tablet)
     })?;
     report_progress(format!("Prepared {} tablets", tablets.len()));
-    commit_until(&mut archive, to_s, &tablets)?;
+    let entries = commit_until(&mut fleet, to_s, &tablets);
+    // The archive reuses their memory.
+    drop((scenario, fleet, initial_view));
+    ingest_entries(&mut archive, entries, initial.convert_time(to_s))?;
     close_replica(archive)
 }
 

@@ -15,14 +15,15 @@ const DAY_S: u64 = 86_400;
 /// A fleet in which every device shows each entry on its own boards at once.
 ///
 /// A device's [`DeviceId`] is its index, and it keeps its boards of time 0.
-pub struct ConnectedFleet<'a> {
+pub struct ConnectedFleet {
     /// The state of every board.
     pub boards: BoardMap,
     /// The transactions that named a board outside their device's replica set, or that did not fit the items.
     pub refused_count: usize,
     /// How often a device takes a new writer, evenly over its transactions and at most once for each. Default 0.
     pub restart_count: u32,
-    events: &'a [Event],
+    /// The transactions before this time have been committed.
+    time_s: f64,
     board_ids: Vec<BoardId>,
     start_wall_s: u64,
     devices: Vec<Author>,
@@ -39,9 +40,9 @@ struct Author {
     earlier_entry: Option<Dot>,
 }
 
-impl<'a> ConnectedFleet<'a> {
+impl ConnectedFleet {
     /// Starts at time 0.
-    pub fn new(scenario: &'a Scenario, initial: &InitialBoards) -> Self {
+    pub fn new(scenario: &Scenario, initial: &InitialBoards) -> Self {
         let create_author =
             |boards| Author { boards, transaction_count: 0, entry_count: 0, earlier_entry: None };
         let mut devices: Vec<Author> =
@@ -59,7 +60,7 @@ impl<'a> ConnectedFleet<'a> {
             boards: initial.build_boards(),
             refused_count: 0,
             restart_count: 0,
-            events: &scenario.events,
+            time_s: 0.0,
             board_ids: initial.board_ids.clone(),
             start_wall_s: initial.start_wall_s,
             dependencies: DependencyTracker::new(
@@ -86,13 +87,13 @@ impl<'a> ConnectedFleet<'a> {
         entries
     }
 
-    /// Commits the remaining transactions before `end_s`, except those of `absent_devices`. Returns their
+    /// Commits the remaining transactions of `events` before `end_s`, except those of `absent_devices`. Returns their
     /// whole entries in causal order.
-    pub fn commit_until(&mut self, end_s: f64, absent_devices: &[usize]) -> Vec<Entry> {
-        let count = self.events.partition_point(|event| event.at < end_s);
-        let events = self.events.split_off(..count).unwrap_or_default();
+    pub fn commit_until(&mut self, events: &[Event], end_s: f64, absent_devices: &[usize]) -> Vec<Entry> {
+        let start_s = std::mem::replace(&mut self.time_s, end_s);
+        let [start, end] = [start_s, end_s].map(|time_s| events.partition_point(|event| event.at < time_s));
         let mut entries = Vec::new();
-        for event in events {
+        for event in &events[start..end] {
             if let EventKind::Transaction { device, operations } = &event.kind
                 && !absent_devices.contains(device)
             {

@@ -61,8 +61,10 @@ impl DependencyTracker {
         let past = &self.nodes[index].past;
         for reader in readers.filter(|&reader| reader != author) {
             let shown = &mut self.devices[reader].shown;
-            shown.retain(|&other| !has_bit(past, other));
-            shown.push(index);
+            if shown.last() != Some(&index) {
+                shown.retain(|&other| !has_bit(past, other));
+                shown.push(index);
+            }
         }
     }
 
