@@ -18,10 +18,18 @@ fn read_stdout(output: Output) -> String {
 fn measurements_end_with_the_values_of_the_archive() {
     let directory = tempfile::tempdir().unwrap();
     let fleet = "--tablets 20 --items-per-board 8 --hours 12 --from-hour 4 --to-hour 12 --restarts 2";
-    let measurements = "catch-up join wifi crew archive-load --sessions 3 --tablet tablet-00000,tablet-00011";
+    let measurements =
+        "catch-up join wifi crew features archive-load --sessions 3 --tablet tablet-00000,tablet-00011";
     let arguments = format!("benchmark {measurements} {fleet} --unshaped --prepared-dir prepared");
     let stdout = read_stdout(run_fleet_command(directory.path(), &arguments));
-    for label in ["tablet-00011", "JSON, zstd -19", "loopback", "five crew mates", "archive is killed"] {
+    for label in [
+        "tablet-00011",
+        "JSON, zstd -19",
+        "loopback",
+        "five crew mates",
+        "archive is killed",
+        "leave them again",
+    ] {
         assert!(stdout.contains(label), "{stdout}");
     }
     let output = run_fleet_command(directory.path(), "benchmark --relay --unshaped --prepared-dir prepared");

@@ -43,8 +43,13 @@ pub(super) fn measure_archive_load(testbed: &Testbed, tablet_names: &[String]) -
     let archive = restrict_cores(Device::start(&command)?)?;
     let resumed = run_sessions(testbed, &archive, &tablets, u64::MAX)?;
     let pairs = list_complete_meetings(&resumed)?.into_iter().zip(&interrupted).zip(&meetings);
-    let extra_bytes =
-        pairs.map(|((second, first), whole)| first.count_bytes() as f64 + second.bytes - whole.bytes);
+    // A coalesced catch-up is one step, so each tablet's limit is its own uninterrupted download.
+    let (extra_bytes, extra_steps) = pairs
+        .map(|((second, first), whole)| {
+            let bytes = first.count_bytes() as f64 + second.bytes - whole.bytes;
+            (bytes, bytes / whole.report.bytes_received as f64)
+        })
+        .unzip();
     tablets.iter().step_by(CHECK_STRIDE).try_for_each(|tablet| tablet.check_boards(&archive).map(drop))?;
 
     let mut table = Table::new(format!(
@@ -55,7 +60,7 @@ pub(super) fn measure_archive_load(testbed: &Testbed, tablet_names: &[String]) -
         usage.peak_memory_bytes as f64 / MEGABYTE,
         archive.start_duration
     ));
-    let rows: [(&str, Vec<f64>); 6] = [
+    let rows: [(&str, Vec<f64>); 7] = [
         ("bytes", meetings.iter().map(|meeting| meeting.bytes).collect()),
         ("s to current", meetings.iter().map(|meeting| meeting.get_current_after_s()).collect()),
         ("s", meetings.iter().map(|meeting| meeting.duration_s).collect()),
@@ -64,7 +69,8 @@ pub(super) fn measure_archive_load(testbed: &Testbed, tablet_names: &[String]) -
             "share of the link, first step to last",
             sessions.iter().map(Session::compute_utilization).collect(),
         ),
-        ("extra bytes after the archive is killed", extra_bytes.collect()),
+        ("extra bytes after the archive is killed", extra_bytes),
+        ("the same, as a share of that tablet's download", extra_steps),
     ];
     for (label, values) in rows {
         let quantiles = [("minimum", 0.0), ("p1", 0.01), ("p50", 0.5), ("p99", 0.99), ("maximum", 1.0)];

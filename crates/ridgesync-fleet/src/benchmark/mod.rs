@@ -3,6 +3,7 @@
 mod archive_load;
 mod catch_up;
 mod crew;
+mod features;
 mod small_syncs;
 mod table;
 mod tablet;
@@ -74,6 +75,8 @@ pub enum Measurement {
     Wifi,
     /// Many tablets catch up at once from an archive on 8 cores, which is then killed at the peak.
     ArchiveLoad,
+    /// Reads, commits, the change stream, bulk joins, import and export through the library, HTTP and the CLI.
+    Features,
 }
 
 impl BenchmarkArguments {
@@ -111,6 +114,7 @@ pub fn run_benchmark(
             Measurement::Tablet => tablet::measure_tablets(testbed, &workload.tablets),
             Measurement::Wifi => transfers::measure_relay_downloads(testbed, &workload.tablets[0]),
             Measurement::ArchiveLoad => archive_load::measure_archive_load(testbed, &workload.load_tablets),
+            Measurement::Features => features::measure_features(testbed, &workload.tablets[0]),
         };
         on_result(measurement, table.with_context(|| format!("measurement {measurement:?} failed"))?);
     }

@@ -74,6 +74,9 @@ pub(super) fn compute_quantile(mut values: Vec<f64>, quantile: f64) -> f64 {
 }
 
 fn format_number(value: &f64) -> String {
+    if value.is_nan() {
+        return String::new();
+    }
     let precision = match value.abs() {
         magnitude if magnitude >= 100.0 || magnitude.fract() == 0.0 => 0,
         magnitude if magnitude >= 1.0 => 2,

@@ -3,14 +3,13 @@
 use std::fs::File;
 use std::io::Write;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 
 use super::Table;
 use super::table::compute_quantile;
-use super::testbed::{Device, MEGABYTE, Testbed, join_thread, to_milliseconds};
-use crate::run::NodeCommand;
+use super::testbed::{MEGABYTE, Testbed, join_thread, measure_latency, to_milliseconds};
 
 const SAMPLE_COUNT: usize = 1000;
 const TASK_COUNT: usize = 100;
@@ -18,13 +17,16 @@ const TASK_COUNT: usize = 100;
 const APPEND_LENGTH: usize = 200;
 /// The pause between commits during a catch-up, which keeps their upload a small part of the link's rate.
 const COMMIT_INTERVAL: Duration = Duration::from_millis(50);
+/// Longer than the interval at which a tablet returns free pages to the system.
+const TRIM_DELAY: Duration = Duration::from_secs(11);
 
 /// Commits go through the HTTP API, so their latency includes a request on loopback.
 pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
     let mut table =
         Table::new(format!("Tablets; the catch-up is over {}", testbed.describe_satellite_link()));
     let archive = testbed.start_archive()?;
-    let empty_bytes = measure_empty_node(testbed, &archive)?;
+    let empty_bytes = measure_empty_node(testbed)?;
+    let mut rows = Vec::new();
     for (index, name) in tablet_names.iter().enumerate() {
         let tablet = testbed.start_device(name)?;
         let memory_bytes = tablet.process.read_usage().memory_bytes;
@@ -60,24 +62,23 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
             ("in catch-up p99 ms", compute_quantile(busy_ms.clone(), 0.99)),
             ("in catch-up maximum ms", compute_quantile(busy_ms, 1.0)),
         ];
-        table.add_row(name, &cells);
+        rows.push((name, tablet, cells));
+    }
+    thread::sleep(TRIM_DELAY);
+    for (name, tablet, cells) in rows {
+        let memory_bytes = tablet.process.read_usage().memory_bytes.saturating_sub(empty_bytes);
+        table.add_row(
+            name,
+            &[&cells[..], &[("boards MB afterwards", memory_bytes as f64 / MEGABYTE)]].concat(),
+        );
     }
     Ok(table.with_summary())
 }
 
-/// The resident bytes of a tablet without data, run by the same executable as `other`.
-fn measure_empty_node(testbed: &Testbed, other: &Device) -> Result<u64> {
+/// The resident bytes of a tablet without data.
+fn measure_empty_node(testbed: &Testbed) -> Result<u64> {
     let directory = tempfile::tempdir_in(testbed.work_directory())?;
-    let (fleet_directory, data_directory) = (directory.path().join("fleet"), directory.path().join("empty"));
-    ridgesync::init_fleet(&fleet_directory)?;
-    ridgesync::enroll_device(&fleet_directory, &data_directory, "empty", false)?;
-    let tablet = Device::start(&NodeCommand::new(&other.process.command().executable, data_directory))?;
+    let tablet = testbed.start_empty_device(directory.path())?;
     tablet.client.get_status()?;
     Ok(tablet.process.read_usage().memory_bytes)
-}
-
-fn measure_latency(action: impl FnOnce() -> Result<()>) -> Result<f64> {
-    let start = Instant::now();
-    action()?;
-    Ok(to_milliseconds(start.elapsed()))
 }

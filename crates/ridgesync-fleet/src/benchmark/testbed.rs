@@ -74,6 +74,30 @@ impl Testbed {
         self.work_directory.path()
     }
 
+    pub fn executable(&self) -> &Path {
+        &self.executable
+    }
+
+    /// Returns a new copy of the prepared data directory `name`, which replaces any earlier one.
+    pub fn copy_data_directory(&self, name: &str) -> Result<PathBuf> {
+        let directory = self.work_directory().join(name);
+        copy_directory(&self.prepared_directory.join(name), &directory)
+            .with_context(|| format!("cannot copy data directory {name:?}"))?;
+        // Otherwise the node's first sync would pay for writing the copy.
+        for entry in fs::read_dir(&directory)?.chain(fs::read_dir(directory.join("store"))?) {
+            fs::File::open(entry?.path())?.sync_all()?;
+        }
+        Ok(directory)
+    }
+
+    /// Starts a tablet without data, in a fleet of its own within `directory`.
+    pub fn start_empty_device(&self, directory: &Path) -> Result<Device> {
+        let (fleet_directory, data_directory) = (directory.join("fleet"), directory.join("empty"));
+        ridgesync::init_fleet(&fleet_directory)?;
+        ridgesync::enroll_device(&fleet_directory, &data_directory, "empty", false)?;
+        Device::start(&NodeCommand::new(&self.executable, data_directory))
+    }
+
     pub fn start_archive(&self) -> Result<Device> {
         self.start_device(ARCHIVE_NAME)
     }
@@ -85,14 +109,7 @@ impl Testbed {
 
     /// Like [`Testbed::start_device`], with further `arguments` of `ridgesync node`.
     pub fn start_device_with(&self, name: &str, arguments: &[&str]) -> Result<Device> {
-        let directory = self.work_directory().join(name);
-        copy_directory(&self.prepared_directory.join(name), &directory)
-            .with_context(|| format!("cannot copy data directory {name:?}"))?;
-        // Otherwise the node's first sync would pay for writing the copy.
-        for entry in fs::read_dir(&directory)?.chain(fs::read_dir(directory.join("store"))?) {
-            fs::File::open(entry?.path())?.sync_all()?;
-        }
-        let mut command = NodeCommand::new(&self.executable, directory);
+        let mut command = NodeCommand::new(&self.executable, self.copy_data_directory(name)?);
         command.arguments.extend(arguments.iter().map(|argument| argument.to_string()));
         let device = Device::start(&command)?;
         let status = device.client.get_status()?.replica;
@@ -229,6 +246,13 @@ pub(super) fn wait_until(interval: Duration, mut condition: impl FnMut() -> Resu
 
 pub(super) fn join_thread<T>(handle: thread::ScopedJoinHandle<'_, Result<T>>) -> Result<T> {
     handle.join().map_err(|_| anyhow!("a benchmark thread panicked"))?
+}
+
+/// The milliseconds that `action` takes, without dropping its result.
+pub(super) fn measure_latency<T>(action: impl FnOnce() -> Result<T>) -> Result<f64> {
+    let start = Instant::now();
+    let _result = std::hint::black_box(action()?);
+    Ok(to_milliseconds(start.elapsed()))
 }
 
 pub(super) fn to_milliseconds(duration: Duration) -> f64 {
