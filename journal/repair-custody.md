@@ -50,6 +50,7 @@ coalesced-resumption.md.
 The promise audit found that a share was bounded only in entries, and that every long response began with a new one. With
 80 kB fields, 32 windows in a row showed nothing. Refusing a second share until the first is visible did not pass the audit's
 case, since one share alone took several windows. A share ahead of the steps now also ends at 64 KiB before compression.
+It keeps its first entry in any case: without that, one larger repair stopped the backlog from draining, which the audit also found.
 
 ## Left
 

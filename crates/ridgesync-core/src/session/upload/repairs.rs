@@ -75,12 +75,12 @@ impl RepairShare {
     }
 }
 
-/// The longest prefix of `dots` within `MAX_SHARE_LENGTH`.
+/// The longest prefix of `dots` within `MAX_SHARE_LENGTH`, or else the first, so that a backlog always drains.
 fn limit_share(store: &dyn StoreReader, dots: impl Iterator<Item = Dot>) -> Result<DotSet, StoreError> {
     let (mut share, mut length) = (Vec::new(), 0);
     for dot in dots {
         store.scan_entries(&[dot.into()], &mut |entry| length += entry.body.len())?;
-        if length > MAX_SHARE_LENGTH {
+        if length > MAX_SHARE_LENGTH && !share.is_empty() {
             break;
         }
         share.push(dot);
