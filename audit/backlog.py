@@ -3,18 +3,20 @@
 import itertools
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 from typing import Any
 
 from client import Client
 from fleet import Node, require
-from proxy import NO_BYTE_LIMIT
+from proxy import NO_BYTE_LIMIT, Proxy
 
 # An archive coalesces from 4,096 transactions of 256 writers on.
 WRITER_COUNT = 270
 TRANSACTIONS_PER_WRITER = 20
 COMMITS_PER_READ = 5
 WINDOW_BYTES = 30_000
+THROTTLED_BYTES_PER_S = 300_000
 # The most consecutive windows that may show nothing new. A coalesced response takes about ten.
 MAX_STALLED_WINDOW_COUNT = 25
 MAX_WINDOW_COUNT = 1_000
@@ -87,6 +89,24 @@ class Backlog:
         """Only in a crew's first meeting does its leader ask for a coalesced step, and pass it on."""
         self.window_bytes = NO_BYTE_LIMIT
         self.catch_up_as_crew()
+
+    def catch_up_with_joins(self) -> None:
+        """Each reader joins, leaves, writes and meets the others while its uncut catch-up is arriving."""
+        proxy = Proxy(lambda: self.archive.listen_address, 0.11, THROTTLED_BYTES_PER_S)
+
+        def run_reader(reader: Client) -> None:
+            meeting = executor.submit(reader.node.dial_address, proxy.address, relay=False)
+            while not meeting.done():
+                reader.change_replica_set()
+                peer = reader.generator.choice([other for other in self.readers if other is not reader])
+                reader.node.meet(peer.node, relay=False, byte_limit=10 * WINDOW_BYTES)
+                for _ in range(3):
+                    reader.run_iteration()
+                wait([meeting], timeout=0.5)
+            require(meeting.result()["complete"], f"the catch-up is incomplete: {meeting.result()}")
+
+        with ThreadPoolExecutor(2 * len(self.readers)) as executor, closing(proxy):
+            list(executor.map(run_reader, self.readers))
 
     def advance_archive(self) -> None:
         commit_transactions(self.authors[0], 10)

@@ -37,6 +37,7 @@ class Profile:
     tasks_per_board: int = 12
     # The bytes that each transaction of the backlog also writes to a field that the next one overwrites.
     padding_length: int = 0
+    node_options: tuple[str, ...] = ()
 
 
 PROFILES = {
@@ -48,10 +49,14 @@ PROFILES = {
     "damage": Profile(2, ("damage", "damage"), ("archive0", "tablet0", "tablet1")),
     "disk-full": Profile(1, ("fill", "fill"), ("archive0", "tablet0", "tablet1")),
     "live-mesh": Profile(2, is_live=True),
+    "live-archive-loss": Profile(2, ("restore", "empty"), ("archive0",), is_live=True),
     "coalescing": Profile(catch_up=Backlog.catch_up_separately, tasks_per_board=50),
     "coalesced-steps": Profile(catch_up=Backlog.catch_up_in_steps, tasks_per_board=50, padding_length=20_000),
     "crew-windows": Profile(catch_up=Backlog.catch_up_as_crew, tasks_per_board=50),
     "crew-coalescing": Profile(catch_up=Backlog.catch_up_as_crew_uncut, tasks_per_board=50),
+    "catch-up-joins": Profile(
+        catch_up=Backlog.catch_up_with_joins, tasks_per_board=50, node_options=("--no-coalescing",)
+    ),
 }
 
 
@@ -77,7 +82,7 @@ class Campaign:
 
     def add_node(self, name: str) -> Node:
         retention_s = "604800" if self.profile.catch_up else self.generator.choice(["1", "5", "604800"])
-        options = ["--retention-s", retention_s]
+        options = ["--retention-s", retention_s, *self.profile.node_options]
         options += ["--relay-budget", self.generator.choice(["0", "4000", "60000", "268435456"])]
         parent = None
         if "fill" in self.profile.disk_faults and name in self.profile.victims:

@@ -55,12 +55,16 @@ class Node:
         self.listen_address: Address | None = None
         self.api_address: Address | None = None
         self.stop_count = 0
+        self.request_timeout_s = REQUEST_TIMEOUT_S
         # Held for one iteration of the client, so that a disk is never replaced in the middle of it.
         self.client_lock = threading.Lock()
 
-    def start(self) -> None:
+    def build_command(self) -> list[str]:
         command = [str(self.binary), "node", "--data-dir", str(self.directory), "--no-discovery"]
-        command += ["--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", *self.options]
+        return [*command, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", *self.options]
+
+    def start(self, *command_prefix: str) -> None:
+        command = [*command_prefix, *self.build_command()]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
         assert self.process.stdout
@@ -101,7 +105,7 @@ class Node:
         stop_count, address = self.stop_count, self.api_address
         if address is None:
             raise NodeUnavailable
-        connection = http.client.HTTPConnection(*address, timeout=REQUEST_TIMEOUT_S)
+        connection = http.client.HTTPConnection(*address, timeout=self.request_timeout_s)
         try:
             payload = None if body is None else json.dumps(body).encode()
             connection.request(method, path, payload, {"Authorization": f"Bearer {self.token}"})
@@ -158,13 +162,21 @@ class Node:
     ) -> Any:
         proxy = Proxy(lambda: peer.listen_address, round_trip_s, byte_limit=byte_limit)
         try:
-            return self.call("POST", "/v1/sync", {"address": proxy.address, "relay": relay})
+            return self.dial_address(proxy.address, relay)
         finally:
             proxy.close()
+
+    def dial_address(self, address: str, relay: bool = True) -> Any:
+        return self.call("POST", "/v1/sync", {"address": address, "relay": relay})
 
     def sync(self, peer: "Node", relay: bool = True) -> None:
         """A meeting that must complete."""
         result = self.meet(peer, relay)
+        require(result["complete"], f"the meeting of {self.name} with {peer.name} is incomplete: {result}")
+
+    def sync_directly(self, peer: "Node", relay: bool = True) -> None:
+        """Like `sync`, without the proxy, whose immediate close can discard this node's last receipt."""
+        result = self.dial_address(peer.get_status()["listen_address"], relay)
         require(result["complete"], f"the meeting of {self.name} with {peer.name} is incomplete: {result}")
 
 

@@ -1,4 +1,4 @@
-"""A loopback TCP proxy that delays, throttles and cuts connections."""
+"""A loopback TCP proxy that delays, throttles, stalls and cuts connections."""
 
 import contextlib
 import queue
@@ -25,6 +25,9 @@ class Proxy:
         self.round_trip_s = round_trip_s
         self.bytes_per_s = bytes_per_s
         self.byte_limit = byte_limit
+        # While it is cleared, the link is silent: neither bytes nor the end of a stream pass.
+        self.forwarding_event = threading.Event()
+        self.forwarding_event.set()
         self.sockets: list[socket.socket] = []
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
@@ -37,6 +40,7 @@ class Proxy:
     def close(self) -> None:
         shut_down_sockets(self.listener)
         self.cut_connections()
+        self.forwarding_event.set()
 
     def accept_connections(self) -> None:
         with self.listener, contextlib.suppress(OSError):
@@ -65,7 +69,9 @@ class Proxy:
             while remaining_bytes and (data := source.recv(min(16_384, remaining_bytes))):
                 remaining_bytes -= len(data)
                 time.sleep(len(data) / self.bytes_per_s)
+                self.forwarding_event.wait()
                 chunks.put((time.monotonic() + self.round_trip_s / 2, data))
+        self.forwarding_event.wait()
         chunks.put((0.0, b""))
 
 

@@ -18,6 +18,7 @@ from fleet import Fleet
 
 # A private mount namespace, in which an unprivileged user may mount a small file system.
 UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
+REQUIRED_TOOLS = {"disk-full": UNSHARE, "sync-before-acknowledgement": ["strace", "-Dz", "-o", "/dev/null"]}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -69,10 +70,9 @@ def run_worker(arguments: argparse.Namespace) -> int:
 
 def start_worker(arguments: argparse.Namespace, name: str, seed: int) -> Counter[str]:
     prefix = UNSHARE if name == "disk-full" else []
-    if prefix and not (
-        shutil.which(prefix[0]) and subprocess.run([*prefix, "true"], check=False).returncode == 0
-    ):
-        print(f"skip {name}: `unshare` cannot create a mount namespace")
+    tool = REQUIRED_TOOLS.get(name)
+    if tool and not (shutil.which(tool[0]) and subprocess.run([*tool, "true"], check=False).returncode == 0):
+        print(f"skip {name}: `{' '.join(tool)}` cannot run here")
         return Counter(skipped=1)
     if name in UPGRADE_CASES and not arguments.previous_binary:
         print(f"skip {name}: it needs --previous-binary")

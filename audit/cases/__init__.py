@@ -2,8 +2,12 @@
 
 # Importing a module registers its cases.
 from . import (  # noqa: F401
+    archives,
     clocks,
+    durability,
+    joins,
     limits,
+    links,
     live_sessions,
     local_api,
     mirror,
@@ -19,14 +23,18 @@ from .support import CASES
 
 __all__ = ["CASES", "SLOW_CASES", "UPGRADE_CASES"]
 
-# These take up to a minute each, so the quick mode omits them.
+# These take up to two minutes each, so the quick mode omits them.
 SLOW_CASES = {
+    "crashes-during-bulk-transfer",
     "cut-summaries",
     "join-beside-leader",
     "merged-item-above-frame-limit",
+    "refill-in-causal-order",
     "repair-share-lost-with-archive",
     "repair-shares-after-restored-archive",
+    "satellite-stall",
     "shared-slow-link",
+    "silent-link",
 }
 # These start on `--previous-binary`.
-UPGRADE_CASES = {"previous-protocol"}
+UPGRADE_CASES = {"previous-protocol", "upgrade-during-transfers"}

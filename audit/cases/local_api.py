@@ -1,4 +1,4 @@
-"""Request ids and the change stream."""
+"""Request ids, conflicts and the change stream."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -30,3 +30,21 @@ def check_archive_lists_new_board(fleet: Fleet) -> None:
     tablet.sync(archive)
     replaced = [name for event in archive.list_changes(cursor) for name in event["replaced_boards"]]
     require(replaced == [board], f"change stream: replaced_boards are {replaced}, expected {[board]}")
+
+
+@register_case
+def check_overdrawn_supply(fleet: Fleet) -> None:
+    """Both holders report a count below zero, also after a crash, until it is raised."""
+    first, second = nodes = fleet.add_node("first"), fleet.add_node("second")
+    board = share_board(first, second)
+    first.commit(build_supply(board), build_add(board) | {"delta": 10})
+    for deltas, expected in (((-7, -6), [("negative_count", -3)]), ((1, 2), [])):
+        first.sync(second)
+        for node, delta in zip(nodes, deltas, strict=True):
+            node.commit(build_add(board) | {"delta": delta})
+        first.sync(second)
+        second.restart()
+        for node in nodes:
+            conflicts = node.call("GET", "/v1/conflicts")["conflicts"]
+            actual = [(conflict["type"], conflict["value"]) for conflict in conflicts]
+            require(actual == expected, f"conflicts: {node.name} lists {actual}, expected {expected}")

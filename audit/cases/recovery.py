@@ -77,6 +77,22 @@ def check_empty_archive(fleet: Fleet) -> None:
 
 
 @register_case
+def check_missing_board_on_archive(fleet: Fleet) -> None:
+    """An archive's replica set has every board, so one that it lost with its database is joining."""
+    archive, author = fleet.add_node("archive", is_archive=True), fleet.add_node("author")
+    board = share_board(author)
+    author.sync(archive)
+    archive.stop(signal.SIGTERM)
+    (archive.directory / "store" / "store.db").write_bytes(b"damaged")
+    archive.start()
+    require_error("board_joining", "a read after a rebuild", partial(archive.read_items, board))
+    commit_item = partial(archive.commit, build_create(board, "later"))
+    require_error("board_joining", "a write after a rebuild", commit_item)
+    author.sync(archive)
+    commit_item()
+
+
+@register_case
 def check_eviction_during_refill(fleet: Fleet) -> None:
     """A tablet evicts entries that its running response to an emptied archive has not read yet."""
     archive = fleet.add_node("archive", is_archive=True)

@@ -1,13 +1,16 @@
 """Delivery through a tablet that stores none of the touched boards."""
 
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
-from fleet import Fleet, require
+from fleet import Fleet, NodeUnavailable, require
 from proxy import Proxy
 
 from .support import (
+    KIB,
     build_create,
     build_set,
+    create_large_items,
     generate_text,
     register_case,
     require_equal_boards,
@@ -78,4 +81,51 @@ def check_interrupted_relay_response(fleet: Fleet) -> None:
     author.stop()
     holder.sync(courier)
     author.start()
+    require_equal_boards(board, author, holder)
+
+
+@register_case
+def check_relay_limits(fleet: Fleet) -> None:
+    """Each setting for a metered link bounds a tablet's download of foreign data, and not its upload."""
+    author = fleet.add_node("author")
+    budget_bytes = 200 * KIB
+    budgeted = fleet.add_node("budgeted", "--relay-budget", str(budget_bytes))
+    dialer, acceptor = fleet.add_node("dialer"), fleet.add_node("acceptor", "--no-relay-on-accept")
+    board = share_board(author, budgeted, dialer, acceptor)
+    create_large_items(author, share_board(author), range(200))
+    for node in (budgeted, dialer, acceptor):
+        node.commit(build_create(board, node.name))
+    byte_counts = dialer.meet(author, relay=False)["bytes_received"], author.meet(acceptor)["bytes_sent"]
+    require(
+        max(byte_counts) < 4_000, f"relay: {byte_counts} bytes arrived, which is one foreign entry or more"
+    )
+    for _ in range(3):
+        budgeted.sync(author)
+        actual = budgeted.get_status()["relay_bytes"]
+        require(0 < actual <= budget_bytes, f"relay: relay_bytes is {actual} with a budget of {budget_bytes}")
+        budgeted.restart()
+    items = set(author.read_items(board))
+    require(items == {"task", "budgeted", "dialer", "acceptor"}, f"saved: the author shows only {items}")
+
+
+@register_case
+def check_crashes_during_bulk_transfer(fleet: Fleet) -> None:
+    """Without a proxy, frames grow long enough for several threads. Either side crashes during 100 MB."""
+    author, courier, holder = map(fleet.add_node, ("author", "courier", "holder"))
+    board = share_board(author, holder)
+    for first_index in range(0, 10_000, 1_000):
+        author.restart()
+        parts = [range(first_index + offset, first_index + 1_000, 8) for offset in range(8)]
+        with ThreadPoolExecutor(len(parts)) as executor:
+            list(executor.map(lambda indexes: create_large_items(author, board, indexes, 10_000), parts))
+    for victim in (courier, author) * 2:
+        with ThreadPoolExecutor() as executor, suppress(NodeUnavailable):
+            count = courier.get_status()["relay_bytes"]
+            meeting = executor.submit(courier.dial_address, author.get_status()["listen_address"])
+            while not meeting.done() and courier.get_status()["relay_bytes"] < count + 8 * KIB * KIB:
+                pass
+            victim.restart()
+            meeting.result()
+    courier.sync_directly(author)
+    holder.sync_directly(courier)
     require_equal_boards(board, author, holder)

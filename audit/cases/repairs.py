@@ -3,6 +3,7 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+from faults import DAY_S
 from fleet import Fleet, Node, require
 from proxy import Proxy
 
@@ -11,6 +12,7 @@ from .support import (
     build_create,
     build_move,
     build_set,
+    create_large_items,
     generate_text,
     register_case,
     require_equal_boards,
@@ -18,6 +20,7 @@ from .support import (
     share_board,
     wait_until,
 )
+from .windows import sync_in_windows
 
 # An entry repairs at most 64 slots, and an archive divides a backlog of more than 48 entries.
 TASKS = [f"task-{index}" for index in range(6_400)]
@@ -61,9 +64,7 @@ class RepairBacklog:
 
     def hand_over_share(self, custodian: Node) -> None:
         count = self.archive.get_status()["unarchived_count"]
-        # `Node.sync` closes its proxy at once, which can discard the receipt.
-        address = self.archive.get_status()["listen_address"]
-        custodian.call("POST", "/v1/sync", {"address": address, "relay": False})
+        custodian.sync_directly(self.archive, relay=False)
         wait_until("the receipt of a share", lambda: self.archive.get_status()["unarchived_count"] < count)
         require(self.archive.get_status()["unarchived_count"], f"no share: {custodian.name} got all {count}")
         custodian.commit(build_create(self.other_board, custodian.name))
@@ -74,7 +75,7 @@ class RepairBacklog:
         for custodian in self.custodians:
             self.hand_over_share(custodian)
         for _ in range(2):
-            self.reader.sync(self.archive, relay=False)
+            self.reader.sync_directly(self.archive, relay=False)
         wait_until("all repairs are archived", lambda: not self.archive.get_status()["unarchived_count"])
         self.require_repaired(self.reader)
         self.reader.commit(build_create(self.other_board, "after-repairs"))
@@ -154,8 +155,7 @@ def check_repair_after_cut_replication(fleet: Fleet) -> None:
     for node in (first, second):
         node.sync(archive)
     other_board = share_board(other_archive)
-    for index in range(200):
-        other_archive.commit(build_create(other_board, f"item-{index}", text=generate_text(8_000, index)))
+    create_large_items(other_archive, other_board, range(200))
     result = archive.meet(other_archive, round_trip_s=0.11, byte_limit=200_000)
     require(not result["complete"], f"the replication was not cut: {result}")
     for node, destination in ((first, left), (second, right)):
@@ -165,3 +165,57 @@ def check_repair_after_cut_replication(fleet: Fleet) -> None:
     for node in (archive, first, second):
         count = sum("moved" in node.read_items(board) for board in boards)
         require(count == 1, f"repair: {node.name} shows the task on {count} boards after complete meetings")
+
+
+@register_case
+def check_holder_repairs_without_archive(fleet: Fleet) -> None:
+    """The archive and both authors are gone. A holder that has met the archive repairs within 72 hours."""
+    archive = fleet.add_node("archive", is_archive=True)
+    first, second, holder, reader = map(fleet.add_node, ("first", "second", "holder", "reader"))
+    source = share_board(archive, first, second, holder)
+    destinations = [share_board(archive, first, second, reader) for _ in range(2)]
+    archive.commit(build_create(source, "moved"))
+    for node in (first, second, holder, reader):
+        node.sync(archive)
+    for node, destination in zip((first, second), destinations, strict=True):
+        node.commit(build_move(source, "moved", destination))
+        # With a courier of its own, an author never sees the conflict.
+        courier = fleet.add_node(f"courier-of-{node.name}")
+        for peer in (node, holder):
+            courier.sync(peer)
+
+    def count_copies() -> int:
+        reader.sync(holder)
+        return sum("moved" in reader.read_items(board) for board in destinations)
+
+    require(count_copies() == len(destinations), "the conflict was repaired before the holder's delay")
+    holder.restart()
+    holder.set_clock(3 * DAY_S)
+    wait_until("the holder's repair", lambda: count_copies() == 1)
+
+
+@register_case
+def check_repair_backlog_in_windows(fleet: Fleet) -> None:
+    """A share of large repairs fills a window. Later shares must not displace the steps in the next ones."""
+    archive = fleet.add_node("archive", is_archive=True)
+    author, tablet = fleet.add_node("author"), fleet.add_node("tablet")
+    source, destination = (share_board(author, archive, tablet) for _ in range(2))
+    tasks = TASKS[:60]
+    author.commit(*(build_create(source, task) for task in tasks))
+    tablet.sync(author)
+    tablet.commit(*(build_move(source, task, destination) for task in tasks))
+    edits = (build_set(source, "task", index=index) for index in range(LONG_RESPONSE_ENTRY_COUNT))
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(author.commit, edits))
+    for index, task in enumerate(tasks):
+        author.commit(build_set(source, task, text=generate_text(80_000, index)))
+    author.sync(archive)
+    cursors = [tablet.call("POST", "/v1/read", {})["cursor"]]
+
+    def require_progress(_: int) -> None:
+        cursors.append(tablet.call("POST", "/v1/read", {})["cursor"])
+        require(cursors.count(cursors[-1]) < 3, "progress: two consecutive windows showed nothing new")
+
+    sync_in_windows(tablet, archive, require_progress)
+    tablet.sync(archive)
+    require_equal_boards(destination, archive, tablet)

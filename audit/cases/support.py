@@ -51,6 +51,12 @@ def share_board(owner: Node, *peers: Node) -> str:
     return board
 
 
+def create_large_items(node: Node, board: str, indexes: range, text_length: int = 8_000) -> None:
+    """One transaction per item. Each text compresses to half its length."""
+    for index in indexes:
+        node.commit(build_create(board, f"item-{index}", text=generate_text(text_length, index)))
+
+
 def back_up_node(node: Node) -> Path:
     node.stop()
     path = Path(shutil.copytree(node.directory, node.directory.with_suffix(".backup")))

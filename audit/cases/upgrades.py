@@ -2,7 +2,17 @@
 
 from fleet import ApiError, Fleet, Node, Violation, require
 
-from .support import build_create, register_case, require_equal_boards, require_settled, share_board
+from .support import (
+    KIB,
+    build_create,
+    create_large_items,
+    generate_text,
+    register_case,
+    require_equal_boards,
+    require_settled,
+    share_board,
+)
+from .windows import WINDOW_BYTES, sync_in_windows
 
 
 def require_version_refusal(node: Node, peer: Node) -> None:
@@ -35,3 +45,26 @@ def check_previous_protocol(fleet: Fleet) -> None:
     require(set(archive.read_items(board)) == expected, "saved: the archive lacks a transaction")
     require_equal_boards(board, archive, early, late)
     require_settled(*fleet.nodes)
+
+
+@register_case
+def check_upgrade_during_transfers(fleet: Fleet) -> None:
+    """The previous release leaves parts of a large upload, a large download and a snapshot on disk."""
+    archive = fleet.add_node("archive", is_archive=True)
+    uploader, downloader, joiner = tablets = list(map(fleet.add_node, ("uploader", "downloader", "joiner")))
+    boards = [share_board(archive, node) for node in (uploader, downloader)] + [share_board(archive)]
+    for node, board in ((uploader, boards[0]), (archive, boards[1])):
+        texts = [generate_text(255 * KIB, seed) for seed in range(4)]
+        node.commit(*(build_create(board, f"large-{index}", text=text) for index, text in enumerate(texts)))
+    create_large_items(archive, boards[2], range(200))
+    fleet.add_node("other-archive", is_archive=True).sync_directly(archive)
+    joiner.join_boards(boards[2])
+    for node in tablets:
+        result = node.meet(archive, relay=False, round_trip_s=0.11, byte_limit=WINDOW_BYTES)
+        require(not result["complete"], f"the meeting of {node.name} was not cut: {result}")
+    assert fleet.upgrade_binary
+    fleet.upgrade_nodes(fleet.upgrade_binary)
+    for node, board in zip(tablets, boards, strict=True):
+        sync_in_windows(node, archive)
+        require_equal_boards(board, archive, node)
+    require_settled(*tablets)
