@@ -54,6 +54,9 @@ PROFILES = {
     "coalesced-steps": Profile(catch_up=Backlog.catch_up_in_steps, tasks_per_board=50, padding_length=20_000),
     "crew-windows": Profile(catch_up=Backlog.catch_up_as_crew, tasks_per_board=50),
     "crew-coalescing": Profile(catch_up=Backlog.catch_up_as_crew_uncut, tasks_per_board=50),
+    "long-refills": Profile(
+        2, ("restore", "empty"), ("archive0",), catch_up=Backlog.catch_up_as_crew_uncut, padding_length=2_000
+    ),
     "catch-up-joins": Profile(
         catch_up=Backlog.catch_up_with_joins, tasks_per_board=50, node_options=("--no-coalescing",)
     ),

@@ -14,6 +14,7 @@ from .support import (
     generate_text,
     register_case,
     require_equal_boards,
+    require_settled,
     share_board,
     wait_until,
 )
@@ -23,6 +24,8 @@ FLEET_TRANSACTION_COUNT = 3_000
 # With 4 kB of random bytes each, these take over two minutes at `THROTTLED_BYTES_PER_S`.
 RELAY_ENTRY_COUNT = 2_000
 THROTTLED_BYTES_PER_S = 60_000
+# The most archived entries that a tablet relays to a peer that would hold them back.
+MAX_RELAYED_COUNT = 3_000
 
 
 @register_case
@@ -41,6 +44,28 @@ def check_relay_behind_archive(fleet: Fleet) -> None:
     courier.sync(author)
     courier.sync(holder)
     require_equal_boards(board, author, holder)
+
+
+@register_case
+def check_bounded_hold_back(fleet: Fleet) -> None:
+    """A peer that lacks one of a tablet's boards does not fill its log with entries that must wait."""
+    archive = fleet.add_node("archive", is_archive=True)
+    author, peer, tablet = map(fleet.add_node, ("author", "peer", "tablet"))
+    board, other_board = share_board(author, archive, peer, tablet), share_board(author, archive, tablet)
+    author.commit(build_create(other_board, "dependency"))
+    edits = (build_set(board, "task", number=number) for number in range(2 * MAX_RELAYED_COUNT))
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(author.commit, edits))
+    for node in (author, peer):
+        node.sync(archive, relay=False)
+    tablet.sync(peer)
+    status = tablet.get_status()
+    count = status["held_back_count"] + status["partial_step_count"]
+    require(count <= MAX_RELAYED_COUNT, f"hold-back: {count} entries wait, limit {MAX_RELAYED_COUNT}")
+    require(not tablet.read_items(board)["task"]["fields"], "causal: an edit is shown without its dependency")
+    tablet.sync(archive)
+    require_equal_boards(board, archive, tablet)
+    require_settled(tablet)
 
 
 @register_case

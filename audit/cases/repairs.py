@@ -27,6 +27,7 @@ TASKS = [f"task-{index}" for index in range(6_400)]
 # A response on 2,048 archived entries or more hands over one share.
 LONG_RESPONSE_ENTRY_COUNT = 2_100
 SHARE_COUNT = 4
+MAX_SHARE_ENTRY_COUNT = 8
 
 
 class RepairBacklog:
@@ -139,10 +140,17 @@ def check_repair_share_lost_with_archive(fleet: Fleet) -> None:
     custodian.restart()
     fleet.empty_disk(archive)
     backlog.refill_archive()
-    # The share that arrived follows the lost one, so it stays held back.
+    # The share that arrived follows the lost one, so it stays held back until a write-off.
     for node in fleet.nodes:
         count = node.get_status()["unarchived_count"]
         require(not count, f"saved: {node.name} has unarchived_count {count}")
+    for _ in range(MAX_SHARE_ENTRY_COUNT):
+        for blocked in archive.get_status()["blocked"]:
+            fleet.run_command("write-off", blocked["missing"], "--yes", "--data-dir", str(archive.directory))
+    for node in fleet.nodes[1:] * 2:
+        node.sync_directly(archive, relay=False)
+    require_settled(*fleet.nodes)
+    backlog.require_repaired(reader)
 
 
 @register_case
