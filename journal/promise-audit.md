@@ -158,3 +158,58 @@ other in both directions with a clear message, kept writing, and converged after
 Not checked, besides power loss, silent links, memory bounds, discovery, the relay budget and speed: the custody of
 repairs that are handed over in shares when the archive is then lost, `Interrupt`, the limit of 3,000 relayed entries,
 a trim of the mirror, and catch-ups of several coalesced steps. Their code was only read.
+
+## Audit of wire format 4
+
+Two passes, each by a model that wrote none of the engine, covered the changes since release 0.2.0 (03b956e). The first
+left cases for what the last section lists as only read, and findings 17 to 19. Its notes were lost. The second mapped
+each promise to a check ([docs/audit.md](../docs/audit.md)), and added these:
+
+| promise or change | source | check |
+|---|---|---|
+| A commit is synced before it is acknowledged, although the reply now precedes the checkpoint | requirements, 4b10a3b | `sync-before-acknowledgement`, `crashes-around-checkpoints` |
+| A join that waits for a catch-up still completes, and holds nothing back | interface, d31bdb9 | `catch-up-joins`, the four `join-*-catch-up` cases |
+| A join and an edit cross 16 hops of relays only | guarantees | `join-over-relay-chain` |
+| An archive gets entries in causal order, also beside compactions and on live sessions | b2d0ec6, 8e1b7c4 | `refill-in-causal-order`, `long-refills`, `live-archive-loss` |
+| A holder repairs when the archive that it met is gone | items, 85383b0 | `holder-repairs-without-archive` |
+| Frames that several threads code arrive intact | 85fd4a7 | `crashes-during-bulk-transfer`. One run confirmed that those threads start; it depends on the link's rate, so it is not required. |
+| An archive's own entry is `archived` only with a second copy | guarantees | `unarchived-entry-of-archive`, `lost-receipt` |
+| A stall of 70 s does not end a meeting, and silence does | interface | `satellite-stall`, `silent-link` |
+| The relay budget, the metered settings and the limit of 3,000 relayed entries | deployment, protocol | `relay-limits`, `bounded-hold-back` |
+| Partial transfers survive an upgrade | deployment | `upgrade-during-transfers` |
+| File modes, the lock and a damaged identity; an overdrawn supply | storage, api | `data-directory-protection`, `overdrawn-supply` |
+
+The first pass's `cut-summaries`, `damaged-mirror` and `trimmed-mirror` cover the summaries and the mirror's digest.
+
+| | finding | cause | check | state |
+|--:|---|---|---|---|
+| 17 | A session panicked while it refilled an archive. | Entries that were evicted during the response stayed in its selection, but in none of its periods. | `eviction-during-refill` | Fixed in b5e292a |
+| 18 | Repairs and joins stalled after a cut response. | Only the response's end, a timeout or maintenance ended the wait for it. | `repair-after-cut-replication`, `join-after-cut-catch-up` | Fixed in b5e292a |
+| 19 | The guarantees implied that an entry is lost only with its author and all archives. | An archive's own unarchived entry has one copy. | `unarchived-entry-of-archive`, `repair-share-lost-with-archive` | The page says so |
+| 20 | A board stayed joining after a complete meeting with its holder. Release 0.2.0 activated it. | It waited for the slow catch-up of another session. | `join-beside-running-catch-up` | Fixed in 06bd75e |
+| 21 | A rebuilt archive refused a write with `board_not_replicated`, as release 0.2.0 does. | A board that it lacked counted as outside its replica set. | `damage` seed 2, `missing-board-on-archive` | Fixed in 44c8fff: it is `board_joining` |
+| 22 | `api-address` had mode 0644. | It was not created like the other files. | `data-directory-protection` | Fixed in 252286e |
+| 23 | 32 consecutive windows of 30 kB showed nothing new. Release 0.2.0 fails the directed case too. | Each response began with another share of the archive's repairs, and a share of large ones filled the window. | `coalescing` and `coalesced-steps` seed 4, `repair-backlog-in-windows` | F4STATE |
+
+The cases of findings 17 and 18 fail on 937b9b9 and pass on its child b5e292a. Findings 21 and 23 came from campaigns,
+and 20 from reading. None lost a transaction or broke atomicity or causal order.
+
+For finding 20 my first guess was a *stalled* catch-up. That case passes: the flag is global, so the holder's own last
+step clears it. Only a running catch-up sets it again. For finding 23, a replay of the kept directories showed
+`held_back_count` rising as the archive's `unarchived_count` fell, and steps as soon as few repairs were left.
+
+`repair-shares-after-empty-archive` failed once in its set-up: the reader had all repairs, and the archive no receipt
+for 144. The audit's proxy closes as soon as the dialer reports completion, which can discard the receipt, and no promise
+covers that message. That meeting now has a direct connection, with the same assertions and timeout, and `lost-receipt`
+discards a receipt on purpose. The engine's maintainer, also a model, reviewed the replacement.
+
+### Result
+
+Each command ran once, on a release build and a loaded machine.
+
+| commit | `audit/run.py` | passed | failed | acknowledged transactions | reads | complete, cut meetings |
+|---|---|--:|--:|--:|--:|--:|
+| b5e292a | `--long --jobs 6`, before the new checks | 81 | 4 (21, 23 twice, and the set-up above) | 159,179 | 130,660 | 3,663, 2,144 |
+| b5e292a | The nine campaigns without a backlog, `--seed 7001 --seed-count 8 --duration-s 25` | 72 | 0 | 96,654 | 129,652 | 4,321, 2,226 |
+| b5e292a | Upgrades from 0.2.0, `--seed 101 --duration-s 15` | 16 | 0 | 43,452 | 29,521 | 743, 390 |
+| b5e292a | The same from 0.1.0 | 16 | 0 | 44,280 | 30,086 | 812, 427 |
