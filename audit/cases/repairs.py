@@ -53,11 +53,7 @@ class RepairBacklog:
         first.commit(*(build_move(source, task, left) for task in TASKS))
         second.commit(*(build_move(source, task, right) for task in TASKS))
         editor.commit(*(build_set(source, task, note="concurrent") for task in TASKS))
-        edits = (
-            build_set(self.other_board, "task", index=index) for index in range(LONG_RESPONSE_ENTRY_COUNT)
-        )
-        with ThreadPoolExecutor(8) as executor:
-            list(executor.map(first.commit, edits))
+        commit_long_backlog(first, self.other_board)
         first.sync(archive, relay=False)
         self.backup = back_up_node(archive)
         for node in (second, editor):
@@ -202,9 +198,14 @@ def check_holder_repairs_without_archive(fleet: Fleet) -> None:
     wait_until("the holder's repair", lambda: count_copies() == 1)
 
 
-@register_case
-def check_repair_backlog_in_windows(fleet: Fleet) -> None:
-    """A share of large repairs fills a window. Later shares must not displace the steps in the next ones."""
+def commit_long_backlog(author: Node, board: str) -> None:
+    edits = (build_set(board, "task", index=index) for index in range(LONG_RESPONSE_ENTRY_COUNT))
+    with ThreadPoolExecutor(8) as executor:
+        list(executor.map(author.commit, edits))
+
+
+def prepare_large_conflicts(fleet: Fleet) -> tuple[Node, Node, Node, str]:
+    """The tablet's next catch-up is long, and its upload causes 60 repairs of over 80 kB each."""
     archive = fleet.add_node("archive", is_archive=True)
     author, tablet = fleet.add_node("author"), fleet.add_node("tablet")
     source, destination = (share_board(author, archive, tablet) for _ in range(2))
@@ -212,12 +213,17 @@ def check_repair_backlog_in_windows(fleet: Fleet) -> None:
     author.commit(*(build_create(source, task) for task in tasks))
     tablet.sync(author)
     tablet.commit(*(build_move(source, task, destination) for task in tasks))
-    edits = (build_set(source, "task", index=index) for index in range(LONG_RESPONSE_ENTRY_COUNT))
-    with ThreadPoolExecutor(8) as executor:
-        list(executor.map(author.commit, edits))
+    commit_long_backlog(author, source)
     for index, task in enumerate(tasks):
         author.commit(build_set(source, task, text=generate_text(80_000, index)))
     author.sync(archive)
+    return archive, author, tablet, destination
+
+
+@register_case
+def check_repair_backlog_in_windows(fleet: Fleet) -> None:
+    """A share of large repairs fills a window. Later shares must not displace the steps in the next ones."""
+    archive, _, tablet, destination = prepare_large_conflicts(fleet)
     cursors = [tablet.call("POST", "/v1/read", {})["cursor"]]
 
     def require_progress(_: int) -> None:
@@ -227,3 +233,17 @@ def check_repair_backlog_in_windows(fleet: Fleet) -> None:
     sync_in_windows(tablet, archive, require_progress)
     tablet.sync(archive)
     require_equal_boards(destination, archive, tablet)
+
+
+@register_case
+def check_large_repairs_in_long_catch_ups(fleet: Fleet) -> None:
+    """In a busy fleet every catch-up is long. A backlog of large repairs must drain all the same."""
+    archive, _, tablet, destination = prepare_large_conflicts(fleet)
+    tablet.sync_directly(archive, relay=False)
+    for index in range(2):
+        writer = fleet.add_node(f"writer{index}")
+        commit_long_backlog(writer, share_board(writer))
+        for node in (writer, tablet):
+            node.sync_directly(archive, relay=False)
+    count = sum("text" in item["fields"] for item in tablet.read_items(destination).values())
+    require(count, "repair: no moved task has its concurrent edit after three complete meetings")
