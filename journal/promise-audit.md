@@ -189,10 +189,11 @@ The first pass's `cut-summaries`, `damaged-mirror` and `trimmed-mirror` cover th
 | 20 | A board stayed joining after a complete meeting with its holder. Release 0.2.0 activated it. | It waited for the slow catch-up of another session. | `join-beside-running-catch-up` | Fixed in 06bd75e |
 | 21 | A rebuilt archive refused a write with `board_not_replicated`, as release 0.2.0 does. | A board that it lacked counted as outside its replica set. | `damage` seed 2, `missing-board-on-archive` | Fixed in 44c8fff: it is `board_joining` |
 | 22 | `api-address` had mode 0644. | It was not created like the other files. | `data-directory-protection` | Fixed in 252286e |
-| 23 | 32 consecutive windows of 30 kB showed nothing new. Release 0.2.0 fails the directed case too. | Each response began with another share of the archive's repairs, and a share of large ones filled the window. | `coalescing` and `coalesced-steps` seed 4, `repair-backlog-in-windows` | F4STATE |
+| 23 | 32 consecutive windows of 30 kB showed nothing new. Release 0.2.0 fails the directed case too. | Each response began with another share of the archive's repairs, and a share of large ones filled the window. | `coalescing` and `coalesced-steps` seed 4, `repair-backlog-in-windows` | Fixed in 844be72 |
+| 24 | With that fix, a repair above 64 KiB kept itself and all later ones out of every long catch-up. | The new limit on a share's length left the share empty. | `large-repairs-in-long-catch-ups` | Fixed in 4e602fb |
 
 The cases of findings 17 and 18 fail on 937b9b9 and pass on its child b5e292a. Findings 21 and 23 came from campaigns,
-and 20 from reading. None lost a transaction or broke atomicity or causal order.
+and 20 and 24 from reading. None lost a transaction or broke atomicity or causal order.
 
 For finding 20 my first guess was a *stalled* catch-up. That case passes: the flag is global, so the holder's own last
 step clears it. Only a running catch-up sets it again. For finding 23, a replay of the kept directories showed
@@ -213,3 +214,4 @@ Each command ran once, on a release build and a loaded machine.
 | b5e292a | The nine campaigns without a backlog, `--seed 7001 --seed-count 8 --duration-s 25` | 72 | 0 | 96,654 | 129,652 | 4,321, 2,226 |
 | b5e292a | Upgrades from 0.2.0, `--seed 101 --duration-s 15` | 16 | 0 | 43,452 | 29,521 | 743, 390 |
 | b5e292a | The same from 0.1.0 | 16 | 0 | 44,280 | 30,086 | 812, 427 |
+| 844be72 | `--long --jobs 7 --seed 4` | 117 | 1 (24) | 277,687 | 229,237 | 6,750, 4,021 |
