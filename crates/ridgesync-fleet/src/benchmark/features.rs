@@ -32,7 +32,7 @@ const GET_STATUS: &str = "status";
 const REPLAY: &str = "replay 5,000 change events";
 const COMMITS: [(&str, usize); 2] = [("commit 3 operations", 3), ("commit 10,000 operations", TASK_COUNT)];
 const EXPORT: &str = "export as CSV";
-const IMPORT: &str = "import that CSV into an empty node";
+const IMPORT: &str = "import that CSV into an empty node of that kind";
 const COMPACT: &str = "compact";
 const JOINS: [(&str, usize); 2] =
     [("join and leave 10 boards, offline", 10), ("join and leave all other boards, offline", usize::MAX)];
@@ -167,7 +167,7 @@ fn time_cli(fixture: &Fixture, timings: &mut Timings) -> Result<()> {
         fs::write(directory.path().join("edits.json"), serde_json::to_vec(&fixture.edits[..count])?)?;
         timings.run_repeatedly(label, || run_command(&["commit", "edits.json"]))?;
     }
-    let empty = fixture.testbed.start_empty_device(directory.path())?;
+    let empty = fixture.testbed.start_empty_device(directory.path(), fixture.archive_address.is_none())?;
     timings
         .run_once(IMPORT, || run_on_node(&empty.process.command().data_directory, &["import", "all.csv"]))?;
     drop(empty);

@@ -78,7 +78,7 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
 /// The resident bytes of a tablet without data.
 fn measure_empty_node(testbed: &Testbed) -> Result<u64> {
     let directory = tempfile::tempdir_in(testbed.work_directory())?;
-    let tablet = testbed.start_empty_device(directory.path())?;
+    let tablet = testbed.start_empty_device(directory.path(), false)?;
     tablet.client.get_status()?;
     Ok(tablet.process.read_usage().memory_bytes)
 }

@@ -90,11 +90,11 @@ impl Testbed {
         Ok(directory)
     }
 
-    /// Starts a tablet without data, in a fleet of its own within `directory`.
-    pub fn start_empty_device(&self, directory: &Path) -> Result<Device> {
+    /// Starts a device without data, in a fleet of its own within `directory`.
+    pub fn start_empty_device(&self, directory: &Path, is_archive: bool) -> Result<Device> {
         let (fleet_directory, data_directory) = (directory.join("fleet"), directory.join("empty"));
         ridgesync::init_fleet(&fleet_directory)?;
-        ridgesync::enroll_device(&fleet_directory, &data_directory, "empty", false)?;
+        ridgesync::enroll_device(&fleet_directory, &data_directory, "empty", is_archive)?;
         Device::start(&NodeCommand::new(&self.executable, data_directory))
     }
 

@@ -178,9 +178,12 @@ impl Node {
     /// Commits one transaction and returns its id. A repeated `request_id` returns the first id and writes
     /// nothing. Concurrent calls run in the order of their first poll, and share one disk sync.
     pub async fn commit(&self, operations: Vec<Operation>, request_id: Option<String>) -> Result<Dot> {
+        // The last reference stays with the caller, so that the writer thread does not spend its time freeing them.
+        let operations = Arc::new(operations);
+        let shared = operations.clone();
         let write = self
             .writer()
-            .write(move |context| context.replica.commit(&operations, request_id.as_deref(), context.now));
+            .write(move |context| context.replica.commit(&shared, request_id.as_deref(), context.now));
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
     }
 

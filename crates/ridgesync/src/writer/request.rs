@@ -81,6 +81,7 @@ where
             }
             Err(error) => Err(error.into()),
         };
+        drop(self.write);
         let _ = self.reply.send(result);
     }
 }
