@@ -20,6 +20,10 @@ const MAX_WINDOW_BYTES: u64 = 16 << 20;
 /// From this window on, a link with a short round trip is limited by CPU time rather than by bytes.
 const FAST_WINDOW_BYTES: u64 = 64 << 10;
 
+/// Relay data on a slow link comes in frames of this length. With twice that, the window of a 20 kB/s link
+/// stays at two frames, which use three quarters of it.
+pub(super) const RELAY_FRAME_LENGTH: usize = 4 << 10;
+
 /// A receiver acknowledges after this many bytes, which is less than the smallest window.
 pub(super) const ACK_INTERVAL_BYTES: u64 = 3 << 10;
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use super::entry_frames::{encode_bulk_frame, encode_entries, is_large};
+use super::flow::RELAY_FRAME_LENGTH;
 use super::sets::{Register, Registers};
 use super::upload::{DictionarySource, Plan};
 use super::wire::{
@@ -39,6 +40,8 @@ pub(super) struct StepSender {
     step_length: usize,
     min_step_length: usize,
     frame_length: usize,
+    /// `frame_length` doubles up to this.
+    max_frame_length: usize,
     /// In a coalesced response, the current segment.
     segment_index: usize,
 }
@@ -92,6 +95,10 @@ impl StepSender {
             min_step_length: (writer_count * STEP_LENGTH_PER_WRITER)
                 .clamp(FIRST_STEP_LENGTH, max_step_length),
             frame_length: bulk_length.unwrap_or(FIRST_FRAME_LENGTH),
+            max_frame_length: match request.purpose {
+                Purpose::Neighborhood => RELAY_FRAME_LENGTH,
+                _ => TARGET_FRAME_LENGTH,
+            },
             segment_index: 0,
         };
         (sender, begin)
@@ -125,7 +132,7 @@ impl StepSender {
             None => encode_bulk_frame(&*self.codec, entries, self.frame_length, progress),
         };
         self.next_index += entry_count;
-        self.frame_length = self.frame_length.max(TARGET_FRAME_LENGTH.min(self.frame_length * 2));
+        self.frame_length = self.frame_length.max(self.max_frame_length.min(self.frame_length * 2));
         if let Response::Entries(bytes) | Response::Bulk(bytes) = &response {
             self.step_length += bytes.len();
         }

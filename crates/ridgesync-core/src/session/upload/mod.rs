@@ -16,7 +16,7 @@ pub(super) use self::plan::{MIN_LONG_SPAN, Plan};
 use self::relay::EntrySelection;
 use super::chunks::{LARGE_ENTRY_LENGTH, split_response};
 use super::entry_frames::{encode_bulk_frame, encode_entries, is_large};
-use super::flow::ACK_INTERVAL_BYTES;
+use super::flow::{ACK_INTERVAL_BYTES, RELAY_FRAME_LENGTH};
 use super::names::encode_names;
 use super::resumption::MAX_STORED_LENGTH;
 use super::sets::{Baseline, Register, Registers, store_baselines};
@@ -31,9 +31,6 @@ use crate::{BoardSet, DecodeError, DotSet, Entry};
 
 /// Data is written in parts of about one TLS record.
 const WRITE_LENGTH: usize = 14 << 10;
-
-/// Relay data on a slow link comes in frames of this length, so that the window controls it finely.
-const RELAY_FRAME_LENGTH: usize = 4 << 10;
 
 /// Steps are encoded this far ahead. A 48-hour catch-up fits, so its session holds no entries or models.
 const ENCODE_AHEAD_LENGTH: usize = 1 << 20;
