@@ -19,7 +19,7 @@ pub(super) struct ItemModel<'a> {
     pub log: &'a [LoggedOperation<'a>],
     /// Whether the counters are left to the board's checksum.
     is_permanent_supply: bool,
-    /// Whether the operations are totally ordered, and only an absent item is created.
+    /// The result of [`is_log_sequential`].
     is_sequential: bool,
 }
 
@@ -38,15 +38,8 @@ impl<'a> ItemModel<'a> {
         initial: Option<(usize, &'a Item)>,
         log: &'a [LoggedOperation<'a>],
         is_permanent_supply: bool,
+        is_sequential: bool,
     ) -> Self {
-        let is_ordered = (0..log.len()).all(|right| (0..right).all(|left| !are_concurrent(log, left, right)));
-        let is_absent_before = |create: &LoggedOperation| {
-            let locations = create.past.ones().filter(|&index| log[index].get_location().is_some());
-            let last = locations.max_by_key(|&index| log[index].past.count_ones(..));
-            last.map_or(initial.is_none(), |index| log[index].get_location() == Some(None))
-        };
-        let is_sequential =
-            is_ordered && log.iter().filter(|logged| logged.is_create()).all(is_absent_before);
         Self { initial, log, is_permanent_supply, is_sequential }
     }
 
@@ -205,6 +198,18 @@ impl<'a> ItemModel<'a> {
     fn select_operations(&self, predicate: impl Fn(&LoggedOperation<'a>) -> bool) -> FixedBitSet {
         (0..self.log.len()).filter(|&index| predicate(&self.log[index])).collect()
     }
+}
+
+/// Whether the operations are totally ordered, and only an absent item is created. It takes quadratic time.
+pub(super) fn is_log_sequential(log: &[LoggedOperation], is_initial: bool) -> bool {
+    let is_ordered = (0..log.len()).all(|right| (0..right).all(|left| !are_concurrent(log, left, right)));
+    let is_absent_before = |create: &LoggedOperation| {
+        let locations = create.past.ones().filter(|&index| log[index].get_location().is_some());
+        let last = locations.max_by_key(|&index| log[index].past.count_ones(..));
+        last.map_or(!is_initial, |index| log[index].get_location() == Some(None))
+    };
+
+    is_ordered && log.iter().filter(|logged| logged.is_create()).all(is_absent_before)
 }
 
 /// Fails unless `actual` has one of the `candidates`, of which `None` is absence. Adds them to `expected`.

@@ -92,7 +92,7 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
         findings = findings.merge(std::mem::take(&mut device.findings));
     }
 
-    let values = ValueChecker { run, logs: &logs };
+    let values = ValueChecker::new(run, &logs);
     let ((lower_bound, read_findings), knowledge) = rayon::join(
         || {
             rayon::join(

@@ -10,18 +10,28 @@ use super::Run;
 use super::device::{DeviceResult, Observation};
 use super::findings::{Findings, Promise};
 use super::item_logs::{ItemLogs, LoggedOperation};
-use super::item_rules::{ItemModel, Reach};
+use super::item_rules::{ItemModel, Reach, is_log_sequential};
 use crate::history::{ValueHash, list_initial_hashes};
 
 pub(super) struct ValueChecker<'a> {
     pub run: &'a Run<'a>,
     pub logs: &'a ItemLogs<'a>,
+    non_sequential_items: FixedBitSet,
 }
 
 /// The hashes of each item's values, or `None` if the board does not show it.
 type BoardItems = BTreeMap<u32, Option<Vec<ValueHash>>>;
 
-impl ValueChecker<'_> {
+impl<'a> ValueChecker<'a> {
+    pub fn new(run: &'a Run<'a>, logs: &'a ItemLogs<'a>) -> Self {
+        let is_initial = |item| run.catalog.find_initial_position(item).is_some();
+        let items: Vec<_> = logs
+            .list_items()
+            .filter(|&item| !is_log_sequential(logs.get_log(item), is_initial(item)))
+            .collect();
+        Self { run, logs, non_sequential_items: items.into_iter().map(|item| item as usize).collect() }
+    }
+
     /// Checks every read by itself, and that reads with the same transactions agree where no repair matters.
     pub fn check_reads(&self, devices: &[DeviceResult]) -> Findings {
         let mut seen = HashSet::default();
@@ -184,7 +194,13 @@ impl ValueChecker<'_> {
     fn build_model(&self, item: u32) -> ItemModel<'_> {
         let position = self.run.catalog.find_initial_position(item);
         let initial = position.map(|(board, index)| (board, &self.run.scenario.boards[board].items[index]));
-        ItemModel::new(initial, self.logs.get_log(item), self.run.catalog.is_permanent_supply(item))
+        let is_sequential = !self.non_sequential_items.contains(item as usize);
+        ItemModel::new(
+            initial,
+            self.logs.get_log(item),
+            self.run.catalog.is_permanent_supply(item),
+            is_sequential,
+        )
     }
 
     /// Names an item in which two reads of a board differ, if both have their items.
