@@ -57,6 +57,21 @@ the same disks. Twelve tablets and an archive on four machines each committed 25
 losses (12 of the archive, 47 of a machine with four tablets), none of 131,008 transactions was lost. As a control, the
 same test with `fsync` replaced by a no-op gave 16,147 violations after one power loss.
 
+That scenario was not kept, so `real_time_scenario.py live` now makes one from the generator's writes. Its first rehearsal
+failed: the runner fell behind the scenario. In a crew of five the lead writes 60%, and one thread per device reads the
+picked boards, commits and follows the change stream. Without any faults, a lead with 140 transactions a second was 32 s
+late after 124 s, with a runner thread at 100% CPU. A commit through the command line took 30 ms on that node, and 10 to
+36 ms on the others. So the test was wrong, and it now has crews of one.
+
+A second model, which had not written the change, compared it with the old test before it ran. It accepted it on three
+conditions, which all held: the measurement above, a control that fails on the archive as well as on a tablet, and that a
+loss counts only if the machine has acknowledged commits since the previous one (the fewest was 206). At b5e292a, 68 losses
+lost none of 182,700 transactions. The control needs one `sync` after set-up; without it the fleet's key file is empty
+after the loss, and nothing restarts.
+
+Checking that history took 26 minutes of CPU, against 3 for the whole fleet's. For every read, the checker tested each
+item's log for concurrency, in quadratic time. It now does so once for each item.
+
 ## Lessons of the large runs
 
 - The first run on 102 machines, with every camp pass, was stopped at scenario hour 61 after 21 minutes. On about five
@@ -136,6 +151,10 @@ The generator's usual ending has 4,000 tablets fetch the whole history, about 55
   the fleet's data reaches them, and those make the archives write more. A second round gave 421. In its last hour
   tablets still wrote 166 repairs and archives 14, for a reason not found. No final board differed in either run.
 
+The repairs had three causes (items-and-repair.md), and the hold-back two (hold-back.md). With those fixed, and with an archive's
+sessions sharing the runner's reads (d943b3f), 102 machines at b5e292a played both rounds of visits in 15 minutes, where
+one round had taken 34. All 4,002 devices settled. The second round of 4,000 visits took about 55 s.
+
 A device that is not settled can also be the checker's caution. It does not rely on a meeting during which a device lost
 power, so one long meeting between the archives left the second archive and its 250 tablets unsettled in a fault run.
 An earlier run with 1 of 242 unsettled had the same faults, but its history is gone.
@@ -155,4 +174,6 @@ It did not play 4,000 tablets to the end, so its predictions came from 400.
 The fault run at a93fadc reported 21 violations, all in one read on the archive with the empty disk, just after its
 start: board b79 lacked the items s7980 to s7999. The set-up fills each transaction to 1 MiB, and recomputing that split
 puts the start of the second one at exactly s7980. So the archive showed a consistent state, which the checker's model of
-the set-up does not have. The same faults on an earlier commit gave no violation. The run was not repeated.
+the set-up does not have. The same faults on an earlier commit gave no violation. Since a119dbf the runner creates each board
+in one transaction. A run with these kinds of faults on release 0.2.0 then had 0 violations, 0 undelivered and 502 of 502
+settled; its history was not kept.

@@ -50,6 +50,10 @@ The same run still had 12,571 on a tablet. A board that is joining becomes activ
 snapshot. If that happened after the first step of a long catch-up, all later steps lacked the new board, and were held
 back. A join now waits until the catch-up ends, or has delivered nothing for 30 s (d31bdb9).
 
+At b5e292a the same scenario on 102 machines peaked at 4,732 on one tablet, 3,606 on the next, and 859 on an archive. The worst tablet
+got 3,698 in one Wi-Fi session and 1,000 in the next, just before its satellite session released them all.
+
 ## Left
 
 - The rule is a trade: a courier that stores X and Y does not carry a large backlog on X from a peer that lacks Y.
+- The limit of 3,000 applies to each sender, and not to unarchived entries. So 5,000 is a measured result and not a bound.
