@@ -1,5 +1,5 @@
 //! The process's allocator: the system's, which keeps a node small, or mimalloc, which makes a large simulation
-//! faster (journal/simulator.md).
+//! (journal/simulator.md), import or export faster.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering};

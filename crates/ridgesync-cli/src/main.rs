@@ -80,7 +80,12 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
-    if matches!(command, Command::Fleet(FleetCommand::Simulate(_) | FleetCommand::Campaign(_))) {
+    if matches!(
+        command,
+        Command::Import(_)
+            | Command::Export(_)
+            | Command::Fleet(FleetCommand::Simulate(_) | FleetCommand::Campaign(_))
+    ) {
         allocator::enable_mimalloc();
     }
     let Some(result) = output::catch_print_panic(|| run_command(command)) else {
