@@ -9,6 +9,7 @@ parts, files with several jobs, repeated logic, dead code, and docs that no long
 |---|---|---|
 | 1 | The code of 0.2.0 (`03b956e`) | Its notes were lost. Only its commits say what it found, and nothing says what it left. |
 | 2 | The diff of all source and tests from `03b956e` to `b567f36`, and the docs except the pages of figures | This file |
+| 3 | The Rust diff from there to `272a4e1`, and the changes to the audit's existing checks. Not its new case files. | No defect found |
 
 Pass 2 also ran these over the whole tree:
 
@@ -37,6 +38,9 @@ Pass 2 also ran these over the whole tree:
 | Pass 1: a scenario time of 1e300 was valid. | | `472c911` |
 | Pass 1: the simulator neither paused relay data nor ended meetings like real runs. | | `2c25fa8` |
 
+Pass 3 missed one. It saw that a repair above 64 KiB never fits a share, and assumed that the next short meeting delivers it.
+In a busy fleet every catch-up is long, as the audit then showed. `4e602fb` fixed it.
+
 Baselines now expire 14 days after the last meeting with their peer. The retention period was the obvious lifetime, but an
 operator can set it to seconds, and a baseline still saves bytes then. A limit in bytes would need the size of each value,
 and so a scan of the table or a new store format. The time of each last meeting is stored already.
@@ -55,7 +59,12 @@ and so a scan of the table or a new store format. The time of each last meeting 
 ## Tests
 
 No test in the diff was weakened. The repair model now checks determinism in one more workload, and the audit also fails on
-decoding errors in a log. The hash of the wire format changed with the protocol version.
+decoding errors in a log. The hash of the wire format changed with the protocol version. Two mutants moved with their code,
+and the model test still catches both. In the audit's cases on repair shares, the reader now meets the archive without a
+proxy, whose close could drop a receipt; the assertions are the same.
+
+The new [power-loss test](fleet-runs.md#power-loss) is as strict as the old one: the same devices and about the same rate,
+with more losses and more acknowledged commits, simultaneous losses, and a control that fails on the archive too.
 
 ## Left as it is
 
@@ -67,4 +76,5 @@ decoding errors in a log. The hash of the wire format changed with the protocol 
 | No command calls `Recorder::stop_observing`, and nothing calls `Node::sync_with_progress`. | 0.2.0 documents both, and the first is part of the history format and the report. |
 | The runner and the simulator each have a `list_contacts`. | One lists pairs and subtracts downtimes; the other lists groups in virtual time. They share the interval arithmetic. |
 | The node and the runner's proxy each define the TCP keepalive times. | Sharing three numbers would make them public API. |
+| Most CLI commands load the whole board directory, even when given ids. | They print board names from it. |
 | `receive_frame` has 100 lines, and three `code` functions of the codec 78 to 92. | The first is one `match` over the responses. The others are the order of the wire format. |
