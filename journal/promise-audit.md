@@ -215,3 +215,16 @@ Each command ran once, on a release build and a loaded machine.
 | b5e292a | Upgrades from 0.2.0, `--seed 101 --duration-s 15` | 16 | 0 | 43,452 | 29,521 | 743, 390 |
 | b5e292a | The same from 0.1.0 | 16 | 0 | 44,280 | 30,086 | 812, 427 |
 | 844be72 | `--long --jobs 7 --seed 4` | 117 | 1 (24) | 277,687 | 229,237 | 6,750, 4,021 |
+| 4e602fb | `damage` and four campaigns with a backlog, `--seed 9001 --seed-count 6 --duration-s 20` | 30 | 0 | 186,916 | 108,447 | 2,354, 1,906 |
+| **272a4e1** | `--long --jobs 6` | 118 | 0 | 261,629 | 209,584 | 6,236, 3,680 |
+| **272a4e1** | Every campaign and both upgrade cases from 0.2.0, `--seed 201 --seed-count 2 --duration-s 15` | 32 | 0 | 116,027 | 85,806 | 2,152, 1,496 |
+| **272a4e1** | The same from 0.1.0 | 32 | 0 | 115,862 | 85,939 | 2,363, 1,544 |
+
+272a4e1 has the last engine change. Its 118 are 60 campaigns and 58 cases; the two upgrade cases ran in the last two rows.
+They had 4,457 joins, 4,506 leaves, 1,194 restarts, 694 pauses, 709 clock jumps, 1,644 compactions, 235 backups or
+restores, 195 emptied disks, 82 damaged files, 77 disks filled or freed, and 60 coalesced steps. The acceptance suite
+passed 60 of 60 cases on each of the seeds 1, 2 and 3.
+
+[docs/audit.md](../docs/audit.md#not-covered) lists what the audit leaves to other checks. Nor does it reach the
+limits of 32 carried join requests and of 4,096 or 16 sessions, the end of a meeting whose HTTP request is closed, or the
+systemd unit.
