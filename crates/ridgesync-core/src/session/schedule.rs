@@ -119,15 +119,13 @@ impl Session {
                 )
             }
             Near | Far => {
-                let near = state.neighborhood.get_boards(0).union(&state.active);
-                let far = state.neighborhood.get_boards(1).union(&state.neighborhood.get_boards(2));
-                let all = near.union(&far);
+                let near = || state.neighborhood.get_boards(0).union(&state.active);
+                let far = || state.neighborhood.get_boards(1).union(&state.neighborhood.get_boards(2));
                 let boards = match stage {
-                    // One request costs the peer one scan of its log, and has each entry's header once. On a slow
-                    // link it may at most double in scope.
-                    Near if !self.is_slow || all.len() <= 2 * near.len() => all,
-                    Near => near,
-                    _ => far,
+                    Near if self.is_slow => near(),
+                    // Each request costs the peer a scan of its log, which on a fast link outweighs the bytes.
+                    Near => near().union(&far()),
+                    _ => far(),
                 };
                 self.request_neighborhood(Purpose::Neighborhood, (boards, DotSet::new()), state, peer)
             }
