@@ -87,3 +87,24 @@ Not taken:
 - Half the priming credit saves 5 M, and costs the open workload 1.1%.
 
 The profile is flat: the text model has about a fifth, and no line of the codec more than 2.2%. A further large gain would have to be paid in bytes.
+
+## The whole process, in release 0.3
+
+The target of 100 ms is still missed (release-0.3.md). On the shaped link, at a load average of 57, the threads of reference tablet 00338 had used 70 ms for
+the session's calls, which are mostly decoding, 40 ms on the writer including the start, and 28 ms for TLS, HTTP and wake-ups. Decoding and applying alone take
+a mean of 52 and 16 ms in `codec_accounts`. That is the floor of this format, and leaves 32 ms for TLS, the upload, page faults and a journal record of 2 to 3 MB.
+
+Three changes reduce that rest: slots are parsed in place (`a94f0f2`), a long journal record is streamed to its pages (`5898c59`), and a meeting without a
+progress callback runs no timer (`bdc166c`). I have no figure for each by itself.
+
+These were tried and not kept. Mean milliseconds of eight tablets with `--unshaped` on an idle machine, three runs, of which the third had a busy host:
+
+| | CPU | peak memory, MB |
+|---|---|--:|
+| As released | 113; 115; 121 | 44 |
+| Touching all slots of a board before parsing them, so that their cache misses overlap | 114; 125; 116 | 44 |
+| Fat link-time optimization with one code generation unit | 113; 118; 146 | 42 |
+| mimalloc | 104; 98; 106 | 85 |
+
+mimalloc gains a tenth and doubles the memory, which has a target too. In a shaped catch-up a frame arrives every 400 ms, so the models probably leave the caches in
+between; I did not count misses. Decoding all frames at the end would avoid that, and make the tablet current later.

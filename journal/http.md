@@ -1,6 +1,6 @@
 # The HTTP layer
 
-Figures are medians from `cargo bench --package ridgesync --bench http`, on a 32-core machine with a load average of 40 to 130.
+Figures are medians from `cargo bench --package ridgesync --bench http`, which `fleet benchmark features` has since replaced, on a 32-core machine with a load average of 40 to 130.
 
 ## Large reads
 

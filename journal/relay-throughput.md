@@ -61,5 +61,29 @@ and so did not parallelize the sender. They were the same on the quiet machine.
 - **Pipelined requests.** The second request cannot exclude what the first will bring. Credits would let a fast sender
   run dry. `Interrupt` needs neither.
 - **16 KiB pages.** They would save system calls, and quadruple what each local commit writes. Not measured.
-- **Next.** The target needs frames compressed and validated on several threads, and a writer below 0.6 s, which
-  probably means blocks outside the write-ahead log. The first saves no CPU on a busy archive.
+
+## Several threads, in release 0.3
+
+Long frames are compressed and validated in parts of at least 128 KiB on several threads (`85fd4a7`), which stay in a pool (`7bf0d55`). The sender
+encodes while its last frames are written, and the receiver acknowledges while it stores (`dc49ba9`). I have no figure for each of these by
+itself; release-0.3.md has their sum. **The target is still missed.**
+
+A probe then timed each stage's thread, for 943,000 entries on an idle 32-core machine. Each stage would have to stay under 0.94 s. The ranges are
+three runs, of which the third had a busy host.
+
+| setting | meeting, s | sender | receiver's session | writer | tablet's peak, MB |
+|---|---|---|---|---|--:|
+| As released | 1.53 to 1.80 | 1.24 to 1.39 | 0.94 to 1.14 | 1.03 to 1.21 | 54 |
+| An allocator arena for each thread | 1.49 to 1.76 | 1.23 to 1.46 | 0.93 to 1.05 | 0.94 to 1.08 | 88 |
+| The writer waits for a checkpoint at 48 MiB, not 12 | 1.63 to 1.88 | 1.28 to 1.54 | 0.96 to 1.15 | 1.05 to 1.28 | 53 |
+| 3 MiB of queued input and 16 MiB of changed pages, one run | 1.66 | 1.21 | 0.93 | 1.12 | 79 |
+| All three | 1.66 to 2.05 | 1.18 to 1.52 | 1.04 to 1.34 | 0.93 to 1.12 | 133 |
+| No disk syncs at all, as a bound, one run | 1.48 | 1.29 | 0.98 | 0.71 | 53 |
+
+None was kept. From a profile on a loaded machine I had taken the writer for the limit. It is still the sender, which plans the neighborhood, and then reads each
+frame and waits for its compression before it reads the next.
+
+## Left
+
+All three stages are at or above the limit, so no single change reaches it. It takes a sender that reads and compresses several frames at once, decompression on
+several threads, and blocks that bypass the write-ahead log, which is a new store format. Loopback already carries 15 times the rate of the Wi-Fi link.
