@@ -161,13 +161,44 @@ An earlier run with 1 of 242 unsettled had the same faults, but its history is g
 
 ## Where the simulator was wrong
 
-It did not play 4,000 tablets to the end, so its predictions came from 400.
+For release 0.2 it did not play 4,000 tablets to the end, so its predictions came from 400.
 
 - It showed neither of the session defects. It has no TLS, and the second was seen only at full size, after 60 hours.
 - It predicted a hold-back of about 6,400. The released rules gave 21,685 on a tablet and 21,794 on an archive
   (hold-back.md).
 - Its links lose nothing, and nobody read the rate of relay data from it (lossy-links.md).
 - Metadata agreed: 11.4 B against 11.6 B.
+
+It later played the whole reference scenario. That has one archive and no long outage, so the columns below are different
+scenarios. The first two come from runs whose histories were not kept.
+
+| | Simulator, before 85383b0 and d31bdb9 | Real processes, before those fixes | 1,000 machines, 272a4e1 |
+|---|---|---|---|
+| A tablet's peak hold-back | 4,979 | 12,571 (with 85383b0) | 3,764 |
+| Settled devices | 1 of 4,001 | 1 and 421 of 4,002 | all |
+| Mean delay against the bound | +2.1% | +0.1% | -0.6% |
+| Metadata per transaction | 12.2 B | 11.6 B | 11.3 B |
+
+- It was right that the fleet would not settle, which 400 tablets had not shown.
+- It put hold-back just within the target while real processes had 2.5 times as much. With one archive it could not show
+  the archives' 22,000 at all. It also samples at the end of a meeting, and the runner after each session.
+- On delay it is the runner that is wrong: the reorder window delivers early.
+- Its links have no loss or slow start. A catch-up of 144 kB is allowed bytes / 20,000 + 2.4 s at 700 ms; with 2% loss the
+  median took 3.2 s beyond the bytes, and the worst 7.3 s.
+
+Playing one scenario on both would separate these causes. That has not been done at full size.
+
+## The runs for release 0.3
+
+Each ran once at b5e292a and once at 272a4e1, with the same scenario and faults. docs/fleet-run.md has the later figures.
+
+- The earlier lossy runs had longer tails: 27.1 s for the slowest of the 80 reference tablets, and with faults a p99 of
+  118.7 s and one catch-up of 200 that did not complete in its meeting. The cause was not traced. In the later fault run,
+  five of the six slowest were on the two machines behind the last one-way partition, and took 106 to 116 s, which suggests
+  the silence timeout of 100 s.
+- Before 1,000 machines played for 10 minutes, they took 12 to start and 3 to receive 107 MB of binary and scenario.
+  Their histories had 94 MB. One archive's machine collected them, and checked them in 31 s.
+- Five times the cores made the run only a third shorter. The 72 hours took about 260 s against 345 s.
 
 ## A board that was set up in two transactions
 

@@ -51,7 +51,8 @@ snapshot. If that happened after the first step of a long catch-up, all later st
 back. A join now waits until the catch-up ends, or has delivered nothing for 30 s (d31bdb9).
 
 At b5e292a the same scenario on 102 machines peaked at 4,732 on one tablet, 3,606 on the next, and 859 on an archive. The worst tablet
-got 3,698 in one Wi-Fi session and 1,000 in the next, just before its satellite session released them all.
+got 3,698 in one Wi-Fi session and 1,000 in the next, just before its satellite session released them all. At 272a4e1, 1,000 machines
+peaked at 3,764, and at 484 on an archive.
 
 ## Left
 
