@@ -70,7 +70,8 @@ lost none of 182,700 transactions. The control needs one `sync` after set-up; wi
 after the loss, and nothing restarts.
 
 Checking that history took 26 minutes of CPU, against 3 for the whole fleet's. For every read, the checker tested each
-item's log for concurrency, in quadratic time. It now does so once for each item.
+item's log for concurrency, in quadratic time. It now does so once for each item, and the next such history, on another
+machine, took 7.
 
 ## Lessons of the large runs
 
@@ -192,8 +193,9 @@ Playing one scenario on both would separate these causes. That has not been done
 
 Each ran once at b5e292a and once at 272a4e1, with the same scenario and faults. docs/fleet-run.md has the later figures.
 
-- The earlier lossy runs had longer tails: 27.1 s for the slowest of the 80 reference tablets, and with faults a p99 of
-  118.7 s and one catch-up of 200 that did not complete in its meeting. The cause was not traced. In the later fault run,
+- The medians of the lossy runs repeat within 3%, but their tails do not. The earlier p99s were 27.1 s for the 80 reference
+  tablets, 18.4 s at peak traffic, and 118.7 s with faults, where one catch-up of 200 did not complete in its meeting.
+  That was not traced. In the later fault run,
   five of the six slowest were on the two machines behind the last one-way partition, and took 106 to 116 s, which suggests
   the silence timeout of 100 s.
 - Before 1,000 machines played for 10 minutes, they took 12 to start and 3 to receive 107 MB of binary and scenario.

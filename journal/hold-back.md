@@ -54,6 +54,10 @@ At b5e292a the same scenario on 102 machines peaked at 4,732 on one tablet, 3,60
 got 3,698 in one Wi-Fi session and 1,000 in the next, just before its satellite session released them all. At 272a4e1, 1,000 machines
 peaked at 3,764, and at 484 on an archive.
 
+The lossy run without faults at 272a4e1 missed the target: one tablet had 661, 5,522 and 295 in three samples 2.4 s apart. Its satellite
+pass had been cut a second before the peak, and it had no other meeting until after the third sample. So what released the entries had
+already reached it, and the sample probably fell between storing and applying them. That is not verified. The same run at b5e292a peaked at 2,988.
+
 ## Left
 
 - The rule is a trade: a courier that stores X and Y does not carry a large backlog on X from a peer that lacks Y.
