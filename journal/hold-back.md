@@ -58,6 +58,19 @@ The lossy run without faults at 272a4e1 missed the target: one tablet had 661, 5
 pass had been cut a second before the peak, and it had no other meeting until after the third sample. So what released the entries had
 already reached it, and the sample probably fell between storing and applying them. That is not verified. The same run at b5e292a peaked at 2,988.
 
+## A lower limit
+
+`fleet generate --tablets 400 --hours 72 --window-s 10`, simulated once each:
+
+| engine | peak | mean delay above the bound |
+|---|--:|--:|
+| b5e292a | 5,080 | 19.0% |
+| 272a4e1 | 4,476 | 17.2% |
+| The same core with `MAX_BACKLOG_COUNT` 2,000 | 3,763 | 17.3% |
+
+So 2,000 gives margin at almost no cost here. It is not adopted yet: its effect on delay at full size is unmeasured, and
+docs/guarantees.md promises 3,000.
+
 ## Left
 
 - The rule is a trade: a courier that stores X and Y does not carry a large backlog on X from a peer that lacks Y.
