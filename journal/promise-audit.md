@@ -226,5 +226,12 @@ restores, 195 emptied disks, 82 damaged files, 77 disks filled or freed, and 60 
 passed 60 of 60 cases on each of the seeds 1, 2 and 3.
 
 [docs/audit.md](../docs/audit.md#not-covered) lists what the audit leaves to other checks. Nor does it reach the
-limits of 32 carried join requests and of 4,096 or 16 sessions, the end of a meeting whose HTTP request is closed, or the
-systemd unit.
+limit of 4,096 sessions or the systemd unit.
+
+A third pass added `carried-join-requests`, `sessions-per-peer` and `closed-sync-request`, which each passed 20 of 20 runs
+on 272a4e1 and two cores, and found two limits that the docs misstated, in one trial each:
+
+| | finding | cause |
+|--:|---|---|
+| 25 | A node with 4,095 sessions had 4,103 after eight overlapping handshakes, and 4,104 after it dialed. The stated maximum was 4,096. | The count is checked only when a TCP connection is accepted. |
+| 26 | Of 20 joins across two relays, each with its own holder, 16 completed in the first round trip and the rest in the second. | For joiners more than one hop away, a relay carries snapshots of at most 16 distinct cuts. Only the limit of 32 requests was stated. |

@@ -15,6 +15,7 @@ from . import (  # noqa: F401
     recovery,
     relays,
     repairs,
+    sessions,
     summaries,
     upgrades,
     windows,

@@ -18,6 +18,7 @@ from .support import (
 )
 
 MAX_JOIN_HOP_COUNT = 16
+MAX_JOIN_REQUEST_COUNT = 32
 
 
 def require_joined(node: Node, description: str) -> None:
@@ -125,3 +126,33 @@ def check_join_over_relay_chain(fleet: Fleet) -> None:
     joiner.commit(build_create(board, "after-join"))
     traverse_chain(chain)
     require_equal_boards(board, joiner, holder)
+
+
+@register_case
+def check_carried_join_requests(fleet: Fleet) -> None:
+    """A relay serves its 32 nearest requests, although farther ones arrive before and after them."""
+    relay, holder = fleet.add_node("relay"), fleet.add_node("holder")
+    boards: dict[Node, str] = {}
+
+    def add_joiner(name: str, *chain: Node) -> Node:
+        joiner = fleet.add_node(name)
+        boards[joiner] = share_board(holder)
+        joiner.join_boards(boards[joiner])
+        for node, peer in itertools.pairwise((joiner, *chain)):
+            node.sync_directly(peer)
+        return joiner
+
+    early = add_joiner("early", fleet.add_node("early-relay"), relay)
+    nearest = [add_joiner(f"joiner{index}", relay) for index in range(MAX_JOIN_REQUEST_COUNT)]
+    late = add_joiner("late", fleet.add_node("late-relay"), relay)
+    relay.sync(holder)
+    for joiner in nearest:
+        joiner.sync(relay)
+        require_joined(joiner, f"the relay returned to {joiner.name}")
+        require_equal_boards(boards[joiner], holder, joiner)
+    for joiner in (early, late):
+        joiner.sync(relay)
+        require(joiner.get_status()["joining_board_count"], f"the relay served {joiner.name}, 2 hops away")
+        joiner.sync(holder)
+        require_joined(joiner, f"{joiner.name} met the holder")
+        require_equal_boards(boards[joiner], holder, joiner)
