@@ -25,7 +25,7 @@ const READ_ONE: &str = "read one board";
 const READ_ALL: &str = "read all boards";
 const HASH_ALL: &str = "hash all boards";
 const SEARCH: &str = "search a board of 10,000 tasks";
-const SHOW_ITEM: &str = "item with its last change, none in the history";
+const SHOW_ITEM: &str = "a rarely changed item with its last change";
 const LIST_BOARDS: &str = "list boards";
 const LIST_CONFLICTS: &str = "list conflicts";
 const GET_STATUS: &str = "status";
@@ -40,6 +40,7 @@ const DOWNLOAD: &str = "join all other boards and download them on loopback";
 const LEAVE: &str = "leave them again";
 
 const TASK_COUNT: usize = 10_000;
+const CANDIDATE_COUNT: usize = 20;
 const EVENT_COUNT: usize = 5_000;
 /// A repeatable action runs until it has reached either of these.
 const REPEAT_COUNT: usize = 25;
@@ -212,7 +213,7 @@ struct Fixture<'a> {
     /// `None` on the archive itself.
     archive_address: Option<String>,
     board: BoardId,
-    /// An item of `board` that the retained history does not change, so that a search reads all of it.
+    /// An item of `board` whose last change is old, so that a search reads much of the history.
     item: String,
     task_board: BoardId,
     /// One for each task of `task_board`.
@@ -231,7 +232,7 @@ impl<'a> Fixture<'a> {
         if let Some(address) = &archive_address {
             runtime.block_on(node.sync(address, false))?;
         }
-        let (board, item) = runtime.block_on(find_unchanged_item(&node))?;
+        let (board, item) = runtime.block_on(find_oldest_item(&node))?;
         let task_board = runtime.block_on(node.create_board("Benchmark tasks"))?;
         let create_task = |index| {
             let (board, item) = (task_board, format!("benchmark-{index}"));
@@ -259,18 +260,16 @@ impl<'a> Fixture<'a> {
     }
 }
 
-/// Falls back to the last item if the history changes all of them.
-async fn find_unchanged_item(node: &Node) -> Result<(BoardId, String)> {
-    let (view, mut found) = (node.view(), None);
-    for (board, item) in
-        view.boards().iter().flat_map(|(&board, state)| state.task_ids().map(move |item| (board, item)))
-    {
-        found = Some((board, item.to_owned()));
-        if node.find_last_change(board, item.to_owned()).await?.is_none() {
-            break;
-        }
+/// Of the first `CANDIDATE_COUNT` tasks, the one whose last change is the oldest.
+async fn find_oldest_item(node: &Node) -> Result<(BoardId, String)> {
+    let (view, mut candidates) = (node.view(), Vec::new());
+    let tasks =
+        view.boards().iter().flat_map(|(&board, state)| state.task_ids().map(move |item| (board, item)));
+    for (board, item) in tasks.take(CANDIDATE_COUNT) {
+        let stamp = node.find_last_change(board, item.to_owned()).await?.map(|(_, stamp)| stamp);
+        candidates.push((stamp, board, item.to_owned()));
     }
-    found.context("the device shows no task")
+    candidates.into_iter().min().map(|(_, board, item)| (board, item)).context("the device shows no task")
 }
 
 /// Labels with their median milliseconds.
