@@ -44,3 +44,17 @@ Both targets are still missed on some tablets. The idle excess is 0.4 to 1.4 ms,
 
 These are still single units: the coalesced step's journal record, eviction, showing joined boards, and the part of a
 step on one very large board.
+
+## Release 0.3
+
+A start no longer reads the mirror before the first commit (`baead5b`), a commit is answered before the checkpoint that it makes due (`4b10a3b`), and the HTTP
+client starts no resolver thread for a numeric address (`652abfa`). I have no figure for each by itself. Together (release-0.3.md), the p99 in a satellite catch-up
+is within 10 ms in 24 of 24 cases. The idle p99 still exceeds the fsync's by over 1 ms in 9 of 24, on a busy host and beside another benchmark.
+
+Alone on a calmer host, two tablets in three runs exceeded it by 0.44 to 0.68 ms. The floor above a bare append is a request on loopback, four thread wake-ups and
+several pages instead of one. The wake-ups probably explain why the host's load matters; a caller that wrote on its own thread would save two.
+
+The bundled SQLite calls `fsync`. Built with `HAVE_FDATASYNC` and fat link-time optimization, the excess was 0.39 to 0.54 ms and the median commit no faster. That
+is within the noise, and was not kept.
+
+With `--unshaped` the whole catch-up takes under a second, so its p99 is nearly its slowest commit: 3 to 19 ms in four cases. The journal record is still one unit.

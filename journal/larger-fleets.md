@@ -63,3 +63,8 @@ A coalesced catch-up of this size already has one step. Each gain in the payload
 - **Advancing only the causal past of the delivered entries.** Shared boards connect the incidents, so I expect that past to include nearly every writer.
 - **Predicting a writer's rate from its crew** can gain at most the 4 kB between the last two rows. The target needs 5% of the cut, and an ideal code
   gives 2%. The remainder would have to come from knowing that a crew is five consecutive devices with the lead first, which is a property of the generator.
+
+## Release 0.3
+
+`272a4e1` takes 1,153,648 and 1,477,240 B, which is still 1.26x. Preparing and measuring the larger fleet took 22 minutes on a quiet machine with huge pages. A causal
+past is now a bit set over the entries that are still some device's parent, not a vector clock. The machines differed, so that change's own gain is not measured.

@@ -86,4 +86,4 @@ frame and waits for its compression before it reads the next.
 ## Left
 
 All three stages are at or above the limit, so no single change reaches it. It takes a sender that reads and compresses several frames at once, decompression on
-several threads, and blocks that bypass the write-ahead log, which is a new store format. Loopback already carries 15 times the rate of the Wi-Fi link.
+several threads, and blocks that bypass the write-ahead log, which is a new store format. Loopback already carries 8 to 17 times the rate of the Wi-Fi link.

@@ -28,3 +28,6 @@ keeps its arenas, with thresholds of 1 and 4 MiB. Only the `ridgesync` binary se
 
 After a catch-up the largest tablet keeps 22 MB of heap more than an empty node, or 28 MB without coalescing, against 16 MB after a
 restart. Fragmentation is the likely cause. The process peaks at 39 to 59 MB during a catch-up.
+
+In release 0.3, `fleet benchmark tablet` also reads the resident memory after the catch-up, over 1,000 commits and a trim: 14.0 to 25.6 MB above an empty node, and over
+20 MB on four of eight tablets. Turning off glibc's fast bins left the largest tablet's heap at 23.3 MB instead of 23.6.
