@@ -69,11 +69,11 @@ was measured by itself. Skipping only the decoder would have left up to 13,000 s
   that to the archive's repairs, which touch dozens of boards, so that almost every tablet trims them differently. With seven shared
   forms and a bit mask for the others, hour 48 takes 24.6 GB instead of 28.1 GB.
 - With 60 s windows, hour 32 costs 1,000 s of CPU against about 200 s. Tablets probably never complete their logs, so neighborhood
-  requests on Wi-Fi go on: log scans for their plans take 30%, and `Coverage::partition` 15%. That is the engine's cost, and is open.
+  requests on Wi-Fi go on: log scans for their plans take 30%, and `Coverage::partition` 15%. That is the engine's cost; see below.
 
 ## The full runs
 
-The reference scenario still has not finished: I stopped it at hour 78, after 37,900 s of CPU and at 46 GB. From hour 49 I had
+With release 0.2 the reference scenario did not finish: I stopped it at hour 78, after 37,900 s of CPU and at 46 GB. From hour 49 I had
 projected 16,000 to 22,000 s for all of it, which assumed that the cost of an hour levels off. It does not:
 
 | Hours | CPU in tasks with the archive | CPU in other meetings |
@@ -91,6 +91,24 @@ memory doubled from 15 to 31 GB after the closing hour had begun, so the full ru
 
 That run (4,000 tablets, 439,740 transactions, 60 s windows) had 0 violations, 0 undelivered and a peak hold-back of 3,416. Its mean
 delay was 2.2% above the lower bound and its p99 0.9%, with shortcuts that add 0.3 points to the mean at 400 tablets.
+
+## Making the engine cheaper
+
+Counters of requests and scanned entries, by purpose, showed that the rising cost was repeated work in the engine. In hours 36 to 40,
+tablets made 92,021 requests for joining boards, and 71,575 for neighborhoods on Wi-Fi that scanned 311 million entries. Real tablets
+paid the same. A full run took too long to measure each change by itself, so they came in two batches (f73100e, eb9392a, 4bc4576).
+
+| CPU seconds until | Hour 32 | Hour 36 | Hour 48 | Hour 64 | Memory at hour 64 |
+|---|--:|--:|--:|--:|--:|
+| Release 0.2 | 2,899 | 3,959 | about 7,100 | | |
+| Coverage records merge; no request is rebuilt while it waits for a turn; blocked snapshots are refreshed with a backoff; plans read only missing dots | 2,609 | 3,392 | 5,187 | 12,429 | 29.2 GB |
+| Also: gaps are requested only where there are some; one neighborhood request on fast links; plans read only entries on their scope; the shared log has no locks | 2,606 | 3,354 | 4,899 | 9,548 | 20.7 GB |
+
+The two counts fell to 7,632 and 37,842, with 181 million entries scanned. The scenario then finished for the first time, in about 25,000 s
+of CPU. It kept every promise, but only 1 of 4,001 devices settled, as on real machines (items-and-repair.md). With the changes of
+neighborhoods.md and those to repairs, it takes 18,600 s.
+
+Stopping runs early had misled me twice: nothing before hour 36 shows either the cost or the gain.
 
 ## Bytes against real processes
 
@@ -115,7 +133,7 @@ microsecond, which real processes never do.
 | Neighborhood steps used the modelling codec on Wi-Fi, where it is slower than the link. | Bulk frames on fast links. | Not measured by itself. |
 | A stale tablet kept snapshots whose unarchived entries were lost, and never asked for others (seed 11946). | It refreshes them. | The seed passes, and is a test. |
 
-Open at that time (docs/performance.md has the present figures):
+Open at that time (docs/verification.md has the present figures):
 
 - **Hold-back reaches 6,644** at 400 tablets (7,334 with 60 s windows), against a limit of 5,000. It is one crew, for eight hours, whose visible cut
   is 10,000 entries behind the archived cut that it knows. The likely cause is relay data on most but not all of its boards.
