@@ -25,7 +25,7 @@ with the same delays.
 |---|---|--:|--:|--:|--:|---|
 | None (b5e292a) | small | +8.79% | +9.41% | 5,454 | 4,800 | |
 | The archive names the boards of a link's other tablets, and tablets pass on new neighbors at once (1f0727c) | small | +6.56% | +8.10% | 3,649 | 3,480 | Kept |
-| That, and skipping history before the milestone of about 33 hours ago | small | +6.56% | +8.10% | 3,649 | 3,930 | No effect |
+| That, and skipping history before a milestone that is at least 33 hours old | small | +6.56% | +8.10% | 3,649 | 3,930 | No effect |
 | That, and always one request for near and far boards | small | +6.32% | +7.62% | 3,784 | 4,060 | See the last row |
 | 1f0727c | full | +1.98% | +2.51% | 4,880 | 21,000 | |
 | Frames of 4 KiB for neighborhood steps (a0d30f4), with 06bd75e | full | +1.58% | +2.14% | 4,384 | 17,900 | Kept |

@@ -235,3 +235,5 @@ on 272a4e1 and two cores, and found two limits that the docs misstated, in one t
 |--:|---|---|
 | 25 | A node with 4,095 sessions had 4,103 after eight overlapping handshakes, and 4,104 after it dialed. The stated maximum was 4,096. | The count is checked only when a TCP connection is accepted. |
 | 26 | Of 20 joins across two relays, each with its own holder, 16 completed in the first round trip and the rest in the second. | For joiners more than one hop away, a relay carries snapshots of at most 16 distinct cuts. Only the limit of 32 requests was stated. |
+
+Both are deliberate bounds on resources, so the docs now state them as they are.

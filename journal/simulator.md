@@ -108,8 +108,6 @@ The two counts fell to 7,632 and 37,842, with 181 million entries scanned. The s
 of CPU. It kept every promise, but only 1 of 4,001 devices settled, as on real machines (items-and-repair.md). With the changes of
 neighborhoods.md and those to repairs, it takes 18,600 s.
 
-Stopping runs early had misled me twice: nothing before hour 36 shows either the cost or the gain.
-
 ## Bytes against real processes
 
 The simulator counted 5.7% more than `fleet run --real-time` on 15 tablets. A scenario with one link for each kind of meeting
