@@ -143,6 +143,9 @@ Open at that time (docs/verification.md has the present figures):
 
 ## Mistakes in the simulator
 
+- Sampling replaced every step's cut by a placeholder. A receiver has no decoder until the first modelled frame, so after a response
+  with only large entries it decoded the placeholder as a set. That failed two sessions in a run with a second seed of the reference
+  scenario, and looked like a defect of the set codec. A table of all encoded sets showed that no encoder had produced those two bytes.
 - A restored backup inherited damage that was injected later, and six seeds "could not start".
 - Dialing again after a fixed second made a device with a full disk download the same response 900 times a meeting.
   With a backoff, the campaign went from about 7 to 70 seeds a second, though also from 9 to 20 threads.

@@ -65,6 +65,8 @@ struct SamplingEncoder {
     sample_interval: u32,
     sample: Sample,
     operation_length: usize,
+    /// Until the first frame the receiver has no decoder, and reads cuts in their stateless encoding.
+    has_frame: bool,
     /// The started difference, with the entry count and the length of each frame that is encoded and not sent.
     difference: (Difference, VecDeque<(usize, usize)>),
 }
@@ -123,6 +125,7 @@ impl EntryCodec for SamplingCodec {
             sample_interval: if dictionary.is_some() { 1 } else { self.sample_interval },
             sample: Sample::default(),
             operation_length: 0,
+            has_frame: false,
             difference: Default::default(),
         })
     }
@@ -176,6 +179,7 @@ impl FrameDecoder for SamplingCodec {
 
 impl FrameEncoder for SamplingEncoder {
     fn encode_frame(&mut self, entries: &[Entry], target_length: usize) -> (usize, Vec<u8>) {
+        self.has_frame = true;
         let sample = &mut self.sample;
         let (entry_count, length, operation_length) =
             if sample.count_frame(ENCODED_FRAME_COUNT, self.sample_interval) {
@@ -194,6 +198,7 @@ impl FrameEncoder for SamplingEncoder {
     fn start_difference(&mut self, difference: &Difference, entry_count: usize) {
         self.encoder.start_difference(difference, entry_count);
         self.difference.0.clone_from(difference);
+        self.has_frame = true;
     }
 
     fn encode_difference_frame(&mut self, target_length: usize) -> Option<(usize, Vec<u8>)> {
@@ -207,8 +212,11 @@ impl FrameEncoder for SamplingEncoder {
     }
 
     fn encode_cut(&mut self, cut: &DotSet, reference: &DotSet) -> Vec<u8> {
-        let length = self.encoder.encode_cut(cut, reference).len();
-        self.codec.create_placeholder(length, |id| Content::Cut(id, cut.clone()))
+        let bytes = self.encoder.encode_cut(cut, reference);
+        if !self.has_frame {
+            return bytes;
+        }
+        self.codec.create_placeholder(bytes.len(), |id| Content::Cut(id, cut.clone()))
     }
 
     fn take_operation_length(&mut self) -> usize {

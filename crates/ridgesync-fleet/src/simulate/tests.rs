@@ -95,6 +95,19 @@ fn the_shortcuts_keep_the_promises_and_change_the_figures_little() {
 }
 
 #[test]
+fn sampling_delivers_a_step_whose_only_entry_is_too_large_for_a_modelled_frame() {
+    let fields = serde_json::json!({"text": "x".repeat(30_000)});
+    let declarations = DECLARATIONS.replace(
+        r#""ops":["#,
+        &format!(r#""ops":[{{"op":"create","board":"x","item":"t","fields":{fields}}},"#),
+    );
+    let meeting = r#"{"type":"meeting","at":2,"duration_s":60,"link":"satellite","devices":["b","a"]}"#;
+    let scenario = Scenario::parse(format!("{declarations}\n{meeting}").as_bytes()).unwrap();
+    let report = simulate_scenario(&scenario, &enable_shortcuts()).unwrap();
+    assert_eq!(report.delay_s.count, 1);
+}
+
+#[test]
 fn first_uploads_reach_the_archive_at_once_and_later_ones_after_the_reorder_window() {
     let measure_delay_s = |upload_at: f64, reorder_window_s| {
         let meetings = [(upload_at, "a"), (300.0, "b"), (1000.0, "b")].map(|(at, tablet)| {
