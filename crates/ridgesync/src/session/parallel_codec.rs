@@ -10,8 +10,7 @@ use ridgesync_core::codec::{
 use ridgesync_core::items::{BoardMap, validate_slice};
 use ridgesync_core::{DecodeError, Entry, EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
 
-/// A frame is split into parts of at least this many bytes. Frames grow with the link's rate, so those on Wi-Fi
-/// stay whole, which compresses better.
+/// A frame is split into parts of at least this many bytes, since shorter ones compress worse.
 const MIN_PART_LENGTH: usize = 128 << 10;
 
 pub(super) struct ParallelCodec {
