@@ -43,7 +43,7 @@ The last row gains too little for a quarter more CPU time, and it would let the 
 
 ## Left
 
-p99 misses by 0.14 points, which is 4 minutes in 50 hours. With windows of 240 s the same engine is at +0.57% and +0.44%, shortcuts
+p99 misses by 0.14 points, which is 4 minutes in 50 hours. Seed 2, which I ran only afterwards, has +1.59% and +1.44%. With windows of 240 s the same engine is at +0.57% and +0.44%, shortcuts
 included, so the rest is bandwidth. Not tried:
 
 - Neighborhood steps take 16 to 18 B per entry, against 12 to 14 B on the own boards, which have a dictionary.
