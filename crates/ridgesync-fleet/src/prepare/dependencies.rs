@@ -3,9 +3,8 @@
 //! Only an entry that is still some device's parent is ever looked up in a causal past. So a past is a bit set over
 //! those entries, which is several times smaller than a vector clock.
 
+use fixedbitset::FixedBitSet;
 use ridgesync_core::{Dot, Stamp};
-
-const WORD_BITS: usize = u64::BITS as usize;
 
 /// The pending dependencies of every device.
 pub(super) struct DependencyTracker {
@@ -29,7 +28,7 @@ struct Node {
     dot: Dot,
     stamp: Stamp,
     /// One bit for each node in the entry's causal past, itself included.
-    past: Vec<u64>,
+    past: FixedBitSet,
 }
 
 impl DependencyTracker {
@@ -62,7 +61,7 @@ impl DependencyTracker {
         for reader in readers.filter(|&reader| reader != author) {
             let shown = &mut self.devices[reader].shown;
             if shown.last() != Some(&index) {
-                shown.retain(|&other| !has_bit(past, other));
+                shown.retain(|&other| !past.contains(other));
                 shown.push(index);
             }
         }
@@ -76,27 +75,26 @@ impl DependencyTracker {
         let index = self.free_indexes.pop().expect("a collection leaves free nodes");
         let mut past = std::mem::take(&mut self.nodes[index].past);
         past.clear();
-        past.resize(self.nodes.len() / WORD_BITS, 0);
+        past.grow(self.nodes.len());
         for &parent in parents {
-            if !has_bit(&past, parent) {
-                past.iter_mut().zip(&self.nodes[parent].past).for_each(|(word, other)| *word |= other);
+            if !past.contains(parent) {
+                past.union_with(&self.nodes[parent].past);
             }
         }
-        set_bit(&mut past, index);
+        past.insert(index);
         self.nodes[index] = Node { dot, stamp, past };
         index
     }
 
     /// Frees the nodes that no device refers to, and adds nodes until over a third of all are free.
     fn collect_garbage(&mut self) {
-        let mut live = vec![0; self.nodes.len() / WORD_BITS];
-        self.devices.iter().flat_map(Device::list_parents).for_each(|index| set_bit(&mut live, index));
-        let live_count: usize = live.iter().map(|word| word.count_ones() as usize).sum();
-        live.resize(live.len().max(live_count * 3 / 2 / WORD_BITS + 1), 0);
-        self.nodes.resize_with(live.len() * WORD_BITS, Node::default);
+        let mut live = FixedBitSet::with_capacity(self.nodes.len());
+        live.extend(self.devices.iter().flat_map(Device::list_parents));
+        live.grow(live.count_ones(..) * 3 / 2 + 1);
+        self.nodes.resize_with(live.len(), Node::default);
         for (index, node) in self.nodes.iter_mut().enumerate() {
-            if has_bit(&live, index) {
-                node.past.iter_mut().zip(&live).for_each(|(word, mask)| *word &= mask);
+            if live.contains(index) {
+                node.past.intersect_with(&live);
             } else {
                 self.free_indexes.push(index);
             }
@@ -108,14 +106,6 @@ impl Device {
     fn list_parents(&self) -> impl Iterator<Item = usize> {
         self.shown.iter().copied().chain(self.last_entry)
     }
-}
-
-fn has_bit(words: &[u64], index: usize) -> bool {
-    words[index / WORD_BITS] >> (index % WORD_BITS) & 1 == 1
-}
-
-fn set_bit(words: &mut [u64], index: usize) {
-    words[index / WORD_BITS] |= 1 << (index % WORD_BITS);
 }
 
 #[cfg(test)]
