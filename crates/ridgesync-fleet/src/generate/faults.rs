@@ -4,17 +4,18 @@ use rand::Rng;
 
 use super::layout::{HEADQUARTERS, Layout};
 use super::random::{Stream, create_random, draw_element, draw_times};
-use super::{DAY_S, GenerateOptions, HOUR_S};
+use super::{DAY_S, HOUR_S};
 use crate::scenario::{Event, EventKind, Fault};
 
 const CLOCK_OFFSETS_S: &[f64] = &[0.0, -90.0, 90.0, -DAY_S, DAY_S, 365.0 * DAY_S, -3650.0 * DAY_S];
 
 /// The faults of `device`. They do not overlap, and all end before the final phase.
-pub(super) fn generate_faults(options: &GenerateOptions, device: usize) -> Vec<Event> {
+pub(super) fn generate_faults(layout: &Layout, device: usize) -> Vec<Event> {
+    let options = layout.options;
     let random = &mut create_random(options.seed, Stream::Faults, device);
     let end_s = options.active_duration_s();
     // The final phase needs headquarters, and a fleet needs a tablet.
-    let can_be_destroyed = device != HEADQUARTERS && device != Layout(options).tablets().start;
+    let can_be_destroyed = device != HEADQUARTERS && device != layout.tablets().start;
     let can_lose_data = device != HEADQUARTERS || options.archives == 0 || options.archive_data_loss;
     let (mut events, mut has_backup, mut up_at) = (Vec::new(), false, 0.0);
     for at in draw_times(random, options.faults_per_day, end_s) {

@@ -19,8 +19,9 @@ const MAX_CALLS_PER_TABLET: f64 = 3.0;
 const FINAL_MEETING_DURATION_S: f64 = 240.0;
 
 /// The meetings and outages of the whole scenario, and its duration.
-pub(super) fn generate_meetings(options: &GenerateOptions) -> (Vec<Event>, f64) {
-    let mut schedule = Schedule { options, layout: Layout(options), events: Vec::new() };
+pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
+    let options = layout.options;
+    let mut schedule = Schedule { options, layout, events: Vec::new() };
     for crew in 0..schedule.layout.crew_count() {
         let random = &mut create_random(options.seed, Stream::CrewMeetings, crew);
         schedule.add_field_meetings(random, crew);
@@ -36,7 +37,7 @@ pub(super) fn generate_meetings(options: &GenerateOptions) -> (Vec<Event>, f64) 
 
 struct Schedule<'a> {
     options: &'a GenerateOptions,
-    layout: Layout<'a>,
+    layout: &'a Layout<'a>,
     events: Vec<Event>,
 }
 

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 
 use self::content::Content;
 use self::layout::Layout;
-pub use self::options::GenerateOptions;
+pub use self::options::{GenerateOptions, Workload};
 use self::random::{Stream, create_random};
 use crate::scenario::{Board, Scenario};
 
@@ -57,15 +57,15 @@ pub fn generate_tiny_scenario(seed: u64) -> Scenario {
 /// The scenario for `options`, or an error that names the option that is out of range.
 pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
     options.validate()?;
-    let layout = Layout(options);
+    let layout = &Layout::new(options);
     let devices = layout.list_devices();
     let mut boards: Vec<Board> =
         (0..options.board_count()).into_par_iter().map(|board| generate_board(options, board)).collect();
     let crews: Vec<_> = (0..layout.crew_count())
         .into_par_iter()
-        .map(|crew| writes::generate_crew_writes(options, crew))
+        .map(|crew| writes::generate_crew_writes(layout, crew))
         .collect();
-    let (mut events, duration_s) = meetings::generate_meetings(options);
+    let (mut events, duration_s) = meetings::generate_meetings(layout);
     for (replica_sets, crew_events) in crews {
         for (tablet, stored) in replica_sets {
             stored
@@ -75,7 +75,7 @@ pub fn generate_scenario(options: &GenerateOptions) -> Result<Scenario> {
         }
         events.extend(crew_events);
     }
-    events.extend((0..devices.len()).flat_map(|device| faults::generate_faults(options, device)));
+    events.extend((0..devices.len()).flat_map(|device| faults::generate_faults(layout, device)));
     events.iter_mut().for_each(|event| event.at = (event.at * 1000.0).round() / 1000.0);
     events.par_sort_by(|left, right| left.at.total_cmp(&right.at));
     let name = format!("generated-{}", options.seed);
@@ -131,6 +131,68 @@ mod tests {
         let change_count =
             count_events(&scenario, |kind| matches!(kind, EventKind::Join { .. } | EventKind::Leave { .. }));
         assert!((160..240).contains(&(change_count / 5)), "change_count {change_count}");
+    }
+
+    #[test]
+    fn a_workload_sets_defaults_that_other_options_override() {
+        let parse = |arguments| {
+            let options = GenerateOptions::parse(arguments).unwrap();
+            format!("{:?}", GenerateOptions { workload: Workload::Reference, ..options })
+        };
+        for (arguments, expected) in [
+            ("--workload text", "--free-text"),
+            ("--workload open", "--free-text --uuid-ids --locality 0.3"),
+            (
+                "--workload hot --tablets 50",
+                "--free-text --tablets 50 --hot-boards 10 --hot-share 0.3 --delete-share 0.02",
+            ),
+            (
+                "--workload uneven",
+                "--free-text --uuid-ids --gateways --incident-skew 1 --busy-board-share 0.01",
+            ),
+            (
+                "--workload uneven --gateways=false",
+                "--free-text --uuid-ids --incident-skew 1 --busy-board-share 0.01",
+            ),
+        ] {
+            assert_eq!(parse(arguments), parse(expected));
+        }
+    }
+
+    #[test]
+    fn the_uneven_workload_has_unequal_incidents_and_busy_boards_that_most_of_an_incident_holds() {
+        let options =
+            GenerateOptions::parse("--workload uneven --tablets 1000 --hours 12 --items-per-board 4")
+                .unwrap();
+        let (layout, scenario) = (Layout::new(&options), generate_scenario(&options).unwrap());
+        let get_incident = |tablet: usize| layout.get_incident((tablet - layout.tablets().start) / 5);
+        let mut tablet_counts = vec![0; layout.incident_count()];
+        layout.tablets().for_each(|tablet| tablet_counts[get_incident(tablet)] += 1);
+        assert_eq!(tablet_counts, [430, 220, 150, 110, 90]);
+        assert_eq!(layout.gateways().len(), 5);
+
+        let mut write_counts: Vec<(usize, usize)> =
+            (0..scenario.boards.len()).map(|board| (0, board)).collect();
+        for event in &scenario.events {
+            if let EventKind::Transaction { operations, .. } = &event.kind {
+                operations.iter().for_each(|operation| write_counts[operation.board].0 += 1);
+            }
+        }
+        write_counts.sort_unstable_by(|left, right| right.cmp(left));
+        let busiest = &write_counts[..write_counts.len() / 100];
+        let sum_counts =
+            |counts: &[(usize, usize)]| counts.iter().map(|(count, _)| *count as f64).sum::<f64>();
+        let share = sum_counts(busiest) / sum_counts(&write_counts);
+        assert!((0.28..0.34).contains(&share), "share {share}");
+        for &(_, board) in &busiest[..busiest.len() / 2] {
+            let holders = &scenario.boards[board].holders;
+            let incident = layout.get_incident(board * layout.crew_count() / scenario.boards.len());
+            let holder_count = holders.iter().filter(|&&holder| get_incident(holder) == incident).count();
+            assert!(
+                holder_count * 4 > tablet_counts[incident] * 3,
+                "board {board} has {holder_count} holders"
+            );
+        }
     }
 
     #[test]

@@ -1,24 +1,45 @@
 //! The parameters of the generator.
 
 use anyhow::{Result, ensure};
-use clap::{Args, FromArgMatches};
+use clap::{Args, FromArgMatches, ValueEnum};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::random::Random;
 
+/// A named set of defaults for the other options.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Workload {
+    /// Equal incidents, evenly used boards, short ids and notes from a small vocabulary.
+    Reference,
+    /// --free-text
+    Text,
+    /// --free-text --uuid-ids --locality 0.3
+    Open,
+    /// --free-text --tablets 1000 --hot-boards 10 --hot-share 0.3 --delete-share 0.02
+    Hot,
+    /// --free-text --uuid-ids --gateways --incident-skew 1 --busy-board-share 0.01
+    Uneven,
+}
+
 /// What to generate. The default is a fleet of 4,000 tablets.
 #[derive(Clone, Debug, Args)]
 pub struct GenerateOptions {
+    /// Sets the defaults of the other options.
+    #[arg(long, value_enum, default_value = "reference")]
+    pub workload: Workload,
     /// The same seed and options give the same scenario.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
     /// Hours with writes and faults. A fault-free phase follows, in which all devices meet headquarters.
     #[arg(long, default_value_t = 96.0)]
     pub hours: f64,
-    /// The number of tablets, from 2 to 100,000. Forty crews share an incident and its satellite link.
-    #[arg(long, default_value_t = 4000)]
+    /// The number of tablets, from 2 to 100,000. On average, 40 crews share an incident and its satellite link.
+    #[arg(long, default_value_t = 4000, default_value_if("workload", "hot", "1000"))]
     pub tablets: usize,
+    /// The size of the nth largest incident is proportional to 1 / n^SKEW. From 0 to 4.
+    #[arg(long, value_name = "SKEW", default_value_t = 0.0, default_value_if("workload", "uneven", "1"))]
+    pub incident_skew: f64,
     /// Tablets in a crew.
     #[arg(long, default_value_t = 5)]
     pub tablets_per_crew: usize,
@@ -44,28 +65,38 @@ pub struct GenerateOptions {
     #[arg(long, default_value_t = 1)]
     pub archives: usize,
     /// Give each camp a gateway without boards, which alone uses the satellite link.
-    #[arg(long)]
+    #[arg(long, default_value_if("workload", "uneven", "true"))]
+    #[arg(num_args = 0..=1, require_equals = true, default_value_t = false, default_missing_value = "true")]
+    #[arg(action = clap::ArgAction::Set)]
     pub gateways: bool,
     /// Devices without boards that travel between crews and headquarters.
     #[arg(long, default_value_t = 0)]
     pub couriers: usize,
     /// The share of a crew's boards that belong to its incident, from 0 to 1.
-    #[arg(long, default_value_t = 0.95)]
+    #[arg(long, default_value_t = 0.95, default_value_if("workload", "open", "0.3"))]
     pub locality: f64,
     /// Boards that every tablet stores, and that take --hot-share of the writes.
-    #[arg(long, default_value_t = 0)]
+    #[arg(long, default_value_t = 0, default_value_if("workload", "hot", "10"))]
     pub hot_boards: usize,
     /// The share of the writes that goes to the hot boards, from 0 to 1.
-    #[arg(long, default_value_t = 0.05)]
+    #[arg(long, default_value_t = 0.05, default_value_if("workload", "hot", "0.3"))]
     pub hot_share: f64,
+    /// The share of each incident's boards that nine in ten of its crews store, and that take --busy-write-share of
+    /// their writes. From 0 to 1.
+    #[arg(long, default_value_t = 0.0, default_value_if("workload", "uneven", "0.01"))]
+    pub busy_board_share: f64,
+    /// The share of the writes that goes to the busy boards, from 0 to 1.
+    #[arg(long, default_value_t = 0.3)]
+    pub busy_write_share: f64,
     /// Use UUIDs as item ids.
-    #[arg(long)]
+    #[arg(long, default_value_ifs(["open", "uneven"].map(|workload| ("workload", workload, "true"))))]
     pub uuid_ids: bool,
     /// Write more and longer notes, and draw notes and titles from a vocabulary of 200,000 words.
     #[arg(long)]
+    #[arg(default_value_ifs(["text", "open", "hot", "uneven"].map(|workload| ("workload", workload, "true"))))]
     pub free_text: bool,
     /// The share of transactions that delete an item or create a deleted one anew, from 0 to 1.
-    #[arg(long, default_value_t = 0.0)]
+    #[arg(long, default_value_t = 0.0, default_value_if("workload", "hot", "0.02"))]
     pub delete_share: f64,
     /// Multiplies the rate of Wi-Fi meetings and camp passes.
     #[arg(long, default_value_t = 1.0)]
@@ -95,12 +126,17 @@ pub struct GenerateOptions {
 
 impl Default for GenerateOptions {
     fn default() -> Self {
-        let matches = Self::augment_args(clap::Command::new("generate")).get_matches_from(["generate"]);
-        Self::from_arg_matches(&matches).expect("every option has a default")
+        Self::parse("").expect("every option has a default")
     }
 }
 
 impl GenerateOptions {
+    /// The options of the command line `arguments`, which is split at white space.
+    pub fn parse(arguments: &str) -> Result<Self> {
+        let command = Self::augment_args(clap::Command::new("generate").no_binary_name(true));
+        Ok(Self::from_arg_matches(&command.try_get_matches_from(arguments.split_whitespace())?)?)
+    }
+
     /// Random options for 3 to 8 devices and about 20 to 150 transactions, with every kind of variation.
     pub fn draw_tiny(seed: u64) -> Self {
         let random = &mut Random::seed_from_u64(seed);
@@ -137,8 +173,7 @@ impl GenerateOptions {
             } else {
                 0.0
             },
-            archive_data_loss: false,
-            final_relays: false,
+            ..Self::default()
         }
     }
 
@@ -173,6 +208,9 @@ impl GenerateOptions {
             ("locality", self.locality, 0.0, 1.0),
             ("hot-boards", self.hot_boards as f64, 0.0, board_count),
             ("hot-share", self.hot_share, 0.0, 1.0),
+            ("incident-skew", self.incident_skew, 0.0, 4.0),
+            ("busy-board-share", self.busy_board_share, 0.0, 1.0),
+            ("busy-write-share", self.busy_write_share, 0.0, 1.0),
             ("delete-share", self.delete_share, 0.0, 1.0),
             ("meeting-rate", self.meeting_rate, 0.001, 1e4),
             ("window-s", self.window_s, 0.1, 1e5),

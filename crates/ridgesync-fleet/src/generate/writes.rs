@@ -22,13 +22,16 @@ const EXTRA_OPERATION_COUNTS: &[usize] = &[0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 3
 pub(super) type ReplicaSet = (usize, Vec<usize>);
 
 /// The initial replica sets and the events of `crew`.
-pub(super) fn generate_crew_writes(options: &GenerateOptions, crew: usize) -> (Vec<ReplicaSet>, Vec<Event>) {
+pub(super) fn generate_crew_writes(layout: &Layout, crew: usize) -> (Vec<ReplicaSet>, Vec<Event>) {
+    let options = layout.options;
     let mut writer = CrewWriter {
         options,
+        layout,
         crew,
         assigned_crew: crew,
         random: create_random(options.seed, Stream::Writes, crew),
-        replica_sets: Layout(options).get_crew_tablets(crew).map(|tablet| (tablet, Vec::new())).collect(),
+        replica_sets: layout.get_crew_tablets(crew).map(|tablet| (tablet, Vec::new())).collect(),
+        busy_count: 0,
         home_count: 0,
         created_count: 0,
         deleted_items: Vec::new(),
@@ -55,12 +58,15 @@ enum Activity {
 
 struct CrewWriter<'a> {
     options: &'a GenerateOptions,
+    layout: &'a Layout<'a>,
     crew: usize,
     /// The crew whose boards this one works with: itself, until it is reassigned.
     assigned_crew: usize,
     random: Random,
     /// Each tablet's boards, the most written first.
     replica_sets: Vec<ReplicaSet>,
+    /// As in [`CrewBoards`], and the same for each tablet.
+    busy_count: usize,
     home_count: usize,
     created_count: usize,
     /// The board and the initial index of the items that the crew has deleted by id.
@@ -70,9 +76,9 @@ struct CrewWriter<'a> {
 
 impl CrewWriter<'_> {
     fn assign_boards(&mut self, random: &mut Random) {
-        let CrewBoards { boards, home_count } =
-            Layout(self.options).draw_crew_boards(random, self.assigned_crew);
-        self.home_count = home_count;
+        let CrewBoards { boards, busy_count, home_count } =
+            self.layout.draw_crew_boards(random, self.assigned_crew);
+        (self.busy_count, self.home_count) = (busy_count, home_count);
         for (index, (_, stored)) in self.replica_sets.iter_mut().enumerate() {
             *stored = boards[..home_count].to_vec();
             stored.extend(
@@ -97,7 +103,7 @@ impl CrewWriter<'_> {
     }
 
     fn add_replica_change(&mut self, at: f64) {
-        let layout = Layout(self.options);
+        let layout = self.layout;
         let lead_boards = &self.replica_sets[0].1;
         let is_join = lead_boards.len() <= self.home_count || self.random.random_bool(0.5);
         let board = if is_join {
@@ -123,7 +129,7 @@ impl CrewWriter<'_> {
 
     fn add_reassignment(&mut self, at: f64) {
         let previous_sets = self.replica_sets.clone();
-        self.assigned_crew = self.random.random_range(0..Layout(self.options).crew_count());
+        self.assigned_crew = self.random.random_range(0..self.layout.crew_count());
         let mut random = create_random(self.random.random(), Stream::CrewBoards, self.assigned_crew);
         self.assign_boards(&mut random);
         for (&(device, ref previous), (_, current)) in previous_sets.iter().zip(&self.replica_sets) {
@@ -162,11 +168,15 @@ impl CrewWriter<'_> {
 
     /// A board for the tablet with index `member` in the crew to write to, unless it stores none.
     fn draw_board(&mut self, member: usize) -> Option<usize> {
-        let (boards, hot_boards) = (&self.replica_sets[member].1, Layout(self.options).hot_boards());
+        let (boards, hot_boards) = (&self.replica_sets[member].1, self.layout.hot_boards());
         if !hot_boards.is_empty() && (boards.is_empty() || self.random.random_bool(self.options.hot_share)) {
             return Some(self.random.random_range(hot_boards));
         }
-        (!boards.is_empty()).then(|| boards[draw_zipf_index(&mut self.random, boards.len(), 1.0)])
+        let (busy_boards, other_boards) = boards.split_at(self.busy_count);
+        let is_busy = !busy_boards.is_empty()
+            && (other_boards.is_empty() || self.random.random_bool(self.options.busy_write_share));
+        let (boards, exponent) = if is_busy { (busy_boards, 0.5) } else { (other_boards, 1.0) };
+        (!boards.is_empty()).then(|| boards[draw_zipf_index(&mut self.random, boards.len(), exponent)])
     }
 
     fn draw_pick(&mut self, board: usize, action: Action) -> Operation {
@@ -190,8 +200,7 @@ impl CrewWriter<'_> {
 
     fn draw_create(&mut self, board: usize) -> Operation {
         let content = Content(self.options);
-        let id =
-            content.format_created_id(self.created_count * Layout(self.options).crew_count() + self.crew);
+        let id = content.format_created_id(self.created_count * self.layout.crew_count() + self.crew);
         self.created_count += 1;
         let fields = content.draw_task_fields(&mut self.random);
         Operation {
