@@ -21,6 +21,7 @@ pub mod local;
 pub mod memory_store;
 mod notice;
 mod peer_cache;
+mod precondition;
 mod replica;
 mod session;
 mod set_cache;
@@ -39,8 +40,10 @@ pub use entry::{Entry, EntryRef};
 pub use ids::{BoardId, DeviceId, Dot, Stamp, WriterId};
 pub use memory_store::MemoryStore;
 pub use notice::{Notice, SignedNotice};
+pub use precondition::Precondition;
 pub use replica::{
     MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Replica, ReplicaConfig, ReplicaError,
+    RequestOutcome,
 };
 pub use session::{
     Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, Progress, Session, SessionConfig,

@@ -1,23 +1,38 @@
 //! What local clients change: boards, the replica set and transactions.
 
-use super::{Replica, ReplicaError};
+use super::{Replica, ReplicaError, RequestOutcome};
+use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{Operation, build_slices};
-use crate::state::{Event, serialize};
-use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, BoardSet, Dot, Entry, Stamp, Time};
+use crate::state::Event;
+use crate::store::{Store, StoreError};
+use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
 
 /// The longest board name, in bytes.
 pub const MAX_BOARD_NAME_LENGTH: usize = 1_024;
-
-/// The longest `request_id`, in bytes.
-pub const MAX_REQUEST_ID_LENGTH: usize = 256;
 
 /// The most boards that a tablet stores or joins.
 pub const MAX_REPLICA_SET_SIZE: usize = 250_000;
 
 impl<S: Store> Replica<S> {
     /// Creates a board that is active here at once.
-    pub fn create_board(&mut self, name: &str, _now: Time) -> Result<BoardId, ReplicaError> {
+    pub fn create_board(&mut self, name: &str, now: Time) -> Result<BoardId, ReplicaError> {
+        self.create_board_once(name, None, now)
+    }
+
+    /// Like [`Replica::create_board`]. A repeated `request_id` returns the first board and writes nothing.
+    pub fn create_board_once(
+        &mut self,
+        name: &str,
+        request_id: Option<&str>,
+        _now: Time,
+    ) -> Result<BoardId, ReplicaError> {
+        if let Some(request_id) = request_id {
+            match self.find_request(request_id)? {
+                Some(RequestOutcome::BoardCreated { id }) => return Ok(id),
+                Some(outcome) => return Err(outcome.into_error(request_id)),
+                None => {}
+            }
+        }
         check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
         if !self.state.is_archive {
             check_limit("board count", self.state.boards.len() + 1, MAX_REPLICA_SET_SIZE)?;
@@ -31,7 +46,8 @@ impl<S: Store> Replica<S> {
         };
         self.run_staged(|replica| {
             replica.record(Event::BoardsNamed(vec![(board, name.to_owned())]))?;
-            replica.record(Event::BoardsCreated([board].into_iter().collect()))
+            replica.record(Event::BoardsCreated([board].into_iter().collect()))?;
+            replica.record_request(request_id, RequestOutcome::BoardCreated { id: board })
         })?;
         Ok(board)
     }
@@ -76,12 +92,26 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
+        self.commit_if(operations, &[], request_id, now)
+    }
+
+    /// Like [`Replica::commit`], but refuses the transaction unless all `preconditions` hold.
+    pub fn commit_if(
+        &mut self,
+        operations: &[Operation],
+        preconditions: &[Precondition],
+        request_id: Option<&str>,
+        now: Time,
+    ) -> Result<Dot, ReplicaError> {
         if let Some(request_id) = request_id {
-            check_limit("request_id length", request_id.len(), MAX_REQUEST_ID_LENGTH)?;
-            if let Some(dot) = self.run_staged(|replica| replica.find_request(request_id))? {
-                return Ok(dot);
+            match self.find_request(request_id)? {
+                Some(RequestOutcome::Committed { id }) => return Ok(id),
+                Some(outcome) => return Err(outcome.into_error(request_id)),
+                None => {}
             }
         }
+        check_limit("precondition count", preconditions.len(), MAX_OPERATION_COUNT)?;
+        preconditions.iter().try_for_each(|precondition| precondition.check(&self.state))?;
         for board in operations.iter().flat_map(Operation::boards) {
             self.state.get_board(board)?;
         }
@@ -91,9 +121,7 @@ impl<S: Store> Replica<S> {
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
             let dot = replica.append_entry(stamp, &slices)?;
-            if let Some(request_id) = request_id {
-                replica.store.put_value(Table::Requests, request_id.as_bytes(), Some(&serialize(&dot)))?;
-            }
+            replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)
         })?)
     }
@@ -115,14 +143,8 @@ impl<S: Store> Replica<S> {
         self.record(Event::Committed(dot))?;
         Ok(dot)
     }
-
-    fn find_request(&self, request_id: &str) -> Result<Option<Dot>, StoreError> {
-        let value = self.store.get_value(Table::Requests, request_id.as_bytes())?;
-        let describe_damage = |error| StoreError::Damaged(format!("request_id {request_id:?}: {error}"));
-        value.map(|bytes| postcard::from_bytes(&bytes).map_err(describe_damage)).transpose()
-    }
 }
 
-fn check_limit(parameter: &'static str, value: usize, limit: usize) -> Result<(), ReplicaError> {
+pub(super) fn check_limit(parameter: &'static str, value: usize, limit: usize) -> Result<(), ReplicaError> {
     if value > limit { Err(ReplicaError::LimitExceeded { parameter, value, limit }) } else { Ok(()) }
 }

@@ -6,12 +6,14 @@ mod ingest;
 mod local_writes;
 mod persistence;
 mod repair;
+mod requests;
 mod sharing;
 
 use std::sync::Arc;
 
 use self::advance::Frontier;
-pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH};
+pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
+pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use crate::items::OperationError;
 use crate::state::{Event, State, compute_hash};
 use crate::store::{Store, StoreError};
@@ -69,6 +71,12 @@ pub enum ReplicaError {
     /// An operation does not fit its item, or exceeds a limit.
     #[error(transparent)]
     Operation(#[from] OperationError),
+    /// A field does not have the value that a [`Precondition`](crate::Precondition) expects.
+    #[error("{0}")]
+    PreconditionFailed(String),
+    /// [`Replica::resolve_request`] has cancelled this `request_id`.
+    #[error("request_id {0:?} was cancelled before this request arrived")]
+    RequestCancelled(String),
     /// A parameter has an invalid value.
     #[error("{0}")]
     InvalidRequest(String),
@@ -94,6 +102,8 @@ impl ReplicaError {
             Self::BoardNotReplicated(_) => "board_not_replicated",
             Self::BoardJoining(_) => "board_joining",
             Self::Operation(error) => error.code(),
+            Self::PreconditionFailed(_) => "precondition_failed",
+            Self::RequestCancelled(_) => "request_cancelled",
             Self::InvalidRequest(_) => "invalid_request",
             Self::LimitExceeded { .. } => "limit_exceeded",
             Self::Store(StoreError::Full) => "storage_full",

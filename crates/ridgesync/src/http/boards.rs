@@ -27,7 +27,7 @@ pub(super) async fn create_board(
     State(node): State<Node>,
     JsonBody(request): JsonBody<CreateBoardRequest>,
 ) -> ApiResult<Json<CreateBoardResponse>> {
-    Ok(Json(CreateBoardResponse { id: node.create_board(request.name).await? }))
+    Ok(Json(CreateBoardResponse { id: node.create_board_once(request.name, request.request_id).await? }))
 }
 
 /// Lists the boards that this device knows of.

@@ -119,7 +119,12 @@ impl Client {
 
     /// `POST /v1/boards`
     pub fn create_board(&self, name: &str) -> Result<BoardId> {
-        let request = CreateBoardRequest { name: name.into() };
+        self.create_board_once(name, None)
+    }
+
+    /// `POST /v1/boards`, with a `request_id`.
+    pub fn create_board_once(&self, name: &str, request_id: Option<&str>) -> Result<BoardId> {
+        let request = CreateBoardRequest { name: name.into(), request_id: request_id.map(Into::into) };
         Ok(self.send_json::<CreateBoardResponse>(Method::POST, "/v1/boards", &request)?.id)
     }
 
@@ -141,13 +146,34 @@ impl Client {
 
     /// `POST /v1/transactions`
     pub fn commit(&self, ops: &[Operation], request_id: Option<&str>) -> Result<Dot> {
+        self.commit_if(ops, &[], request_id)
+    }
+
+    /// `POST /v1/transactions`, with `preconditions`.
+    pub fn commit_if(
+        &self,
+        ops: &[Operation],
+        preconditions: &[Precondition],
+        request_id: Option<&str>,
+    ) -> Result<Dot> {
         #[derive(Serialize)]
         struct BorrowedRequest<'a> {
             ops: &'a [Operation],
+            #[serde(skip_serializing_if = "<[_]>::is_empty")]
+            preconditions: &'a [Precondition],
             request_id: Option<&'a str>,
         }
-        let request = BorrowedRequest { ops, request_id };
+        let request = BorrowedRequest { ops, preconditions, request_id };
         Ok(self.send_json::<TransactionResponse>(Method::POST, "/v1/transactions", &request)?.id)
+    }
+
+    /// `POST /v1/requests/resolve`
+    pub fn resolve_request(&self, request_id: &str) -> Result<RequestOutcome> {
+        self.send_json(
+            Method::POST,
+            "/v1/requests/resolve",
+            &ResolveRequest { request_id: request_id.into() },
+        )
     }
 
     /// `GET /v1/transactions/ID`

@@ -39,6 +39,27 @@ pub enum Operation {
     Delete { board: String, item: String },
 }
 
+/// The values that the client saw. `null` expects that the item has no such field.
+#[derive(ToSchema)]
+pub struct Precondition {
+    board: String,
+    item: String,
+    #[serde(default)]
+    fields: BTreeMap<String, Option<Value>>,
+}
+
+/// The final outcome of a request.
+#[derive(ToSchema)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum RequestOutcome {
+    /// It committed the transaction `id`.
+    Committed { id: String },
+    /// It created the board `id`.
+    BoardCreated { id: String },
+    /// It has written nothing, and is refused if it still arrives.
+    Cancelled,
+}
+
 /// A task, or a supply if it has counters.
 #[derive(ToSchema)]
 pub struct Item {

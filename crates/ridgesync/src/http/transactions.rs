@@ -5,8 +5,11 @@ use axum::extract::State;
 use ridgesync_core::Dot;
 
 use super::error::{ApiError, ApiResult};
-use super::extract::{PathId, TransactionBody};
-use super::types::{TransactionRequest, TransactionResponse, TransactionStateResponse};
+use super::extract::{JsonBody, PathId, TransactionBody};
+use super::schemas;
+use super::types::{
+    RequestOutcome, ResolveRequest, TransactionRequest, TransactionResponse, TransactionStateResponse,
+};
 use crate::Node;
 
 /// Commits a transaction. Responds after it is synced to disk.
@@ -18,7 +21,9 @@ pub(super) async fn commit_transaction(
     State(node): State<Node>,
     TransactionBody(request): TransactionBody,
 ) -> ApiResult<Json<TransactionResponse>> {
-    Ok(Json(TransactionResponse { id: node.commit(request.ops, request.request_id).await? }))
+    Ok(Json(TransactionResponse {
+        id: node.commit_if(request.ops, request.preconditions, request.request_id).await?,
+    }))
 }
 
 /// Returns how far a transaction that this device wrote has spread.
@@ -34,4 +39,17 @@ pub(super) async fn get_transaction_state(
         Some(state) => Ok(Json(TransactionStateResponse { state })),
         None => Err(ApiError::new("not_found", format!("transaction {id} was not written on this device"))),
     }
+}
+
+/// Returns what became of a write whose response was lost. If it has not taken effect, this cancels it, so the
+/// answer is final.
+#[utoipa::path(
+    post, path = "/v1/requests/resolve", request_body = ResolveRequest,
+    responses((status = OK, body = schemas::RequestOutcome))
+)]
+pub(super) async fn resolve_request(
+    State(node): State<Node>,
+    JsonBody(request): JsonBody<ResolveRequest>,
+) -> ApiResult<Json<RequestOutcome>> {
+    Ok(Json(node.resolve_request(request.request_id).await?))
 }

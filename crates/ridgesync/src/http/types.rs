@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 pub use ridgesync_core::items::{Item, ItemKind, Operation, Value};
 use ridgesync_core::{BoardId, DeviceId, Dot};
-pub use ridgesync_core::{BoardInfo, BoardStatus, TransactionState};
+pub use ridgesync_core::{BoardInfo, BoardStatus, Precondition, RequestOutcome, TransactionState};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -40,6 +40,8 @@ pub struct Empty {}
 pub struct CreateBoardRequest {
     /// Need not be unique.
     pub name: String,
+    /// A repeated id returns the first result and writes nothing.
+    pub request_id: Option<String>,
 }
 
 /// The board is active on this device.
@@ -88,6 +90,10 @@ pub struct TransactionRequest {
     /// Later operations see the effects of earlier ones.
     #[schema(value_type = Vec<schemas::Operation>)]
     pub ops: Vec<Operation>,
+    /// The transaction is refused unless this device shows these values just before it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<schemas::Precondition>)]
+    pub preconditions: Vec<Precondition>,
     /// A repeated id returns the first result and writes nothing.
     pub request_id: Option<String>,
 }
@@ -98,6 +104,14 @@ pub struct TransactionResponse {
     /// Unique in the fleet.
     #[schema(value_type = String)]
     pub id: Dot,
+}
+
+/// A write whose response was lost.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResolveRequest {
+    /// The id that the write carried.
+    pub request_id: String,
 }
 
 /// How far a transaction has spread.

@@ -15,7 +15,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use parking_lot::Mutex;
 use ridgesync_core::items::Operation;
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{BoardId, Cursor, Delivery, DeviceId, Dot, ReplicaConfig, SignedNotice, Stamp, View};
+use ridgesync_core::{
+    BoardId, Cursor, Delivery, DeviceId, Dot, Precondition, ReplicaConfig, RequestOutcome, SignedNotice,
+    Stamp, View,
+};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -154,10 +157,22 @@ impl Node {
 
     /// Creates a board, which is active here at once.
     pub async fn create_board(&self, name: impl Into<String>) -> Result<BoardId> {
+        self.create_board_once(name, None).await
+    }
+
+    /// Like [`Node::create_board`]. A repeated `request_id` returns the first board and writes nothing.
+    pub async fn create_board_once(
+        &self,
+        name: impl Into<String>,
+        request_id: Option<String>,
+    ) -> Result<BoardId> {
         let name = name.into();
         let write = self.writer().write(move |mut context| {
-            let board = context.replica.create_board(&name, context.now)?;
-            context.record_membership(MirrorRecord::Joined { board, name: Some(&name) });
+            let board = context.replica.create_board_once(&name, request_id.as_deref(), context.now)?;
+            // After a repeated request, the flushed view has the board, with its membership already mirrored.
+            if context.replica.view().get_board_info(board).name.is_none() {
+                context.record_membership(MirrorRecord::Joined { board, name: Some(&name) });
+            }
             Ok(board)
         });
         write.await
@@ -178,13 +193,29 @@ impl Node {
     /// Commits one transaction and returns its id. A repeated `request_id` returns the first id and writes
     /// nothing. Concurrent calls run in the order of their first poll, and share one disk sync.
     pub async fn commit(&self, operations: Vec<Operation>, request_id: Option<String>) -> Result<Dot> {
+        self.commit_if(operations, Vec::new(), request_id).await
+    }
+
+    /// Like [`Node::commit`], but fails with `precondition_failed` unless this device shows the values in
+    /// `preconditions`. No other write can fall between the check and the transaction.
+    pub async fn commit_if(
+        &self,
+        operations: Vec<Operation>,
+        preconditions: Vec<Precondition>,
+        request_id: Option<String>,
+    ) -> Result<Dot> {
         // The last reference stays with the caller, so that the writer thread does not spend its time freeing them.
         let operations = Arc::new(operations);
         let shared = operations.clone();
-        let write = self
-            .writer()
-            .write(move |context| context.replica.commit(&shared, request_id.as_deref(), context.now));
+        let write = self.writer().write(move |context| {
+            context.replica.commit_if(&shared, &preconditions, request_id.as_deref(), context.now)
+        });
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
+    }
+
+    /// Returns what became of the write with `request_id`. If it has not taken effect, it never will.
+    pub async fn resolve_request(&self, request_id: String) -> Result<RequestOutcome> {
+        self.writer().write(move |context| context.replica.resolve_request(&request_id)).await
     }
 
     /// Runs one meeting with the device at `address`, which is `HOST:PORT`. With `relay` off, it downloads

@@ -6,4 +6,5 @@ mod invalid_input;
 mod openapi;
 mod peers;
 mod reading;
+mod requests;
 mod support;

@@ -75,10 +75,12 @@ fn every_operation_matches_its_description() {
         {"op": "move", "board": board, "item": "task", "to": other},
         {"op": "delete", "board": other, "item": "task"},
     ]);
+    let precondition = json!({"board": board, "item": "line", "fields": {"title": "Cut line", "note": null}});
     let mut requests = vec![
-        ("POST /v1/boards", json!({"name": "A"})),
+        ("POST /v1/boards", json!({"name": "A", "request_id": "2"})),
+        ("POST /v1/requests/resolve", json!({"request_id": "2"})),
         ("PATCH /v1/replica-set", json!({"join": ["0000090000000001"]})),
-        ("POST /v1/transactions", json!({"ops": ops, "request_id": "1"})),
+        ("POST /v1/transactions", json!({"ops": ops, "preconditions": [precondition], "request_id": "1"})),
         ("POST /v1/read", json!({"include_cut": true})),
         ("POST /v1/read", json!({"hashes_only": true, "boards": [board]})),
         ("POST /v1/sync", json!({"address": peer.get_listen_address(), "live": true})),

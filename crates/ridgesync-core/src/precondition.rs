@@ -1,0 +1,65 @@
+//! Conditions on the shown state, under which a transaction commits.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::items::{OperationError, Value};
+use crate::state::State;
+use crate::{BoardId, ReplicaError};
+
+/// The values that a client saw. It is checked against what this device shows just before the transaction, so
+/// the transaction cannot overwrite an edit that arrived since the client read. Concurrent edits on other devices
+/// merge as usual.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Precondition {
+    /// The board that must show the item.
+    pub board: BoardId,
+    /// The item id.
+    pub item: String,
+    /// The expected values. `None` expects that the item has no such field.
+    #[serde(default)]
+    pub fields: BTreeMap<String, Option<Value>>,
+}
+
+impl Precondition {
+    pub(crate) fn check(&self, state: &State) -> Result<(), ReplicaError> {
+        let Self { board, item, fields } = self;
+        let Some(shown) = state.get_board(*board)?.get_item(*board, item) else {
+            return Err(OperationError::ItemNotFound { board: *board, item: item.clone() }.into());
+        };
+        for (name, expected) in fields {
+            let (expected, actual) = (expected.as_ref(), shown.fields.get(name));
+            if !are_equal(expected, actual) {
+                let (expected, actual) = (describe_value(expected), describe_value(actual));
+                return Err(ReplicaError::PreconditionFailed(format!(
+                    "field {name:?} of item {item:?} on board {board} is {actual}, expected {expected}"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Numbers compare by value, because JavaScript writes the `2.0` that it has read as `2`.
+fn are_equal(left: Option<&Value>, right: Option<&Value>) -> bool {
+    let to_integer = |value: &Value| match *value {
+        Value::Int(integer) => Some(i128::from(integer)),
+        Value::UInt(integer) => Some(i128::from(integer)),
+        Value::Float(float) if float.fract() == 0.0 && float.abs() < 1e30 => Some(float as i128),
+        _ => None,
+    };
+    left == right || left.and_then(to_integer).is_some_and(|left| right.and_then(to_integer) == Some(left))
+}
+
+fn describe_value(value: Option<&Value>) -> String {
+    match value {
+        None => "absent".to_owned(),
+        Some(Value::Bool(value)) => value.to_string(),
+        Some(Value::Int(value)) => value.to_string(),
+        Some(Value::UInt(value)) => value.to_string(),
+        Some(Value::Float(value)) => format!("{value:?}"),
+        Some(Value::Text(text)) => format!("{text:?}"),
+    }
+}

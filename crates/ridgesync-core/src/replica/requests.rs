@@ -1,0 +1,96 @@
+//! What became of each `request_id`, so that a client can repeat or cancel a request whose response it lost.
+
+use serde::{Deserialize, Serialize};
+
+use super::local_writes::check_limit;
+use super::{Replica, ReplicaError};
+use crate::state::serialize;
+use crate::store::{Store, StoreError, Table};
+use crate::{BoardId, Dot, WriterId};
+
+/// The longest `request_id`, in bytes.
+pub const MAX_REQUEST_ID_LENGTH: usize = 256;
+
+/// The final outcome of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum RequestOutcome {
+    /// It committed a transaction.
+    Committed {
+        /// The transaction.
+        id: Dot,
+    },
+    /// It created a board.
+    BoardCreated {
+        /// The board.
+        id: BoardId,
+    },
+    /// It has written nothing, and is refused if it still arrives.
+    Cancelled,
+}
+
+impl RequestOutcome {
+    /// The error for a request of another kind that has the same `request_id`.
+    pub(super) fn into_error(self, request_id: &str) -> ReplicaError {
+        let effect = match self {
+            Self::Committed { id } => format!("committed transaction {id}"),
+            Self::BoardCreated { id } => format!("created board {id}"),
+            Self::Cancelled => return ReplicaError::RequestCancelled(request_id.to_owned()),
+        };
+        ReplicaError::InvalidRequest(format!("request_id {request_id:?} has already {effect}"))
+    }
+
+    /// A transaction is stored as its dot, a board as its id and the sequence number 0, and a cancellation as
+    /// no bytes.
+    fn to_bytes(self) -> Vec<u8> {
+        match self {
+            Self::Committed { id } => serialize(&id),
+            Self::BoardCreated { id } => serialize(&(id.0, 0u32)),
+            Self::Cancelled => Vec::new(),
+        }
+    }
+
+    fn from_bytes(bytes: &[u8]) -> postcard::Result<Self> {
+        if bytes.is_empty() {
+            return Ok(Self::Cancelled);
+        }
+        Ok(match postcard::from_bytes(bytes)? {
+            (board, 0) => Self::BoardCreated { id: BoardId(board) },
+            (writer, sequence) => Self::Committed { id: Dot::new(WriterId(writer), sequence) },
+        })
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Returns the outcome of `request_id`. If no such request has taken effect, this stages its cancellation,
+    /// so that a copy that is still on its way cannot change the answer.
+    pub fn resolve_request(&mut self, request_id: &str) -> Result<RequestOutcome, ReplicaError> {
+        if let Some(outcome) = self.find_request(request_id)? {
+            return Ok(outcome);
+        }
+        self.run_staged(|replica| replica.record_request(Some(request_id), RequestOutcome::Cancelled))?;
+        Ok(RequestOutcome::Cancelled)
+    }
+
+    pub(super) fn find_request(&mut self, request_id: &str) -> Result<Option<RequestOutcome>, ReplicaError> {
+        if request_id.is_empty() {
+            let message = "request_id is \"\": expected at least 1 byte, or no request_id";
+            return Err(ReplicaError::InvalidRequest(message.to_owned()));
+        }
+        check_limit("request_id length", request_id.len(), MAX_REQUEST_ID_LENGTH)?;
+        Ok(self.run_staged(|replica| {
+            let value = replica.store.get_value(Table::Requests, request_id.as_bytes())?;
+            let describe_damage = |error| StoreError::Damaged(format!("request_id {request_id:?}: {error}"));
+            value.map(|bytes| RequestOutcome::from_bytes(&bytes).map_err(describe_damage)).transpose()
+        })?)
+    }
+
+    pub(super) fn record_request(
+        &mut self,
+        request_id: Option<&str>,
+        outcome: RequestOutcome,
+    ) -> Result<(), StoreError> {
+        let Some(request_id) = request_id else { return Ok(()) };
+        self.store.put_value(Table::Requests, request_id.as_bytes(), Some(&outcome.to_bytes()))
+    }
+}
