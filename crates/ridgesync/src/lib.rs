@@ -19,6 +19,7 @@ mod recovery;
 mod session;
 mod status;
 mod store;
+pub mod text;
 mod writer;
 
 pub use changes::{CursorExpired, Subscription};

@@ -1,7 +1,7 @@
 //! Reads and validates a scenario.
 
 use std::fs::File;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -13,6 +13,8 @@ use super::{Board, Event, EventKind, Fault, Item, Scenario, Text};
 
 /// Lines are parsed in parallel, in batches of about this many bytes.
 const BATCH_LENGTH: usize = 8 << 20;
+/// Bounds the memory that one line takes. The longest lines declare a board with all its items.
+const MAX_LINE_LENGTH: usize = 128 << 20;
 const ZSTD_MAGIC: [u8; 4] = [0x28, 0xb5, 0x2f, 0xfd];
 
 impl Scenario {
@@ -30,14 +32,15 @@ impl Scenario {
     }
 
     /// Parses uncompressed JSON Lines. Blank lines and a byte order mark are ignored.
-    pub fn parse(input: impl BufRead) -> Result<Self> {
+    pub fn parse(mut input: impl BufRead) -> Result<Self> {
         let mut builder = Builder::default();
-        let mut lines = input.lines().zip(1usize..).peekable();
+        let mut lines = std::iter::from_fn(|| read_line(&mut input).transpose()).zip(1usize..).peekable();
         while lines.peek().is_some() {
             let (mut batch, mut batch_length) = (Vec::new(), 0);
             while let Some((text, number)) = lines.next_if(|_| batch_length < BATCH_LENGTH) {
                 let text = text.with_context(|| format!("line {number}"))?;
-                batch_length += text.len();
+                // A blank line takes memory in the batch too.
+                batch_length += text.len() + size_of::<Line>();
                 batch.push((text, number));
             }
             let parsed: Vec<_> = batch.par_iter().map(|(text, number)| (parse_line(text), number)).collect();
@@ -50,6 +53,14 @@ impl Scenario {
         ensure!(builder.has_header, "the scenario is empty");
         Ok(builder.scenario)
     }
+}
+
+/// Returns the next line with its line end, or `None` at the end of `input`.
+fn read_line(input: &mut impl BufRead) -> Result<Option<String>> {
+    let mut bytes = Vec::new();
+    input.take(MAX_LINE_LENGTH as u64 + 1).read_until(b'\n', &mut bytes)?;
+    ensure!(bytes.len() <= MAX_LINE_LENGTH, "the line's length exceeds the limit of {MAX_LINE_LENGTH} bytes");
+    Ok(Some(String::from_utf8(bytes)?).filter(|text| !text.is_empty()))
 }
 
 fn parse_line(text: &str) -> Option<Result<Line>> {
@@ -184,5 +195,17 @@ impl Builder {
             Ok(device)
         };
         names.iter().map(find_once).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_endless_line_is_refused() {
+        let input = BufReader::new(b"\n\n".chain(std::io::repeat(b'x')));
+        let message = format!("{:#}", Scenario::parse(input).map(drop).unwrap_err());
+        assert_eq!(message, "line 3: the line's length exceeds the limit of 134217728 bytes");
     }
 }

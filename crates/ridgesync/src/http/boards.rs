@@ -1,5 +1,7 @@
 //! The board directory, the replica set, and queries on single boards.
 
+use std::borrow::Cow;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
@@ -15,6 +17,7 @@ use super::types::{
     ItemDetail, ItemPage, ItemQuery, ItemsQuery, LastChange, ReplicaSetRequest,
 };
 use crate::Node;
+use crate::text::Search;
 
 const DEFAULT_PAGE_SIZE: usize = 100;
 
@@ -46,6 +49,10 @@ pub(super) async fn list_boards(
                 .collect(),
         };
         boards.retain(|board| !query.replicated_only || board.state != BoardStatus::Absent);
+        if let Some(text) = &query.search {
+            let (mut search, id) = (Search::new(text), text.trim().to_ascii_lowercase().parse().ok());
+            boards.retain(|board| Some(board.id) == id || search.is_match(&board.name));
+        }
         Ok(Json(BoardList { boards }).into_response())
     })
     .await
@@ -80,10 +87,10 @@ pub(super) async fn list_items(
     run_blocking(move || {
         let view = node.view();
         let state = view.get_board(board)?;
-        let pattern = query.search.unwrap_or_default().to_lowercase();
+        let mut search = Search::new(&query.search.unwrap_or_default());
         let mut matches = (state.slots_from(query.after.as_deref().unwrap_or_default()))
             .filter(|slot| slot.shown_kind().is_some_and(|kind| query.kind.is_none_or(|only| only == kind)))
-            .filter(|slot| Some(slot.id()) != query.after.as_deref() && contains_text(slot, &pattern))
+            .filter(|slot| Some(slot.id()) != query.after.as_deref() && is_match(slot, &mut search))
             .filter_map(|slot| {
                 Some(IdentifiedItem { id: slot.id().to_owned(), item: state.get_item(board, slot.id())? })
             });
@@ -119,13 +126,16 @@ pub(super) async fn get_item(
     Ok(Json(ItemDetail { id, item, last_change }))
 }
 
-/// Whether the id or a text field contains `pattern`, which is in lower case.
-fn contains_text(slot: &Slot, pattern: &str) -> bool {
-    let is_match = |text: &[u8]| match text.is_ascii() && !pattern.is_empty() {
-        true => text.windows(pattern.len()).any(|window| window.eq_ignore_ascii_case(pattern.as_bytes())),
-        false => String::from_utf8_lossy(text).to_lowercase().contains(pattern),
-    };
-    is_match(slot.id_bytes())
-        || (slot.parse().content.fields.iter())
-            .any(|field| matches!(field.value, ValueRef::Text(text) if is_match(text)))
+/// Applies `search` to the id, the field values and the counts of `slot`.
+fn is_match(slot: &Slot, search: &mut Search) -> bool {
+    if search.is_empty() {
+        return true;
+    }
+    let data = slot.parse();
+    let values = data.content.fields.iter().filter_map(|field| match field.value {
+        ValueRef::Text(text) => Some(String::from_utf8_lossy(text)),
+        other => Some(serde_json::json!(other.to_value()?).to_string().into()),
+    });
+    let counts = data.counters.iter().map(|counter| counter.value().to_string().into());
+    search.is_match([Cow::Borrowed(slot.id())].into_iter().chain(values).chain(counts))
 }

@@ -61,6 +61,9 @@ pub struct BoardsQuery {
     pub replicated_only: bool,
     /// Selects the active boards that show the item with this id.
     pub item: Option<String>,
+    /// Selects the board with this id, and the boards whose name contains each word of this. Ignores letter case,
+    /// accents and Unicode normalization.
+    pub search: Option<String>,
 }
 
 /// The boards that this device knows of.
@@ -170,7 +173,8 @@ pub struct ItemsQuery {
     pub after: Option<String>,
     /// The page size, from 1 to 10,000. Defaults to 100.
     pub limit: Option<usize>,
-    /// Selects items whose id or any text field contains this, ignoring case.
+    /// Selects items whose id, field values and counts contain each word of this. Ignores letter case, accents and
+    /// Unicode normalization.
     pub search: Option<String>,
     /// Selects tasks or supplies.
     #[param(inline, value_type = Option<schemas::ItemKind>)]

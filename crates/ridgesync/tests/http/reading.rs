@@ -86,7 +86,14 @@ fn pages_list_each_matching_item_once() {
     assert_eq!(list_pages(query.clone()), ["a a&b=c", "hose line", "z"]);
     assert_eq!(list_pages(ItemsQuery { kind: Some(ItemKind::Task), ..query.clone() }), ["a a&b=c", "line z"]);
     assert_eq!(list_pages(ItemsQuery { search: Some("évac".into()), ..query.clone() }), ["a a&b=c", "z"]);
-    assert_eq!(list_pages(ItemsQuery { search: Some("HOS".into()), ..query }), ["hose"]);
+    device
+        .commit(json!([{"op": "set", "board": board, "item": "z", "fields": {"lot": 48213, "acres": 2.75}}]));
+    device.commit(json!([{"op": "create", "board": board, "item": "tape", "counters": {"count": 977}}]));
+    for (search, expected) in
+        [("HOS ", "hose"), ("48213", "z"), ("2.75 evacuer", "z"), ("977", "tape"), ("48213 hose", "")]
+    {
+        assert_eq!(list_pages(ItemsQuery { search: Some(search.into()), ..query.clone() }), [expected]);
+    }
 }
 
 #[test]
