@@ -18,9 +18,9 @@ pub struct Time {
 pub(crate) struct Clock {
     pub latest: Stamp,
     /// Added to the wall clock, so that the clock keeps ticking after it adopts a future stamp.
-    offset_s: u64,
+    pub offset_s: u64,
     /// Roughly the wall clock at the last call.
-    wall_s: u64,
+    pub wall_s: u64,
 }
 
 impl Clock {

@@ -135,6 +135,13 @@ impl Coverage {
     }
 }
 
+/// The most recently extended record comes last.
+impl FromIterator<(Scope, DotSet)> for Coverage {
+    fn from_iter<Records: IntoIterator<Item = (Scope, DotSet)>>(records: Records) -> Self {
+        Self { records: records.into_iter().collect() }
+    }
+}
+
 fn insert_class(classes: &mut Vec<(BoardSet, DotSet)>, members: BoardSet, covered: DotSet) {
     if members.is_empty() {
         return;

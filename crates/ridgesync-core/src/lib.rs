@@ -19,6 +19,7 @@ pub mod ids;
 pub mod items;
 pub mod local;
 pub mod memory_store;
+mod migration;
 mod notice;
 mod peer_cache;
 mod precondition;

@@ -20,6 +20,11 @@ pub enum StoreError {
     Io(String),
 }
 
+/// The error for a state, a board or a journal record that cannot be decoded or replayed.
+pub(crate) fn describe_damage(cause: impl std::fmt::Display) -> StoreError {
+    StoreError::Damaged(format!("the replica state cannot be recovered: {cause}"))
+}
+
 /// A key-value table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Table {

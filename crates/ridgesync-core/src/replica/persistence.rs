@@ -5,15 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
-
 use super::{Replica, ReplicaConfig};
-use crate::items::BoardState;
-use crate::state::{Counters, Event, State, board_bytes, serialize};
-use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, BoardSet, DotSet};
-
-const STATE_KEY: &[u8] = b"state";
+use crate::migration::{ReleasedFormat, remove_released_rows};
+use crate::state::{Event, PresentFormat, STATE_KEY, SavedBoard, State, StoredFormat, serialize};
+use crate::store::{Store, StoreError, Table, describe_damage};
+use crate::{BoardId, BoardSet};
 
 /// A save point is due above this many journal bytes.
 const MAX_JOURNAL_BYTES: u64 = 4 << 20;
@@ -25,13 +21,6 @@ const REPLAY_COUNT_PER_BOARD: u64 = 16;
 
 /// One call of [`Replica::save_boards`] writes about this many bytes.
 const SAVED_BOARDS_LENGTH: usize = 256 << 10;
-
-#[derive(Serialize, Deserialize)]
-struct SavedBoard {
-    heads: DotSet,
-    #[serde(with = "board_bytes")]
-    slots: BoardState,
-}
 
 type SavedBoards = BTreeMap<BoardId, SavedBoard>;
 
@@ -45,6 +34,9 @@ impl<S: Store> Replica<S> {
     /// the board to continue with, if any.
     pub fn save_boards(&mut self, first_board: BoardId) -> Result<Option<BoardId>, StoreError> {
         self.run_staged(|replica| {
+            if replica.state.volatile.needs_first_save_point {
+                return replica.write_save_point().map(|()| None);
+            }
             let volatile = replica.state.volatile.clone();
             // Replaying a leave takes a snapshot of the board, which needs its older copy.
             let unsaved = volatile.unsaved_boards.range(first_board..).copied();
@@ -72,13 +64,18 @@ impl<S: Store> Replica<S> {
     }
 
     pub(super) fn write_save_point(&mut self) -> Result<(), StoreError> {
-        let unsaved_boards = std::mem::take(&mut self.state.volatile.unsaved_boards);
+        let mut unsaved_boards = std::mem::take(&mut self.state.volatile.unsaved_boards);
+        let is_first = std::mem::take(&mut self.state.volatile.needs_first_save_point);
         let volatile = &mut self.state.volatile;
         (volatile.unsaved_entry_count, volatile.journal_length, volatile.journal_bytes) = (0, 0, 0);
         volatile.left_boards = BoardSet::default();
         self.journal_record.clear();
         if !self.store.is_persistent() {
             return Ok(());
+        }
+        if is_first {
+            remove_released_rows(&mut self.store)?;
+            unsaved_boards = self.state.active.iter().collect();
         }
         self.store.clear_table(Table::Journal)?;
         for board in unsaved_boards {
@@ -96,8 +93,10 @@ impl<S: Store> Replica<S> {
         Ok(saved.map_or(0, |bytes| bytes.len()))
     }
 
-    /// A record is the counters after its events, then the events.
     pub(super) fn write_journal_record(&mut self) -> Result<(), StoreError> {
+        if self.state.volatile.needs_first_save_point {
+            return self.write_save_point();
+        }
         let has_changed = !self.journal_record.is_empty() || self.state.counters != self.flushed.0.counters;
         if !has_changed || !self.store.is_persistent() {
             return Ok(());
@@ -112,10 +111,23 @@ impl<S: Store> Replica<S> {
 }
 
 pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<State, StoreError> {
-    let mut state = match store.get_value(Table::State, STATE_KEY)? {
-        Some(bytes) => postcard::from_bytes(&bytes).map_err(describe_damage)?,
-        None => State { device: config.device, is_archive: config.is_archive, ..State::default() },
-    };
+    if let Some(state) = PresentFormat.read_state(store)? {
+        return recover_state(state, &mut PresentFormat, config, store);
+    }
+    let mut format = ReleasedFormat::default();
+    let create_state = || State { device: config.device, is_archive: config.is_archive, ..State::default() };
+    let mut state = format.read_state(store)?.unwrap_or_else(create_state);
+    state.volatile.needs_first_save_point = true;
+    recover_state(state, &mut format, config, store)
+}
+
+/// Adds the boards and the journal to the `state` of the last save point.
+fn recover_state(
+    mut state: State,
+    format: &mut impl StoredFormat,
+    config: &ReplicaConfig,
+    store: &impl Store,
+) -> Result<State, StoreError> {
     if (state.device, state.is_archive) != (config.device, config.is_archive) {
         return Err(StoreError::Io(format!(
             "the store belongs to device {} (is_archive {}), not {} (is_archive {})",
@@ -126,7 +138,7 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
     state.volatile.min_coalesced_count = config.min_coalesced_count;
     state.volatile.removal_count = store.get_removal_count();
     state.set_active_boards(state.active.clone());
-    let (saved_boards, active) = (load_boards(store)?, state.active.clone());
+    let (saved_boards, active) = (load_boards(format, store)?, state.active.clone());
     reset_boards(&mut state, &active, &saved_boards)?;
     let mut records = Vec::new();
     store.scan_table(Table::Journal, &mut |key, record| records.push((key.to_vec(), record.to_vec())))?;
@@ -139,7 +151,7 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
                 state.volatile.journal_length
             )));
         }
-        replay_record(&mut state, &record, &saved_boards, store).map_err(|error| match error {
+        replay_record(&mut state, format, &record, &saved_boards, store).map_err(|error| match error {
             StoreError::DamagedEntries(_) => describe_damage(error),
             _ => error,
         })?;
@@ -148,10 +160,10 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
 }
 
 /// Leaves out the boards that do not parse.
-fn load_boards(store: &impl Store) -> Result<SavedBoards, StoreError> {
+fn load_boards(format: &mut impl StoredFormat, store: &impl Store) -> Result<SavedBoards, StoreError> {
     let mut saved_boards = SavedBoards::new();
     store.scan_table(Table::Boards, &mut |key, value| {
-        if let (Ok(key), Ok(saved)) = (key.try_into(), postcard::from_bytes(value)) {
+        if let (Ok(key), Ok(saved)) = (key.try_into(), format.decode_board(value)) {
             saved_boards.insert(BoardId(u64::from_be_bytes(key)), saved);
         }
     })?;
@@ -170,14 +182,14 @@ fn reset_boards(state: &mut State, boards: &BoardSet, saved_boards: &SavedBoards
 
 fn replay_record(
     state: &mut State,
-    record: &[u8],
+    format: &mut impl StoredFormat,
+    mut record: &[u8],
     saved_boards: &SavedBoards,
     store: &impl Store,
 ) -> Result<(), StoreError> {
-    let (counters, mut remaining) = postcard::take_from_bytes::<Counters>(record).map_err(describe_damage)?;
-    while !remaining.is_empty() {
-        let event;
-        (event, remaining) = postcard::take_from_bytes::<Event>(remaining).map_err(describe_damage)?;
+    let counters = format.take_counters(&mut record)?;
+    while !record.is_empty() {
+        let event = format.take_event(&mut record, state)?;
         if let Event::BoardsSaved(boards) = &event {
             reset_boards(state, boards, saved_boards)?;
         }
@@ -188,8 +200,4 @@ fn replay_record(
     state.counters = counters;
     state.counters.clock.observe(latest);
     Ok(())
-}
-
-fn describe_damage(cause: impl std::fmt::Display) -> StoreError {
-    StoreError::Damaged(format!("the replica state cannot be recovered: {cause}"))
 }

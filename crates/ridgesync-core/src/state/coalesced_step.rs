@@ -3,17 +3,16 @@
 //! They are smaller than the entries that they stand for (journal/net-differences.md), but leave a gap on the
 //! active boards, and are valid only on top of exactly their base.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{HeadSummary, PreparedBoards, State};
 use crate::items::Difference;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, Dot, DotSet, EntryRef, Stamp, View};
+use crate::{BoardSet, Change, DotSet, View};
 
 /// The net effect on `scope` of the archived entries between two cuts. The unarchived ones are in the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CoalescedStep<Content = Difference> {
+pub struct CoalescedStep {
     pub(crate) base: DotSet,
     pub(crate) cut: DotSet,
     /// The archived part of `cut`.
@@ -21,7 +20,7 @@ pub struct CoalescedStep<Content = Difference> {
     pub(crate) scope: BoardSet,
     /// Its heads follow every entry that `content` stands for.
     pub(crate) summary: HeadSummary,
-    pub(crate) content: Content,
+    pub(crate) content: Difference,
     #[serde(skip)]
     pub(crate) prepared: PreparedBoards,
 }
@@ -37,9 +36,6 @@ impl CoalescedStep {
         })
     }
 }
-
-/// The content of a step in a journal of release 0.1: the stamps and bodies of trimmed entries, in a causal order.
-pub(crate) type CoalescedEntries = Vec<(Stamp, Bytes)>;
 
 impl State {
     /// Whether applying `step` would apply each slice exactly once. Other sessions, or a change of the
@@ -71,40 +67,13 @@ impl State {
             let Some(slots) = self.boards.get_mut(board) else { continue };
             step.prepared.apply(index, slots, |slots| slots.apply_difference(*board, bytes));
         }
-        self.finish_coalesced_step(step, step.content.iter().map(|(board, _)| *board).collect(), store)
-    }
-
-    pub(super) fn apply_coalesced_entries(
-        &mut self,
-        step: &CoalescedStep<CoalescedEntries>,
-        store: &dyn StoreReader,
-    ) -> Result<Change, StoreError> {
-        let mut boards = Vec::new();
-        for (stamp, body) in &step.content {
-            for (board, slice) in (EntryRef { dot: Dot::default(), stamp: *stamp, body }).slices() {
-                self.boards
-                    .get_mut(&board)
-                    .into_iter()
-                    .for_each(|slots| slots.apply_slice(board, *stamp, slice));
-                boards.push(board);
-            }
-        }
-        self.finish_coalesced_step(step, boards, store)
-    }
-
-    /// Joins the cut of `step`, whose content has been applied to those of `changed_boards` that are active.
-    fn finish_coalesced_step<Content>(
-        &mut self,
-        step: &CoalescedStep<Content>,
-        changed_boards: Vec<BoardId>,
-        store: &dyn StoreReader,
-    ) -> Result<Change, StoreError> {
         self.dependencies = step.summary.replace_dominated(&self.dependencies);
         self.counters.clock.observe(step.summary.stamp);
         self.visible = self.visible.union(&step.archived.intersection(&step.cut));
         self.apply_entries(&step.cut.difference(&self.visible), store)?;
         // The content has no dots. The pending dependencies follow all of it, so they stand in.
-        for board in BoardSet::from_iter(changed_boards).intersection(&self.active).iter() {
+        for board in step.content.iter().map(|(board, _)| *board).filter(|board| self.active.contains(*board))
+        {
             self.board_heads.insert(board, self.dependencies.clone());
             self.volatile.unsaved_boards.insert(board);
         }

@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::coalesced_step::CoalescedEntries;
 use super::{
     BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, LoadedStep, Origin, Piece, Snapshots, State,
 };
@@ -67,8 +66,6 @@ pub(crate) enum Event {
     /// Entries of earlier runs, in commit order, that no other device is known to store.
     Recovered(Vec<Dot>),
     FloorRaised(DotSet),
-    /// Only release 0.1 writes this event.
-    CoalescedEntriesApplied(CoalescedStep<CoalescedEntries>),
     CoalescedStepApplied(CoalescedStep),
     /// These boards were written to the store, ahead of the next save point.
     BoardsSaved(BoardSet),
@@ -122,7 +119,6 @@ impl State {
             CoalescedStepApplied(coalesced_step) => {
                 return self.apply_coalesced_step(&coalesced_step, store).map(Some);
             }
-            CoalescedEntriesApplied(step) => return self.apply_coalesced_entries(&step, store).map(Some),
             BoardsSaved(boards) => {
                 boards.iter().for_each(|board| _ = self.volatile.unsaved_boards.remove(&board))
             }

@@ -9,6 +9,7 @@ mod neighborhood;
 mod prepared_boards;
 mod slice_batch;
 mod snapshots;
+mod stored;
 
 use std::sync::Arc;
 
@@ -23,8 +24,9 @@ pub(crate) use self::events::Event;
 pub use self::neighborhood::JoinRequest;
 pub(crate) use self::neighborhood::{BoardsByDistance, LinkBoards, MAX_REQUEST_COUNT, Neighborhood};
 pub(crate) use self::prepared_boards::PreparedBoards;
+pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece};
-pub(crate) use self::snapshots::{Snapshots, board_bytes};
+pub(crate) use self::stored::{PresentFormat, STATE_KEY, SavedBoard, StoredFormat, take_value};
 use crate::board_set::BoardFilter;
 use crate::clock::Clock;
 use crate::coverage::Coverage;
@@ -123,6 +125,8 @@ pub(crate) struct Volatile {
     pub left_boards: BoardSet,
     /// The entries that a restart would replay.
     pub unsaved_entry_count: u64,
+    /// Whether the store is empty or has a released format, so that the next flush must write a save point.
+    pub needs_first_save_point: bool,
     pub journal_length: u64,
     pub journal_bytes: u64,
 }

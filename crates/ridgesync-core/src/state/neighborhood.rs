@@ -37,9 +37,9 @@ pub struct JoinRequest {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Neighborhood {
-    current: BoardsByDistance,
-    previous: BoardsByDistance,
-    period_start_s: u64,
+    pub current: BoardsByDistance,
+    pub previous: BoardsByDistance,
+    pub period_start_s: u64,
     /// Each request with the time of its arrival. This device's own has `hop_count` 0.
     pub requests: OrdMap<DeviceId, (JoinRequest, u64)>,
     /// The result of `collect_requested_boards`, which each poll of a session needs.

@@ -8,9 +8,9 @@ use ridgesync_core::store::StoreError;
 use rusqlite::{Connection, ErrorCode, OpenFlags, Row, ffi};
 
 /// The version of the schema and of every stored encoding.
-pub const STORE_FORMAT_VERSION: u32 = 3;
+pub const STORE_FORMAT_VERSION: u32 = 4;
 
-/// The oldest version that opens. Its encodings are a subset of the present ones.
+/// The oldest version that opens. `Replica::open` converts its state, boards and journal.
 pub(super) const MIN_STORE_FORMAT_VERSION: u32 = 2;
 
 /// "Rdgs", which `file` and SQLite's tools show as the application id.

@@ -1,0 +1,43 @@
+//! Reads the state, the boards and the journal of store formats 2 and 3.
+//!
+//! `store3` has frozen copies of their types, and `convert` gives the present value for each. The converted
+//! journal is replayed by the present code. The first flush then replaces all three tables in one
+//! transaction, so a store never has two formats.
+
+mod convert;
+mod store3;
+
+use self::convert::OriginIds;
+use crate::state::{Counters, Event, SavedBoard, State, StoredFormat};
+use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
+
+/// The decoder of formats 2 and 3.
+#[derive(Default)]
+pub(crate) struct ReleasedFormat {
+    origin_ids: OriginIds,
+}
+
+impl StoredFormat for ReleasedFormat {
+    fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
+        let Some(bytes) = store.get_value(Table::State, store3::STATE_KEY)? else { return Ok(None) };
+        let stored = postcard::from_bytes(&bytes).map_err(describe_damage)?;
+        convert::convert_state(stored, &mut self.origin_ids).map(Some)
+    }
+
+    fn decode_board(&mut self, bytes: &[u8]) -> Result<SavedBoard, StoreError> {
+        convert::convert_board(postcard::from_bytes(bytes).map_err(describe_damage)?)
+    }
+
+    fn take_counters(&mut self, record: &mut &[u8]) -> Result<Counters, StoreError> {
+        crate::state::take_value::<store3::Counters>(record).map(Counters::from)
+    }
+
+    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Event, StoreError> {
+        convert::convert_event(crate::state::take_value(record)?, state, &mut self.origin_ids)
+    }
+}
+
+/// Stages the removal of the rows that the first save point of the present format does not replace.
+pub(crate) fn remove_released_rows(store: &mut impl Store) -> Result<(), StoreError> {
+    [Table::State, Table::Boards, Table::Baselines].into_iter().try_for_each(|table| store.clear_table(table))
+}
