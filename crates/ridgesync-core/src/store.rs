@@ -6,7 +6,7 @@ use crate::{DotRange, Entry, EntryRef};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum StoreError {
-    /// No space is left.
+    /// No space is left, or a quota or a file size limit is reached.
     #[error("the disk is full")]
     Full,
     /// The stored entries in this range fail their checksum. Other data is readable.
@@ -15,6 +15,12 @@ pub enum StoreError {
     /// Stored data other than log entries is damaged.
     #[error("the store is damaged: {0}")]
     Damaged(String),
+    /// The system failed a read. The data may be intact.
+    #[error("cannot read the store: {0}")]
+    Unreadable(String),
+    /// A commit failed, and so did its revocation. It takes effect if the device restarts before the next commit.
+    #[error("storage failed, and the write may take effect after a restart: {0}")]
+    OutcomeUnknown(String),
     /// Any other failure.
     #[error("storage failed: {0}")]
     Io(String),

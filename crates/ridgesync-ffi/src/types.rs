@@ -9,7 +9,7 @@ use ridgesync_core::{
     BoardId, BoardInfo, BoardStatus, Cursor, DeviceId, Dot, ReplicaError, Stamp, TransactionState,
 };
 
-/// Why a call failed. A failed call changes nothing.
+/// Why a call failed. A failed call changes nothing, unless its code is `outcome_unknown`.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum RidgesyncError {
     /// The node refused or could not complete the call.

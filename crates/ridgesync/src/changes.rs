@@ -26,6 +26,7 @@ pub(crate) struct PublishedState {
     /// Counts rebuilds of the store. A view can go back in time when this changes.
     pub generation: u64,
     pub is_disk_full: bool,
+    pub checkpoint_error: Option<ridgesync_core::store::StoreError>,
 }
 
 /// Written by the writer thread, and read by everything else without waiting for it.

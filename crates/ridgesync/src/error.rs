@@ -9,7 +9,7 @@ use ridgesync_core::store::StoreError;
 /// The result of this crate's fallible functions.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a call failed. A failed call changes nothing.
+/// Why a call failed. A failed call changes nothing, unless its [code](Error::code) is `outcome_unknown`.
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -90,6 +90,7 @@ impl Error {
         match self {
             Self::Replica(error) => error.code(),
             Self::Store(StoreError::Full) => "storage_full",
+            Self::Store(StoreError::OutcomeUnknown(_)) => "outcome_unknown",
             Self::Store(_) => "storage_failed",
             Self::InvalidArgument(_) => "invalid_request",
             Self::Connect { .. } => "peer_unreachable",

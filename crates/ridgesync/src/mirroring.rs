@@ -60,7 +60,8 @@ pub(crate) fn complete_mirror(
     if store.borrow_mirror().is_complete() {
         return Ok(());
     }
-    let content = read_mirror(&store.directory_lock().path);
+    // If the mirror is unreadable, every record is appended again.
+    let content = read_mirror(&store.directory_lock().path).unwrap_or_default();
     let records = encode_missing_records(&content, store, view, config)?;
     store.borrow_mirror().append_missing(&content, &records);
     Ok(())
@@ -72,7 +73,7 @@ pub(crate) fn trim_mirror(store: &DiskStore, view: &View, config: &ReplicaConfig
         return Ok(());
     }
     // Decoding skips the partial record at the start.
-    let mut bytes = read_mirror(&store.directory_lock().path);
+    let mut bytes = read_mirror(&store.directory_lock().path).unwrap_or_default();
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));
     bytes.extend(encode_missing_records(&bytes, store, view, config)?);
     store.replace_mirror(&bytes)

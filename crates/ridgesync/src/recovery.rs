@@ -46,13 +46,25 @@ pub(crate) fn open_or_recover(
     config: &ReplicaConfig,
     now: Time,
 ) -> Result<(Replica<DiskStore>, bool)> {
-    let cause = if lock.path.join(SALVAGE_DIRECTORY_NAME).exists() {
+    let salvage_path = lock.path.join(SALVAGE_DIRECTORY_NAME);
+    let cause = if salvage_path.try_exists().map_err(Error::for_path("look up", &salvage_path))? {
         "an earlier rebuild was interrupted".to_owned()
-    } else if !DiskStore::exists(&lock.path) && !read_mirror(&lock.path).is_empty() {
+    } else if !DiskStore::exists(&lock.path)? && !read_mirror(&lock.path)?.is_empty() {
         "the database is missing".to_owned()
     } else {
-        match open_intact(lock, config, now) {
+        // A rebuild drops a tablet's boards, so one failed or wrong read does not start it.
+        let result = open_intact(lock, config, now).or_else(|error| match error {
+            Error::Store(StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_)) => {
+                tracing::warn!(%error, "opening the store again");
+                open_intact(lock, config, now)
+            }
+            _ => Err(error),
+        });
+        match result {
             Err(Error::Store(error @ (StoreError::Damaged(_) | StoreError::DamagedEntries(_)))) => {
+                error.to_string()
+            }
+            Err(Error::Store(error @ StoreError::Unreadable(_))) if DiskStore::has_bad_sectors_in(&lock.path) => {
                 error.to_string()
             }
             result => return result,
@@ -74,7 +86,7 @@ pub(crate) fn rebuild_replica(
     tracing::error!(cause, quarantine = %quarantine_path.display(), "rebuilding the store; boards rejoin from peers");
     let set_aside = || {
         remove_directory(&quarantine_path)?;
-        if salvage_path.exists() {
+        if salvage_path.try_exists()? {
             return remove_directory(&store_path);
         }
         create_private_directory(&store_path)?;
@@ -103,7 +115,7 @@ pub(crate) fn restore_own_entries(replica: &mut Replica<DiskStore>, now: Time) -
     if !replica.store().take_own_removal() {
         return Ok(());
     }
-    let mirror = read_mirror(&replica.store().directory_lock().path);
+    let mirror = read_mirror(&replica.store().directory_lock().path)?;
     replica.ingest(Delivery::Recovered(MirrorContents::decode(&mirror).copy_entries()), now)
 }
 
@@ -132,7 +144,7 @@ fn open_with_mirror(
     is_store_empty: bool,
     now: Time,
 ) -> Result<Replica<DiskStore>> {
-    let bytes = read_mirror(&store.directory_lock().path);
+    let bytes = read_mirror(&store.directory_lock().path)?;
     let mirror = MirrorContents::decode(&bytes);
     for (key, value) in &mirror.requests {
         store.put_value(Table::Requests, key, Some(value))?;

@@ -53,6 +53,8 @@ pub struct DiskUsage {
     pub reclaimable_bytes: u64,
     /// Whether the disk is so full that relay data is refused.
     pub is_full: bool,
+    /// Why the write-ahead log cannot be copied to the database. It keeps the data, and grows meanwhile.
+    pub checkpoint_error: Option<String>,
 }
 
 /// Counts since the node started, open sessions included.

@@ -46,7 +46,7 @@ pub fn build_openapi() -> OpenApi {
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
     openapi.components.get_or_insert_default().add_security_scheme("token", scheme);
     let failure = ResponseBuilder::new()
-        .description("The request failed and changed nothing.")
+        .description("The request failed. It changed nothing, unless the code is `outcome_unknown`.")
         .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorResponse"))))
         .build();
     for item in openapi.paths.paths.values_mut() {

@@ -43,7 +43,7 @@ impl Register {
     pub(super) fn lock(fleet_directory: &Path) -> Result<Self> {
         let lock_path = fleet_directory.join("register.lock");
         let lock = open_private_file(&lock_path).map_err(Error::for_path("create", &lock_path))?;
-        lock.lock().map_err(Error::for_path("lock", &lock_path))?;
+        fs4::FileExt::lock(&lock).map_err(Error::for_path("lock", &lock_path))?;
         Ok(Self { records: Vec::new(), path: fleet_directory.join(REGISTER_FILE_NAME), _lock: lock })
     }
 

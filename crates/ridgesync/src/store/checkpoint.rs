@@ -5,10 +5,13 @@
 
 use std::path::PathBuf;
 use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
 
+use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
 
-use super::database::{DiskResult, PAGE_SIZE, connect_checkpointer};
+use super::database::{PAGE_SIZE, connect_checkpointer};
+use super::error::{DiskResult};
 
 /// A commit of this many bytes starts the thread, once `MIN_PENDING_LENGTH` bytes are not copied.
 const LARGE_COMMIT_LENGTH: u64 = 128 << 10;
@@ -19,6 +22,9 @@ const SOFT_LOG_LIMIT: u64 = 4 << 20;
 /// From this length on, a commit waits for the thread, and then copies the remainder.
 const HARD_LOG_LIMIT: u64 = 12 << 20;
 
+/// Each attempt copies the whole log again, so a failed one is not repeated at every commit.
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
 /// Dropping it waits for the thread.
 pub(super) struct Checkpointer {
     database_path: PathBuf,
@@ -26,15 +32,42 @@ pub(super) struct Checkpointer {
     /// The length of the write-ahead log after the last commit.
     pub log_length: u64,
     is_deferred: bool,
+    /// The error and the time of the last checkpoint, if it failed.
+    failure: Option<(StoreError, Instant)>,
 }
 
 impl Checkpointer {
     pub(super) fn new(database_path: PathBuf) -> Self {
-        Self { database_path, thread: None, log_length: 0, is_deferred: false }
+        Self { database_path, thread: None, log_length: 0, is_deferred: false, failure: None }
     }
 
     /// Follows each commit on `connection`. A failure leaves the data in the log, for a later call.
-    pub(super) fn checkpoint_if_due(&mut self, connection: &Connection) -> DiskResult<()> {
+    pub(super) fn checkpoint_if_due(&mut self, connection: &Connection) {
+        if let Err(error) = self.schedule_checkpoint(connection) {
+            self.record_result(Err(error));
+        }
+    }
+
+    /// Runs the checkpoint that the last commit left for later, or that has failed.
+    pub(super) fn run_deferred(&mut self, connection: &Connection) {
+        self.collect_finished_thread();
+        let is_due = std::mem::take(&mut self.is_deferred) || self.failure.is_some();
+        if is_due && !self.is_retry_delayed() && self.thread.is_none() {
+            self.record_result(run_checkpoint(connection));
+        }
+    }
+
+    pub(super) fn get_error(&self) -> Option<StoreError> {
+        self.failure.as_ref().map(|(error, _)| error.clone())
+    }
+
+    pub(super) fn wait_for_thread(&mut self) {
+        if let Some(Ok(result)) = self.thread.take().map(JoinHandle::join) {
+            self.record_result(result);
+        }
+    }
+
+    fn schedule_checkpoint(&mut self, connection: &Connection) -> DiskResult<()> {
         let (frame_count, copied_count): (u32, u32) = connection
             .prepare_cached("PRAGMA wal_checkpoint(NOOP)")?
             .query_row([], |row| Ok((row.get(1)?, row.get(2)?)))?;
@@ -42,27 +75,45 @@ impl Checkpointer {
         let pending_length = u64::from(frame_count.saturating_sub(copied_count)) * PAGE_SIZE;
         let is_large = !(previous_length..previous_length + LARGE_COMMIT_LENGTH).contains(&self.log_length);
         self.is_deferred = false;
-        if self.log_length < HARD_LOG_LIMIT {
-            if self.thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
-                return Ok(());
-            }
+        self.collect_finished_thread();
+        if self.is_retry_delayed() {
+            return Ok(());
+        }
+        if self.log_length >= HARD_LOG_LIMIT {
+            self.wait_for_thread();
+            self.record_result(run_checkpoint(connection));
+        } else if self.thread.is_none() {
             if is_large && pending_length >= MIN_PENDING_LENGTH {
                 return self.start_thread();
             }
             self.is_deferred = self.log_length >= SOFT_LOG_LIMIT;
-            return Ok(());
         }
-        self.wait_for_thread();
-        run_checkpoint(connection)
+        Ok(())
     }
 
-    /// Runs the checkpoint that the last commit left for later, if any.
-    pub(super) fn run_deferred(&mut self, connection: &Connection) -> DiskResult<()> {
-        if std::mem::take(&mut self.is_deferred) { run_checkpoint(connection) } else { Ok(()) }
+    fn is_retry_delayed(&self) -> bool {
+        self.failure.as_ref().is_some_and(|(_, time)| time.elapsed() < RETRY_DELAY)
     }
 
-    pub(super) fn wait_for_thread(&mut self) {
-        drop(self.thread.take().map(JoinHandle::join));
+    fn collect_finished_thread(&mut self) {
+        if self.thread.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.wait_for_thread();
+        }
+    }
+
+    /// Logs only a change of the result.
+    fn record_result(&mut self, result: DiskResult<()>) {
+        let error = result.err().map(StoreError::from);
+        match &error {
+            _ if error == self.get_error() => {}
+            Some(error) => tracing::warn!(
+                %error,
+                log_length = self.log_length,
+                "a checkpoint failed; the write-ahead log keeps the data and grows until one succeeds"
+            ),
+            None => tracing::info!("checkpoints succeed again"),
+        }
+        self.failure = error.map(|error| (error, Instant::now()));
     }
 
     fn start_thread(&mut self) -> DiskResult<()> {

@@ -1,11 +1,12 @@
-//! The SQLite file: its schema, its settings, and what its errors mean.
+//! The SQLite file: its schema and its settings.
 
-use std::io::{self, Read};
+use std::fs::File;
+use std::io::{Read, Seek};
 use std::path::Path;
 
-use ridgesync_core::DecodeError;
-use ridgesync_core::store::StoreError;
-use rusqlite::{Connection, ErrorCode, OpenFlags, Row, ffi};
+use rusqlite::{Connection, OpenFlags, Row};
+
+use super::error::{DiskError, DiskResult};
 
 /// The version of the schema and of every stored encoding.
 pub const STORE_FORMAT_VERSION: u32 = 4;
@@ -27,80 +28,14 @@ const SCHEMA: &str = "
     CREATE TABLE pairs(key BLOB, checksum INTEGER, value BLOB);
     CREATE INDEX pairs_by_key ON pairs(key, checksum);";
 
-/// A [`StoreError`] that `?` can produce from each error type of this module's callers.
-#[derive(Debug)]
-pub(super) struct DiskError(pub StoreError);
-
-pub(super) type DiskResult<T> = Result<T, DiskError>;
-
-impl DiskError {
-    pub(super) fn damaged(description: impl Into<String>) -> Self {
-        Self(StoreError::Damaged(description.into()))
-    }
-}
-
-impl From<DiskError> for StoreError {
-    fn from(error: DiskError) -> Self {
-        error.0
-    }
-}
-
-impl From<DiskError> for crate::Error {
-    fn from(error: DiskError) -> Self {
-        error.0.into()
-    }
-}
-
-impl From<DecodeError> for DiskError {
-    fn from(error: DecodeError) -> Self {
-        Self::damaged(error.0)
-    }
-}
-
-impl From<io::Error> for DiskError {
-    fn from(error: io::Error) -> Self {
-        Self(match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => StoreError::Full,
-            _ => StoreError::Io(error.to_string()),
-        })
-    }
-}
-
-impl From<rusqlite::Error> for DiskError {
-    fn from(error: rusqlite::Error) -> Self {
-        let failure = match &error {
-            rusqlite::Error::SqliteFailure(failure, _)
-            | rusqlite::Error::SqlInputError { error: failure, .. } => failure,
-            // A column has the wrong type, or a row that must exist is missing.
-            _ => return Self::damaged(error.to_string()),
-        };
-        Self(match failure.code {
-            ErrorCode::DiskFull => StoreError::Full,
-            _ if failure.extended_code.get() == ffi::SQLITE_IOERR_SHMSIZE => StoreError::Full,
-            // The file ends inside a value.
-            _ if failure.extended_code.get() == ffi::SQLITE_IOERR_SHORT_READ => {
-                StoreError::Damaged("the database is truncated".into())
-            }
-            // The statements are constant, so a generic error or a violated constraint means that the
-            // stored schema or an index has changed.
-            ErrorCode::DatabaseCorrupt
-            | ErrorCode::NotADatabase
-            | ErrorCode::ConstraintViolation
-            | ErrorCode::TypeMismatch
-            | ErrorCode::Unknown => StoreError::Damaged(error.to_string()),
-            _ => StoreError::Io(error.to_string()),
-        })
-    }
-}
-
 /// Opens the connection that writes. Each commit syncs the write-ahead log.
 ///
 /// A transaction may keep 4 MiB of changed pages. If a spilled page changes again, SQLite reads the whole
 /// transaction back to recompute its checksums.
-pub(super) fn connect_writer(path: &Path) -> DiskResult<Connection> {
-    // Creates the file, whose mode SQLite also gives to the write-ahead log.
+pub(super) fn connect_writer(path: &Path, mut file: &File) -> DiskResult<Connection> {
     let mut header = Vec::new();
-    crate::files::open_private_file(path)?.take(WRITE_VERSION_OFFSET as u64 + 1).read_to_end(&mut header)?;
+    file.rewind()?;
+    file.take(WRITE_VERSION_OFFSET as u64 + 1).read_to_end(&mut header)?;
     // SQLite would open the file read-only, which looks like a lack of permission.
     if let Some(version @ 3..) = header.get(WRITE_VERSION_OFFSET) {
         return Err(DiskError::damaged(format!("the header's write version {version} exceeds 2")));
@@ -176,7 +111,7 @@ pub(super) fn get_free_length(connection: &Connection) -> DiskResult<u64> {
 /// Checks the structure of every page.
 pub(super) fn check_pages(connection: &Connection) -> DiskResult<()> {
     let result: String = connection.query_row("PRAGMA integrity_check(1)", [], |row| row.get(0))?;
-    if result == "ok" { Ok(()) } else { Err(DiskError::damaged(result)) }
+    if result == "ok" { Ok(()) } else { Err(DiskError::from_corruption(result)) }
 }
 
 /// Borrows a BLOB column.

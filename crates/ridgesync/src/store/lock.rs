@@ -1,8 +1,10 @@
 //! The lock that keeps a second process out of a data directory.
 
-use std::fs::{File, TryLockError};
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use fs4::{FileExt, TryLockError};
 
 use crate::files::open_private_file;
 use crate::{Error, Result};
@@ -21,7 +23,7 @@ impl DirectoryLock {
     pub(crate) fn acquire(data_directory: &Path) -> Result<Self> {
         let path = data_directory.join("lock");
         let file = open_private_file(&path).map_err(Error::for_path("open", &path))?;
-        match file.try_lock() {
+        match FileExt::try_lock(&file) {
             Ok(()) => Ok(Self { path: data_directory.to_owned(), _file: Arc::new(LockedFile(file)) }),
             Err(TryLockError::WouldBlock) => Err(Error::DirectoryInUse(data_directory.to_owned())),
             Err(TryLockError::Error(cause)) => Err(Error::for_path("lock", &path)(cause)),
@@ -32,6 +34,6 @@ impl DirectoryLock {
 impl Drop for LockedFile {
     /// Closing is not enough: a child that the application is forking shares the descriptor.
     fn drop(&mut self) {
-        let _ = self.0.unlock();
+        let _ = FileExt::unlock(&self.0);
     }
 }

@@ -7,6 +7,7 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
+use ridgesync_core::store::StoreError;
 use ridgesync_core::varint::Reader;
 use ridgesync_core::{BoardId, Dot, Stamp};
 use serde::{Deserialize, Serialize};
@@ -57,9 +58,13 @@ pub(crate) fn decode_mirror(mut bytes: &[u8]) -> impl Iterator<Item = MirrorReco
     })
 }
 
-/// The content of the mirror, or nothing if it is unreadable.
-pub(crate) fn read_mirror(data_directory: &Path) -> Vec<u8> {
-    fs::read(data_directory.join(MIRROR_FILE_NAME)).unwrap_or_default()
+/// The content of the mirror, which is empty if the file is missing.
+pub(crate) fn read_mirror(data_directory: &Path) -> Result<Vec<u8>, StoreError> {
+    let path = data_directory.join(MIRROR_FILE_NAME);
+    fs::read(&path).or_else(|error| match error.kind() {
+        io::ErrorKind::NotFound => Ok(Vec::new()),
+        _ => Err(StoreError::Io(format!("cannot read {}: {error}", path.display()))),
+    })
 }
 
 /// The length and the CRC-32 of a mirror that lacks nothing.

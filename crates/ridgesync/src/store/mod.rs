@@ -1,10 +1,12 @@
 //! The disk store: one SQLite database with checksums of its own. docs/storage.md gives the format.
 
+mod bad_sectors;
 mod block;
 mod checkpoint;
 mod checksum;
 mod counter;
 mod database;
+mod error;
 mod lock;
 mod log;
 mod mirror;
@@ -19,6 +21,7 @@ mod tests;
 mod writer;
 
 use std::cell::{Cell, RefCell, RefMut};
+use std::fs::File;
 use std::path::Path;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
@@ -26,14 +29,14 @@ use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef};
 use rusqlite::Connection;
 
 pub use self::database::STORE_FORMAT_VERSION;
-use self::database::{DiskError, DiskResult};
+use self::error::{DiskError, DiskResult};
 pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
 pub(crate) use self::mirror::{MirrorRecord, MirrorVerifier, decode_mirror, read_mirror};
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;
 use self::writer::{Contents, StoreWriter};
-use crate::Result;
+use crate::{Error, Result};
 
 /// The subdirectory of a data directory that holds the database.
 pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
@@ -63,8 +66,19 @@ impl DiskStore {
         Self::open_locked(DirectoryLock::acquire(data_directory)?, device)
     }
 
-    pub(crate) fn exists(data_directory: &Path) -> bool {
-        data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME).exists()
+    pub(crate) fn exists(data_directory: &Path) -> Result<bool> {
+        let path = data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME);
+        path.try_exists().map_err(Error::for_path("look up", &path))
+    }
+
+    /// Whether the database of a store that is not open has pages that cannot be read. Reads the whole file.
+    pub(crate) fn has_bad_sectors_in(data_directory: &Path) -> bool {
+        File::open(data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME)).is_ok_and(|file| scan_sectors(&file))
+    }
+
+    /// Like [`DiskStore::has_bad_sectors_in`], for this store.
+    pub(crate) fn has_bad_sectors(&self) -> bool {
+        scan_sectors(&self.writer.borrow().database_file)
     }
 
     pub(crate) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {
@@ -111,6 +125,11 @@ impl DiskStore {
     /// Runs the checkpoint that the last commit left for an idle moment. Nothing may be staged.
     pub(crate) fn run_deferred_checkpoint(&self) {
         self.writer.borrow_mut().run_deferred_checkpoint();
+    }
+
+    /// Why the write-ahead log could not be copied to the database at the last attempt.
+    pub(crate) fn get_checkpoint_error(&self) -> Option<StoreError> {
+        self.writer.borrow().checkpointer.get_error()
     }
 
     /// The bytes of recent entries that the next start would replay.
@@ -276,6 +295,10 @@ impl Drop for DiskStore {
     fn drop(&mut self) {
         self.reader.close();
     }
+}
+
+fn scan_sectors(file: &File) -> bool {
+    file.metadata().is_ok_and(|metadata| bad_sectors::has_bad_sectors(file, metadata.len()))
 }
 
 /// A damaged baseline reads as missing, because losing one costs only bytes.

@@ -9,7 +9,8 @@ use ridgesync_core::store::{StoreError, StoreReader, Table};
 use ridgesync_core::{DotRange, EntryRef};
 use rusqlite::Connection;
 
-use super::database::{DiskError, DiskResult, connect_reader, get_database_length, get_free_length};
+use super::database::{connect_reader, get_database_length, get_free_length};
+use super::error::{DiskError, DiskResult};
 use super::recent::RecentEntries;
 use super::{pairs, read_table_value};
 

@@ -26,26 +26,35 @@ impl Reserve {
 
     /// Grows to the space that deleting everything from a database of `database_length` bytes takes.
     pub(super) fn grow(&mut self, database_length: u64, log_length: u64) -> io::Result<()> {
-        let needed = compute_length(database_length, log_length);
-        if self.length < needed {
-            match fs4::FileExt::allocate(&self.file, needed) {
-                // Without `fallocate` the store works, with no reserve.
-                Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
-                result => result.inspect_err(|_| drop(self.file.set_len(self.length)))?,
-            }
-            self.length = needed;
-        }
-        Ok(())
+        self.allocate(compute_length(database_length, log_length))
     }
 
     /// Like [`Reserve::grow`], but leaves space for the write-ahead log, so that the next write does not
     /// fail and release the reserve again.
     pub(super) fn restore(&mut self, database_length: u64, log_length: u64) -> io::Result<()> {
-        let missing_length = compute_length(database_length, log_length).saturating_sub(self.length);
-        if fs4::available_space(&self.path)? < missing_length + CHECKPOINT_LENGTH {
+        let (previous_length, length) = (self.length, compute_length(database_length, log_length));
+        if fs4::available_space(&self.path)? < length.saturating_sub(previous_length) + CHECKPOINT_LENGTH {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        self.grow(database_length, log_length)
+        // The available space shows neither a file size limit nor a quota, so both are probed.
+        let size_probe = self.file.set_len(previous_length.max(database_length + CHECKPOINT_LENGTH));
+        self.file.set_len(previous_length)?;
+        size_probe.or_else(|error| if error.kind() == io::ErrorKind::FileTooLarge { Err(error) } else { Ok(()) })?;
+        self.allocate(length + CHECKPOINT_LENGTH)?;
+        self.length = length;
+        self.file.set_len(length)
+    }
+
+    fn allocate(&mut self, length: u64) -> io::Result<()> {
+        if self.length < length {
+            match fs4::FileExt::allocate(&self.file, length) {
+                // Without `fallocate` the store works, with no reserve.
+                Err(error) if error.kind() == io::ErrorKind::Unsupported => {}
+                result => result.inspect_err(|_| drop(self.file.set_len(self.length)))?,
+            }
+            self.length = length;
+        }
+        Ok(())
     }
 
     /// Gives up the part that only an open database needs, which keeps stopped directories small.

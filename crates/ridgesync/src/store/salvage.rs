@@ -7,7 +7,8 @@ use ridgesync_core::{Entry, EntryRef};
 use rusqlite::{Connection, Row};
 
 use super::block::Block;
-use super::database::{DiskResult, connect_reader, get_blob};
+use super::database::{connect_reader, get_blob};
+use super::error::{DiskResult};
 use super::recent::CommitRecord;
 use super::run::decode_run;
 use super::{DATABASE_FILE_NAME, pairs};
@@ -69,8 +70,10 @@ impl DamagedStore {
         let row_id_index = statement.column_count() - 1;
         let (mut next_row_id, mut failure_count) = (Some(0i64), 0i64);
         while let Some(row_id) = next_row_id {
-            let result =
-                statement.query_row([row_id], |row| Ok((row.get::<_, i64>(row_id_index)?, decode(row))));
+            let mut read_row =
+                || statement.query_row([row_id], |row| Ok((row.get::<_, i64>(row_id_index)?, decode(row))));
+            // One failed read does not show that the row is lost.
+            let result = read_row().or_else(|_| read_row());
             let step = match result {
                 Err(rusqlite::Error::QueryReturnedNoRows) => break,
                 Ok((found_row_id, value)) if found_row_id >= row_id => {

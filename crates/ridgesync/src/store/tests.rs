@@ -14,7 +14,6 @@ use tempfile::{TempDir, tempdir};
 use super::block::Block;
 use super::recent::CommitRecord;
 use super::*;
-use crate::Error;
 
 const DEVICE: DeviceId = DeviceId(0);
 const WRITER_COUNT: u64 = 40;

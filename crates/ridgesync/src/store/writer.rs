@@ -1,5 +1,6 @@
 //! The connection that writes: its transaction, and the files that follow each commit.
 
+use std::fs::File;
 use std::path::Path;
 
 use ridgesync_core::store::StoreError;
@@ -7,18 +8,23 @@ use rusqlite::Connection;
 
 use super::checkpoint::Checkpointer;
 use super::counter::CommitCounter;
-use super::database::{self, DiskError, DiskResult, STORE_FORMAT_VERSION};
+use super::database::{self, STORE_FORMAT_VERSION};
+use super::error::{DiskError, DiskResult, is_commit_recoverable};
 use super::mirror::Mirror;
 use super::recent::RecentEntries;
 use super::reserve::Reserve;
 use super::{DATABASE_FILE_NAME, DiskReader, STORE_DIRECTORY_NAME, log, pairs};
-use crate::files::{create_private_directory, sync_parent_directory};
+use crate::files::{create_private_directory, open_private_file, sync_parent_directory};
 use crate::{Error, Result};
+
+const REVOCATION_ATTEMPT_COUNT: usize = 3;
 
 pub(super) struct StoreWriter {
     /// Dropped before `connection`, which must be the last to close.
-    checkpointer: Checkpointer,
+    pub checkpointer: Checkpointer,
     connection: Connection,
+    /// Dropped after `connection`, since closing any descriptor of the file releases SQLite's POSIX locks.
+    pub database_file: File,
     transaction: DatabaseTransaction,
     staged: Contents,
     pub committed: Contents,
@@ -36,6 +42,12 @@ pub(super) struct StoreWriter {
 pub(super) struct Contents {
     pub recent: RecentEntries,
     pub pair_digest: u64,
+}
+
+struct CommitFailure {
+    error: StoreError,
+    /// Whether the next start could find the whole commit in the write-ahead log.
+    is_recoverable: bool,
 }
 
 enum DatabaseTransaction {
@@ -56,9 +68,12 @@ impl StoreWriter {
             Ok((Reserve::open(&directory.join("reserve"))?, Mirror::open(data_directory)?, counter))
         })()
         .map_err(Error::for_path("open the files in", data_directory))?;
-        let connection = database::connect_writer(&path).or_else(|error| match error.0 {
+        // Creates the file, whose mode SQLite also gives to the write-ahead log.
+        let database_file = open_private_file(&path).map_err(DiskError::from)?;
+        let connect = || database::connect_writer(&path, &database_file);
+        let connection = connect().or_else(|error| match error.0 {
             StoreError::Full => {
-                reserve.release().map_err(DiskError::from).and_then(|()| database::connect_writer(&path))
+                reserve.release().map_err(DiskError::from).and_then(|()| connect())
             }
             _ => Err(error),
         })?;
@@ -90,6 +105,7 @@ impl StoreWriter {
         let mut writer = Self {
             checkpointer: Checkpointer::new(path),
             connection,
+            database_file,
             transaction: DatabaseTransaction::Idle,
             staged: contents.clone(),
             committed: contents,
@@ -140,25 +156,45 @@ impl StoreWriter {
         if self.is_idle() {
             return Ok(());
         }
-        let has_old_format = self.has_old_format;
-        self.write(|connection, contents| {
-            if has_old_format {
-                database::write_format_version(connection)?;
-            }
-            contents.recent.write_row(connection, contents.pair_digest)?;
-            execute(connection, "COMMIT")
-        })?;
+        if self.has_old_format {
+            self.write(|connection, _| database::write_format_version(connection))?;
+        }
+        if let Err(failure) = self.commit_transaction(reader) {
+            return Err(if failure.is_recoverable { self.revoke_commit(failure.error, reader) } else { failure.error });
+        }
         self.has_old_format = false;
+        self.checkpointer.checkpoint_if_due(&self.connection);
+        if !self.is_full {
+            self.grow_reserve();
+        }
+        Ok(())
+    }
+
+    fn commit_transaction(&mut self, reader: &DiskReader) -> Result<(), CommitFailure> {
+        let mut is_recoverable = false;
+        let result = self.write(|connection, contents| {
+            contents.recent.write_row(connection, contents.pair_digest)?;
+            let result = connection.prepare_cached("COMMIT")?.execute([]);
+            is_recoverable = result.as_ref().is_err_and(is_commit_recoverable);
+            Ok(result.map(drop)?)
+        });
+        result.map_err(|error| CommitFailure { error, is_recoverable })?;
         self.transaction = DatabaseTransaction::Idle;
         self.committed = self.staged.clone();
         reader.publish(self.staged.recent.clone());
         self.mirror.append(&std::mem::take(&mut self.staged_mirror_records));
         self.counter.write(self.staged.recent.get_commit_count(), self.mirror.digest);
-        self.checkpointer.checkpoint_if_due(&self.connection).unwrap_or_else(log_checkpoint_failure);
-        if !self.is_full {
-            self.grow_reserve();
-        }
         Ok(())
+    }
+
+    /// Makes an empty commit after one that failed with `error`. Its frames overwrite the first of the failed
+    /// commit, whose other frames then fail their chained checksums. Returns the error to report.
+    fn revoke_commit(&mut self, error: StoreError, reader: &DiskReader) -> StoreError {
+        let is_revoked = (0..REVOCATION_ATTEMPT_COUNT).any(|_| {
+            self.roll_back();
+            self.commit_transaction(reader).is_ok()
+        });
+        if is_revoked { error } else { StoreError::OutcomeUnknown(error.to_string()) }
     }
 
     pub(super) fn roll_back(&mut self) {
@@ -171,7 +207,7 @@ impl StoreWriter {
     }
 
     pub(super) fn run_deferred_checkpoint(&mut self) {
-        self.checkpointer.run_deferred(&self.connection).unwrap_or_else(log_checkpoint_failure);
+        self.checkpointer.run_deferred(&self.connection);
     }
 
     pub(super) fn release_reserve(&mut self) -> DiskResult<()> {
@@ -197,10 +233,6 @@ impl Drop for StoreWriter {
             let _ = self.reserve.shrink(database_length);
         }
     }
-}
-
-fn log_checkpoint_failure(DiskError(error): DiskError) {
-    tracing::debug!(%error, "a checkpoint failed");
 }
 
 fn create_database(connection: &Connection) -> DiskResult<Contents> {

@@ -99,9 +99,9 @@ impl Writer {
             self.requests.send(Request::Maintain(MaintenanceRequest { is_compaction: false, reply: None }));
     }
 
-    /// Starts recovery if `error`, from a reader of the store of `generation`, is damage.
+    /// Starts recovery if `error`, from a reader of the store of `generation`, can be damage.
     pub(crate) fn report_read_error(&self, error: &StoreError, generation: u64) {
-        if matches!(error, StoreError::Damaged(_) | StoreError::DamagedEntries(_)) {
+        if matches!(error, StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_)) {
             let _ = self.requests.send(Request::Recover { error: error.clone(), generation });
         }
     }

@@ -1,4 +1,4 @@
-//! The writer thread's response to a full disk and to damage.
+//! The writer thread's response to a full disk, to failed reads and to damage.
 
 use ridgesync_core::Delivery;
 use ridgesync_core::store::StoreError;
@@ -6,6 +6,9 @@ use ridgesync_core::store::StoreError;
 use super::EventLoop;
 use crate::recovery::rebuild_replica;
 use crate::{Error, Result};
+
+/// The database is scanned for bad sectors at this many failed reads, and at each doubling.
+const MIN_SCAN_FAILURE_COUNT: u64 = 2;
 
 impl EventLoop {
     /// Fails the work that was rolled back, and removes the cause of `error` if it can. Returns an error
@@ -17,7 +20,7 @@ impl EventLoop {
         let result = match self.remove_cause(error) {
             Err(StoreError::Damaged(cause)) => self.rebuild(&cause),
             Err(error) => {
-                tracing::error!(%error, "a write to the store failed");
+                tracing::error!(%error, "an operation on the store failed");
                 Ok(())
             }
             Ok(()) => Ok(()),
@@ -46,6 +49,24 @@ impl EventLoop {
                 self.needs_advance = true;
                 Ok(())
             }
+            // A rebuild drops a tablet's boards, so the damage must be found twice.
+            StoreError::Damaged(_) if self.unconfirmed_damage.replace(error.clone()).as_ref() != Some(error) => {
+                self.store().reader().release_memory();
+                self.store().check_integrity()?;
+                tracing::warn!(%error, "a read failed its check, but the store is intact");
+                self.needs_advance = true;
+                Ok(())
+            }
+            StoreError::Unreadable(_) => {
+                self.read_failure_count += 1;
+                if self.read_failure_count.is_power_of_two()
+                    && self.read_failure_count >= MIN_SCAN_FAILURE_COUNT
+                    && self.store().has_bad_sectors()
+                {
+                    return Err(StoreError::Damaged("the database has bad sectors".into()));
+                }
+                Err(error.clone())
+            }
             _ => Err(error.clone()),
         }
     }
@@ -56,6 +77,7 @@ impl EventLoop {
         self.replica = Some(rebuild_replica(&self.lock, &self.config, cause, self.clock.now())?);
         self.generation += 1;
         self.reported_errors.clear();
+        (self.unconfirmed_damage, self.read_failure_count) = (None, 0);
         self.needs_advance = true;
         Ok(())
     }

@@ -54,6 +54,9 @@ pub(super) struct EventLoop {
     staged_replies: Vec<Reply<()>>,
     maintenance_requests: Vec<MaintenanceRequest>,
     reported_errors: Vec<StoreError>,
+    /// The last damage that an integrity check did not confirm.
+    unconfirmed_damage: Option<StoreError>,
+    read_failure_count: u64,
     unsaved_peer_names: Vec<(DeviceId, String)>,
     /// Where the next maintenance continues to save boards, or `None` once it has passed them all.
     next_saved_board: Option<BoardId>,
@@ -84,6 +87,8 @@ impl EventLoop {
             staged_replies: Vec::new(),
             maintenance_requests: Vec::new(),
             reported_errors: Vec::new(),
+            unconfirmed_damage: None,
+            read_failure_count: 0,
             unsaved_peer_names: Vec::new(),
             next_saved_board: Some(BoardId(0)),
             mirror_verifier,
@@ -175,7 +180,7 @@ impl EventLoop {
             let Err(error) = &result else { break };
             let is_final = match error {
                 StoreError::Full => std::mem::replace(&mut has_released_space, true),
-                StoreError::Damaged(_) | StoreError::DamagedEntries(_) => false,
+                StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_) => false,
                 _ => true,
             };
             self.handle_failure(error)?;
@@ -245,6 +250,9 @@ impl EventLoop {
             self.flush()?;
         } else {
             self.store().run_deferred_checkpoint();
+            if self.publisher.get_state().checkpoint_error != self.store().get_checkpoint_error() {
+                self.publish(Vec::new());
+            }
         }
         Ok(())
     }
@@ -334,5 +342,5 @@ impl EventLoop {
 
 fn build_published_state(replica: &Replica<DiskStore>, generation: u64) -> PublishedState {
     let store = replica.store();
-    PublishedState { view: replica.view(), reader: store.reader(), generation, is_disk_full: store.is_full() }
+    PublishedState { view: replica.view(), reader: store.reader(), generation, is_disk_full: store.is_full(), checkpoint_error: store.get_checkpoint_error() }
 }
