@@ -12,6 +12,7 @@ mod error;
 mod files;
 pub mod http;
 mod identity;
+mod json;
 mod mirroring;
 mod net;
 mod node;
@@ -30,6 +31,8 @@ pub use identity::{
     enroll_devices_with_ids, init_fleet, init_fleet_with_seed, list_devices, read_api_token,
     read_device_info, sign_notice,
 };
+pub use json::check_exact_numbers;
+pub use net::raise_descriptor_limit;
 pub use node::Node;
 pub use recovery::{open_replica, open_replica_with};
 pub use ridgesync_core as core;

@@ -54,7 +54,9 @@ pub(crate) fn open_or_recover(
     } else {
         // A rebuild drops a tablet's boards, so one failed or wrong read does not start it.
         let result = open_intact(lock, config, now).or_else(|error| match error {
-            Error::Store(StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_)) => {
+            Error::Store(
+                StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_),
+            ) => {
                 tracing::warn!(%error, "opening the store again");
                 open_intact(lock, config, now)
             }
@@ -64,7 +66,9 @@ pub(crate) fn open_or_recover(
             Err(Error::Store(error @ (StoreError::Damaged(_) | StoreError::DamagedEntries(_)))) => {
                 error.to_string()
             }
-            Err(Error::Store(error @ StoreError::Unreadable(_))) if DiskStore::has_bad_sectors_in(&lock.path) => {
+            Err(Error::Store(error @ StoreError::Unreadable(_)))
+                if DiskStore::has_bad_sectors_in(&lock.path) =>
+            {
                 error.to_string()
             }
             result => return result,

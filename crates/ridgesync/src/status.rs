@@ -21,6 +21,8 @@ pub struct NodeStatus {
     /// Where peers connect.
     #[schema(value_type = String)]
     pub listen_address: SocketAddr,
+    /// Why peers cannot connect there at present. The node keeps trying to bind the address.
+    pub listen_error: Option<String>,
     /// Seconds since the node started.
     pub uptime_s: u64,
     /// Seconds added to the wall clock.

@@ -87,6 +87,7 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     crate::glibc_malloc::configure_allocator(ridgesync::read_device_info(&config.data_directory)?.is_archive);
     disable_sqlite_memory_statistics();
+    ridgesync::raise_descriptor_limit();
     ridgesync::build_runtime()?.block_on(async {
         let stop_signal = listen_for_stop_signal()?;
         let node = Node::start(config).await?;
@@ -127,6 +128,8 @@ async fn serve_api(node: &Node, address: SocketAddr, stop_signal: impl Future<Ou
 fn listen_for_stop_signal() -> io::Result<impl Future<Output = ()>> {
     use tokio::signal::unix::{SignalKind, signal};
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    // The handler outlives the stream. With it, a write beyond `RLIMIT_FSIZE` fails instead of ending the process.
+    drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}

@@ -6,3 +6,5 @@ mod import;
 mod node;
 mod round_trip;
 mod support;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod system_faults;

@@ -11,7 +11,7 @@ use ridgesync_core::{Change, Cursor, DotSet};
 
 use super::error::{ApiError, ApiResult};
 use super::extract::QueryString;
-use super::router::ApiState;
+use super::state::ApiState;
 use super::types::{ChangeEvent, ChangesQuery};
 use crate::{CursorExpired, Subscription};
 

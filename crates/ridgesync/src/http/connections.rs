@@ -1,6 +1,7 @@
 //! Accepts connections, and bounds those that are idle or have not shown the token.
 
-use std::sync::Arc;
+use std::io;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Router;
@@ -9,13 +10,14 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpListener;
+use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+use super::IDLE_TIMEOUT;
 use super::access::check_token;
-use super::{IDLE_TIMEOUT, MAX_UNAUTHENTICATED_CONNECTION_COUNT};
-use crate::net::BoundedListener;
+use super::socket::{SharedSocket, wait_for_disconnect};
+use crate::net::{BoundedListener, ConnectionLimits, Listener};
 
 /// The least time that a connection gets to show the token.
 const GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -31,16 +33,23 @@ pub(super) struct Connections {
 
 impl Connections {
     /// Runs until `stop` is cancelled.
-    pub(super) async fn accept_connections(self, listener: TcpListener) {
-        let mut listener = BoundedListener::new(listener, MAX_UNAUTHENTICATED_CONNECTION_COUNT, GRACE_PERIOD);
+    pub(super) async fn accept_connections(self, listener: Listener) {
+        let limits = ConnectionLimits::read_from_process();
+        let mut listener = BoundedListener::new(listener, limits.unauthenticated_api_count, GRACE_PERIOD);
         while let Some((socket, _)) = self.stop.run_until_cancelled(listener.accept(|| ())).await {
             let _ = socket.set_nodelay(true);
-            listener.track_authentication(self.tasks.spawn(self.clone().serve_until_authenticated(socket)));
+            let socket = Arc::new(socket);
+            let serve = self.clone().serve_until_authenticated(Arc::downgrade(&socket), SharedSocket(socket));
+            listener.track_authentication(self.tasks.spawn(serve));
         }
     }
 
-    /// Hands the connection to a new task at its first request with the token.
-    async fn serve_until_authenticated(self, stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static) {
+    /// Hands the connection to a new task at its first request with the token. `socket` is that of `stream`.
+    async fn serve_until_authenticated(
+        self,
+        socket: Weak<TcpStream>,
+        stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    ) {
         let Self { router, token, stop, tasks } = self;
         let (router, authentication) = (TowerToHyperService::new(router), CancellationToken::new());
         let authenticated = authentication.clone().cancelled_owned();
@@ -48,11 +57,20 @@ impl Connections {
             if check_token(request.headers(), &token).is_ok() {
                 authentication.cancel();
             }
-            router.call(request)
+            let disconnect =
+                wait_for_disconnect(socket.upgrade(), request.version() >= hyper::Version::HTTP_11);
+            let response = router.call(request);
+            async move {
+                tokio::select! {
+                    biased;
+                    Ok(response) = response => Ok(response),
+                    () = disconnect => Err(io::Error::from(io::ErrorKind::ConnectionReset)),
+                }
+            }
         });
         let mut serving = Box::pin(async move {
             let mut builder = http1::Builder::new();
-            builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+            builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT).half_close(true);
             let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
             if stop.run_until_cancelled(&mut connection).await.is_none() {
                 connection.as_mut().graceful_shutdown();
@@ -84,10 +102,53 @@ mod tests {
         };
         let ((mut client, server), start, mut response) =
             (tokio::io::duplex(1024), Instant::now(), String::new());
-        tokio::spawn(connections.serve_until_authenticated(server));
+        tokio::spawn(connections.serve_until_authenticated(Weak::new(), server));
         client.write_all(request.as_bytes()).await.unwrap();
         client.read_to_string(&mut response).await.unwrap();
         (response, start.elapsed())
+    }
+
+    /// Sends a request whose handler waits for the returned token, and holds a guard of the other one.
+    async fn start_pending_request() -> (TcpStream, CancellationToken, CancellationToken) {
+        let [started, released, ended] = [(); 3].map(|()| CancellationToken::new());
+        let tokens = (started.clone(), released.clone(), ended.clone());
+        let router = Router::new().fallback(async move || {
+            let (started, released, ended) = tokens;
+            let _guard = ended.drop_guard();
+            started.cancel();
+            released.cancelled().await;
+        });
+        let connections = Connections {
+            router,
+            token: "secret".into(),
+            stop: CancellationToken::new(),
+            tasks: TaskTracker::new(),
+        };
+        let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut client = TcpStream::connect(listener.address()).await.unwrap();
+        tokio::spawn(connections.accept_connections(listener));
+        client.write_all(b"GET / HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n").await.unwrap();
+        started.cancelled().await;
+        (client, released, ended)
+    }
+
+    #[tokio::test]
+    async fn a_client_that_half_closes_gets_its_response() {
+        let (mut client, released, _) = start_pending_request().await;
+        client.shutdown().await.unwrap();
+        let (mut interim, mut response) = ([0; 25], String::new());
+        client.read_exact(&mut interim).await.unwrap();
+        assert_eq!(&interim, b"HTTP/1.1 100 Continue\r\n\r\n");
+        released.cancel();
+        client.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    }
+
+    #[tokio::test]
+    async fn a_client_that_closes_cancels_its_request() {
+        let (client, _, ended) = start_pending_request().await;
+        drop(client);
+        assert!(tokio::time::timeout(IDLE_TIMEOUT, ended.cancelled()).await.is_ok());
     }
 
     #[tokio::test(start_paused = true)]

@@ -11,14 +11,19 @@ use ridgesync_core::BoardId;
 use ridgesync_core::items::Value;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::sync::Semaphore;
 
-use super::MAX_REQUEST_LENGTH;
 use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
 use super::types::TransactionRequest;
+use super::{MAX_REQUEST_LENGTH, MAX_REQUEST_VALUE_COUNT};
+use crate::json::{check_exact_numbers, count_values};
 
 /// Longer bodies are parsed off the async threads.
 const MAX_INLINE_LENGTH: usize = 32 << 10;
+
+/// Parsing takes several times the memory of a body, so only this many long ones are parsed at once.
+static PARSER_PERMITS: Semaphore = Semaphore::const_new(4);
 
 /// A JSON object as the body, whatever the `Content-Type`. An empty body counts as `{}`.
 pub(super) struct JsonBody<T>(pub T);
@@ -109,7 +114,27 @@ async fn parse_body<T: Send + 'static>(request: Request, parse: fn(&[u8]) -> Api
         let message = format!("request body length {length} exceeds the limit {MAX_REQUEST_LENGTH}");
         return Err(ApiError::new("limit_exceeded", message));
     }
-    if length <= MAX_INLINE_LENGTH { parse(&body) } else { run_blocking(move || parse(&body)).await }
+    if length <= MAX_INLINE_LENGTH {
+        return check_body(&body).and_then(|()| parse(&body));
+    }
+    let permit = PARSER_PERMITS.acquire().await;
+    run_blocking(move || {
+        let _permit = permit;
+        check_body(&body).and_then(|()| parse(&body))
+    })
+    .await
+}
+
+fn check_body(body: &[u8]) -> ApiResult<()> {
+    if body.len() > MAX_REQUEST_VALUE_COUNT
+        && let value_count = count_values(body)
+        && value_count > MAX_REQUEST_VALUE_COUNT
+    {
+        let message =
+            format!("request body value count {value_count} exceeds the limit {MAX_REQUEST_VALUE_COUNT}");
+        return Err(ApiError::new("limit_exceeded", message));
+    }
+    Ok(check_exact_numbers(body)?)
 }
 
 fn parse_json<T: DeserializeOwned>(body: &[u8]) -> ApiResult<T> {

@@ -4,8 +4,9 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use prometheus::{Gauge, IntCounter, Registry, TextEncoder};
 
-use super::error::ApiResult;
+use super::error::{ApiError, ApiResult};
 use crate::{Node, NodeStatus};
 
 /// Returns the delivery state of this device's edits, its peers, what is held back, and its disk use.
@@ -17,12 +18,12 @@ pub(super) async fn get_status(State(node): State<Node>) -> ApiResult<Json<NodeS
 /// Returns metrics in the Prometheus text format.
 #[utoipa::path(get, path = "/metrics", responses((status = OK, body = String, content_type = "text/plain")))]
 pub(super) async fn get_metrics(State(node): State<Node>) -> ApiResult<impl IntoResponse> {
-    let text = format_metrics(&node.get_status().await?);
+    let text = format_metrics(&node.get_status().await?).map_err(|error| ApiError::new("internal", error))?;
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text))
 }
 
 #[rustfmt::skip]
-fn format_metrics(status: &NodeStatus) -> String {
+fn format_metrics(status: &NodeStatus) -> prometheus::Result<String> {
     let NodeStatus { replica, disk, totals, .. } = status;
     let get_last_meeting_s = |is_archive_required: bool| {
         let peers = replica.peers.iter().filter(|peer| peer.is_archive || !is_archive_required);
@@ -43,6 +44,8 @@ fn format_metrics(status: &NodeStatus) -> String {
         ("custody_bytes", replica.custody_bytes, "Unarchived causal past of the active boards."),
         ("disk_bytes", disk.total_bytes, "Size of the data directory."),
         ("disk_full", u64::from(disk.is_full), "1 if the disk is too full for relay data."),
+        ("checkpoint_failing", u64::from(disk.checkpoint_error.is_some()), "1 if the last checkpoint failed."),
+        ("listening", u64::from(status.listen_error.is_none()), "1 if peers can connect."),
         ("open_sessions", status.sessions.len() as u64, "Sessions with peers."),
         ("commits_total", totals.commit_count, "Local transactions acknowledged."),
         ("flushes_total", totals.flush_count, "Synced writes of the store."),
@@ -55,8 +58,17 @@ fn format_metrics(status: &NodeStatus) -> String {
         ("received_transactions_total", totals.entries_received, "Transactions received from peers."),
         ("damage_events_total", totals.damage_count, "Times that damaged data was found on the disk."),
     ];
-    metrics.map(|(name, value, help)| {
-        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
-        format!("# HELP ridgesync_{name} {help}\n# TYPE ridgesync_{name} {kind}\nridgesync_{name} {value}\n")
-    }).concat()
+    let registry = Registry::new_custom(Some("ridgesync".into()), None)?;
+    for (name, value, help) in metrics {
+        if name.ends_with("_total") {
+            let counter = IntCounter::new(name, help)?;
+            counter.inc_by(value);
+            registry.register(Box::new(counter))?;
+        } else {
+            let gauge = Gauge::new(name, help)?;
+            gauge.set(value as f64);
+            registry.register(Box::new(gauge))?;
+        }
+    }
+    TextEncoder::new().encode_to_string(&registry.gather())
 }

@@ -5,7 +5,7 @@ use axum::extract::State;
 
 use super::error::{ApiError, ApiResult};
 use super::extract::JsonBody;
-use super::router::ApiState;
+use super::state::ApiState;
 use super::types::{PeerList, PeersRequest, SessionList, SyncRequest};
 use crate::{Error, Node, SyncOptions, SyncReport};
 

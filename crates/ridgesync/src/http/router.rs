@@ -2,34 +2,19 @@
 
 use std::sync::Arc;
 
-use axum::extract::FromRef;
 use axum::http::{Method, Uri};
 use axum::{Json, Router, middleware};
-use tokio_util::sync::CancellationToken;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::error::ApiError;
+use super::state::ApiState;
 use super::types::ErrorResponse;
 use super::{
     access, boards, changes, conflicts, console, maintenance, monitoring, peers, read, transactions,
 };
-use crate::Node;
-
-#[derive(Clone)]
-pub(super) struct ApiState {
-    pub node: Node,
-    /// Cancelled when the server stops. It ends the requests that have no time limit.
-    pub stop: CancellationToken,
-}
-
-impl FromRef<ApiState> for Node {
-    fn from_ref(state: &ApiState) -> Self {
-        state.node.clone()
-    }
-}
 
 #[derive(utoipa::OpenApi)]
 #[openapi(

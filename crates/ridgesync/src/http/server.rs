@@ -6,14 +6,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use tokio::net::TcpListener;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::TaskTracker;
 
 use super::ADDRESS_FILE_NAME;
 use super::connections::Connections;
-use super::router::{ApiState, build_router};
+use super::router::build_router;
+use super::state::ApiState;
 use crate::files::open_private_file;
+use crate::net::Listener;
 use crate::{Node, read_api_token};
 
 /// How long [`ApiServer::stop`] waits for responses in progress.
@@ -32,10 +33,10 @@ impl ApiServer {
     /// the node's data directory.
     pub async fn start(node: Node, address: SocketAddr) -> io::Result<Self> {
         let token = read_api_token(node.data_directory()).map_err(io::Error::other)?;
-        let listener = TcpListener::bind(address).await.map_err(|error| {
+        let listener = Listener::bind(address).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on API address {address}: {error}"))
         })?;
-        let address = listener.local_addr()?;
+        let address = listener.address();
         if !address.ip().is_loopback() {
             tracing::warn!("API address {address} is not a loopback address, and the API is not encrypted");
         }

@@ -4,9 +4,12 @@
 //! are only hints: the handshake decides who a peer is.
 
 use std::net::{IpAddr, SocketAddr};
+use std::time::Duration;
 
 use mdns_sd::{IfKind, Receiver, ServiceDaemon, ServiceEvent, ServiceInfo};
 use ridgesync_core::DeviceId;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until};
 
 use crate::DeviceInfo;
 
@@ -16,6 +19,13 @@ const MAX_ADDRESS_COUNT: usize = 4;
 /// How often the interfaces are listed to notice a new network, in seconds.
 const INTERFACE_CHECK_INTERVAL_S: u32 = 5;
 
+/// A browse queries after 0, 1, 3, 7 and so on seconds, up to once an hour. Starting it again at this interval keeps
+/// the gaps under a minute, so that a device which was out of range is found even if no address has changed.
+const BROWSE_INTERVAL: Duration = Duration::from_secs(120);
+
+/// The wait before a daemon that failed is started again.
+const RESTART_DELAY: Duration = Duration::from_secs(10);
+
 /// A change on the local network.
 pub(crate) enum DiscoveryEvent {
     /// A device was found, or its addresses changed.
@@ -24,16 +34,82 @@ pub(crate) enum DiscoveryEvent {
     Lost(DeviceId),
 }
 
-/// A responder and browser, on a thread of its own until it is dropped.
+/// Keeps a daemon running and browsing, until it is dropped.
 pub(crate) struct Discovery {
+    info: DeviceInfo,
+    listen_address: SocketAddr,
+    /// Changes when the system has invalidated the listening socket, and so probably the daemon's sockets too.
+    listen_error: watch::Receiver<Option<String>>,
+    daemon: Option<Daemon>,
+    has_failed: bool,
+    refresh_time: Instant,
+}
+
+/// A responder and browser, on a thread of its own until it is dropped.
+struct Daemon {
     daemon: ServiceDaemon,
     events: Receiver<ServiceEvent>,
+    service_type: String,
     service_name: String,
 }
 
 impl Discovery {
     /// Announces `listen_address` on the interfaces that it listens on.
-    pub(crate) fn start(info: &DeviceInfo, listen_address: SocketAddr) -> mdns_sd::Result<Self> {
+    pub(crate) fn start(
+        info: DeviceInfo,
+        listen_address: SocketAddr,
+        listen_error: watch::Receiver<Option<String>>,
+    ) -> Self {
+        Self {
+            info,
+            listen_address,
+            listen_error,
+            daemon: None,
+            has_failed: false,
+            refresh_time: Instant::now(),
+        }
+    }
+
+    /// Waits for the next event. Cancel-safe.
+    pub(crate) async fn wait_for_event(&mut self) -> DiscoveryEvent {
+        loop {
+            let receive_event = async { self.daemon.as_ref()?.receive_event().await };
+            tokio::select! {
+                event = receive_event, if self.daemon.is_some() => match event {
+                    Some(event) => return event,
+                    None => self.stop_daemon(RESTART_DELAY),
+                },
+                // The old daemon's goodbye must precede the new one's announcement.
+                Ok(()) = self.listen_error.changed() => self.stop_daemon(Duration::from_secs(1)),
+                () = sleep_until(self.refresh_time) => self.refresh_daemon(),
+            }
+        }
+    }
+
+    fn stop_daemon(&mut self, restart_delay: Duration) {
+        (self.daemon, self.refresh_time) = (None, Instant::now() + restart_delay);
+    }
+
+    fn refresh_daemon(&mut self) {
+        let result = match self.daemon.take() {
+            Some(daemon) => daemon.restart_browse(),
+            None => Daemon::start(&self.info, self.listen_address),
+        };
+        let had_failed = std::mem::replace(&mut self.has_failed, result.is_err());
+        match result {
+            Ok(daemon) => (self.daemon, self.refresh_time) = (Some(daemon), Instant::now() + BROWSE_INTERVAL),
+            Err(error) => {
+                if !had_failed {
+                    tracing::warn!(%error, "cannot start discovery; retrying every {RESTART_DELAY:?}");
+                }
+                self.stop_daemon(RESTART_DELAY);
+            }
+        }
+    }
+}
+
+impl Daemon {
+    fn start(info: &DeviceInfo, listen_address: SocketAddr) -> mdns_sd::Result<Self> {
         // A service name has at most 15 characters.
         let service_type = format!("_rs-{}._tcp.local.", &info.fleet[..12]);
         let instance_name = info.device.0.to_string();
@@ -53,11 +129,17 @@ impl Discovery {
             daemon.browse(&service_type)
         };
         let events = start_daemon().inspect_err(|_| drop(daemon.shutdown()))?;
-        Ok(Self { daemon, events, service_name })
+        Ok(Self { daemon, events, service_type, service_name })
+    }
+
+    /// Replaces the browse. The daemon keeps its cache, and reports the devices in it again.
+    fn restart_browse(mut self) -> mdns_sd::Result<Self> {
+        self.events = self.daemon.browse(&self.service_type)?;
+        Ok(self)
     }
 
     /// Waits for the next event. Returns `None` if the daemon has stopped. Cancel-safe.
-    pub(crate) async fn next_event(&self) -> Option<DiscoveryEvent> {
+    async fn receive_event(&self) -> Option<DiscoveryEvent> {
         loop {
             let event = match self.events.recv_async().await.ok()? {
                 ServiceEvent::ServiceResolved(service) => {
@@ -79,7 +161,7 @@ impl Discovery {
     }
 }
 
-impl Drop for Discovery {
+impl Drop for Daemon {
     fn drop(&mut self) {
         let _ = self.daemon.unregister(&self.service_name);
         let _ = self.daemon.shutdown();

@@ -2,14 +2,19 @@
 
 mod bounded_listener;
 mod connection;
+mod descriptors;
 mod discovery;
+mod listener;
 mod metered_stream;
 mod tls;
 mod topology;
 
 pub(crate) use bounded_listener::BoundedListener;
-pub(crate) use connection::{Connection, Endpoint, Stream, bind_listener, close_stream, validate_address};
+pub(crate) use connection::{Connection, Endpoint, Stream, close_stream, validate_address};
+pub(crate) use descriptors::ConnectionLimits;
+pub use descriptors::{MAX_UNAUTHENTICATED_CONNECTION_COUNT, raise_descriptor_limit};
 pub(crate) use discovery::{Discovery, DiscoveryEvent};
+pub(crate) use listener::Listener;
 pub(crate) use metered_stream::ByteCounts;
 pub(crate) use tls::describe_error;
 pub(crate) use topology::select_neighbors;

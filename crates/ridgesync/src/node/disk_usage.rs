@@ -19,7 +19,15 @@ pub(super) fn measure_disk_usage(
     let total_bytes = measure_directory(data_directory).max(attributed_bytes);
     let (other_bytes, is_full) = (total_bytes - attributed_bytes, published.is_disk_full);
     let checkpoint_error = published.checkpoint_error.as_ref().map(StoreError::to_string);
-    Ok(DiskUsage { total_bytes, log_bytes, board_bytes, other_bytes, reclaimable_bytes, is_full, checkpoint_error })
+    Ok(DiskUsage {
+        total_bytes,
+        log_bytes,
+        board_bytes,
+        other_bytes,
+        reclaimable_bytes,
+        is_full,
+        checkpoint_error,
+    })
 }
 
 /// The length of the files under `directory`. One that vanishes or cannot be read counts as empty.

@@ -4,24 +4,18 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 
 use super::Network;
-use crate::net::BoundedListener;
+use crate::net::{BoundedListener, ConnectionLimits, Listener};
 use crate::{SessionKind, SyncOptions};
 
-/// One more handshake ends the oldest.
-const MAX_HANDSHAKE_COUNT: usize = 1024;
-
-/// Connections are closed at once while this many sessions are open.
-const MAX_SESSION_COUNT: usize = 4096;
-
-pub(super) async fn accept_connections(network: Arc<Network>, listener: TcpListener, relay: bool) {
-    let (mut listener, registry) =
-        (BoundedListener::new(listener, MAX_HANDSHAKE_COUNT, Duration::ZERO), &network.host.registry);
+pub(super) async fn accept_connections(network: Arc<Network>, listener: Listener, relay: bool) {
+    let (limits, registry) = (ConnectionLimits::read_from_process(), &network.host.registry);
+    let mut listener = BoundedListener::new(listener, limits.handshake_count, Duration::ZERO);
     loop {
         let (socket, address) = listener.accept(|| registry.count_rejection()).await;
-        if registry.count_sessions() >= MAX_SESSION_COUNT {
+        if registry.count_sessions() >= limits.session_count {
             registry.count_rejection();
         } else {
             let handshake = start_session(network.clone(), socket, address, relay);

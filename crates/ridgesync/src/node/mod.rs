@@ -27,7 +27,7 @@ use self::last_change::find_last_change;
 use crate::changes::PublishedState;
 use crate::clock::Clock;
 use crate::identity::Identity;
-use crate::net::{Discovery, Endpoint, bind_listener};
+use crate::net::{Discovery, Endpoint, Listener};
 use crate::session::SessionHost;
 use crate::store::{DirectoryLock, MirrorRecord};
 use crate::writer::Writer;
@@ -47,6 +47,7 @@ struct NodeState {
     info: DeviceInfo,
     data_directory: PathBuf,
     listen_address: SocketAddr,
+    listen_error: tokio::sync::watch::Receiver<Option<String>>,
     network: Arc<Network>,
     live_peers: Mutex<BTreeMap<String, (PeerConfig, DropGuard)>>,
     commit_count: AtomicU64,
@@ -69,10 +70,9 @@ impl Node {
         let identity = Identity::load(&config.data_directory)?;
         let info = identity.info.clone();
         let lock = DirectoryLock::acquire(&config.data_directory)?;
-        let listen_error =
-            |cause| Error::Io { action: format!("listen on {}", config.listen_address), cause };
-        let listener = bind_listener(config.listen_address).map_err(listen_error)?;
-        let listen_address = listener.local_addr().map_err(listen_error)?;
+        let listener = Listener::bind(config.listen_address)
+            .map_err(|cause| Error::Io { action: format!("listen on {}", config.listen_address), cause })?;
+        let (listen_address, listen_error) = (listener.address(), listener.watch_error());
 
         let (clock, shutdown) = (Arc::new(Clock::new(config.clock_offset_s)), CancellationToken::new());
         let replica_config = ReplicaConfig {
@@ -94,18 +94,16 @@ impl Node {
 
         let accept = listener::accept_connections(network.clone(), listener, config.relay_on_accept);
         network.spawn_task(shutdown.clone(), accept);
-        match config.is_discovery_enabled.then(|| Discovery::start(&info, listen_address)) {
-            Some(Ok(discovery)) => {
-                let connect = neighbors::connect_neighbors(network.clone(), discovery, info.device);
-                network.spawn_task(shutdown.clone(), connect);
-            }
-            Some(Err(error)) => tracing::warn!(%error, "cannot start discovery; continuing without it"),
-            None => {}
+        if config.is_discovery_enabled {
+            let discovery = Discovery::start(info.clone(), listen_address, listen_error.clone());
+            let connect = neighbors::connect_neighbors(network.clone(), discovery, info.device);
+            network.spawn_task(shutdown.clone(), connect);
         }
         let node = Self(Arc::new(NodeState {
             info,
             data_directory: config.data_directory,
             listen_address,
+            listen_error,
             network,
             live_peers: Mutex::default(),
             commit_count: AtomicU64::new(0),
@@ -306,6 +304,7 @@ impl Node {
             info: self.0.info.clone(),
             replica,
             listen_address: self.0.listen_address,
+            listen_error: self.0.listen_error.borrow().clone(),
             uptime_s: self.host().clock.now().monotonic_ms / 1000,
             clock_offset_s: self.clock_offset_s(),
             sessions: self.list_sessions(),

@@ -43,7 +43,7 @@ struct Neighbors {
     dials: JoinSet<(DeviceId, bool)>,
 }
 
-pub(super) async fn connect_neighbors(network: Arc<Network>, discovery: Discovery, own_device: DeviceId) {
+pub(super) async fn connect_neighbors(network: Arc<Network>, mut discovery: Discovery, own_device: DeviceId) {
     let mut session_changes = network.host.registry.watch_sessions();
     let mut neighbors = Neighbors {
         network,
@@ -56,10 +56,7 @@ pub(super) async fn connect_neighbors(network: Arc<Network>, discovery: Discover
     loop {
         let delay = update_time.map(|time| time.saturating_duration_since(Instant::now()));
         tokio::select! {
-            event = discovery.next_event() => match event {
-                Some(event) => neighbors.record_event(event),
-                None => return tracing::warn!("discovery has stopped"),
-            },
+            event = discovery.wait_for_event() => neighbors.record_event(event),
             Some(Ok((device, has_succeeded))) = neighbors.dials.join_next() => {
                 neighbors.record_dial_end(device, has_succeeded);
             }

@@ -13,7 +13,8 @@ pub(super) fn has_bad_sectors(mut file: impl Read + Seek, length: u64) -> bool {
     let mut is_readable =
         |page: u64| file.seek(SeekFrom::Start(page * PAGE_SIZE)).and_then(|_| file.read(&mut buffer)).is_ok();
     let page_count = length.div_ceil(PAGE_SIZE);
-    let (mut bad_pages, readable_pages): (Vec<_>, Vec<_>) = (0..page_count).partition(|&page| !is_readable(page));
+    let (mut bad_pages, readable_pages): (Vec<_>, Vec<_>) =
+        (0..page_count).partition(|&page| !is_readable(page));
     let Some(&control_page) = readable_pages.last().filter(|_| bad_pages.len() < readable_pages.len()) else {
         return false;
     };
@@ -40,7 +41,11 @@ mod tests {
     impl Read for FaultyFile {
         fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
             self.read_count += 1;
-            if (self.is_failing)(self.page, self.read_count - 1) { Err(io::Error::other("EIO")) } else { Ok(buffer.len()) }
+            if (self.is_failing)(self.page, self.read_count - 1) {
+                Err(io::Error::other("EIO"))
+            } else {
+                Ok(buffer.len())
+            }
         }
     }
 
@@ -54,7 +59,8 @@ mod tests {
 
     #[test]
     fn only_pages_that_keep_failing_beside_readable_ones_are_bad() {
-        let scan_file = |is_failing| has_bad_sectors(FaultyFile { page: 0, read_count: 0, is_failing }, 100 * PAGE_SIZE);
+        let scan_file =
+            |is_failing| has_bad_sectors(FaultyFile { page: 0, read_count: 0, is_failing }, 100 * PAGE_SIZE);
         assert!(scan_file(|page, _| page == 7));
         assert!(!scan_file(|_, _| false));
         assert!(!scan_file(|page, _| page > 0));

@@ -11,7 +11,7 @@ use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
 
 use super::database::{PAGE_SIZE, connect_checkpointer};
-use super::error::{DiskResult};
+use super::error::DiskResult;
 
 /// A commit of this many bytes starts the thread, once `MIN_PENDING_LENGTH` bytes are not copied.
 const LARGE_COMMIT_LENGTH: u64 = 128 << 10;

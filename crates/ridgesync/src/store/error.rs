@@ -21,7 +21,11 @@ impl DiskError {
     /// system call, since it reads `errno`.
     pub(super) fn from_corruption(description: String) -> Self {
         let cause = io::Error::last_os_error();
-        if is_device_error(&cause) { Self(StoreError::Unreadable(cause.to_string())) } else { Self::damaged(description) }
+        if is_device_error(&cause) {
+            Self(StoreError::Unreadable(cause.to_string()))
+        } else {
+            Self::damaged(description)
+        }
     }
 }
 
@@ -63,9 +67,15 @@ impl From<rusqlite::Error> for DiskError {
             (ErrorCode::DiskFull, _) | (_, ffi::SQLITE_IOERR_SHMSIZE) => StoreError::Full,
             // The file ends inside a value.
             (_, ffi::SQLITE_IOERR_SHORT_READ) => StoreError::Damaged("the database is truncated".into()),
-            (_, ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_CORRUPTFS) => StoreError::Unreadable(cause.to_string()),
-            (ErrorCode::SystemIoFailure | ErrorCode::CannotOpen, _) if is_space_error(&cause) => StoreError::Full,
-            (ErrorCode::SystemIoFailure | ErrorCode::CannotOpen, _) => StoreError::Io(format!("{error}: {cause}")),
+            (_, ffi::SQLITE_IOERR_READ | ffi::SQLITE_IOERR_CORRUPTFS) => {
+                StoreError::Unreadable(cause.to_string())
+            }
+            (ErrorCode::SystemIoFailure | ErrorCode::CannotOpen, _) if is_space_error(&cause) => {
+                StoreError::Full
+            }
+            (ErrorCode::SystemIoFailure | ErrorCode::CannotOpen, _) => {
+                StoreError::Io(format!("{error}: {cause}"))
+            }
             // The statements are constant, so a generic error or a violated constraint means that the
             // stored schema or an index has changed.
             (

@@ -5,7 +5,7 @@ use ridgesync_core::{Dot, DotRange, DotSet, EntryRef};
 use rusqlite::Connection;
 
 use super::block::{Block, BlockBuilder, LOG_END, LOG_START};
-use super::database::{get_blob};
+use super::database::get_blob;
 use super::error::{DiskError, DiskResult};
 use super::run::{RangeCursor, merge_entries};
 

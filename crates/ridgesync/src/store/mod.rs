@@ -73,7 +73,8 @@ impl DiskStore {
 
     /// Whether the database of a store that is not open has pages that cannot be read. Reads the whole file.
     pub(crate) fn has_bad_sectors_in(data_directory: &Path) -> bool {
-        File::open(data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME)).is_ok_and(|file| scan_sectors(&file))
+        File::open(data_directory.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME))
+            .is_ok_and(|file| scan_sectors(&file))
     }
 
     /// Like [`DiskStore::has_bad_sectors_in`], for this store.

@@ -7,7 +7,7 @@ use rusqlite::blob::ZeroBlob;
 use rusqlite::{Connection, MAIN_DB, OptionalExtension, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::database::{get_blob};
+use super::database::get_blob;
 use super::error::{DiskError, DiskResult};
 
 /// A value of this length is written straight to its pages. SQLite would first copy a bound parameter twice.

@@ -13,7 +13,7 @@ use rusqlite::Connection;
 
 use super::block::TARGET_BLOCK_LENGTH;
 use super::checksum::{read_checksummed, write_checksummed};
-use super::database::{get_blob};
+use super::database::get_blob;
 use super::error::{DiskError, DiskResult};
 use super::log;
 use super::run::{RangeCursor, Run, decode_run, merge_entries};

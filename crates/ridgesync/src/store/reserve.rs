@@ -39,7 +39,8 @@ impl Reserve {
         // The available space shows neither a file size limit nor a quota, so both are probed.
         let size_probe = self.file.set_len(previous_length.max(database_length + CHECKPOINT_LENGTH));
         self.file.set_len(previous_length)?;
-        size_probe.or_else(|error| if error.kind() == io::ErrorKind::FileTooLarge { Err(error) } else { Ok(()) })?;
+        size_probe
+            .or_else(|error| if error.kind() == io::ErrorKind::FileTooLarge { Err(error) } else { Ok(()) })?;
         self.allocate(length + CHECKPOINT_LENGTH)?;
         self.length = length;
         self.file.set_len(length)

@@ -8,7 +8,7 @@ use rusqlite::{Connection, Row};
 
 use super::block::Block;
 use super::database::{connect_reader, get_blob};
-use super::error::{DiskResult};
+use super::error::DiskResult;
 use super::recent::CommitRecord;
 use super::run::decode_run;
 use super::{DATABASE_FILE_NAME, pairs};

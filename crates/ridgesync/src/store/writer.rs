@@ -72,9 +72,7 @@ impl StoreWriter {
         let database_file = open_private_file(&path).map_err(DiskError::from)?;
         let connect = || database::connect_writer(&path, &database_file);
         let connection = connect().or_else(|error| match error.0 {
-            StoreError::Full => {
-                reserve.release().map_err(DiskError::from).and_then(|()| connect())
-            }
+            StoreError::Full => reserve.release().map_err(DiskError::from).and_then(|()| connect()),
             _ => Err(error),
         })?;
         let format_version = database::read_format_version(&connection)?;
@@ -160,7 +158,11 @@ impl StoreWriter {
             self.write(|connection, _| database::write_format_version(connection))?;
         }
         if let Err(failure) = self.commit_transaction(reader) {
-            return Err(if failure.is_recoverable { self.revoke_commit(failure.error, reader) } else { failure.error });
+            return Err(if failure.is_recoverable {
+                self.revoke_commit(failure.error, reader)
+            } else {
+                failure.error
+            });
         }
         self.has_old_format = false;
         self.checkpointer.checkpoint_if_due(&self.connection);

@@ -101,7 +101,8 @@ impl Writer {
 
     /// Starts recovery if `error`, from a reader of the store of `generation`, can be damage.
     pub(crate) fn report_read_error(&self, error: &StoreError, generation: u64) {
-        if matches!(error, StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_)) {
+        if matches!(error, StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_))
+        {
             let _ = self.requests.send(Request::Recover { error: error.clone(), generation });
         }
     }

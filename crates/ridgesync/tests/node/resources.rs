@@ -140,6 +140,26 @@ async fn discovery_connects_a_camp_with_few_sessions_and_ignores_other_fleets() 
     assert_eq!((totals.session_count, totals.rejected_connection_count), (0, 0));
 }
 
+/// The outage outlasts the records, and ends just after the query that follows a browse's start by 255 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "takes six minutes"]
+async fn discovery_reconnects_after_an_outage_without_an_address_change() {
+    if !enter_namespaces() {
+        return;
+    }
+    let fleet = Fleet::new();
+    let start = async |name| {
+        Node::start(NodeConfig { is_discovery_enabled: true, ..fleet.configure(name) }).await.unwrap()
+    };
+    let nodes = [start("first").await, start("second").await];
+    wait_until("they connect", async || !nodes[0].list_sessions().is_empty()).await;
+    run_command(&["tc", "qdisc", "add", "dev", "lo", "root", "pfifo", "limit", "0"]);
+    tokio::time::sleep(std::time::Duration::from_secs(275)).await;
+    assert!(nodes[0].list_sessions().is_empty());
+    run_command(&["tc", "qdisc", "delete", "dev", "lo", "root"]);
+    wait_until("they reconnect", async || !nodes[0].list_sessions().is_empty()).await;
+}
+
 #[tokio::test]
 async fn memory_does_not_follow_the_relayed_volume() {
     check_relay_memory(100, 500, 2000).await;

@@ -50,7 +50,9 @@ impl EventLoop {
                 Ok(())
             }
             // A rebuild drops a tablet's boards, so the damage must be found twice.
-            StoreError::Damaged(_) if self.unconfirmed_damage.replace(error.clone()).as_ref() != Some(error) => {
+            StoreError::Damaged(_)
+                if self.unconfirmed_damage.replace(error.clone()).as_ref() != Some(error) =>
+            {
                 self.store().reader().release_memory();
                 self.store().check_integrity()?;
                 tracing::warn!(%error, "a read failed its check, but the store is intact");

@@ -342,5 +342,11 @@ impl EventLoop {
 
 fn build_published_state(replica: &Replica<DiskStore>, generation: u64) -> PublishedState {
     let store = replica.store();
-    PublishedState { view: replica.view(), reader: store.reader(), generation, is_disk_full: store.is_full(), checkpoint_error: store.get_checkpoint_error() }
+    PublishedState {
+        view: replica.view(),
+        reader: store.reader(),
+        generation,
+        is_disk_full: store.is_full(),
+        checkpoint_error: store.get_checkpoint_error(),
+    }
 }
