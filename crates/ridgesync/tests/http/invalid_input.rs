@@ -27,6 +27,25 @@ fn malformed_bodies_and_unknown_keys_are_refused_by_every_endpoint() {
 }
 
 #[test]
+fn a_number_that_would_be_rounded_and_a_body_of_too_many_values_are_refused() {
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let board = device.create_sample_board();
+    let send_field = |value: &str| {
+        let operation =
+            format!(r#"{{"op":"set","board":"{board}","item":"line","fields":{{"iccid":{value}}}}}"#);
+        device.send("POST /v1/transactions", format!(r#"{{"ops":[{operation}]}}"#))
+    };
+    send_field("89014103211118510720").assert_error(
+        400,
+        "invalid_request",
+        "\"iccid\": the number 89014103211118510720",
+    );
+    let array = format!("[{}0]", "0,".repeat(ridgesync::http::MAX_REQUEST_VALUE_COUNT));
+    send_field(&array).assert_error(413, "limit_exceeded", "value count");
+}
+
+#[test]
 fn errors_name_the_parameter() {
     let fleet = Fleet::new();
     let device = fleet.start_device("tablet");
