@@ -35,6 +35,8 @@ pub enum Payload {
     /// A TLS record. The last record of a write carries the sender's statistics for that write, and the
     /// first one the contents of its placeholders.
     Record { plaintext: Bytes, contents: Vec<Content>, entry_count: u64, operation_bytes: u64 },
+    /// A part of a record other than its last. The receiver can read nothing of it yet.
+    Segment,
     /// The sender has closed the connection, or refuses it.
     Reset,
 }

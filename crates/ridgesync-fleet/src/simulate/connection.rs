@@ -25,7 +25,11 @@ const RECORD_OVERHEAD: u64 = 22;
 const MAX_RECORD_LENGTH: usize = 16 << 10;
 
 /// The node's `TCP_NOTSENT_LOWAT`: a socket accepts writes while less than this is unsent.
-const MAX_UNSENT_LENGTH: f64 = 8192.0;
+const MAX_UNSENT_LENGTH: u64 = 8192;
+
+/// A record is sent and acknowledged in parts of at most this length. With longer parts, the sender would resume
+/// only after its queue had become empty, and the link would idle.
+const MAX_SEGMENT_LENGTH: u64 = MAX_UNSENT_LENGTH;
 
 /// The dialer waits 1 s after its first attempt, and twice as long after each later one, up to this.
 const MAX_REDIAL_DELAY: Micros = 32 * SECOND;
@@ -129,7 +133,9 @@ impl Connection {
             self.traffic.transaction_count += entry_count;
             self.traffic.operation_bytes += operation_bytes;
         }
-        self.inbox.push_back((arrival, packet));
+        if packet.payload != Payload::Segment {
+            self.inbox.push_back((arrival, packet));
+        }
     }
 
     pub fn queue_acknowledgement(&mut self, arrival: Micros, length: u64) {
@@ -190,6 +196,7 @@ impl Connection {
             }
             match (packet.payload, &mut self.session) {
                 _ if packet.attempt != self.attempt => {}
+                (Payload::Segment, _) => {}
                 (Payload::Reset, _) => self.drop_session(host),
                 (Payload::Handshake(flight, peer), _) => self.continue_handshake(services, flight, peer),
                 (Payload::Record { plaintext, contents, .. }, Some(session)) => {
@@ -237,7 +244,8 @@ impl Connection {
     fn write_records(&mut self, services: &Services) -> Result<(), SessionError> {
         let (host, contact) = (services.host, self.get_contact(services.host));
         let bytes_per_s = host.environment.scenario.links[contact.link].bytes_per_s;
-        let window = MAX_UNSENT_LENGTH + bytes_per_s * to_seconds(contact.latency + 2 * services.batch_delay);
+        let window =
+            MAX_UNSENT_LENGTH as f64 + bytes_per_s * to_seconds(contact.latency + 2 * services.batch_delay);
         loop {
             self.is_blocked = self.unacknowledged_bytes as f64 >= window && host.now < contact.interval.end;
             let can_write = !self.is_blocked && self.deliveries.is_empty();
@@ -268,8 +276,14 @@ impl Connection {
 
     fn send_packet(&mut self, host: &Host, length: u64, payload: Payload) {
         self.unacknowledged_bytes += length;
-        host.environment
-            .send_packet(host.now, Packet { flow: self.flow, attempt: self.attempt, length, payload });
+        let (flow, attempt) = (self.flow, self.attempt);
+        let send = |length, payload| {
+            host.environment.send_packet(host.now, Packet { flow, attempt, length, payload })
+        };
+        let segment_count = length.div_ceil(MAX_SEGMENT_LENGTH).max(1);
+        let segment_length = length / segment_count;
+        (1..segment_count).for_each(|_| send(segment_length, Payload::Segment));
+        send(length - (segment_count - 1) * segment_length, payload);
     }
 
     fn drop_session(&mut self, host: &Host) {

@@ -2,6 +2,8 @@ use proptest::prelude::*;
 use ridgesync_core::memory_store::MemoryStore;
 use ridgesync_core::store::Store;
 use ridgesync_core::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::shared_log::SharedLog;
 use super::store::SimulatedStore;
@@ -29,6 +31,24 @@ fn a_transaction_arrives_after_the_handshake_and_one_request() {
         r#"{"type":"meeting","at":1,"duration_s":60,"link":"satellite","devices":["b","a"]}"#,
     );
     assert!((3.0 * 0.7..3.5 * 0.7).contains(&delay_s), "delay_s {delay_s}");
+}
+
+#[test]
+fn a_long_response_keeps_the_link_busy() {
+    let create_task = |index: u32| {
+        let words = (0..12u32).map(|word| xxh3_64([index, word].map(u32::to_le_bytes).as_flattened()));
+        let fields = json!({"text": words.map(|word| format!("{word:x}")).collect::<String>()});
+        let operation = json!({"op": "create", "board": "x", "item": format!("t{index}"), "fields": fields});
+        format!("{}\n", json!({"type": "transaction", "at": 2, "device": "a", "ops": [operation]}))
+    };
+    let transactions: String = (0..5000).map(create_task).collect();
+    let meeting = r#"{"type":"meeting","at":9,"duration_s":600,"link":"satellite","devices":["b","a"]}"#;
+    let scenario = Scenario::parse(format!("{DECLARATIONS}\n{transactions}{meeting}").as_bytes()).unwrap();
+    let report = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap();
+    let (bytes, duration_s) = (report.catch_up_bytes.max, report.catch_up_s.max);
+    assert!(bytes > 400_000.0, "bytes {bytes}");
+    // Two round trips of handshake, one request, and one acknowledgement.
+    assert!(duration_s - bytes / 20_000.0 < 4.5 * 0.7, "{bytes} B take {duration_s} s");
 }
 
 #[test]
@@ -96,7 +116,7 @@ fn the_shortcuts_keep_the_promises_and_change_the_figures_little() {
 
 #[test]
 fn sampling_delivers_a_step_whose_only_entry_is_too_large_for_a_modelled_frame() {
-    let fields = serde_json::json!({"text": "x".repeat(30_000)});
+    let fields = json!({"text": "x".repeat(30_000)});
     let declarations = DECLARATIONS.replace(
         r#""ops":["#,
         &format!(r#""ops":[{{"op":"create","board":"x","item":"t","fields":{fields}}},"#),
