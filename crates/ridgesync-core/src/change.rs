@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::compute_hash;
+use crate::state::{State, compute_hash};
 use crate::{BoardId, DecodeError, Dot, DotSet};
 
 /// One atomic step of the visible state.
@@ -35,15 +35,12 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    /// The cursor after `change`.
-    pub(crate) fn advance(self, change: &Change) -> Self {
-        let summary = (
-            self,
-            change.transactions.len(),
-            change.transactions.last(),
-            &change.replaced_boards,
-            &change.removed_boards,
-        );
+    /// The cursor after `change`, which led to `state`. The previous state and the transactions determine the
+    /// boards, except for the replaced ones, which the cut and the write-offs determine.
+    pub(crate) fn advance(self, change: &Change, state: &State) -> Self {
+        let source = (!change.replaced_boards.is_empty())
+            .then(|| (state.visible.last_dots().collect::<Vec<_>>(), state.collect_write_offs()));
+        let summary = (self, &change.transactions, &change.replaced_boards, source, &change.removed_boards);
         Self { change_count: self.change_count + 1, digest: compute_hash(&summary) as u32 }
     }
 }

@@ -3,8 +3,8 @@
 //! The body is the same in memory, on disk and in bulk frames:
 //!
 //! ```text
-//! varint        0 for a trimmed entry, otherwise 1 + the dependency count
-//! dependencies  (writer: u64 LE, sequence: varint), ascending
+//! varint        0 for a trimmed entry, otherwise 1 + the count of header dots
+//! header dots   (writer: u64 LE, sequence: varint): an optional request hash, then the dependencies, ascending
 //! slices        (board: u64 LE, length: varint, operations), ascending by board, to the end
 //! ```
 
@@ -19,6 +19,29 @@ pub const MAX_ENTRY_LENGTH: usize = 16 << 20;
 /// The bytes that an entry occupies on disk besides its body.
 const ENTRY_OVERHEAD_BYTES: u64 = 12;
 
+/// A hash of the `request_id` of a transaction. A restored device recognizes a repeated request by it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RequestHash(pub(crate) u64);
+
+impl RequestHash {
+    /// The width. A hash is compared only with those of the same device's entries that peers have returned.
+    pub(crate) const BIT_COUNT: u32 = 48;
+
+    /// Hashes `request_id`.
+    pub fn new(request_id: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(request_id.as_bytes()) >> (u64::BITS - Self::BIT_COUNT))
+    }
+
+    /// The header dot that stores the hash. No dependency has the sequence number 0.
+    pub fn to_header_dot(self) -> Dot {
+        Dot::new(WriterId(self.0), 0)
+    }
+
+    fn from_header_dot(dot: Dot) -> Option<Self> {
+        (dot.sequence == 0 && dot.writer.0 >> Self::BIT_COUNT == 0).then_some(Self(dot.writer.0))
+    }
+}
+
 /// An entry that owns its body. It is *whole* (dependencies and every slice) or *trimmed* (some slices).
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
@@ -32,6 +55,7 @@ pub struct Entry {
 
 impl Entry {
     /// Builds a whole entry, or a trimmed one if `dependencies` is `None`. Both lists must be ascending.
+    /// [`RequestHash::to_header_dot`] may precede the dependencies.
     pub fn new<'a>(
         dot: Dot,
         stamp: Stamp,
@@ -82,6 +106,20 @@ impl<'a> EntryRef<'a> {
     /// The dependencies other than the writer's previous entry. A trimmed entry has none.
     #[inline]
     pub fn dependencies(self) -> impl Iterator<Item = Dot> + 'a {
+        let dots = self.list_header_dots().enumerate();
+        dots.filter(|&(index, dot)| index > 0 || RequestHash::from_header_dot(dot).is_none())
+            .map(|(_, dot)| dot)
+    }
+
+    /// The hash of the transaction's `request_id`, if it had one. A trimmed entry has none.
+    #[inline]
+    pub fn request_hash(self) -> Option<RequestHash> {
+        self.list_header_dots().next().and_then(RequestHash::from_header_dot)
+    }
+
+    /// The request hash, if any, and the dependencies.
+    #[inline]
+    pub(crate) fn list_header_dots(self) -> impl Iterator<Item = Dot> + 'a {
         let mut reader = Reader::new(self.body);
         let count = reader.read_varint().unwrap_or(0);
         (1..count).map_while(move |_| read_dependency(&mut reader).ok())

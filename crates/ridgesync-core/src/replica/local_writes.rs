@@ -1,6 +1,7 @@
 //! What local clients change: boards, the replica set and transactions.
 
 use super::{Replica, ReplicaError, RequestOutcome};
+use crate::entry::RequestHash;
 use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{Operation, build_slices};
 use crate::state::Event;
@@ -120,7 +121,7 @@ impl<S: Store> Replica<S> {
         let slices = build_slices(&self.state.boards, operations, stamp)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
-            let dot = replica.append_entry(stamp, &slices)?;
+            let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
             replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)
         })?)
@@ -130,16 +131,18 @@ impl<S: Store> Replica<S> {
     pub(super) fn append_entry(
         &mut self,
         stamp: Stamp,
+        request_hash: Option<RequestHash>,
         slices: &[(BoardId, Vec<u8>)],
     ) -> Result<Dot, StoreError> {
         if self.state.visible.get_prefix_length(self.writer) == Dot::MAX_SEQUENCE {
             self.start_new_writer();
         }
         let dot = Dot::new(self.writer, self.state.visible.get_prefix_length(self.writer) + 1);
-        let dependencies: Vec<Dot> =
-            self.state.dependencies.last_dots().filter(|head| head.writer != dot.writer).collect();
+        let dependencies = self.state.dependencies.last_dots().filter(|head| head.writer != dot.writer);
+        let header: Vec<Dot> =
+            request_hash.map(RequestHash::to_header_dot).into_iter().chain(dependencies).collect();
         let slices = slices.iter().map(|(board, operations)| (*board, operations.as_slice()));
-        self.store.put_entries(&[Entry::new(dot, stamp, Some(&dependencies), slices)])?;
+        self.store.put_entries(&[Entry::new(dot, stamp, Some(&header), slices)])?;
         self.record(Event::Committed(dot))?;
         Ok(dot)
     }

@@ -241,7 +241,7 @@ impl<S: Store> Replica<S> {
                 postcard::to_extend(&event, record).expect("serializing to a vector cannot fail");
         }
         if let Some(mut change) = self.state.apply_event(event, &self.store)? {
-            change.cursor = self.state.counters.cursor.advance(&change);
+            change.cursor = self.state.counters.cursor.advance(&change, &self.state);
             change.cut = self.state.visible.clone();
             self.state.counters.cursor = change.cursor;
             let changed_boards =

@@ -56,7 +56,7 @@ impl<S: Store> Replica<S> {
         self.record(Event::RepairsScheduled(slots.into_iter().map(|slot| (slot, None)).collect()))?;
         if !slices.is_empty() {
             let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
-            self.append_entry(stamp, &slices)?;
+            self.append_entry(stamp, None, &slices)?;
         }
         Ok(true)
     }

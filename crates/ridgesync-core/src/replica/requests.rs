@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use super::local_writes::check_limit;
 use super::{Replica, ReplicaError};
+use crate::entry::RequestHash;
 use crate::state::serialize;
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, Dot, WriterId};
+use crate::{BoardId, Dot, Entry, WriterId};
 
 /// The longest `request_id`, in bytes.
 pub const MAX_REQUEST_ID_LENGTH: usize = 256;
@@ -79,7 +80,12 @@ impl<S: Store> Replica<S> {
         }
         check_limit("request_id length", request_id.len(), MAX_REQUEST_ID_LENGTH)?;
         Ok(self.run_staged(|replica| {
-            let value = replica.store.get_value(Table::Requests, request_id.as_bytes())?;
+            let mut value = replica.store.get_value(Table::Requests, request_id.as_bytes())?;
+            // A cancellation is void if the transaction was committed before a restore.
+            if value.as_ref().is_none_or(Vec::is_empty) {
+                let key = create_hash_key(RequestHash::new(request_id));
+                value = replica.store.get_value(Table::Requests, &key)?.or(value);
+            }
             let describe_damage = |error| StoreError::Damaged(format!("request_id {request_id:?}: {error}"));
             value.map(|bytes| RequestOutcome::from_bytes(&bytes).map_err(describe_damage)).transpose()
         })?)
@@ -93,4 +99,22 @@ impl<S: Store> Replica<S> {
         let Some(request_id) = request_id else { return Ok(()) };
         self.store.put_value(Table::Requests, request_id.as_bytes(), Some(&outcome.to_bytes()))
     }
+
+    /// Records the requests of those `entries` that this device committed on a disk that was since replaced.
+    pub(super) fn index_requests(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        for entry in entries.iter().filter(|entry| entry.dot.writer.device() == self.config.device) {
+            if let Some(key) = entry.as_ref().request_hash().map(create_hash_key)
+                && self.store.get_value(Table::Requests, &key)?.is_none()
+            {
+                let outcome = RequestOutcome::Committed { id: entry.dot };
+                self.store.put_value(Table::Requests, &key, Some(&outcome.to_bytes()))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The key of a request of which only the hash is known. It is not UTF-8, so it is no `request_id`.
+fn create_hash_key(hash: RequestHash) -> [u8; 8] {
+    (hash.0 | 0xff << 56).to_be_bytes()
 }

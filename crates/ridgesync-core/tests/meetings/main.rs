@@ -8,6 +8,7 @@ mod long_steps;
 mod malformed;
 mod relaying;
 mod repairs;
+mod restores;
 mod satellite;
 mod scoped;
 mod season;

@@ -74,7 +74,7 @@ impl<'a> SourceEntry<'a> {
         let (framing, mut length, mut element_count) = (&mut self.key, 0, 0);
         write_dependencies(
             framing,
-            entry.is_whole().then(|| (entry.dependencies().count(), entry.dependencies())),
+            entry.is_whole().then(|| (entry.list_header_dots().count(), entry.list_header_dots())),
         );
         if !entry.body.starts_with(framing) {
             return false;

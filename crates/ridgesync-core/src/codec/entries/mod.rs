@@ -22,6 +22,7 @@ use crate::codec::models::shapes::ShapeModel;
 use crate::codec::models::stamps::EntryStampModel;
 use crate::codec::stream::StreamContext;
 use crate::codec::writers::WriterModel;
+use crate::entry::RequestHash;
 use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
 
 /// The entry that an operation belongs to.
@@ -61,6 +62,7 @@ pub struct EntryModel {
     is_raw: BitModel,
     is_whole: [BitModel; 2],
     was_whole: bool,
+    has_request_hash: BitModel,
     dependencies: Vec<Dot>,
 }
 
@@ -97,6 +99,11 @@ impl EntryModel {
             self.dependencies.clear();
             self.dependencies.extend(entry.dependencies());
             self.writers.code_dependencies(coder, writer, &mut self.dependencies, MAX_MODELLED_LENGTH / 8)?;
+            let hash = entry.request_hash();
+            if self.has_request_hash.code(coder, hash.is_some()) {
+                let bits = coder.code_raw_bits(hash.map_or(0, |hash| hash.0), RequestHash::BIT_COUNT);
+                self.dependencies.insert(0, RequestHash(bits).to_header_dot());
+            }
         }
         self.header_bit_count += coder.get_bit_position().saturating_sub(start_position);
         let group = self.knowledge.boards.find_group(Member::Writer(writer, dot.writer.device()));

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
+use crate::entry::RequestHash;
 use crate::items::{
     BoardMap, Difference, Operation, Value, apply_entry, build_repair, build_slices, coalesce_entries,
 };
@@ -137,7 +138,12 @@ impl History {
             }
         }
         let dot = Dot::new(writer, device.cut.get_prefix_length(writer) + 1);
-        let dependencies: Vec<Dot> = device.cut.last_dots().filter(|other| other.writer != writer).collect();
+        let request =
+            dot.sequence.is_multiple_of(7).then(|| RequestHash::new(&dot.to_string()).to_header_dot());
+        let dependencies: Vec<Dot> = request
+            .into_iter()
+            .chain(device.cut.last_dots().filter(|other| other.writer != writer))
+            .collect();
         let entry = Entry::new(
             dot,
             stamp,
