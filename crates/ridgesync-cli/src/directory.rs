@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::BoardInfo;
+use ridgesync::text::{Search, fold_name};
 
 /// The most candidates that an error message lists.
 const MAX_LISTED_COUNT: usize = 10;
@@ -13,7 +14,8 @@ const MAX_LISTED_COUNT: usize = 10;
 /// The boards that a device knows of.
 pub struct Directory {
     boards: BTreeMap<BoardId, BoardInfo>,
-    ids_by_name: HashMap<String, Vec<BoardId>>,
+    /// By [`fold_name`] of the name, ascending.
+    ids_by_key: HashMap<String, Vec<BoardId>>,
 }
 
 impl Directory {
@@ -21,13 +23,13 @@ impl Directory {
     pub fn load(client: &Client) -> Result<Self> {
         let boards: BTreeMap<_, _> =
             client.list_boards()?.into_iter().map(|board| (board.id, board)).collect();
-        let mut ids_by_name: HashMap<_, Vec<_>> = HashMap::new();
+        let mut ids_by_key: HashMap<_, Vec<_>> = HashMap::new();
         for board in boards.values() {
             if let Some(name) = &board.name {
-                ids_by_name.entry(name.clone()).or_default().push(board.id);
+                ids_by_key.entry(fold_name(name)).or_default().push(board.id);
             }
         }
-        Ok(Self { boards, ids_by_name })
+        Ok(Self { boards, ids_by_key })
     }
 
     pub fn get_board(&self, id: BoardId) -> Option<&BoardInfo> {
@@ -43,10 +45,10 @@ impl Directory {
         self.get_board(id).cloned().unwrap_or(BoardInfo { id, name: None, state: BoardStatus::Absent })
     }
 
-    /// The boards whose name contains `text`, in any letter case.
+    /// The boards whose name contains each word of `text`.
     pub fn search_boards(&self, text: &str) -> Vec<BoardId> {
-        let text = text.trim().to_lowercase();
-        self.boards.keys().copied().filter(|&id| self.get_name(id).to_lowercase().contains(&text)).collect()
+        let mut search = Search::new(text);
+        self.boards.keys().copied().filter(|&id| search.is_match([self.get_name(id)])).collect()
     }
 
     /// The board's name, or its id if the name has not arrived.
@@ -54,14 +56,17 @@ impl Directory {
         self.get_board(id).and_then(|board| board.name.clone()).unwrap_or_else(|| id.to_string())
     }
 
-    /// The boards named exactly `name`, by ascending id.
-    pub fn get_ids_by_name(&self, name: &str) -> &[BoardId] {
-        self.ids_by_name.get(name).map_or(&[], Vec::as_slice)
+    /// The boards named exactly `name` or, if there are none, the boards whose name has its key. Ascending by id.
+    pub fn find_boards(&self, name: &str) -> Vec<BoardId> {
+        let ids = self.ids_by_key.get(&fold_name(name)).map_or(&[][..], Vec::as_slice);
+        let is_exact = |id: &BoardId| self.boards[id].name.as_deref() == Some(name);
+        let has_exact = ids.iter().any(is_exact);
+        ids.iter().copied().filter(|id| !has_exact || is_exact(id)).collect()
     }
 
-    /// The distinct board names, in no order.
+    /// The name of each board that has one.
     pub fn list_names(&self) -> impl Iterator<Item = &str> {
-        self.ids_by_name.keys().map(String::as_str)
+        self.boards.values().filter_map(|board| board.name.as_deref())
     }
 
     pub fn list_active_ids(&self) -> Vec<BoardId> {
@@ -72,17 +77,13 @@ impl Directory {
             .collect()
     }
 
-    /// Resolves `reference` as a known id, a name, a name in another letter case, or an unknown id, in that order.
+    /// Resolves `reference` as a known id, a name, another spelling of a name, or an unknown id, in that order.
     pub fn resolve_board(&self, reference: &str) -> Result<BoardId> {
-        let id = reference.parse().ok();
+        let id = reference.trim().to_ascii_lowercase().parse().ok();
         if let Some(id) = id.filter(|id| self.boards.contains_key(id)) {
             return Ok(id);
         }
-        let mut matches = self.get_ids_by_name(reference).to_vec();
-        if matches.is_empty() {
-            matches = self.search_boards(reference);
-            matches.retain(|&id| self.get_name(id).to_lowercase() == reference.trim().to_lowercase());
-        }
+        let matches = self.find_boards(reference);
         match (matches.as_slice(), id) {
             (&[id], _) | (&[], Some(id)) => Ok(id),
             ([], None) => match self.search_boards(reference).as_slice() {

@@ -7,6 +7,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail};
 use encoding_rs::Encoding;
 
+use crate::output::shorten_value;
+
 /// Reads the file at `path`, or standard input if `path` is `-`. A byte order mark overrides `encoding`.
 /// `advice` ends the error for text in another encoding.
 pub fn read_text(path: &Path, encoding: &'static Encoding, advice: &str) -> Result<String> {
@@ -15,7 +17,7 @@ pub fn read_text(path: &Path, encoding: &'static Encoding, advice: &str) -> Resu
     if has_errors {
         let (index, line) =
             text.lines().enumerate().find(|(_, line)| line.contains('\u{fffd}')).unwrap_or_default();
-        let excerpt: String = line.chars().take(100).collect();
+        let excerpt = shorten_value(line);
         bail!("line {}: {excerpt:?} is not {} text. {advice}", index + 1, encoding.name());
     }
     Ok(text.into_owned())

@@ -97,8 +97,7 @@ fn main() -> ExitCode {
         Err(error) if error.is::<output::ClosedPipe>() => ExitCode::SUCCESS,
         Err(error) => {
             let advice = client::get_advice(&error).map(|advice| format!("\n{advice}")).unwrap_or_default();
-            let _ =
-                writeln!(io::stderr(), "error: {}{advice}", output::escape_controls(&format!("{error:#}")));
+            let _ = writeln!(io::stderr(), "error: {}{advice}", output::format_error(&error));
             ExitCode::FAILURE
         }
     }

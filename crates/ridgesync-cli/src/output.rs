@@ -1,5 +1,6 @@
 //! Tables, JSON and progress bars.
 
+use std::borrow::Cow;
 use std::io::{self, BufWriter, Write};
 use std::panic::{self, AssertUnwindSafe};
 
@@ -66,6 +67,29 @@ pub fn catch_print_panic<T>(command: impl FnOnce() -> T) -> Option<T> {
 /// Prints a warning to standard error.
 pub fn print_warning(message: &str) {
     let _ = writeln!(io::stderr(), "warning: {}", escape_controls(message));
+}
+
+/// Shortens a value from the input for use in a message.
+pub fn shorten_value(text: &str) -> Cow<'_, str> {
+    elide_middle(text, 120)
+}
+
+/// Formats `error` and its causes on one line. A cause from a library or the node may quote a whole input, and is
+/// shortened.
+pub fn format_error(error: &anyhow::Error) -> String {
+    let causes: Vec<_> =
+        error.chain().map(|cause| elide_middle(&cause.to_string(), 1600).into_owned()).collect();
+    escape_controls(&causes.join(": "))
+}
+
+/// Keeps about `max_length` bytes from both ends of `text`.
+fn elide_middle(text: &str, max_length: usize) -> Cow<'_, str> {
+    if text.len() <= max_length {
+        return text.into();
+    }
+    let start = text.floor_char_boundary(max_length / 2);
+    let end = text.ceil_char_boundary(text.len() - max_length / 2);
+    format!("{}...({} bytes)...{}", &text[..start], end - start, &text[end..]).into()
 }
 
 /// Replaces the characters that could move a terminal's cursor or reorder its text with escape sequences.

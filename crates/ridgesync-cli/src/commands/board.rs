@@ -22,7 +22,7 @@ pub struct BoardArguments {
 enum BoardCommand {
     /// List the boards that this device knows of
     List {
-        /// Only the boards whose name contains this text, in any letter case
+        /// Only the boards whose name contains each word of this text, in any letter case and with any accents
         search: Option<String>,
         /// Only the boards that this device stores or is joining
         #[arg(long)]
@@ -65,7 +65,7 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
         }
         BoardCommand::Create { name, allow_duplicate } => {
             ensure!(
-                allow_duplicate || directory.get_ids_by_name(&name).is_empty(),
+                allow_duplicate || directory.find_boards(&name).is_empty(),
                 "a board named {name:?} exists. Join it with `ridgesync board join`, choose another name, or pass \
                  --allow-duplicate"
             );

@@ -83,47 +83,52 @@ struct ItemReference {
 }
 
 pub fn run_item_command(arguments: ItemArguments, client: &Client, output: Output) -> Result<()> {
-    let directory = Directory::load(client)?;
-    let locate_item = |ItemReference { item, board }| {
+    let locate_item = |directory: &Directory, ItemReference { item, board }| {
         directory.locate_item(client, &item, board.as_deref(), "--board").map(|board| (board, item))
     };
-    let (operation, options) = match arguments.command {
+    match arguments.command {
         ItemCommand::Show(reference) => {
-            let (board, item) = locate_item(reference)?;
+            let directory = Directory::load(client)?;
+            let (board, item) = locate_item(&directory, reference)?;
             let detail = client.get_item(board, &item)?;
             let mut json = serde_json::to_value(&detail)?;
             json["board"] = board.to_string().into();
-            return output.print(&json, || format_item(&detail, directory.get_name(board)));
+            output.print(&json, || format_item(&detail, directory.get_name(board)))
         }
         ItemCommand::Create { item, fields, board, count, options } => {
-            warn_about_count_field(&fields, "--count N creates a supply");
-            let board = directory.resolve_active_board(&board)?;
-            let counters = count.map(|count| (DEFAULT_COUNTER.to_owned(), count)).into_iter().collect();
-            (Operation::Create { board, item, fields: BTreeMap::from_iter(fields), counters }, options)
+            options.commit(client, output, |directory| {
+                warn_about_count_field(&fields, "--count N creates a supply");
+                let board = directory.resolve_active_board(&board)?;
+                let counters = count.map(|count| (DEFAULT_COUNTER.to_owned(), count)).into_iter().collect();
+                Ok(vec![Operation::Create { board, item, fields: BTreeMap::from_iter(fields), counters }])
+            })
         }
         ItemCommand::Set { reference, fields, unset, options } => {
-            warn_about_count_field(&fields, "`ridgesync item add` changes a supply's count");
-            let (board, item) = locate_item(reference)?;
-            let removals = unset.into_iter().map(|name| (name, None));
-            let fields =
-                removals.chain(fields.into_iter().map(|(name, value)| (name, Some(value)))).collect();
-            (Operation::Set { board, item, fields }, options)
+            options.commit(client, output, |directory| {
+                warn_about_count_field(&fields, "`ridgesync item add` changes a supply's count");
+                let (board, item) = locate_item(directory, reference)?;
+                let removals = unset.into_iter().map(|name| (name, None));
+                let fields =
+                    removals.chain(fields.into_iter().map(|(name, value)| (name, Some(value)))).collect();
+                Ok(vec![Operation::Set { board, item, fields }])
+            })
         }
         ItemCommand::Add { reference, delta, counter, options } => {
-            let (board, item) = locate_item(reference)?;
-            if let Some(names) = list_other_counters(client, board, &item, &counter)? {
-                print_warning(&format!(
-                    "supply {item:?} has the counters {names:?}, so {counter:?} starts at 0"
-                ));
-            }
-            (Operation::Add { board, item, counter, delta }, options)
+            options.commit(client, output, |directory| {
+                let (board, item) = locate_item(directory, reference)?;
+                if let Some(names) = list_other_counters(client, board, &item, &counter)? {
+                    print_warning(&format!(
+                        "supply {item:?} has the counters {names:?}, so {counter:?} starts at 0"
+                    ));
+                }
+                Ok(vec![Operation::Add { board, item, counter, delta }])
+            })
         }
-        ItemCommand::Delete { reference, options } => {
-            let (board, item) = locate_item(reference)?;
-            (Operation::Delete { board, item }, options)
-        }
-    };
-    options.commit(&[operation], &directory, client, output)
+        ItemCommand::Delete { reference, options } => options.commit(client, output, |directory| {
+            let (board, item) = locate_item(directory, reference)?;
+            Ok(vec![Operation::Delete { board, item }])
+        }),
+    }
 }
 
 fn warn_about_count_field(fields: &[(String, Value)], advice: &str) {

@@ -3,8 +3,8 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
-use ridgesync::core::BoardId;
 use ridgesync::core::items::{Operation, Value};
+use ridgesync::core::{BoardId, Dot};
 use ridgesync::http::MAX_PAGE_SIZE;
 use ridgesync::http::client::{Client, ClientError};
 use ridgesync::http::types::{ItemKind, ItemsQuery};
@@ -59,14 +59,24 @@ pub struct CommitArguments {
 }
 
 impl CommitOptions {
-    /// Commits `operations` as one transaction, and prints them with its id.
+    /// Commits the result of `build_operations` as one transaction, and prints the operations with its id.
+    ///
+    /// A retry does not call `build_operations`, whose lookups fail once the first attempt has deleted or moved an item.
     pub fn commit(
         self,
-        operations: &[Operation],
-        directory: &Directory,
         client: &Client,
         output: Output,
+        build_operations: impl FnOnce(&Directory) -> Result<Vec<Operation>>,
     ) -> Result<()> {
+        if let Some(request_id) = &self.request_id
+            && let Some(id) = find_transaction(client, request_id)?
+        {
+            return output.print(&json!({ "id": id.to_string() }), || {
+                format!("Transaction {id} was already saved with --request-id {request_id:?}. Nothing was written.")
+            });
+        }
+        let directory = &Directory::load(client)?;
+        let operations = &build_operations(directory)?;
         let id = match client.commit(operations, self.request_id.as_deref()) {
             Err(error @ ClientError::Transport { .. }) => {
                 return Err(error)
@@ -84,28 +94,29 @@ impl CommitOptions {
 
 pub fn move_task(arguments: MoveArguments, client: &Client, output: Output) -> Result<()> {
     let MoveArguments { task, to, from, draws, supply_board, counter, fields, options } = arguments;
-    let directory = Directory::load(client)?;
-    let to = directory.resolve_active_board(&to)?;
-    let board = directory.locate_item(client, &task, from.as_deref(), "--from")?;
-    // Repeating the command would otherwise draw the supplies twice.
-    ensure!(
-        board != to || options.request_id.is_some(),
-        "task {task:?} is already on {:?}. To draw a supply without a move, use `ridgesync item add`",
-        directory.get_name(to)
-    );
-    let mut operations = vec![Operation::Move { board, item: task.clone(), to }];
-    if !fields.is_empty() {
-        let fields = fields.into_iter().map(|(name, value)| (name, Some(value))).collect();
-        operations.push(Operation::Set { board: to, item: task, fields });
-    }
-    for (item, amount) in draws {
-        let board = directory.locate_item(client, &item, supply_board.as_deref(), "--supply-board")?;
-        if let Some(names) = list_other_counters(client, board, &item, &counter)? {
-            bail!("supply {item:?} has no counter {counter:?}. Choose one of {names:?} with --counter");
+    options.commit(client, output, |directory| {
+        let to = directory.resolve_active_board(&to)?;
+        let board = directory.locate_item(client, &task, from.as_deref(), "--from")?;
+        // Repeating the command would otherwise draw the supplies twice.
+        ensure!(
+            board != to,
+            "task {task:?} is already on {:?}. To draw a supply without a move, use `ridgesync item add`",
+            directory.get_name(to)
+        );
+        let mut operations = vec![Operation::Move { board, item: task.clone(), to }];
+        if !fields.is_empty() {
+            let fields = fields.into_iter().map(|(name, value)| (name, Some(value))).collect();
+            operations.push(Operation::Set { board: to, item: task, fields });
         }
-        operations.push(Operation::Add { board, item, counter: counter.clone(), delta: -amount });
-    }
-    options.commit(&operations, &directory, client, output)
+        for (item, amount) in draws {
+            let board = directory.locate_item(client, &item, supply_board.as_deref(), "--supply-board")?;
+            if let Some(names) = list_other_counters(client, board, &item, &counter)? {
+                bail!("supply {item:?} has no counter {counter:?}. Choose one of {names:?} with --counter");
+            }
+            operations.push(Operation::Add { board, item, counter: counter.clone(), delta: -amount });
+        }
+        Ok(operations)
+    })
 }
 
 pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Output) -> Result<()> {
@@ -124,20 +135,20 @@ pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Outp
     let request =
         request.with_context(|| format!("{} is not a JSON transaction", arguments.file.display()))?;
 
-    let directory = Directory::load(client)?;
-    let parse_operation = |mut operation: serde_json::Map<_, _>| -> Result<Operation> {
-        for key in ["board", "to"] {
-            if let Some(serde_json::Value::String(reference)) = operation.get_mut(key) {
-                *reference = directory.resolve_board(reference)?.to_string();
-            }
-        }
-        Ok(serde_json::from_value(operation.into())?)
-    };
-    let operations = (request.ops.into_iter().enumerate())
-        .map(|(index, operation)| parse_operation(operation).with_context(|| format!("ops[{index}]")))
-        .collect::<Result<Vec<_>>>()?;
     arguments.options.request_id = arguments.options.request_id.or(request.request_id);
-    arguments.options.commit(&operations, &directory, client, output)
+    arguments.options.commit(client, output, |directory| {
+        let parse_operation = |mut operation: serde_json::Map<_, _>| -> Result<Operation> {
+            for key in ["board", "to"] {
+                if let Some(serde_json::Value::String(reference)) = operation.get_mut(key) {
+                    *reference = directory.resolve_board(reference)?.to_string();
+                }
+            }
+            Ok(serde_json::from_value(operation.into())?)
+        };
+        (request.ops.into_iter().enumerate())
+            .map(|(index, operation)| parse_operation(operation).with_context(|| format!("ops[{index}]")))
+            .collect()
+    })
 }
 
 /// Returns the supply's counter names if `counter` is not among them. The engine starts such a counter at 0, so an
@@ -163,6 +174,15 @@ pub fn list_other_counters(
         }
         let Some(next) = page.next else { return Ok(None) };
         query.after = Some(next);
+    }
+}
+
+/// Returns the transaction that was saved with `request_id`. The node answers a known id before it validates the
+/// operations, and refuses an empty list, so this request never writes.
+fn find_transaction(client: &Client, request_id: &str) -> Result<Option<Dot>> {
+    match client.commit(&[], Some(request_id)) {
+        Err(error) if error.code() == Some("invalid_request") => Ok(None),
+        result => Ok(Some(result?)),
     }
 }
 

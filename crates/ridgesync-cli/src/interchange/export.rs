@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 use ridgesync::core::BoardId;
 use ridgesync::http::client::Client;
 use ridgesync::http::types::{BoardContent, Item, ReadRequest};
+use ridgesync::text::{Accents, fold_text};
 use serde_json::json;
 use serde_json::value::RawValue;
 
@@ -66,7 +67,7 @@ struct UnparsedResponse<'a> {
 struct Snapshot<'a> {
     boards: Vec<(BoardId, &'a RawValue)>,
     directory: &'a Directory,
-    /// The number of known boards for each name in lower case.
+    /// The number of known boards for each name, ignoring the differences that an import ignores or warns about.
     board_counts: HashMap<String, usize>,
 }
 
@@ -83,7 +84,8 @@ impl Snapshot<'_> {
     fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
         let BoardContent { items, .. } = serde_json::from_str(json.get())?;
         let name = self.directory.get_summary(id).name;
-        let is_name_unique = name.as_ref().is_some_and(|name| self.board_counts[&name.to_lowercase()] == 1);
+        let is_name_unique =
+            name.as_ref().is_some_and(|name| self.board_counts[&fold_text(name, Accents::Ignore)] == 1);
         let board_id = (!is_name_unique || items.is_empty()).then(|| id.to_string());
         let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
         if items.is_empty() {
@@ -98,7 +100,7 @@ impl Snapshot<'_> {
 fn count_boards_by_name(directory: &Directory) -> HashMap<String, usize> {
     let mut board_counts = HashMap::new();
     for name in directory.list_names() {
-        *board_counts.entry(name.to_lowercase()).or_default() += directory.get_ids_by_name(name).len();
+        *board_counts.entry(fold_text(name, Accents::Ignore)).or_default() += 1;
     }
     board_counts
 }

@@ -7,13 +7,14 @@ use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Mutex;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use encoding_rs::Encoding;
 use rayon::prelude::*;
+use ridgesync::core::BoardId;
 use ridgesync::core::items::{Operation, limits};
-use ridgesync::core::{BoardId, MAX_BOARD_NAME_LENGTH};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::ReadRequest;
+use ridgesync::text::{Accents, fold_name, fold_text};
 use serde::Serialize;
 
 use super::Format;
@@ -21,7 +22,9 @@ use super::csv::CsvOptions;
 use super::import_file::{FileBoard, FileItem, ImportFile, Warnings};
 use crate::directory::Directory;
 use crate::input::read_text;
-use crate::output::{Output, create_progress_bar, escape_controls, format_count, print_warning};
+use crate::output::{
+    Output, create_progress_bar, escape_controls, format_count, print_warning, shorten_value,
+};
 
 /// Requests in flight. Concurrent commits share one disk sync.
 const REQUEST_CONCURRENCY: usize = 16;
@@ -29,6 +32,8 @@ const REQUEST_CONCURRENCY: usize = 16;
 const READ_BOARD_COUNT: usize = 64;
 /// The encoded length up to which items share a transaction.
 const TRANSACTION_LENGTH: usize = 64 << 10;
+/// The most columns that the text summary lists.
+const MAX_LISTED_COLUMN_COUNT: usize = 100;
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -68,7 +73,8 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
     let directory = Directory::load(client)?;
     let describe_failure = || format!("nothing was imported from {}", arguments.file.display());
     let mut file = read_file(&arguments).with_context(describe_failure)?;
-    let targets = match_boards(&file.boards, &directory).with_context(describe_failure)?;
+    let targets = match_boards(&mut file.boards, &directory).with_context(describe_failure)?;
+    file.check_item_ids(arguments.allow_repeated_ids).with_context(describe_failure)?;
 
     warn_about_similar_boards(&mut file, &targets, &directory);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
@@ -104,62 +110,73 @@ fn read_file(arguments: &ImportArguments) -> Result<ImportFile> {
     let text = read_text(&arguments.file, arguments.encoding, advice)?;
     let format = arguments.format.unwrap_or_else(|| Format::from_path(&arguments.file));
     let progress = create_progress_bar("checking the file", Some(text.len() as u64));
-    let file = ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)?;
-    file.check_item_ids(arguments.allow_repeated_ids)?;
-    Ok(file)
+    ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)
 }
 
-/// Returns the existing board for each board of the file, or `None` where one must be created.
-fn match_boards(boards: &[FileBoard], directory: &Directory) -> Result<Vec<Option<BoardId>>> {
+/// What tells the boards of a file apart.
+#[derive(PartialEq, Eq, Hash)]
+enum BoardKey {
+    Existing(BoardId),
+    /// A new board: its `board_id` in the file, and [`fold_name`] of its name.
+    New(Option<BoardId>, String),
+}
+
+/// Merges the `boards` that are spellings of one board. Returns the existing board for each of the remaining ones,
+/// or `None` where one must be created.
+fn match_boards(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result<Vec<Option<BoardId>>> {
     let get_known_id = |board: &FileBoard| board.id.filter(|&id| directory.get_board(id).is_some());
     let known_ids: HashSet<_> = boards.iter().filter_map(get_known_id).collect();
-    let mut lines = HashMap::new();
-    let mut match_board = |board: &FileBoard| -> Result<Option<BoardId>> {
-        let name = board.get_name();
-        let same_name_ids = directory.get_ids_by_name(&name);
-        let target = match board.id {
-            Some(id) if known_ids.contains(&id) => Some(id),
-            // Boards of one name from another fleet were created in file order, and so have ascending ids.
-            Some(_) => {
-                same_name_ids.iter().copied().find(|id| !known_ids.contains(id) && !lines.contains_key(id))
-            }
-            None if same_name_ids.is_empty() => {
-                name.parse().ok().filter(|&id| directory.get_board(id).is_some())
-            }
-            None => Some(directory.resolve_board(&name)?),
-        };
-        match target {
-            None => ensure!(
-                name.len() <= MAX_BOARD_NAME_LENGTH,
-                "board name length {} exceeds the limit {MAX_BOARD_NAME_LENGTH}",
-                name.len()
-            ),
-            Some(id) => {
-                directory.check_active(id)?;
-                if let Some(line) = lines.insert(id, board.line) {
-                    bail!(
-                        "board {name:?} is written differently on line {line}. Use the same board and board_id"
-                    );
+    let (mut targets, mut indexes) = (Vec::new(), HashMap::new());
+    for mut board in std::mem::take(boards) {
+        let (name, line) = (board.get_name(), board.line);
+        let same_name_ids = directory.find_boards(&name);
+        let find_target = || -> Result<Option<BoardId>> {
+            let target = match board.id {
+                Some(id) if known_ids.contains(&id) => Some(id),
+                // Boards of one name from another fleet were created in file order, and so have ascending ids.
+                Some(_) => same_name_ids.iter().copied().find(|&id| {
+                    !known_ids.contains(&id)
+                        && !indexes.contains_key(&BoardKey::Existing(id))
+                        && directory.get_name(id) == name
+                }),
+                None if same_name_ids.is_empty() => {
+                    name.parse().ok().filter(|&id| directory.get_board(id).is_some())
                 }
-            }
+                None => Some(directory.resolve_board(&name)?),
+            };
+            target.map(|id| directory.check_active(id)).transpose()?;
+            Ok(target)
+        };
+        let target = find_target().with_context(|| format!("line {line}"))?;
+        let key = target.map_or_else(|| BoardKey::New(board.id, fold_name(&name)), BoardKey::Existing);
+        let index = *indexes.entry(key).or_insert(boards.len());
+        let Some(first) = boards.get_mut(index) else {
+            boards.push(board);
+            targets.push(target);
+            continue;
+        };
+        if fold_name(&first.get_name()) != fold_name(&name) {
+            bail!(
+                "line {line}: board {name:?} is written differently on line {}. Use the same board and board_id",
+                first.line
+            );
         }
-        Ok(target)
-    };
-    boards.iter().map(|board| match_board(board).with_context(|| format!("line {}", board.line))).collect()
+        first.items.append(&mut board.items);
+    }
+    Ok(targets)
 }
 
-/// Warns about each new board whose name differs only in letter case from a known or an earlier one.
+/// Warns about each new board whose name differs only in accents from a known or an earlier one.
 /// A board with a `board_id` is distinct on purpose.
 fn warn_about_similar_boards(file: &mut ImportFile, targets: &[Option<BoardId>], directory: &Directory) {
-    let mut names: HashMap<_, _> =
-        directory.list_names().map(|name| (name.to_lowercase(), name.to_owned())).collect();
+    let mut keys: HashSet<_> = directory.list_names().map(|name| fold_text(name, Accents::Ignore)).collect();
     for (board, _) in
         file.boards.iter().zip(targets).filter(|(board, target)| board.id.is_none() && target.is_none())
     {
         let name = board.get_name();
-        if *names.entry(name.to_lowercase()).or_insert_with(|| name.clone()) != name {
+        if !keys.insert(fold_text(&name, Accents::Ignore)) {
             file.warnings.add(
-                "the name of this new board differs from another only in letter case",
+                "the name of this new board differs from another only in accents",
                 board.line,
                 &name,
             );
@@ -273,8 +290,13 @@ fn format_summary(summary: &Summary) -> String {
         text += &format!(" Skipped {}.", format_count(summary.existing_item_count, "existing item"));
     }
     if !summary.columns.is_empty() {
-        let columns: Vec<_> =
-            summary.columns.iter().map(|(name, type_name)| format!("{name} ({type_name})")).collect();
+        let format_column =
+            |(name, type_name): &(String, _)| format!("{} ({type_name})", shorten_value(name));
+        let mut columns: Vec<_> =
+            summary.columns.iter().take(MAX_LISTED_COLUMN_COUNT).map(format_column).collect();
+        if summary.columns.len() > columns.len() {
+            columns.push(format!("and {} more", summary.columns.len() - columns.len()));
+        }
         text += &format!("\nColumns: {}", escape_controls(&columns.join(", ")));
     }
     text

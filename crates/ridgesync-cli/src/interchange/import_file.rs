@@ -5,11 +5,12 @@ use std::collections::{BTreeMap, HashMap};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use ridgesync::core::items::{BoardMap, BoardState, Operation, build_slices};
-use ridgesync::core::{BoardId, Stamp};
+use ridgesync::core::{BoardId, MAX_BOARD_NAME_LENGTH, Stamp};
 
 use super::csv::{CsvOptions, read_csv};
 use super::jsonl::read_jsonl;
 use super::{Format, Row, RowSink};
+use crate::output::shorten_value;
 
 /// The valid contents of a file, grouped by board.
 #[derive(Default)]
@@ -96,11 +97,17 @@ impl RowSink for ImportFile {
         let Row { board, board_id, item, fields, counters } = row;
         let id = board_id.as_deref().map(str::parse).transpose().context("board_id")?;
         let name = board.or_else(|| self.default_board.clone().filter(|_| id.is_none()));
+        let name_length = name.as_ref().map_or(0, String::len);
+        ensure!(
+            name_length <= MAX_BOARD_NAME_LENGTH,
+            "board name length {name_length} exceeds the limit {MAX_BOARD_NAME_LENGTH}"
+        );
         let file_item = match item {
             Some(item) => {
                 ensure!(
                     name.is_some() || id.is_some(),
-                    "item {item:?} has no board. Name its board in a column `board`, or pass --board NAME"
+                    "item {:?} has no board. Name its board in a column `board`, or pass --board NAME",
+                    shorten_value(&item)
                 );
                 let json = serde_json::to_vec(&(&fields, &counters))?.as_slice().into();
                 let (id, is_task) = (Box::<str>::from(item.as_str()), counters.is_empty());
@@ -113,7 +120,10 @@ impl RowSink for ImportFile {
             None if id.is_some() && fields.is_empty() && counters.is_empty() => None,
             None => {
                 let row = serde_json::to_string(&Row { board: name, board_id, item, fields, counters })?;
-                bail!("the row {row} has no item id. Give it one, or delete the row if it is a note");
+                bail!(
+                    "the row {} has no item id. Give it one, or delete the row if it is a note",
+                    shorten_value(&row)
+                );
             }
         };
         let index = *self.board_indexes.entry((name, id)).or_insert_with_key(|(name, _)| {
@@ -147,11 +157,10 @@ impl FileItem {
 impl Warnings {
     /// Records that `message` applies to `text` on `line`.
     pub fn add(&mut self, message: &str, line: usize, text: &str) {
-        let shorten_text = || text.chars().take(100).collect();
         let (first_line, first_text, count) =
             self.0.entry(message.to_owned()).or_insert((usize::MAX, String::new(), 0));
         if line < *first_line {
-            (*first_line, *first_text) = (line, shorten_text());
+            (*first_line, *first_text) = (line, shorten_value(text).into_owned());
         }
         *count += 1;
     }

@@ -9,6 +9,7 @@ use ridgesync::core::items::Value;
 
 use super::csv::{convert_whole_float, split_line};
 use super::{Row, RowSink};
+use crate::output::shorten_value;
 
 const LINE_FORM: &str =
     r#"Each line is one object, such as {"board":"Tasks","item":"t1","fields":{"title":"Clear road"}}"#;
@@ -50,8 +51,7 @@ pub fn write_jsonl(rows: &[Row], output: &mut impl Write) -> io::Result<()> {
 
 fn parse_row(text: &str) -> Result<Row> {
     // Serde would also accept an array of the members' values.
-    let start = || text.chars().take(40).collect::<String>();
-    ensure!(text.trim_start().starts_with('{'), "{:?} is not an object. {LINE_FORM}", start());
+    ensure!(text.trim_start().starts_with('{'), "{:?} is not an object. {LINE_FORM}", shorten_value(text));
     let InputRow { board, board_id, item, fields, counters } =
         serde_json::from_str(text).map_err(|error| {
             let excerpt = &text[text.floor_char_boundary(error.column().saturating_sub(20))
@@ -65,7 +65,7 @@ fn parse_row(text: &str) -> Result<Row> {
         Value::Int(count) => Ok((name, count)),
         other => bail!(
             "counter {name:?} is {}: expected a whole number of at most 64 bits",
-            serde_json::json!(other)
+            shorten_value(&serde_json::json!(other).to_string())
         ),
     };
     let counters = drop_nulls(counters).map(convert_counter).collect::<Result<_>>()?;

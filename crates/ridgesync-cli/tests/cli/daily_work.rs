@@ -186,3 +186,28 @@ fn mistyped_counter_is_reported_when_a_full_page_of_supplies_contains_the_id() {
         .run(&["import", device.write_file("cache.csv", format!("board,item,count\n{rows}Cache,hose,1\n"))]);
     assert_contains(&device.run(&["item", "add", "hose", "3", "--counter", "damaged"]), &["starts at 0"]);
 }
+
+#[test]
+fn a_retry_returns_the_first_transaction_whatever_has_changed() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.import_sample();
+    let commands: [&[&str]; 5] = [
+        &["item", "create", "t-9", "--board", "Division A tasks"],
+        &["item", "set", "t-9", "status=done"],
+        &["move", "t-9", "--to", "Division B tasks", "--draw", "hose=2"],
+        &["item", "add", "hose", "-1"],
+        &["item", "delete", "t-9"],
+    ];
+    let run_commands = || {
+        let run_command = |(index, command): (usize, &&[&str])| {
+            device.run_json(&[*command, &["--request-id", &format!("r{index}")]].concat())
+        };
+        commands.iter().enumerate().map(run_command).collect::<Vec<_>>()
+    };
+    let first_results = run_commands();
+    device.run(&["board", "leave", "Division A tasks"]);
+    assert_eq!(run_commands(), first_results);
+    assert_eq!(device.run_json(&["item", "show", "hose"])["counters"]["count"], 37);
+    assert_contains(&device.run_failing(&["item", "delete", "t-9", "--request-id", "new"]), &["t-9"]);
+}

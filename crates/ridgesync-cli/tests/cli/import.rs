@@ -5,7 +5,7 @@ use std::process::Stdio;
 
 use serde_json::{Value, json};
 
-use crate::support::{Fleet, SAMPLE, assert_contains};
+use crate::support::{Device, Fleet, SAMPLE, assert_contains};
 
 /// Imports `content` on a new device, and returns its rows.
 fn import_rows(content: impl AsRef<[u8]>, options: &[&str]) -> Vec<Value> {
@@ -48,6 +48,16 @@ fn other_spellings_of_the_sample_give_the_same_rows() {
             "number formats",
             SAMPLE.replace(",40", ",40.00").replace("12.5", "1.25E+01").replace("true", "TRUE"),
         ),
+        (
+            "fixed decimals",
+            SAMPLE.replace("12.5", "12.50").replace("9,3,", "9,3.00,").replace("12,40,", "12,40.00,"),
+        ),
+        ("board names", SAMPLE.replace("Camp supplies,water", "CAMP  SUPPLIES ,water")),
+        ("declared separator", format!("sep=;\n{}", replace_separator(";"))),
+        ("total with a board", format!("{SAMPLE}Camp supplies,Total,,,,,,,1246\n")),
+        ("total with a title", format!("{SAMPLE}Camp supplies,Total supplies,All items,,,,,,\"1,246\"\n")),
+        ("outdated total", format!("{SAMPLE}camp supplies,GRAND TOTAL:,,,,,,,1240\n")),
+        ("subtotals", format!("{SAMPLE}Camp supplies Total,,,,,,,,1246\n,,Summe,,,,,,1246\n")),
         ("title", format!("Item\n\"Fire 2027,,\n,,,\n{SAMPLE}")),
         ("header words", format!("{}\n{body}", header.to_uppercase().replace('_', " "))),
         ("empty rows and column", SAMPLE.replace('\n', ",\n\n ,,\n")),
@@ -79,6 +89,120 @@ fn identifiers_stay_text_and_options_map_columns() {
         "road": "4E12", "litres": 1250, "note": "'tis" });
     let expected = json!({ "board": "Stock", "item": "007", "fields": fields, "counters": { "count": 3 } });
     assert_eq!(import_rows(content, &options), [expected]);
+}
+
+/// Imports `cells` as one column, and returns their values and the warnings.
+fn import_column(device: &Device, cells: &[&str], options: &[&str]) -> (Value, String) {
+    let board = format!("b{}", device.run_json(&["status"])["active_board_count"]);
+    let rows = cells.iter().enumerate().map(|(index, cell)| format!("{board},{board}-{index},\"{cell}\"\n"));
+    let file = device.write_file("file.csv", "board,item,x\n".to_owned() + &rows.collect::<String>());
+    let summary = device.run_json(&[&["import", file], options].concat());
+    let rows = device.export_rows().into_iter().filter(|row| row["board"] == *board);
+    (rows.map(|row| row["fields"]["x"].clone()).collect(), summary["warnings"].to_string())
+}
+
+#[test]
+fn cells_that_a_number_would_change_stay_text() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let cells = [
+        "1.10",
+        "168.050",
+        "1,10",
+        "007",
+        "-007",
+        "01.5",
+        "1e5",
+        "1E-5",
+        "12E-10",
+        "1E-400",
+        "12345678901234567890",
+        "-123456789012345678901",
+        "0.12345678901234567890123",
+        "9007199254740993.5",
+    ];
+    for cell in cells {
+        assert_eq!(import_column(&device, &[cell], &[]).0, json!([cell]));
+        assert_eq!(import_column(&device, &["3", "4", cell], &[]).0[2], cell);
+    }
+    let outline = ["1.1", "1.2", "1.10", "2.0", "3.00"];
+    let (values, warnings) = import_column(&device, &outline, &[]);
+    assert_eq!(values, json!(outline));
+    assert_contains(&warnings, &["line 4", "1.10", ":number"]);
+}
+
+#[test]
+fn a_number_in_another_spelling_gives_a_warning() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let (values, warnings) = import_column(&device, &["2.0", "-0.25", "1,234.5", "17"], &[]);
+    assert_eq!((values, &*warnings), (json!([2.0, -0.25, 1234.5, 17]), "[]"));
+    for (cell, expected) in
+        [("40.00", json!(40)), ("+5", json!(5)), ("1E+05", json!(100_000)), (".5", json!(0.5))]
+    {
+        let (values, warnings) = import_column(&device, &[cell], &[]);
+        assert_eq!(values[0], expected);
+        assert_contains(&warnings, &[cell, ":text"]);
+    }
+}
+
+#[test]
+fn spellings_of_dates_give_the_same_values() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let expected = ["2027-01-31", "2027-02-03 14:30", "TBD"];
+    assert_eq!(import_column(&device, &expected, &[]), (json!(expected), "[]".to_owned()));
+    let spellings = [
+        ["31/01/2027", "03/02/2027 14:30", "TBD"],
+        ["1/31/2027", "2/3/2027 14:30", "TBD"],
+        ["31.01.2027", "3.2.2027 14:30", "TBD"],
+        ["2027/01/31", "2027-02-03 14:30", "TBD"],
+        ["31 Jan 2027", "February 3, 2027 14:30", "TBD"],
+    ];
+    for cells in spellings {
+        let (values, warnings) = import_column(&device, &cells, &[]);
+        assert_eq!(values, json!(expected));
+        assert_contains(&warnings, &["YYYY-MM-DD", ":text"]);
+    }
+    let (values, warnings) = import_column(&device, &["2/3/2027"], &[]);
+    assert_eq!(values, json!(["2/3/2027"]));
+    assert_contains(&warnings, &["--date-order"]);
+    assert_eq!(
+        import_column(&device, &["2/3/2027"], &["--date-order", "day-first"]).0,
+        json!(["2027-03-02"])
+    );
+    let codes = ["2027-1-5", "1.2.10", "24/1/15", "31/02/2027"];
+    assert_eq!(import_column(&device, &codes, &[]).0, json!(codes));
+}
+
+#[test]
+fn items_named_like_totals_are_imported() {
+    let content = "board,item,title,count\nA,hose,,4\nA,total-station,Survey kit,1\nA,'Total,,5\nA,sum,,\n";
+    let ids: Vec<_> = import_rows(content, &[]).into_iter().map(|row| row["item"].clone()).collect();
+    assert_eq!(ids, ["Total", "hose", "sum", "total-station"]);
+}
+
+#[test]
+fn huge_input_gives_a_short_error() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let huge = "x".repeat(1 << 20);
+    let files = [
+        ("file.csv", format!("board,item,count\nA,a,{huge}\n"), "whole number"),
+        ("file.csv", format!("board,item\nA,\"{huge}\n"), "not closed"),
+        ("file.csv", format!("board,item\nA,a,{huge}\n"), "no name"),
+        ("file.csv", format!("board,item,note\nA,,{huge}\n"), "no item id"),
+        ("file.csv", format!("board,item,{huge},{huge}\n"), "columns 3 and 4"),
+        ("file.csv", format!("board,board_id,item\nA,{huge},a\n"), "board_id"),
+        ("file.csv", ",".repeat(1 << 20), "exceeds the limit 131072"),
+        ("file.csv", format!("board,item\nA,a{}", ",".repeat(1 << 20)), "exceeds the limit 131072"),
+        ("file.jsonl", format!(r#"{{"board":"A","item":"a","fields":"{huge}"}}"#), "line 1"),
+    ];
+    for (name, content, expected) in files {
+        let error = device.run_failing(&["import", device.write_file(name, content)]);
+        assert!(error.len() < 2000, "{expected}: the error has {} bytes", error.len());
+        assert_contains(&error, &[expected]);
+    }
 }
 
 #[test]
@@ -173,14 +297,17 @@ fn import_completes_after_the_node_is_killed() {
 }
 
 #[test]
-fn board_name_in_another_letter_case_gives_a_warning() {
+fn spellings_of_a_board_name_mean_one_board() {
     let fleet = Fleet::new();
     let device = fleet.start_tablet("tablet");
-    device.import_sample();
-    let file =
-        device.write_file("more.csv", "board,item\nNorth,t-1\ncamp supplies,t-2\nNORTH,t-3\nSouth,t-4\n");
-    assert_contains(
-        &device.run(&["import", file, "--dry-run"]),
-        &["line 3, \"camp supplies\", and 1 more", "letter case"],
-    );
+    let decomposed = "Can\u{303}o\u{301}n";
+    device.run(&["board", "create", decomposed]);
+    assert_contains(&device.run_failing(&["board", "create", "CAÑÓN"]), &["exists"]);
+    let content = format!("board,item\n{decomposed},t-1\ncañón,t-2\nStraße,t-3\nSTRASSE,t-4\nCanon,t-5\n");
+    let output = device.run(&["import", device.write_file("file.csv", content)]);
+    assert_contains(&output, &["5 items on 3 boards (2 new)", "line 6, \"Canon\"", "accents"]);
+    let boards: Vec<_> = device.export_rows().into_iter().map(|row| row["board"].clone()).collect();
+    assert_eq!(boards, ["Canon", decomposed, decomposed, "Straße", "Straße"]);
+    assert_contains(&device.run(&["board", "show", " cañón"]), &["t-1", "t-2"]);
+    assert_eq!(device.run_json(&["board", "list", "canon "])["boards"].as_array().unwrap().len(), 2);
 }

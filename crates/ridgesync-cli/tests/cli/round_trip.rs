@@ -40,6 +40,9 @@ const FRAGMENTS: &[&str] = &[
     ":text",
     ":counter",
     "Title",
+    "Total",
+    "1.10",
+    "31/01/2027",
     "a",
 ];
 
@@ -61,7 +64,7 @@ fn generate_value() -> impl Strategy<Value = Value> {
 /// Boards by position, so that names can repeat and boards can be empty.
 fn generate_file() -> impl Strategy<Value = String> {
     let item = (
-        btree_map(generate_text(1), generate_value(), 0..5),
+        btree_map(generate_text(0), generate_value(), 0..5),
         btree_map(generate_text(1), any::<i64>(), 0..2),
     );
     let board = (
@@ -105,12 +108,16 @@ proptest! {
 }
 
 #[test]
-fn exported_boards_whose_names_differ_only_in_letter_case_import_without_a_warning() {
+fn exported_boards_whose_names_are_similar_stay_distinct() {
     let fleet = Fleet::new();
     let [source, target] = ["source", "target"].map(|name| fleet.start_tablet(name));
-    source.run(&["import", source.write_file("source.csv", "board,item\nTasks,t-1\ntasks,t-2\n")]);
+    for (index, name) in ["Peña", "peña", "Pena"].into_iter().enumerate() {
+        source.run(&["board", "create", name, "--allow-duplicate"]);
+        source.run(&["item", "create", &format!("t-{index}"), "--board", name]);
+    }
     source.run(&["export", "--output", "export.csv"]);
     assert_eq!(target.run_json(&["import", "export.csv"])["warnings"], json!([]));
+    assert_eq!(target.export_rows(), source.export_rows());
 }
 
 #[test]
@@ -120,7 +127,8 @@ fn exported_text_is_not_a_formula() {
     let fields = json!({ "=name": "@x", "a": "-1+2", "b": -3, "c": "\t=1", "d": "x;=1" });
     let row = json!({ "board": "+Tasks", "item": "=1+1", "fields": fields });
     device.run(&["import", device.write_file("file.jsonl", row.to_string())]);
-    let expected = "\u{feff}board,item,'=name:text,a,b,c,d\n'+Tasks,'=1+1,'@x,'-1+2,-3,\"'\t=1\",\"x;=1\"\n";
+    let expected =
+        "\u{feff}board,item,'=name:text,a,b,c,d\n'+Tasks,'=1+1,'@x,'-1+2,-3,\"'\t'=1\",\"'x;'=1\"\n";
     assert_eq!(device.run(&["export"]), expected);
 }
 

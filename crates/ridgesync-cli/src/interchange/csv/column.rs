@@ -4,53 +4,87 @@ use anyhow::{Context, Result, bail};
 use ridgesync::core::items::Value;
 
 use super::cell::{Cell, parse_boolean};
+use super::date::{DateOrder, normalize_date};
 use super::header::ColumnType;
 use super::number::{
-    DecimalMark, convert_whole_float, is_identifier, is_rounded_identifier, normalize_number, parse_number,
+    DecimalMark, Spelling, classify_spelling, convert_whole_float, is_identifier, is_rounded_identifier,
+    normalize_number, parse_number,
 };
+use crate::output::shorten_value;
+
+const DECIMAL_MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
+const DATE_ORDERS: [DateOrder; 2] = [DateOrder::DayFirst, DateOrder::MonthFirst];
 
 /// A column of a file that is being read.
 pub struct Column {
-    pub name: String,
+    /// `None` if the header cell is blank.
+    pub name: Option<String>,
     /// The type in the header.
     pub declared_type: ColumnType,
-    decimal_mark: Option<DecimalMark>,
     cell_count: usize,
-    number_count: usize,
     boolean_count: usize,
     has_identifier: bool,
-    /// Whether a cell is a number only with a decimal point.
-    needs_point: bool,
-    /// Whether a cell is a number only with a decimal comma.
-    needs_comma: bool,
+    numbers: Readings,
+    /// For each of [`DECIMAL_MARKS`].
+    digits: [Digits; 2],
+    dates: Readings,
+    decimal_mark: Option<DecimalMark>,
+    date_order: Option<DateOrder>,
+    /// Whether the cells are numbers that would lose digits, which makes the column text.
+    keeps_digits: bool,
+}
+
+/// What a column's cells show about the choice between two conventions, such as the decimal marks.
+#[derive(Clone, Copy, Default)]
+struct Readings {
+    /// The cells that either convention can read.
+    count: usize,
+    /// For each convention, whether a cell can be read only under it.
+    is_needed: [bool; 2],
+    /// Whether a cell has a different value under each.
+    is_ambiguous: bool,
+}
+
+/// Whether a column's numbers have digits that their values do not.
+#[derive(Default)]
+struct Digits {
+    has_lost_digits: bool,
+    has_trailing_zero: bool,
+    has_padded_integer: bool,
+    fraction_length: Option<usize>,
+    has_unequal_fractions: bool,
 }
 
 impl Column {
-    pub fn new(name: String, declared_type: ColumnType) -> Self {
+    pub fn new(name: Option<String>, declared_type: ColumnType) -> Self {
         Self {
             name,
             declared_type,
-            decimal_mark: None,
             cell_count: 0,
-            number_count: 0,
             boolean_count: 0,
             has_identifier: false,
-            needs_point: false,
-            needs_comma: false,
+            numbers: Readings::default(),
+            digits: Default::default(),
+            dates: Readings::default(),
+            decimal_mark: None,
+            date_order: None,
+            keeps_digits: false,
         }
     }
 
-    /// Counts `cell` towards the column's type and decimal mark.
+    /// Counts `cell` towards the column's type, decimal mark and date order.
     pub fn observe_cell(&mut self, cell: &Cell) {
         match cell {
             Cell::Empty => return,
             Cell::Literal(_) => self.has_identifier = true,
             Cell::Plain(text) => {
-                let fits_point = normalize_number(text, DecimalMark::Point).is_some();
-                let fits_comma = normalize_number(text, DecimalMark::Comma).is_some();
-                self.needs_point |= fits_point && !fits_comma;
-                self.needs_comma |= fits_comma && !fits_point;
-                self.number_count += usize::from(fits_point || fits_comma);
+                let numbers = DECIMAL_MARKS.map(|mark| normalize_number(text, mark));
+                self.numbers.observe_readings(&numbers);
+                for (digits, number) in self.digits.iter_mut().zip(&numbers) {
+                    number.iter().for_each(|number| digits.observe_number(number));
+                }
+                let dates = DATE_ORDERS.map(|order| normalize_date(text, order));
+                self.dates.observe_readings(&dates);
                 self.boolean_count += usize::from(parse_boolean(text).is_some());
                 self.has_identifier |= is_identifier(text);
             }
@@ -60,79 +94,201 @@ impl Column {
 
     /// The declared type, or else the type of at least half of the cells. One identifier makes all of them text.
     pub fn resolved_type(&self) -> ColumnType {
-        let is_majority = |count: usize| !self.has_identifier && count > 0 && count * 2 >= self.cell_count;
         match self.declared_type {
-            ColumnType::Inferred if is_majority(self.number_count) => ColumnType::Number,
-            ColumnType::Inferred if is_majority(self.boolean_count) => ColumnType::Boolean,
+            ColumnType::Inferred if self.has_identifier || self.keeps_digits => ColumnType::Text,
+            ColumnType::Inferred if self.is_majority(self.numbers.count) => ColumnType::Number,
+            ColumnType::Inferred if self.is_majority(self.boolean_count) => ColumnType::Boolean,
             ColumnType::Inferred => ColumnType::Text,
             declared_type => declared_type,
         }
     }
 
-    /// Gives each column the decimal mark that `option`, its own cells or the other numeric columns imply.
-    pub fn resolve_decimal_marks(columns: &mut [Self], option: Option<DecimalMark>) {
-        let choose_mark = |needs_point, needs_comma, default| match (needs_point, needs_comma) {
-            (true, false) => Some(DecimalMark::Point),
-            (false, true) => Some(DecimalMark::Comma),
-            (true, true) => None,
-            (false, false) => default,
-        };
+    /// Gives each column the decimal mark and date order that the options, its cells or the other columns imply.
+    pub fn resolve_conventions(
+        columns: &mut [Self],
+        decimal_mark: Option<DecimalMark>,
+        date_order: Option<DateOrder>,
+        separator: u8,
+    ) {
         let is_numeric =
             |column: &&Self| matches!(column.resolved_type(), ColumnType::Number | ColumnType::Counter);
-        let numeric_columns = || columns.iter().filter(is_numeric);
-        let needs_point = numeric_columns().any(|column| column.needs_point);
-        let file_mark = choose_mark(needs_point, numeric_columns().any(|column| column.needs_comma), None);
+        let file_numbers = Readings::combine(columns.iter().filter(is_numeric).map(|column| column.numbers));
+        let file_dates =
+            Readings::combine(columns.iter().filter(|column| column.has_dates()).map(|column| column.dates));
         for column in columns {
-            column.decimal_mark = option.or(choose_mark(column.needs_point, column.needs_comma, file_mark));
+            column.decimal_mark =
+                decimal_mark.or(column.numbers.choose_convention(file_numbers, DECIMAL_MARKS));
+            column.date_order = date_order.or(column.dates.choose_convention(file_dates, DATE_ORDERS));
+            let [with_point, with_comma] = column.digits.each_ref().map(Digits::are_significant);
+            column.keeps_digits = column.declared_type == ColumnType::Inferred
+                && column.resolved_type() == ColumnType::Number
+                && match column.decimal_mark {
+                    Some(DecimalMark::Point) => with_point,
+                    Some(DecimalMark::Comma) => with_comma,
+                    None if column.numbers.is_needed == [true; 2] => with_point || with_comma,
+                    None => with_point && (with_comma || separator == b','),
+                };
         }
     }
 
     /// Converts `cell`. A cell that does not fit an inferred type stays text; for a declared type it is an error.
-    pub fn convert_cell(&self, cell: &Cell, separator: u8) -> Result<Option<Value>> {
+    ///
+    /// Calls `warn` if the value is spelled differently from the cell, or is text against expectation.
+    pub fn convert_cell(&self, cell: &Cell, separator: u8, warn: impl FnOnce(&str)) -> Result<Option<Value>> {
         let Some(text) = cell.text() else { return Ok(None) };
-        let value = match self.resolved_type() {
+        let (value, warning) = match self.resolved_type() {
             ColumnType::Number | ColumnType::Counter => self.convert_number(text, separator)?,
-            ColumnType::Boolean => parse_boolean(text).map(Value::Bool),
-            _ => None,
+            ColumnType::Boolean => (parse_boolean(text).map(Value::Bool), None),
+            _ => {
+                let (text, warning) = self.convert_text(cell, text)?;
+                (Some(Value::Text(text)), warning)
+            }
         };
-        let value = match (self.declared_type, value) {
-            (ColumnType::Number | ColumnType::Boolean, Some(value)) => value,
-            (ColumnType::Number, None) => bail!("{text:?} is not a number. Correct it, or leave the cell empty"),
-            (ColumnType::Boolean, None) => bail!("{text:?} is not a boolean. Write true or false"),
-            (ColumnType::Counter, value) => value
-                .map(convert_whole_float)
-                .filter(|value| matches!(value, Value::Int(_)))
-                .with_context(|| {
-                    format!("{text:?} is not a whole number of at most 64 bits. Correct it, or leave the cell empty")
-                })?,
-            (_, value) => value.map_or_else(|| Value::Text(text.to_owned()), convert_whole_float),
+        let describe_cell = |problem| format!("{:?} is not {problem}", shorten_value(text));
+        let (value, warning) = match (self.declared_type, value) {
+            (ColumnType::Counter, value) => {
+                let count = value.map(convert_whole_float).filter(|value| matches!(value, Value::Int(_)));
+                let problem = "a whole number of at most 64 bits. Correct it, or leave the cell empty";
+                (count.with_context(|| describe_cell(problem))?, warning)
+            }
+            (_, Some(value)) => (value, warning),
+            (ColumnType::Number, None) => {
+                bail!(describe_cell("a number. Correct it, or leave the cell empty"))
+            }
+            (ColumnType::Boolean, None) => bail!(describe_cell("a boolean. Write true or false")),
+            (_, None) => (Value::Text(text.to_owned()), Some("is not of its type and is stored as text")),
         };
+        if let Some(warning) = warning {
+            warn(warning);
+        }
         Ok(Some(value))
     }
 
-    fn convert_number(&self, text: &str, separator: u8) -> Result<Option<Value>> {
-        let name = &self.name;
+    fn is_majority(&self, count: usize) -> bool {
+        count > 0 && count * 2 >= self.cell_count
+    }
+
+    fn has_dates(&self) -> bool {
+        self.declared_type == ColumnType::Inferred && self.is_majority(self.dates.count)
+    }
+
+    fn convert_text(&self, cell: &Cell, text: &str) -> Result<(String, Option<&'static str>)> {
+        if self.keeps_digits {
+            self.check_not_rounded(text)?;
+            let is_changed = |mark| {
+                normalize_number(text, mark)
+                    .is_some_and(|number| classify_spelling(&number) != Spelling::Exact)
+            };
+            let warning = "would lose digits as a number, so the column is stored as text. For numbers, add \
+                           `:number` to the column's name";
+            return Ok((text.to_owned(), DECIMAL_MARKS.into_iter().any(is_changed).then_some(warning)));
+        }
+        if !self.has_dates() || matches!(cell, Cell::Literal(_)) {
+            return Ok((text.to_owned(), None));
+        }
+        let date = match self.date_order {
+            Some(order) => normalize_date(text, order),
+            None if self.dates.is_ambiguous => {
+                let warning = "is stored as typed, because the dates do not show whether the day or the month is \
+                               first. To store YYYY-MM-DD, pass --date-order day-first or --date-order month-first";
+                return Ok((text.to_owned(), Some(warning)));
+            }
+            None => DATE_ORDERS.into_iter().find_map(|order| normalize_date(text, order)),
+        };
+        let warning =
+            "is a date and is stored as YYYY-MM-DD. To keep it as typed, add `:text` to the column's name";
+        Ok(date
+            .filter(|date| date != text)
+            .map_or_else(|| (text.to_owned(), None), |date| (date, Some(warning))))
+    }
+
+    fn convert_number(&self, text: &str, separator: u8) -> Result<(Option<Value>, Option<&'static str>)> {
+        self.check_not_rounded(text)?;
+        let Some(number) = self.read_number(text, separator)? else { return Ok((None, None)) };
+        let value = parse_number(&number);
+        Ok(match (self.declared_type, classify_spelling(&number)) {
+            (ColumnType::Inferred, Spelling::Exact) if !text.starts_with('+') => (value, None),
+            (ColumnType::Inferred, _) => {
+                let warning = "is stored as a number, without its format. To keep it as typed, add `:text` to the \
+                               column's name";
+                (value.map(convert_whole_float), Some(warning))
+            }
+            (_, Spelling::LostDigits) => (value, Some("has digits that its number does not keep")),
+            _ => (value, None),
+        })
+    }
+
+    fn check_not_rounded(&self, text: &str) -> Result<()> {
         if self.declared_type == ColumnType::Inferred && is_rounded_identifier(text) {
             bail!(
-                "{text:?} may be a long id that a spreadsheet has rounded. Format the column as text and enter the \
-                 digits again, or rename the column to \"{name}:number\""
+                "{:?} may be a long id that a spreadsheet has rounded. Format the column as text and enter the \
+                 digits again, or add `:number` to the column's name",
+                shorten_value(text)
             );
         }
-        let read_number = |mark| normalize_number(text, mark).and_then(|number| parse_number(&number));
+        Ok(())
+    }
+
+    /// Returns `text` in Rust's number syntax.
+    fn read_number(&self, text: &str, separator: u8) -> Result<Option<String>> {
         if let Some(mark) = self.decimal_mark {
-            return Ok(read_number(mark));
+            return Ok(normalize_number(text, mark));
         }
         // A comma-separated file has decimal points, unless a cell has a comma that can be a decimal mark.
         let is_point_default =
             separator == b',' && (!text.contains(',') || self.declared_type == ColumnType::Counter);
-        match (read_number(DecimalMark::Point), read_number(DecimalMark::Comma)) {
-            (Some(with_point), Some(with_comma)) if with_point != with_comma && !is_point_default => bail!(
-                "{text:?} is {} with a decimal point and {} with a decimal comma. Pass --decimal-mark point or \
-                 --decimal-mark comma, or rename the column to \"{name}:text\"",
-                serde_json::json!(with_point),
-                serde_json::json!(with_comma),
-            ),
-            (with_point, with_comma) => Ok(with_point.or(with_comma)),
+        match DECIMAL_MARKS.map(|mark| normalize_number(text, mark)) {
+            [Some(with_point), Some(with_comma)] if with_point != with_comma && !is_point_default => {
+                let [text, with_point, with_comma] = [text, &with_point, &with_comma].map(shorten_value);
+                bail!(
+                    "{text:?} is {with_point} with a decimal point and {with_comma} with a decimal comma. Pass \
+                     --decimal-mark point or --decimal-mark comma, or add `:text` to the column's name"
+                )
+            }
+            [with_point, with_comma] => Ok(with_point.or(with_comma)),
         }
+    }
+}
+
+impl Readings {
+    fn observe_readings(&mut self, [first, second]: &[Option<String>; 2]) {
+        self.count += usize::from(first.is_some() || second.is_some());
+        self.is_needed[0] |= first.is_some() && second.is_none();
+        self.is_needed[1] |= second.is_some() && first.is_none();
+        self.is_ambiguous |= first.is_some() && second.is_some() && first != second;
+    }
+
+    /// Returns readings that need each convention that one of `columns` needs.
+    fn combine(columns: impl Iterator<Item = Self>) -> Self {
+        let is_needed = columns.fold([false; 2], |[first, second], column| {
+            [first || column.is_needed[0], second || column.is_needed[1]]
+        });
+        Self { is_needed, ..Self::default() }
+    }
+
+    /// The only convention that these cells need or, if they need none, that the cells of `file` need.
+    fn choose_convention<T>(self, file: Self, [first, second]: [T; 2]) -> Option<T> {
+        match if self.is_needed == [false; 2] { file.is_needed } else { self.is_needed } {
+            [true, false] => Some(first),
+            [false, true] => Some(second),
+            _ => None,
+        }
+    }
+}
+
+impl Digits {
+    fn observe_number(&mut self, number: &str) {
+        let spelling = classify_spelling(number);
+        self.has_lost_digits |= spelling == Spelling::LostDigits;
+        self.has_trailing_zero |= spelling == Spelling::TrailingZero;
+        self.has_padded_integer |= spelling == Spelling::PaddedInteger;
+        let length = number.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+        self.has_unequal_fractions |= *self.fraction_length.get_or_insert(length) != length;
+    }
+
+    /// `1.10` may be a version or an outline number, unless the column has a fixed format such as `1.10`, `3.00`.
+    fn are_significant(&self) -> bool {
+        let has_fixed_format = self.has_padded_integer && !self.has_unequal_fractions;
+        self.has_lost_digits || self.has_trailing_zero && !has_fixed_format
     }
 }

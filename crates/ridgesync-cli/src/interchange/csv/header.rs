@@ -1,10 +1,11 @@
 //! Column names: `board`, `board_id`, `item`, `count`, and `NAME` or `NAME:TYPE` for the others.
 
-use super::cell::{escape_text, normalize_text};
+use super::cell::{escape_text, format_literal, normalize_text};
+use super::formula::unescape_inner_formulas;
 use crate::fields::DEFAULT_COUNTER;
 
 /// What a column holds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
 pub enum ColumnType {
     Board,
     BoardId,
@@ -32,10 +33,10 @@ impl ColumnType {
     }
 }
 
-/// Returns the name and type that the header cell `text` declares.
+/// Returns the name and type that the header cell `text` declares. A blank cell has no name.
 ///
 /// A name is put in lower case with `_` for spaces, unless it follows an apostrophe.
-pub fn parse_header(text: &str) -> (String, ColumnType) {
+pub fn parse_header(text: &str) -> (Option<String>, ColumnType) {
     let text = text.trim();
     let declaration = text.rsplit_once(':').and_then(|(name, suffix)| {
         let declared = TYPE_NAMES.iter().find(|(type_name, _)| suffix.trim().eq_ignore_ascii_case(type_name));
@@ -43,7 +44,7 @@ pub fn parse_header(text: &str) -> (String, ColumnType) {
     });
     let (name, column_type) = declaration.unwrap_or((text, ColumnType::Inferred));
     if let Some(literal) = name.strip_prefix('\'') {
-        return (literal.to_owned(), column_type);
+        return (Some(unescape_inner_formulas(literal).unwrap_or(literal.into()).into_owned()), column_type);
     }
     let name = normalize_text(name).to_lowercase().split_whitespace().collect::<Vec<_>>().join("_");
     let column_type = match (name.as_str(), column_type) {
@@ -53,7 +54,7 @@ pub fn parse_header(text: &str) -> (String, ColumnType) {
         (DEFAULT_COUNTER, ColumnType::Inferred) => ColumnType::Counter,
         _ => column_type,
     };
-    (name, column_type)
+    (Some(name).filter(|name| !name.is_empty()), column_type)
 }
 
 /// Returns the shortest header cell that [`parse_header`] reads as `name` and `column_type`.
@@ -64,8 +65,8 @@ pub fn format_header(name: &str, column_type: ColumnType, is_inferable: bool) ->
     let is_equivalent = |header: &String| {
         let (parsed_name, parsed_type) = parse_header(header);
         let is_same_type = parsed_type == column_type || is_inferable && parsed_type == ColumnType::Inferred;
-        is_same_type && parsed_name == name && escape_text(name) == name
+        is_same_type && parsed_name.as_deref() == Some(name) && escape_text(name) == name
     };
     let candidates = [name.to_owned(), format!("{name}:{suffix}")];
-    candidates.into_iter().find(is_equivalent).unwrap_or_else(|| format!("'{name}:{suffix}"))
+    candidates.into_iter().find(is_equivalent).unwrap_or_else(|| format!("{}:{suffix}", format_literal(name)))
 }

@@ -2,10 +2,13 @@
 
 mod cell;
 mod column;
+mod date;
+mod formula;
 mod header;
 mod number;
 mod read;
 mod records;
+mod totals;
 mod write;
 
 pub use number::convert_whole_float;

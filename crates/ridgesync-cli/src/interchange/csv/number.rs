@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use ridgesync::core::items::Value;
-use unicode_normalization::UnicodeNormalization;
+use ridgesync::text::fold_name;
 
 /// Spreadsheets and JavaScript keep this many digits, so a longer integer is taken as an identifier.
 pub const MAX_EXACT_DIGITS: usize = 15;
@@ -17,6 +17,21 @@ pub enum DecimalMark {
     Point,
     /// 1.234,5
     Comma,
+}
+
+/// How a number's text relates to its value.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spelling {
+    /// The text is [`format_number`] of the value.
+    Exact,
+    /// `40.00`
+    PaddedInteger,
+    /// `1.10`
+    TrailingZero,
+    /// `.5`, or a spreadsheet's `1.25E+03`.
+    Reformatted,
+    /// `007`, more digits than 64 bits hold, or a possible code such as `12E-4`.
+    LostDigits,
 }
 
 /// Rewrites `text` in Rust's number syntax, or returns `None` if it is not a number with this decimal mark.
@@ -73,6 +88,51 @@ pub fn parse_number(number: &str) -> Option<Value> {
     }
 }
 
+/// Formats a number or a boolean without an exponent. A float always has a fraction.
+pub fn format_number(value: &Value) -> String {
+    match value {
+        Value::Float(float) if float.fract() == 0.0 => format!("{float:.1}"),
+        Value::Float(float) => float.to_string(),
+        other => serde_json::json!(other).to_string(),
+    }
+}
+
+/// Classifies the result of [`normalize_number`].
+pub fn classify_spelling(number: &str) -> Spelling {
+    /// The most significant digits that tell two floats apart.
+    const MAX_FLOAT_DIGITS: usize = 17;
+    fn split_digits(number: &str) -> (&str, &str) {
+        let unsigned = number.trim_start_matches('-');
+        unsigned.split_once('.').unwrap_or((unsigned, ""))
+    }
+    let Some(value) = parse_number(number) else { return Spelling::LostDigits };
+    if let Some((mantissa, exponent)) = number.split_once(['e', 'E']) {
+        let (integer, fraction) = split_digits(mantissa);
+        let is_underflow = value == Value::Float(0.0) && integer != "0";
+        let is_scientific =
+            integer.len() == 1 && fraction.len() < MAX_FLOAT_DIGITS && exponent.len() >= "+00".len();
+        return if is_scientific && !is_underflow { Spelling::Reformatted } else { Spelling::LostDigits };
+    }
+    let formatted = format_number(&value);
+    if formatted == number {
+        return Spelling::Exact;
+    }
+    let ((integer, fraction), (kept_integer, kept_fraction)) =
+        (split_digits(number), split_digits(&formatted));
+    let significant_fraction = fraction.trim_end_matches('0');
+    if !integer.is_empty() && integer != kept_integer
+        || significant_fraction != kept_fraction.trim_end_matches('0')
+    {
+        Spelling::LostDigits
+    } else if significant_fraction == fraction {
+        Spelling::Reformatted
+    } else if significant_fraction.is_empty() {
+        Spelling::PaddedInteger
+    } else {
+        Spelling::TrailingZero
+    }
+}
+
 /// Turns a whole float into an integer, since spreadsheets write 40 as `40.00` or `4.0E+01`.
 pub fn convert_whole_float(value: Value) -> Value {
     match value {
@@ -118,7 +178,7 @@ pub fn is_rounded_identifier(text: &str) -> bool {
 /// Replaces full-width digits and signs with their ASCII forms.
 fn fold_width(text: &str) -> Cow<'_, str> {
     if !text.is_ascii() && text.contains(|character| ('０'..='９').contains(&character)) {
-        text.nfkc().collect()
+        fold_name(text).into()
     } else {
         text.into()
     }

@@ -1,21 +1,28 @@
 //! Reads rows from CSV in two passes: the first infers each column's type, the second converts the cells.
 
+use std::collections::{HashMap, HashSet};
+
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use ridgesync::core::items::Value;
+use ridgesync::text::fold_name;
 
 use super::cell::parse_cell;
 use super::column::Column;
+use super::date::DateOrder;
 use super::header::{ColumnType, parse_header};
-use super::number::{DecimalMark, is_number, is_rounded_identifier};
-use super::records::{Record, Records, split_line};
+use super::number::{DecimalMark, is_rounded_identifier};
+use super::records::{Record, Records, TooManyCells, split_line};
+use super::totals::Totals;
 use crate::fields::DEFAULT_COUNTER;
 use crate::interchange::{Row, RowSink};
+use crate::output::shorten_value;
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
-const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 /// The header must be among this many first lines.
 const MAX_HEADER_LINE: usize = 50;
+/// A longer header cell is not tried as the name of the item column.
+const MAX_ITEM_HEADER_LENGTH: usize = 1024;
 
 /// How to read a CSV file.
 #[derive(clap::Args)]
@@ -33,12 +40,17 @@ pub struct CsvOptions {
     /// The decimal mark, for a file whose numbers do not show it
     #[arg(long, value_name = "MARK")]
     decimal_mark: Option<DecimalMark>,
+    /// The order of day and month, for a file whose dates do not show it
+    #[arg(long, value_name = "ORDER")]
+    date_order: Option<DateOrder>,
 }
 
 struct Table<'a> {
     header: Record<'a>,
     separator: u8,
     columns: Vec<Column>,
+    /// The number of columns up to the last that has a name.
+    named_length: usize,
     /// The records after the header.
     records: Records<'a>,
 }
@@ -51,15 +63,25 @@ pub fn read_csv(
     progress: &ProgressBar,
 ) -> Result<Vec<(String, &'static str)>> {
     let mut table = find_table(text, options)?;
-    if table.header.line > 1 {
-        sink.warn("lines above the header are ignored", 1, split_line(text.trim_start()).0);
+    let first_record = Records::new(text, 1, table.separator).next();
+    let first_line = split_line(text.trim_start()).0;
+    // Some programs declare the separator in a line `sep=;`, which the header shows too.
+    if !first_record.is_some_and(|record| record.is_ok_and(|record| record.line == table.header.line))
+        && !first_line.starts_with("sep=")
+    {
+        sink.warn("lines above the header are ignored", 1, first_line);
     }
     check_columns(&table.columns, options).with_context(|| format!("line {}", table.header.line))?;
 
-    let mut min_cell_count = usize::MAX;
+    let (mut min_cell_count, mut totals, mut total_lines) = (usize::MAX, Totals::default(), HashSet::new());
     for record in table.records.clone() {
         let record = record?;
-        if !table.is_repeated_header(&record) && !table.is_total_row(&record) {
+        if table.is_repeated_header(&record) {
+            continue;
+        }
+        if totals.observe_record(&record, &table.columns) {
+            total_lines.insert(record.line);
+        } else {
             min_cell_count = min_cell_count.min(record.cells.len());
             for (column, cell) in table.columns.iter_mut().zip(&record.cells) {
                 if !matches!(column.declared_type, ColumnType::Board | ColumnType::Item | ColumnType::Text) {
@@ -68,12 +90,18 @@ pub fn read_csv(
             }
         }
     }
-    Column::resolve_decimal_marks(&mut table.columns, options.decimal_mark);
+    Column::resolve_conventions(
+        &mut table.columns,
+        options.decimal_mark,
+        options.date_order,
+        table.separator,
+    );
 
     let mut records = table.records.clone();
     while let Some(record) = records.next().transpose()? {
-        if table.is_total_row(&record) {
-            sink.warn("a row of totals is ignored", record.line, &table.format_record(&record));
+        if total_lines.contains(&record.line) {
+            let message = "a row of totals is ignored. If it is an item, put an apostrophe before its id";
+            sink.warn(message, record.line, &table.format_record(&record));
         } else if !table.is_repeated_header(&record) {
             table
                 .check_cell_count(&record, min_cell_count, sink)
@@ -83,28 +111,39 @@ pub fn read_csv(
         }
         progress.set_position((text.len() - records.remaining_length()) as u64);
     }
-    let describe_column = |column: Column| column.resolved_type().name().map(|name| (column.name, name));
-    Ok(table
-        .columns
-        .into_iter()
-        .filter(|column| !column.name.is_empty())
-        .filter_map(describe_column)
-        .collect())
+    let describe_column = |column: Column| {
+        let type_name = column.resolved_type().name()?;
+        Some((column.name?, type_name))
+    };
+    Ok(table.columns.into_iter().filter_map(describe_column).collect())
 }
 
 /// Finds the first line that has an item column under one of the separators.
 fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<Table<'a>> {
     let mut rest = text;
-    let mut single_column_table = None;
+    let (mut single_column_table, mut limit_error) = (None, None);
     for line in 1..=MAX_HEADER_LINE {
         for separator in SEPARATORS {
             let mut records = Records::new(rest, line, separator);
-            let Some(Ok(header)) = records.next() else { continue };
-            let columns: Vec<_> = header.cells.iter().map(|cell| create_column(cell, options)).collect();
-            if columns.iter().any(|column| column.declared_type == ColumnType::Item) {
-                let table = Table { header, separator, columns, records };
+            let header = match records.read_record() {
+                Ok(header) => header,
+                Err(error) => {
+                    // Any other error may come from a title, or from a separator that is not the file's.
+                    limit_error = limit_error.or(error.downcast::<TooManyCells>().ok());
+                    continue;
+                }
+            };
+            let is_item_column = |cell: &str| {
+                (1..=MAX_ITEM_HEADER_LENGTH).contains(&cell.len())
+                    && create_column(cell, options).declared_type == ColumnType::Item
+            };
+            if header.cells.iter().any(|cell| is_item_column(cell)) {
+                let columns: Vec<_> = header.cells.iter().map(|cell| create_column(cell, options)).collect();
+                let named_length =
+                    columns.iter().rposition(|column| column.name.is_some()).map_or(0, |index| index + 1);
+                let table = Table { header, separator, columns, named_length, records };
                 // A title can be the word "Item", so a header with more names takes precedence.
-                if table.columns.iter().filter(|column| !column.name.is_empty()).count() > 1 {
+                if table.columns.iter().filter(|column| column.name.is_some()).count() > 1 {
                     return Ok(table);
                 }
                 single_column_table.get_or_insert(table);
@@ -114,10 +153,11 @@ fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<Table<'a>> {
     }
     single_column_table.with_context(|| {
         format!(
-            "no header with a column named {:?} is in the first {MAX_HEADER_LINE} lines; the file starts with {:?}. \
+            "{}no header with a column named {:?} is in the first {MAX_HEADER_LINE} lines; the file starts with {:?}. \
              Give each row an id in such a column, or name the column of ids with --item-column",
+            limit_error.map(|error| format!("{error}, and ")).unwrap_or_default(),
             options.item_column.as_deref().unwrap_or("item"),
-            split_line(text.trim_start()).0.chars().take(100).collect::<String>(),
+            shorten_value(split_line(text.trim_start()).0),
         )
     })
 }
@@ -128,44 +168,46 @@ fn create_column(header_cell: &str, options: &CsvOptions) -> Column {
         [(&options.item_column, ColumnType::Item), (&options.board_column, ColumnType::Board)]
     {
         match option {
-            Some(option) if parse_header(option).0 == name => column_type = role,
+            Some(option) if is_named(option, name.as_deref()) => column_type = role,
             Some(_) if column_type == role => column_type = ColumnType::Inferred,
             _ => {}
         }
     }
-    if options.count_column.as_ref().is_some_and(|option| parse_header(option).0 == name) {
-        return Column::new(DEFAULT_COUNTER.to_owned(), ColumnType::Counter);
+    if options.count_column.as_ref().is_some_and(|option| is_named(option, name.as_deref())) {
+        return Column::new(Some(DEFAULT_COUNTER.to_owned()), ColumnType::Counter);
     }
     Column::new(name, column_type)
 }
 
+/// Whether the value of a command-line option refers to the column `name`.
+fn is_named(option: &str, name: Option<&str>) -> bool {
+    parse_header(option).0.zip(name).is_some_and(|(option, name)| fold_name(&option) == fold_name(name))
+}
+
 fn check_columns(columns: &[Column], options: &CsvOptions) -> Result<()> {
-    let is_role = |column: &Column| matches!(column.declared_type, ColumnType::Board | ColumnType::Item);
-    for (index, column) in columns.iter().enumerate().filter(|(_, column)| !column.name.is_empty()) {
-        let is_duplicate = |other: &Column| {
-            other.declared_type == column.declared_type && (other.name == column.name || is_role(other))
-        };
-        if let Some(first_index) = columns[..index].iter().position(is_duplicate) {
+    let mut first_columns = HashMap::new();
+    for (index, column) in columns.iter().enumerate() {
+        let Some(name) = &column.name else { continue };
+        let is_role = matches!(column.declared_type, ColumnType::Board | ColumnType::Item);
+        let key = (column.declared_type, (!is_role).then_some(name));
+        if let Some((first_index, name)) = first_columns.insert(key, (index, name)) {
             bail!(
                 "columns {} and {} both mean {:?}. Rename one",
                 first_index + 1,
                 index + 1,
-                columns[first_index].name
+                shorten_value(name)
             );
         }
     }
-    let has_column = |name: &str, column_type| {
-        columns.iter().any(|column| column.declared_type == column_type && column.name == name)
-    };
     if let Some(name) = &options.board_column {
         ensure!(
-            has_column(&parse_header(name).0, ColumnType::Board),
+            first_columns.contains_key(&(ColumnType::Board, None)),
             "--board-column {name:?} is not in the header"
         );
     }
     if let Some(name) = &options.count_column {
         ensure!(
-            has_column(DEFAULT_COUNTER, ColumnType::Counter),
+            first_columns.contains_key(&(ColumnType::Counter, Some(&DEFAULT_COUNTER.to_owned()))),
             "--count-column {name:?} is not in the header"
         );
     }
@@ -178,24 +220,8 @@ impl Table<'_> {
         record.cells.iter().map(|cell| cell.trim_start_matches('\u{feff}')).eq(&self.header.cells)
     }
 
-    /// Whether `record` is a label such as "Total" and numbers, and does not name both a board and an item.
-    fn is_total_row(&self, record: &Record) -> bool {
-        let cells =
-            self.columns.iter().zip(&record.cells).map(|(column, cell)| (column.declared_type, cell.trim()));
-        let cells = cells.filter(|(_, cell)| !cell.is_empty());
-        let is_label = |cell: &str| {
-            TOTAL_LABELS.iter().any(|label| cell.trim_end_matches(':').eq_ignore_ascii_case(label))
-        };
-        cells.clone().next().is_some_and(|(_, cell)| is_label(cell))
-            && cells.clone().skip(1).all(|(_, cell)| is_number(cell))
-            && cells
-                .filter(|(column_type, _)| matches!(column_type, ColumnType::Board | ColumnType::Item))
-                .count()
-                < 2
-    }
-
     fn format_record(&self, record: &Record) -> String {
-        record.cells.join(&char::from(self.separator).to_string())
+        shorten_value(&record.cells.join(&char::from(self.separator).to_string())).into_owned()
     }
 
     /// An unquoted separator inside a text shifts the cells after it, and shows only in the cell count.
@@ -212,7 +238,7 @@ impl Table<'_> {
             self.format_record(record),
             char::from(self.separator),
         );
-        if self.columns.iter().skip(cell_count).any(|column| !column.name.is_empty()) {
+        if cell_count < self.named_length {
             sink.warn(
                 "the last cells are missing and are read as empty",
                 record.line,
@@ -228,41 +254,42 @@ impl Table<'_> {
             let is_plain_rounded_id = is_rounded_identifier(cell.trim());
             let cell = parse_cell(cell);
             let Some(text) = cell.text() else { continue };
-            let Some(column) = self.columns.get(index).filter(|column| !column.name.is_empty()) else {
+            let column = self.columns.get(index);
+            let Some((column, name)) = column.and_then(|column| Some((column, column.name.as_ref()?))) else {
                 bail!(
-                    "{text:?} is in column {}, which has no name. Name the column in the header, or put quotes around \
+                    "{:?} is in column {}, which has no name. Name the column in the header, or put quotes around \
                      a cell that contains {:?}",
+                    shorten_value(text),
                     index + 1,
                     char::from(self.separator),
                 );
             };
-            let name = &column.name;
+            let describe_column = || format!("column {:?}", shorten_value(name));
             match column.declared_type {
                 ColumnType::Board => row.board = Some(text.to_owned()),
                 ColumnType::BoardId => row.board_id = Some(text.to_owned()),
                 ColumnType::Item if is_plain_rounded_id => bail!(
-                    "item {text:?} is an id that a spreadsheet has rounded. Format the column as text and enter the \
-                     digits again"
+                    "item {:?} is an id that a spreadsheet has rounded. Format the column as text and enter the \
+                     digits again",
+                    shorten_value(text)
                 ),
                 ColumnType::Item => row.item = Some(text.to_owned()),
-                _ => match column
-                    .convert_cell(&cell, self.separator)
-                    .with_context(|| format!("column {name:?}"))?
-                {
-                    Some(Value::Int(count)) if column.declared_type == ColumnType::Counter => {
-                        row.counters.insert(name.clone(), count);
-                    }
-                    Some(value) => {
-                        if matches!(value, Value::Text(_)) && column.resolved_type() != ColumnType::Text {
-                            let message =
-                                format!("a cell of column {name:?} is not of its type and is stored as text");
-                            sink.warn(&message, record.line, text);
+                _ => {
+                    let warn = |problem: &str| {
+                        sink.warn(&format!("a cell of {} {problem}", describe_column()), record.line, text);
+                    };
+                    match column.convert_cell(&cell, self.separator, warn).with_context(describe_column)? {
+                        Some(Value::Int(count)) if column.declared_type == ColumnType::Counter => {
+                            row.counters.insert(name.clone(), count);
                         }
-                        let is_first = row.fields.insert(name.clone(), value).is_none();
-                        ensure!(is_first, "two columns set the field {name:?}. Leave one of the cells empty");
+                        Some(value) => ensure!(
+                            row.fields.insert(name.clone(), value).is_none(),
+                            "two columns set the field {:?}. Leave one of the cells empty",
+                            shorten_value(name)
+                        ),
+                        None => {}
                     }
-                    None => {}
-                },
+                }
             }
         }
         Ok(row)

@@ -5,7 +5,19 @@
 
 use std::borrow::Cow;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
+
+use crate::output::shorten_value;
+
+/// The most cells of one record: eight times the columns of a spreadsheet.
+pub const MAX_COLUMN_COUNT: usize = 1 << 17;
+
+/// A record has more than [`MAX_COLUMN_COUNT`] cells.
+#[derive(Debug, thiserror::Error)]
+#[error("line {line}: the number of cells exceeds the limit {MAX_COLUMN_COUNT}")]
+pub struct TooManyCells {
+    line: usize,
+}
 
 /// One row of cells, without their quotes.
 pub struct Record<'a> {
@@ -33,9 +45,11 @@ impl<'a> Records<'a> {
         self.rest.len()
     }
 
-    fn read_record(&mut self) -> Result<Record<'a>> {
+    /// Reads the next record, even if it is blank.
+    pub fn read_record(&mut self) -> Result<Record<'a>> {
         let mut record = Record { line: self.line, cells: Vec::with_capacity(16) };
         loop {
+            ensure!(record.cells.len() < MAX_COLUMN_COUNT, TooManyCells { line: record.line });
             record.cells.push(self.read_cell()?);
             match self.rest.strip_prefix(char::from(self.separator)) {
                 Some(rest) => self.rest = rest,
@@ -59,7 +73,7 @@ impl<'a> Records<'a> {
             let Some(offset) = quoted[length..].find('"') else {
                 bail!(
                     "line {start_line}: the quote before {:?} is not closed. {advice}",
-                    split_line(quoted).0
+                    shorten_value(split_line(quoted).0)
                 );
             };
             length += offset;
@@ -73,7 +87,7 @@ impl<'a> Records<'a> {
         self.rest = &quoted[length + 1..];
         let trailer = self.read_unquoted_text();
         if !trailer.trim().is_empty() {
-            let start = split_line(content).0;
+            let (start, trailer) = (shorten_value(split_line(content).0), shorten_value(trailer));
             bail!("line {start_line}: the quoted cell {start:?} is followed by {trailer:?}. {advice}");
         }
         Ok(if content.contains('"') { content.replace("\"\"", "\"").into() } else { content.into() })

@@ -6,9 +6,12 @@ use std::io::{self, Write};
 
 use ridgesync::core::items::Value;
 
-use super::cell::escape_text;
+use super::cell::{escape_item_id, escape_text};
+use super::date::is_respelled_date;
+use super::formula::CELL_BOUNDARIES;
 use super::header::{ColumnType, format_header};
-use super::number::MAX_EXACT_DIGITS;
+use super::number::{MAX_EXACT_DIGITS, format_number};
+use super::records::MAX_COLUMN_COUNT;
 use crate::interchange::Row;
 
 /// Writes a header and the rows of `boards`, which is iterated twice.
@@ -19,6 +22,13 @@ pub fn write_csv(
     let mut layout = Layout::default();
     for rows in boards.clone() {
         rows?.into_iter().for_each(|row| layout.add_columns(row));
+    }
+    let column_count = layout.count_columns();
+    if column_count > MAX_COLUMN_COUNT {
+        return Err(io::Error::other(format!(
+            "the column count {column_count} exceeds the limit {MAX_COLUMN_COUNT}. Export fewer boards, or pass \
+             --format jsonl"
+        )));
     }
     layout.write_header(output)?;
     for rows in boards {
@@ -46,6 +56,11 @@ impl Layout {
         self.counters.extend(row.counters.into_keys());
     }
 
+    fn count_columns(&self) -> usize {
+        let field_column_count: usize = self.fields.values().map(BTreeMap::len).sum();
+        ["board", "item"].len() + usize::from(self.has_board_ids) + field_column_count + self.counters.len()
+    }
+
     fn write_header(&self, output: &mut impl Write) -> io::Result<()> {
         // Spreadsheets read a file as UTF-8 only if it starts with a byte order mark.
         write!(output, "\u{feff}board{},item", if self.has_board_ids { ",board_id" } else { "" })?;
@@ -70,7 +85,7 @@ impl Layout {
         if self.has_board_ids {
             write!(output, ",{}", format_text(&row.board_id))?;
         }
-        write!(output, ",{}", format_text(&row.item))?;
+        write!(output, ",{}", quote_cell(&row.item.as_deref().map(escape_item_id).unwrap_or_default()))?;
         for (name, types) in &self.fields {
             for &column_type in types.keys() {
                 let value = row.fields.get(name).filter(|value| get_column_type(value) == column_type);
@@ -94,7 +109,8 @@ fn get_column_type(value: &Value) -> ColumnType {
 
 fn is_inferable(value: &Value) -> bool {
     match value {
-        Value::Text(_) | Value::Bool(_) => true,
+        Value::Text(text) => !is_respelled_date(text),
+        Value::Bool(_) => true,
         Value::Float(float) => float.fract() != 0.0,
         integer => format_value(integer).len() <= MAX_EXACT_DIGITS,
     }
@@ -103,9 +119,7 @@ fn is_inferable(value: &Value) -> bool {
 fn format_value(value: &Value) -> String {
     match value {
         Value::Text(text) => format_text(text),
-        Value::Float(float) if float.fract() == 0.0 => format!("{float:.1}"),
-        Value::Float(float) => float.to_string(),
-        other => serde_json::json!(other).to_string(),
+        other => format_number(other),
     }
 }
 
@@ -113,9 +127,9 @@ fn format_text(text: &str) -> String {
     quote_cell(&escape_text(text)).into_owned()
 }
 
-/// Also quotes the other separators, at which some spreadsheets would split a formula off the text.
+/// Also quotes the other separators, since some spreadsheets split at several at once.
 fn quote_cell(text: &str) -> Cow<'_, str> {
-    if text.contains([',', ';', '\t', '|', '"', '\r', '\n']) {
+    if text.contains(CELL_BOUNDARIES) || text.contains('"') {
         format!("\"{}\"", text.replace('"', "\"\"")).into()
     } else {
         text.into()
