@@ -5,19 +5,21 @@
 
 mod updates;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Parser;
 use rayon::prelude::*;
+use ridgesync::core::items::BoardState;
 use ridgesync::core::{BoardId, Entry};
 use ridgesync_fleet::benchmark::{BenchmarkArguments, Measurement, Table, run_benchmark, select_tablets};
 use ridgesync_fleet::prepare::{ConnectedFleet, InitialBoards};
+use yrs::types::ToJson;
 use yrs::updates::decoder::Decode;
 use yrs::updates::encoder::Encode;
-use yrs::{Doc, ReadTxn, Transact, Update};
+use yrs::{Any, Doc, ReadTxn, StateVector, Transact, Update};
 
-use crate::updates::{ROOT_NAME, UpdateWriter};
+use crate::updates::{ROOT_NAME, UpdateWriter, convert_value};
 
 const ZSTD_LEVEL: i32 = 19;
 /// Yrs stores no stamps, so any time serves.
@@ -28,6 +30,9 @@ struct Arguments {
     /// `cargo bench` passes this.
     #[arg(long, hide = true)]
     bench: bool,
+    /// Measures only Yrs.
+    #[arg(long)]
+    only_yrs: bool,
     #[command(flatten)]
     benchmark: BenchmarkArguments,
 }
@@ -43,8 +48,11 @@ struct Exchange {
 }
 
 fn main() -> Result<()> {
-    let arguments = Arguments::parse().benchmark;
+    let Arguments { only_yrs, benchmark: arguments, .. } = Arguments::parse();
     let yrs_bytes = measure_yrs(&arguments)?;
+    if only_yrs {
+        return Ok(());
+    }
     run_benchmark(&arguments, env!("CARGO_BIN_EXE_ridgesync").as_ref(), |measurement, table| {
         println!("{table}");
         if measurement == Measurement::CatchUp {
@@ -96,7 +104,11 @@ fn measure_yrs(arguments: &BenchmarkArguments) -> Result<Vec<(String, f64)>> {
     }
     let exchanges: BTreeMap<BoardId, Exchange> = histories
         .par_iter()
-        .map(|(&board, history)| Ok((board, replay_board(history)?)))
+        .map(|(&board, history)| {
+            let (exchange, document) = replay_board(history)?;
+            check_document(&document, board, &fleet.boards[&board])?;
+            Ok((board, exchange))
+        })
         .collect::<Result<_>>()?;
     let measure_tablet = |(name, boards): (String, Vec<BoardId>)| {
         let compress = |select: &dyn Fn(&Exchange) -> &[u8]| {
@@ -113,9 +125,9 @@ fn measure_yrs(arguments: &BenchmarkArguments) -> Result<Vec<(String, f64)>> {
     tablets.into_par_iter().map(measure_tablet).collect()
 }
 
-fn replay_board<'a>([earlier, later]: &BoardHistory<'a>) -> Result<Exchange> {
-    let (document, mut writer) = (Doc::with_client_id(u32::MAX.into()), UpdateWriter::default());
-    document.get_or_insert_map(ROOT_NAME);
+/// Also returns the tablet's document after the exchange.
+fn replay_board<'a>([earlier, later]: &BoardHistory<'a>) -> Result<(Exchange, Doc)> {
+    let (document, mut writer) = (create_document(), UpdateWriter::default());
     let mut apply_slices = |slices: &[(u32, &'a [u8])]| {
         let mut transaction = document.transact_mut();
         for &(device, slice) in slices {
@@ -125,11 +137,45 @@ fn replay_board<'a>([earlier, later]: &BoardHistory<'a>) -> Result<Exchange> {
     };
     apply_slices(earlier)?;
     let state_vector = document.transact().state_vector();
+    let earlier_state = document.transact().encode_state_as_update_v1(&StateVector::default());
     apply_slices(later)?;
     let transaction = document.transact();
     let differences = match later.is_empty() {
         true => Default::default(),
         false => [transaction.encode_diff_v1(&state_vector), transaction.encode_diff_v2(&state_vector)],
     };
-    Ok(Exchange { state_vector: state_vector.encode_v1(), differences })
+    let tablet_document = create_document();
+    for update in [&earlier_state, &differences[0]].into_iter().filter(|update| !update.is_empty()) {
+        tablet_document.transact_mut().apply_update(Update::decode_v1(update)?)?;
+    }
+    Ok((Exchange { state_vector: state_vector.encode_v1(), differences }, tablet_document))
+}
+
+fn create_document() -> Doc {
+    let document = Doc::with_client_id(u32::MAX.into());
+    document.get_or_insert_map(ROOT_NAME);
+    document
+}
+
+/// Fails unless `document` has exactly the items, fields and counts that `state` shows.
+fn check_document(document: &Doc, board: BoardId, state: &BoardState) -> Result<()> {
+    let Any::Map(actual_items) = document.get_or_insert_map(ROOT_NAME).to_json(&document.transact()) else {
+        bail!("the root of the Yrs document of board {board} is not a map");
+    };
+    for (id, item) in state.items(board) {
+        let fields = item.fields.into_iter().map(|(name, value)| (name, convert_value(value)));
+        let counts = item.counters.into_iter().map(|(name, count)| (name, Any::from(count as f64)));
+        let (expected, actual) =
+            (Any::from(fields.chain(counts).collect::<HashMap<_, _>>()), actual_items.get(id));
+        ensure!(
+            actual == Some(&expected),
+            "Yrs has {actual:?} for item {id:?} on board {board}, expected {expected:?}"
+        );
+    }
+    let (actual_count, expected_count) = (actual_items.len(), state.count_items());
+    ensure!(
+        actual_count == expected_count,
+        "Yrs has {actual_count} items on board {board}, expected {expected_count}"
+    );
+    Ok(())
 }

@@ -123,7 +123,7 @@ impl<'a> UpdateWriter<'a> {
 }
 
 /// Yrs writes a whole `f64` as a varint, and an `i64` as 8 bytes.
-fn convert_value(value: Value) -> Any {
+pub fn convert_value(value: Value) -> Any {
     match value {
         Value::Bool(flag) => flag.into(),
         Value::Int(number) => (number as f64).into(),

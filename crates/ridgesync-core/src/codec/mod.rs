@@ -23,6 +23,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod text;
+mod transfer;
 mod writers;
 
 pub use bulk::{
@@ -33,3 +34,7 @@ pub(crate) use dot_sets::{decode_device_counts, encode_device_counts};
 pub use dot_sets::{decode_dot_set, encode_dot_set};
 pub use snapshot::{SnapshotDecoder, SnapshotEncoder};
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
+pub use transfer::{
+    DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
+    decode_bulk_piece, encode_bulk_piece,
+};

@@ -1,0 +1,158 @@
+//! Pieces: consecutive slots of a difference, and their stateless encoding for fast links and disks.
+
+use std::iter::Peekable;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::bulk::{compress_bulk_part, decompress};
+use crate::items::{Difference, SlotDifference};
+use crate::varint::{Reader, write_prefixed, write_varint};
+use crate::{BoardId, DecodeError};
+
+/// A lower bound on the board and the item id of slots. The default precedes every slot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct SlotPosition {
+    /// The lowest board.
+    pub board: BoardId,
+    /// The lowest id on `board`. It need not be UTF-8.
+    #[serde(with = "serde_bytes")]
+    pub item: Vec<u8>,
+}
+
+impl SlotPosition {
+    /// The lowest position above the slots of `id` on `board`.
+    pub(super) fn after(board: BoardId, id: &[u8]) -> Self {
+        Self { board, item: [id, &[0]].concat() }
+    }
+}
+
+/// All slots of a difference from the previous piece's `next` up to this one's.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct DifferencePiece {
+    /// The slots, ascending by board and key.
+    pub difference: Difference,
+    /// Where the next piece starts. `None` in the last piece.
+    pub next: Option<SlotPosition>,
+}
+
+type Source = Box<dyn Iterator<Item = (BoardId, Bytes)> + Send + Sync>;
+
+/// Divides a difference into pieces. It reads its source one board ahead.
+pub struct PieceSplitter {
+    /// The boards that have slots left.
+    source: Peekable<Source>,
+    next: Option<SlotPosition>,
+}
+
+impl PieceSplitter {
+    /// Starts at `start`. `source` is ascending by board, and each board's slots are ascending by key.
+    pub fn new(
+        source: impl Iterator<Item = (BoardId, Bytes)> + Send + Sync + 'static,
+        start: &SlotPosition,
+    ) -> Self {
+        let SlotPosition { board: first_board, item: first_id } = start.clone();
+        let source = source.filter_map(move |(board, mut slots)| {
+            if board == first_board {
+                let mut reader = Reader::new(&slots);
+                let mut remaining_length = slots.len();
+                while read_id(&mut reader).is_ok_and(|id| id < &first_id[..]) {
+                    remaining_length = reader.remaining.len();
+                }
+                slots = slots.split_off(slots.len() - remaining_length);
+            }
+            (board >= first_board && !slots.is_empty()).then_some((board, slots))
+        });
+        Self { source: (Box::new(source) as Source).peekable(), next: Some(start.clone()) }
+    }
+
+    /// Where the next piece starts. `None` after the last piece.
+    pub fn position(&self) -> Option<&SlotPosition> {
+        self.next.as_ref()
+    }
+
+    /// Takes about `target_length` bytes of slots. Returns `None` after the last piece; there is at least one.
+    pub fn take_piece(&mut self, target_length: usize) -> Option<DifferencePiece> {
+        self.next.as_ref()?;
+        let (mut difference, mut length) = (Difference::new(), 0);
+        while let Some((board, slots)) = self.take_segment(target_length - length) {
+            length += slots.len();
+            difference.push((board, slots));
+            if length >= target_length {
+                break;
+            }
+        }
+        Some(DifferencePiece { difference, next: self.next.clone() })
+    }
+
+    /// Takes the slots of one board up to the first change of id beyond `target_length` bytes.
+    pub(super) fn take_segment(&mut self, target_length: usize) -> Option<(BoardId, Bytes)> {
+        if let Some((board, slots)) = self.source.peek_mut()
+            && slots.len() > target_length
+        {
+            let (mut reader, mut length, mut last_id) = (Reader::new(slots), 0, None);
+            while let Ok(id) = read_id(&mut reader) {
+                if let Some(last_id) = last_id.filter(|&last_id| length >= target_length && last_id != id) {
+                    self.next = Some(SlotPosition::after(*board, last_id));
+                    return Some((*board, slots.split_to(length)));
+                }
+                (length, last_id) = (slots.len() - reader.remaining.len(), Some(id));
+            }
+        }
+        let segment = self.source.next();
+        self.next = self.source.peek().map(|&(board, _)| SlotPosition { board, item: Vec::new() });
+        segment
+    }
+}
+
+/// Reads one slot and returns its id.
+fn read_id<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    Ok(SlotDifference::read(reader)?.change.id)
+}
+
+/// Encodes `piece`, whose slots must be within [`MAX_BULK_LENGTH`](crate::codec::MAX_BULK_LENGTH), under zstd.
+pub fn encode_bulk_piece(piece: &DifferencePiece) -> Vec<u8> {
+    let mut plain = Vec::with_capacity(piece.difference.iter().map(|(_, slots)| slots.len() + 12).sum());
+    let next = piece.next.iter().map(|next| (next.board, &next.item[..]));
+    write_varint(&mut plain, piece.difference.len() as u64);
+    for (board, bytes) in piece.difference.iter().map(|(board, slots)| (*board, &slots[..])).chain(next) {
+        plain.extend_from_slice(&board.0.to_le_bytes());
+        write_prefixed(&mut plain, bytes);
+    }
+    compress_bulk_part(&plain)
+}
+
+/// Reverses [`encode_bulk_piece`], and validates the slots and their order. The boards share one buffer.
+pub fn decode_bulk_piece(bytes: &[u8]) -> Result<DifferencePiece, DecodeError> {
+    let plain = Bytes::from(decompress(bytes)?);
+    let (mut reader, mut piece, mut last) = (Reader::new(&plain), DifferencePiece::default(), None);
+    for _ in 0..reader.read_varint()? {
+        let (board, slots) = (BoardId(reader.read_u64()?), reader.read_prefixed()?);
+        if slots.is_empty() || last.is_some_and(|(last_board, _)| last_board >= board) {
+            return Err(DecodeError("the boards of a piece are empty or not ascending"));
+        }
+        last = Some((board, validate_slots(slots)?));
+        piece.difference.push((board, plain.slice_ref(slots)));
+    }
+    if !reader.is_empty() {
+        let next = (BoardId(reader.read_u64()?), reader.read_prefixed()?);
+        if !reader.is_empty() || last >= Some(next) {
+            return Err(DecodeError("a piece does not end with a position above its slots"));
+        }
+        piece.next = Some(SlotPosition { board: next.0, item: next.1.to_vec() });
+    }
+    Ok(piece)
+}
+
+/// Checks the slots of one board and their order, and returns the last id.
+fn validate_slots(slots: &[u8]) -> Result<&[u8], DecodeError> {
+    let (mut reader, mut last_id) = (Reader::new(slots), None);
+    while !reader.is_empty() {
+        let change = SlotDifference::read(&mut reader)?.change;
+        change.validate()?;
+        if last_id.replace(change.id) > Some(change.id) {
+            return Err(DecodeError("the slots of a piece are not ascending"));
+        }
+    }
+    Ok(last_id.unwrap_or_default())
+}
