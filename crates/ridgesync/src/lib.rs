@@ -16,6 +16,7 @@ mod json;
 mod mirroring;
 mod net;
 mod node;
+pub mod query;
 mod recovery;
 mod session;
 mod status;

@@ -164,7 +164,7 @@ pub fn list_other_counters(
         search: Some(item.to_owned()),
         kind: Some(ItemKind::Supply),
         limit: Some(MAX_PAGE_SIZE),
-        after: None,
+        ..ItemsQuery::default()
     };
     loop {
         let page = client.list_items(board, &query)?;

@@ -1,25 +1,20 @@
 //! The board directory, the replica set, and queries on single boards.
 
-use std::borrow::Cow;
-
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use ridgesync_core::BoardId;
-use ridgesync_core::items::{OperationError, Slot, ValueRef};
+use ridgesync_core::items::OperationError;
 
-use super::MAX_PAGE_SIZE;
 use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString};
 use super::types::{
-    BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty, IdentifiedItem,
-    ItemDetail, ItemPage, ItemQuery, ItemsQuery, LastChange, ReplicaSetRequest,
+    BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty, FieldList,
+    FieldsQuery, ItemDetail, ItemPage, ItemQuery, ItemsQuery, LastChange, ReplicaSetRequest,
 };
-use crate::Node;
 use crate::text::Search;
-
-const DEFAULT_PAGE_SIZE: usize = 100;
+use crate::{Node, query};
 
 /// Creates a board, which is active on this device at once.
 #[utoipa::path(
@@ -80,25 +75,21 @@ pub(super) async fn list_items(
     PathId(board): PathId<BoardId>,
     QueryString(query): QueryString<ItemsQuery>,
 ) -> ApiResult<Response> {
-    let limit = query.limit.unwrap_or(DEFAULT_PAGE_SIZE);
-    if !(1..=MAX_PAGE_SIZE).contains(&limit) {
-        return Err(ApiError::invalid_request(format!("limit {limit} is not between 1 and {MAX_PAGE_SIZE}")));
-    }
-    run_blocking(move || {
-        let view = node.view();
-        let state = view.get_board(board)?;
-        let mut search = Search::new(&query.search.unwrap_or_default());
-        let mut matches = (state.slots_from(query.after.as_deref().unwrap_or_default()))
-            .filter(|slot| slot.shown_kind().is_some_and(|kind| query.kind.is_none_or(|only| only == kind)))
-            .filter(|slot| Some(slot.id()) != query.after.as_deref() && is_match(slot, &mut search))
-            .filter_map(|slot| {
-                Some(IdentifiedItem { id: slot.id().to_owned(), item: state.get_item(board, slot.id())? })
-            });
-        let items: Vec<_> = matches.by_ref().take(limit).collect();
-        let next = matches.next().and(items.last()).map(|item| item.id.clone());
-        Ok(Json(ItemPage { items, next, cursor: view.cursor().to_string() }).into_response())
-    })
-    .await
+    run_blocking(move || Ok(Json(query::list_items(&node.view(), board, &query)?).into_response())).await
+}
+
+/// Lists the fields that a board's items use, with their values, for offering filters and defaults.
+#[utoipa::path(
+    get, path = "/v1/boards/{board}/fields", params(("board" = String, Path), FieldsQuery),
+    responses((status = OK, body = FieldList))
+)]
+pub(super) async fn list_fields(
+    State(node): State<Node>,
+    PathId(board): PathId<BoardId>,
+    QueryString(FieldsQuery { kind }): QueryString<FieldsQuery>,
+) -> ApiResult<Json<FieldList>> {
+    run_blocking(move || Ok(Json(FieldList { fields: query::summarize_fields(&node.view(), board, kind)? })))
+        .await
 }
 
 /// Returns one item, and who last changed it.
@@ -124,18 +115,4 @@ pub(super) async fn get_item(
         }
     });
     Ok(Json(ItemDetail { id, item, last_change }))
-}
-
-/// Applies `search` to the id, the field values and the counts of `slot`.
-fn is_match(slot: &Slot, search: &mut Search) -> bool {
-    if search.is_empty() {
-        return true;
-    }
-    let data = slot.parse();
-    let values = data.content.fields.iter().filter_map(|field| match field.value {
-        ValueRef::Text(text) => Some(String::from_utf8_lossy(text)),
-        other => Some(serde_json::json!(other.to_value()?).to_string().into()),
-    });
-    let counts = data.counters.iter().map(|counter| counter.value().to_string().into());
-    search.is_match([Cow::Borrowed(slot.id())].into_iter().chain(values).chain(counts))
 }

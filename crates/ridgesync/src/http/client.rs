@@ -196,6 +196,12 @@ impl Client {
         self.get_json(&format!("/v1/boards/{board}/items?{}", encode_query(query)))
     }
 
+    /// `GET /v1/boards/ID/fields`
+    pub fn list_fields(&self, board: BoardId, kind: Option<ItemKind>) -> Result<Vec<FieldSummary>> {
+        let query = encode_query(&FieldsQuery { kind });
+        Ok(self.get_json::<FieldList>(&format!("/v1/boards/{board}/fields?{query}"))?.fields)
+    }
+
     /// `GET /v1/boards/ID/item`
     pub fn get_item(&self, board: BoardId, item: &str) -> Result<ItemDetail> {
         self.get_json(&format!("/v1/boards/{board}/item?{}", encode_query(&[("id", item)])))

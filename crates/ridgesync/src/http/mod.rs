@@ -32,6 +32,7 @@ pub use router::build_openapi;
 pub use server::ApiServer;
 
 pub use crate::net::MAX_UNAUTHENTICATED_CONNECTION_COUNT;
+pub use crate::query::MAX_PAGE_SIZE;
 
 /// The file in the data directory that holds the API's `HOST:PORT` while an [`ApiServer`] runs.
 pub const ADDRESS_FILE_NAME: &str = "api-address";
@@ -41,9 +42,6 @@ pub const MAX_REQUEST_LENGTH: usize = 16 << 20;
 
 /// The most JSON values in a request body, at any depth. It bounds the memory that parsing takes.
 pub const MAX_REQUEST_VALUE_COUNT: usize = 300_000;
-
-/// The most items in one page of `GET /v1/boards/{board}/items`.
-pub const MAX_PAGE_SIZE: usize = 10_000;
 
 /// A connection is closed once it has waited this long for the headers of its next request.
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(120);

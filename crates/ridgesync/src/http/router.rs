@@ -70,6 +70,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(boards::create_board, boards::list_boards))
         .routes(routes!(boards::change_replica_set))
         .routes(routes!(boards::list_items))
+        .routes(routes!(boards::list_fields))
         .routes(routes!(boards::get_item))
         .routes(routes!(conflicts::list_conflicts))
         .routes(routes!(transactions::commit_transaction))

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::schemas;
+pub use crate::query::{FieldSummary, IdentifiedItem, ItemPage, ItemsQuery};
 use crate::{PeerConfig, SessionStatus};
 
 /// The body of every failure. A failed request changes nothing.
@@ -164,43 +165,21 @@ pub struct BoardContent {
     pub hash: Option<String>,
 }
 
-/// Selects one page of a board's items.
+/// Selects the items whose fields are summarized.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(default, deny_unknown_fields)]
-pub struct ItemsQuery {
-    /// The `next` of the previous page.
-    pub after: Option<String>,
-    /// The page size, from 1 to 10,000. Defaults to 100.
-    pub limit: Option<usize>,
-    /// Selects items whose id, field values and counts contain each word of this. Ignores letter case, accents and
-    /// Unicode normalization.
-    pub search: Option<String>,
+pub struct FieldsQuery {
     /// Selects tasks or supplies.
     #[param(inline, value_type = Option<schemas::ItemKind>)]
     pub kind: Option<ItemKind>,
 }
 
-/// One page of a board's items. Each page is a snapshot of its own.
+/// The fields and counters that a board's items use.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ItemPage {
-    /// Ascending by id.
-    pub items: Vec<IdentifiedItem>,
-    /// The `after` of the next page, or `null` on the last page.
-    pub next: Option<String>,
-    /// The position of this page in the change stream.
-    pub cursor: String,
-}
-
-/// An item with its id.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct IdentifiedItem {
-    /// The id that the creator chose.
-    pub id: String,
-    /// The fields and counters.
-    #[serde(flatten)]
-    #[schema(value_type = schemas::Item)]
-    pub item: Item,
+pub struct FieldList {
+    /// The 100 most frequent, each with its 100 most frequent values.
+    pub fields: Vec<FieldSummary>,
 }
 
 /// Selects an item. Item ids are arbitrary text, so they are not part of the path.

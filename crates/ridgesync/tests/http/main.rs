@@ -5,6 +5,7 @@ mod changes;
 mod invalid_input;
 mod openapi;
 mod peers;
+mod queries;
 mod reading;
 mod requests;
 mod support;

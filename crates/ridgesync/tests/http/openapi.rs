@@ -91,7 +91,8 @@ fn every_operation_matches_its_description() {
     let changes = format!("GET /v1/changes?after={cursor}&follow=false&include_cut=true");
     let without_body = [
         "GET /v1/boards",
-        "GET /v1/boards/{board}/items",
+        "GET /v1/boards/{board}/items?include_count=true",
+        "GET /v1/boards/{board}/fields",
         "GET /v1/boards/{board}/item?id=hose",
         "GET /v1/conflicts",
         "GET /v1/transactions/{id}",
