@@ -31,13 +31,28 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--duration-s", type=float, help="the duration of each campaign's load")
     parser.add_argument("--jobs", type=int, default=4, help="the number of fleets that run at once")
     parser.add_argument("--only", nargs="+", choices=[*PROFILES, *CASES], help="the checks to run")
+    parser.add_argument(
+        "--upgrades",
+        choices=["only", "omit"],
+        help="only the campaigns and upgrade cases, or no upgrade case",
+    )
     parser.add_argument("--worker-directory", type=Path, help=argparse.SUPPRESS)
     arguments = parser.parse_args()
     for option, path in (("--binary", arguments.binary), ("--previous-binary", arguments.previous_binary)):
         if path and not path.is_file():
             parser.error(f"{option} {path} is not a file")
     slow_names = SLOW_CASES | {name for name, profile in PROFILES.items() if profile.catch_up}
-    names = [name for name in (*PROFILES, *CASES) if arguments.long or name not in slow_names]
+    names = [*PROFILES, *CASES]
+    if arguments.upgrades == "only":
+        if not arguments.previous_binary:
+            parser.error("--upgrades only needs --previous-binary")
+        names = [name for name in names if name in PROFILES or name in UPGRADE_CASES]
+    elif arguments.upgrades == "omit":
+        names = [name for name in names if name not in UPGRADE_CASES]
+    if not (arguments.only or arguments.long):
+        omitted_count = len(slow_names.intersection(names))
+        print(f"skip {omitted_count} slow checks: they need --long", flush=True)
+        names = [name for name in names if name not in slow_names]
     arguments.only = arguments.only or names
     arguments.seed_count = arguments.seed_count or (4 if arguments.long else 1)
     arguments.duration_s = arguments.duration_s or (30 if arguments.long else 8)

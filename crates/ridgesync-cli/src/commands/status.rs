@@ -37,11 +37,12 @@ pub fn print_status(arguments: StatusArguments, client: &Client, output: Output)
     output.print(&status, || {
         let (info, address) = (&status.info, status.listen_address);
         let role = format_role(info.is_archive);
+        let listener = match &status.listen_error {
+            None => format!("listening on {address}"),
+            Some(error) => format!("not listening on {address}, so peers cannot connect: {error}"),
+        };
         let sections = [
-            (
-                "Device",
-                vec![format!("{} ({role}, device {}), listening on {address}", info.name, info.device.0)],
-            ),
+            ("Device", vec![format!("{} ({role}, device {}), {listener}", info.name, info.device.0)]),
             ("Your edits", describe_edits(&status)),
             ("Boards", describe_boards(&status)),
             ("Joins", describe_joins(&status, directory.as_ref())),
@@ -171,6 +172,9 @@ fn describe_disk(status: &NodeStatus) -> Vec<String> {
     ];
     if disk.is_full {
         lines.push("The disk is full, so nothing is carried for others. Free some space.".to_owned());
+    }
+    if let Some(error) = &disk.checkpoint_error {
+        lines.push(format!("The write-ahead log keeps growing, because checkpoints fail: {error}"));
     }
     lines
 }

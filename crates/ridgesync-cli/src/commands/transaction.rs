@@ -127,6 +127,7 @@ pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Outp
         request_id: Option<String>,
     }
     let text = read_text(&arguments.file, encoding_rs::UTF_8, "Save the file as UTF-8")?;
+    ridgesync::check_exact_numbers(text.as_bytes())?;
     let request = if text.trim_start().starts_with('[') {
         serde_json::from_str(&text).map(|ops| Request { ops, request_id: None })
     } else {

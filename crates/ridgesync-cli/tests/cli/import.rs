@@ -214,6 +214,20 @@ fn jsonl_accepts_nulls_and_whole_float_counts() {
 }
 
 #[test]
+fn a_json_number_that_would_be_rounded_is_refused() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.run(&["board", "create", "A"]);
+    let members = r#""board":"A","item":"a","fields":{"serial":98765432109876543210}"#;
+    for (command, content) in
+        [("import", format!("{{{members}}}")), ("commit", format!(r#"[{{"op":"create",{members}}}]"#))]
+    {
+        let error = device.run_failing(&[command, device.write_file("file.jsonl", content)]);
+        assert_contains(&error, &["serial", "98765432109876543210"]);
+    }
+}
+
+#[test]
 fn text_in_a_number_column_is_kept_with_a_warning() {
     let fleet = Fleet::new();
     let device = fleet.start_tablet("tablet");

@@ -29,15 +29,11 @@ fn enter_child_process(prefix: &[&str]) -> bool {
     false
 }
 
-/// Like [`enter_child_process`], in namespaces where only loopback exists. The test is skipped on a
-/// system that does not permit them or lacks `ip`.
+/// Like [`enter_child_process`], in namespaces where only loopback exists. Fails on a system that does not permit them
+/// or lacks `ip`, so a caller has `#[ignore = "needs user namespaces"]`. `.ci/run` selects tests by that reason.
 fn enter_namespaces() -> bool {
-    let enable_loopback = ["ip", "link", "set", "lo", "up"];
     if std::env::var_os(CHILD_VARIABLE).is_some() {
-        run_command(&enable_loopback);
-    } else if !Command::new("env").args(UNSHARE).args(enable_loopback).status().unwrap().success() {
-        eprintln!("skipped: cannot create namespaces with `unshare` and `ip`");
-        return false;
+        run_command(&["ip", "link", "set", "lo", "up"]);
     }
     enter_child_process(&UNSHARE)
 }
@@ -53,6 +49,7 @@ fn read_resident_bytes() -> u64 {
 }
 
 #[tokio::test]
+#[ignore = "needs user namespaces"]
 async fn a_full_disk_drops_relay_data_first_and_recovers() {
     if !enter_namespaces() {
         return;
@@ -103,6 +100,7 @@ async fn a_full_disk_drops_relay_data_first_and_recovers() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs user namespaces"]
 async fn discovery_connects_a_camp_with_few_sessions_and_ignores_other_fleets() {
     if !enter_namespaces() {
         return;
@@ -142,7 +140,7 @@ async fn discovery_connects_a_camp_with_few_sessions_and_ignores_other_fleets() 
 
 /// The outage outlasts the records, and ends just after the query that follows a browse's start by 255 s.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[ignore = "takes six minutes"]
+#[ignore = "takes six minutes, and needs user namespaces"]
 async fn discovery_reconnects_after_an_outage_without_an_address_change() {
     if !enter_namespaces() {
         return;
