@@ -5,21 +5,20 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
-use std::sync::Mutex;
 
 use anyhow::{Context, Result, bail};
 use encoding_rs::Encoding;
 use rayon::prelude::*;
 use ridgesync::core::BoardId;
-use ridgesync::core::items::{Operation, limits};
+use ridgesync::core::items::limits;
 use ridgesync::http::client::Client;
-use ridgesync::http::types::ReadRequest;
 use ridgesync::text::{Accents, fold_name, fold_text};
 use serde::Serialize;
 
 use super::Format;
 use super::csv::CsvOptions;
-use super::import_file::{FileBoard, FileItem, ImportFile, Warnings};
+use super::existing::find_existing_items;
+use super::import_file::{FileBoard, FileItem, ImportFile};
 use crate::directory::Directory;
 use crate::input::read_text;
 use crate::output::{
@@ -28,8 +27,6 @@ use crate::output::{
 
 /// Requests in flight. Concurrent commits share one disk sync.
 const REQUEST_CONCURRENCY: usize = 16;
-/// Boards per request when looking for items that already exist.
-const READ_BOARD_COUNT: usize = 64;
 /// The encoded length up to which items share a transaction.
 const TRANSACTION_LENGTH: usize = 64 << 10;
 /// The most columns that the text summary lists.
@@ -48,7 +45,7 @@ pub struct ImportArguments {
     /// The board of the rows that name none
     #[arg(long, value_name = "NAME")]
     board: Option<String>,
-    /// Create a task even if another board has a task with its id
+    /// Create a task even if another board has a task with its id, and an item whose id exists in another letter case
     #[arg(long)]
     allow_repeated_ids: bool,
     /// Check the file and print the summary, but write nothing
@@ -78,18 +75,25 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
 
     warn_about_similar_boards(&mut file, &targets, &directory);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
-    let existing_lines = pool.install(|| {
-        find_existing_items(&mut file, &targets, &directory, arguments.allow_repeated_ids, client)
+    let active_ids = directory.list_active_ids();
+    let matches = pool.install(|| {
+        find_existing_items(&file.boards, &targets, &active_ids, arguments.allow_repeated_ids, client)
     })?;
     for board in &mut file.boards {
-        board.items.retain(|item| !existing_lines.contains(&item.line));
+        board.items.retain(|item| {
+            let Some(found) = matches.get(&item.line) else { return true };
+            if let Some(warning) = found.get_warning() {
+                file.warnings.add(warning, item.line, &item.id);
+            }
+            false
+        });
     }
     let summary = Summary {
         is_dry_run: arguments.dry_run,
         board_count: targets.len(),
         created_board_count: targets.iter().filter(|target| target.is_none()).count(),
         created_item_count: file.boards.iter().map(|board| board.items.len()).sum(),
-        existing_item_count: existing_lines.len(),
+        existing_item_count: matches.len(),
         columns: file.columns,
         warnings: file.warnings.format_messages(),
     };
@@ -182,59 +186,6 @@ fn warn_about_similar_boards(file: &mut ImportFile, targets: &[Option<BoardId>],
             );
         }
     }
-}
-
-/// Returns the lines of the items that their board already shows, and of the tasks that another board shows.
-fn find_existing_items(
-    file: &mut ImportFile,
-    targets: &[Option<BoardId>],
-    directory: &Directory,
-    allow_repeated_ids: bool,
-    client: &Client,
-) -> Result<HashSet<usize>> {
-    let active_ids = directory.list_active_ids();
-    if active_ids.is_empty() {
-        return Ok(HashSet::new());
-    }
-    // A task is indexed without a board, because it may have moved to any.
-    let mut file_items: HashMap<(Option<BoardId>, &str), _> = HashMap::new();
-    for (board, &target) in file.boards.iter().zip(targets) {
-        for item in &board.items {
-            if item.is_task && !allow_repeated_ids {
-                file_items.insert((None, &item.id), (target, item));
-            } else if target.is_some() {
-                file_items.insert((target, &item.id), (target, item));
-            }
-        }
-    }
-    let progress = create_progress_bar("looking for existing items", Some(active_ids.len() as u64));
-    let results: Mutex<(HashSet<usize>, &mut Warnings)> = Mutex::new((HashSet::new(), &mut file.warnings));
-    active_ids.par_chunks(READ_BOARD_COUNT).try_for_each(|ids| -> Result<()> {
-        let request = ReadRequest { boards: Some(ids.to_vec()), ..ReadRequest::default() };
-        for (board, content) in client.read(&request)?.boards {
-            for (id, shown) in content.items {
-                let find_item = |key| file_items.get(&(key, id.as_str())).copied();
-                let task =
-                    find_item(None).filter(|&(target, _)| target == Some(board) || shown.counters.is_empty());
-                let Some((target, item)) = find_item(Some(board)).or(task) else { continue };
-                let shown =
-                    Operation::Create { board, item: id, fields: shown.fields, counters: shown.counters };
-                let is_equal = shown == item.to_operation(board);
-                let (lines, warnings) = &mut *results.lock().expect("no holder of the lock panics");
-                lines.insert(item.line);
-                if target != Some(board) {
-                    let message = "not imported, because another board has a task with this id. If it is a \
-                                   different task, change the id or pass --allow-repeated-ids";
-                    warnings.add(message, item.line, &item.id);
-                } else if !is_equal {
-                    warnings.add("the item exists with other values, which are kept", item.line, &item.id);
-                }
-            }
-        }
-        progress.inc(ids.len() as u64);
-        Ok(())
-    })?;
-    Ok(results.into_inner().expect("no holder of the lock panics").0)
 }
 
 fn write_boards(

@@ -1,6 +1,7 @@
 //! Import and export of boards. Both file formats are sequences of [`Row`].
 
 mod csv;
+mod existing;
 pub mod export;
 pub mod import;
 mod import_file;

@@ -286,6 +286,23 @@ fn repeated_import_keeps_later_edits() {
 }
 
 #[test]
+fn another_spelling_of_an_existing_id_creates_no_second_item() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.import_sample();
+    device.run(&["item", "create", "Pen\u{303}a", "--board", "Division B tasks"]);
+    let rows = device.export_rows();
+    let content = "board,item,count\nCamp supplies,HOSE,1\nDivision A tasks,Peña,\nDivision A tasks,T-101,\n";
+    let file = device.write_file("file.csv", content);
+    assert_contains(
+        &device.run(&["import", file]),
+        &["Imported 0 items", "\"HOSE\", and 2 more", "letter case"],
+    );
+    assert_eq!(device.export_rows(), rows);
+    assert_contains(&device.run(&["import", file, "--allow-repeated-ids"]), &["Imported 3 items"]);
+}
+
+#[test]
 fn import_completes_after_the_node_is_killed() {
     const ITEM_COUNT: usize = 20_000;
     let fleet = Fleet::new();
