@@ -89,7 +89,7 @@ impl Directory {
             ([], None) => match self.search_boards(reference).as_slice() {
                 [] => bail!(
                     "no board is named {reference:?}. `ridgesync board list` shows the boards that this device \
-                     knows of, and a sync without --no-relay brings the names of the others"
+                     knows of, and `ridgesync sync --names` brings the names of the others"
                 ),
                 similar => {
                     bail!("no board is named {reference:?}. Similar names: {}", self.describe_boards(similar))

@@ -3,11 +3,13 @@
 //! Every call blocks its thread and may be made from any thread. Each [`Node`] owns its async runtime.
 
 mod node;
+mod query;
 mod types;
 
 use std::path::Path;
 
 pub use node::{Node, Subscription};
+pub use query::*;
 pub use types::*;
 
 uniffi::setup_scaffolding!("ridgesync");

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgesync::{NodeConfig, PeerConfig, SyncReport};
+use ridgesync::{NodeConfig, PeerConfig, SyncOptions, SyncReport};
 use ridgesync_core::items::{Conflict, Operation};
-use ridgesync_core::{BoardId, BoardInfo, Cursor, TransactionState};
+use ridgesync_core::{BoardId, BoardInfo, Cursor, Precondition, RequestOutcome, TransactionState};
 use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 
+use crate::query::{FoundItems, ItemQuery};
 use crate::types::{Change, Item, NodeOptions, RidgesyncError, Snapshot, Status, TransactionId};
 
 /// A running device. It shuts down when it and all its subscriptions are released.
@@ -46,9 +47,10 @@ impl Node {
         self.node.listen_address().to_string()
     }
 
-    /// Creates a board, which is active at once.
-    pub fn create_board(&self, name: String) -> Result<BoardId, RidgesyncError> {
-        Ok(self.runtime.block_on(self.node.create_board(name))?)
+    /// Creates a board, which is active at once. A repeated `request_id` returns the first board.
+    #[uniffi::method(default(request_id = None))]
+    pub fn create_board(&self, name: String, request_id: Option<String>) -> Result<BoardId, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.create_board_once(name, request_id))?)
     }
 
     /// Lists every board that this device knows of.
@@ -63,14 +65,21 @@ impl Node {
     }
 
     /// Commits a transaction, and returns after it is synced to disk. A repeated `request_id` returns the
-    /// first result and writes nothing.
-    #[uniffi::method(default(request_id = None))]
+    /// first result and writes nothing. Unless all `preconditions` hold, it fails with `precondition_failed`.
+    #[uniffi::method(default(request_id = None, preconditions = []))]
     pub fn commit(
         &self,
         operations: Vec<Operation>,
         request_id: Option<String>,
+        preconditions: Vec<Precondition>,
     ) -> Result<TransactionId, RidgesyncError> {
-        Ok(self.runtime.block_on(self.node.commit(operations, request_id))?)
+        Ok(self.runtime.block_on(self.node.commit_if(operations, preconditions, request_id))?)
+    }
+
+    /// Returns what became of the write with `request_id`, for example after the app was killed. If it has not
+    /// taken effect, it never will.
+    pub fn resolve_request(&self, request_id: String) -> Result<RequestOutcome, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.resolve_request(request_id))?)
     }
 
     /// Returns how far a transaction has spread, or null if this device did not write it.
@@ -96,6 +105,11 @@ impl Node {
         Ok(Snapshot { boards, cursor: view.cursor() })
     }
 
+    /// Returns the items of `board` that `query` selects, in its order, and how many match.
+    pub fn find_items(&self, board: BoardId, query: ItemQuery) -> Result<FoundItems, RidgesyncError> {
+        Ok(ridgesync::query::list_items(&self.node.view(), board, &query.into())?.into())
+    }
+
     /// Lists the superseded moves and the counts below zero on `board`.
     pub fn list_conflicts(&self, board: BoardId) -> Result<Vec<Conflict>, RidgesyncError> {
         Ok(self.node.view().list_conflicts(board)?)
@@ -108,10 +122,18 @@ impl Node {
     }
 
     /// Runs one meeting with the peer at `address` (`HOST:PORT`). Without `relay`, it downloads only what
-    /// this device's own boards need.
-    #[uniffi::method(default(relay = true))]
-    pub fn sync(&self, address: &str, relay: bool) -> Result<SyncReport, RidgesyncError> {
-        Ok(self.runtime.block_on(self.node.sync(address, relay))?)
+    /// this device's own boards need, and with `names` the other boards' names. It also joins and downloads the
+    /// boards with the names or ids `join`, which this device need not have heard of.
+    #[uniffi::method(default(relay = true, join = [], names = false))]
+    pub fn sync(
+        &self,
+        address: &str,
+        relay: bool,
+        join: Vec<String>,
+        names: bool,
+    ) -> Result<SyncReport, RidgesyncError> {
+        let options = SyncOptions { relay, names, live: false };
+        Ok(self.runtime.block_on(self.node.sync_and_join(address, &join, options))?)
     }
 
     /// Keeps a live session with the peer at `address`, with reconnects, until the node shuts down.

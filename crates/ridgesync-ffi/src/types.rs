@@ -6,7 +6,8 @@ use std::collections::{BTreeMap, HashMap};
 use ridgesync::{CursorExpired, NodeStatus, SyncReport};
 use ridgesync_core::items::{Conflict, Operation, Value};
 use ridgesync_core::{
-    BoardId, BoardInfo, BoardStatus, Cursor, DeviceId, Dot, ReplicaError, Stamp, TransactionState,
+    BoardId, BoardInfo, BoardStatus, Cursor, DeviceId, Dot, Precondition, ReplicaError, RequestOutcome,
+    Stamp, TransactionState,
 };
 
 /// Why a call failed. A failed call changes nothing, unless its code is `outcome_unknown`.
@@ -94,6 +95,22 @@ pub enum Operation {
     Add { board: BoardId, item: String, counter: String, delta: i64 },
     Move { board: BoardId, item: String, to: BoardId },
     Delete { board: BoardId, item: String },
+}
+
+/// The values that the app has shown. A null value expects that the item has no such field.
+#[uniffi::remote(Record)]
+pub struct Precondition {
+    pub board: BoardId,
+    pub item: String,
+    pub fields: FieldChanges,
+}
+
+/// The final outcome of a write with a `request_id`.
+#[uniffi::remote(Enum)]
+pub enum RequestOutcome {
+    Committed { id: TransactionId },
+    BoardCreated { id: BoardId },
+    Cancelled,
 }
 
 /// An outcome of concurrent operations that a user should review.

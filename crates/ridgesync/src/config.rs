@@ -90,6 +90,8 @@ impl PeerConfig {
 pub struct SyncOptions {
     /// Whether to download relay data, beyond what this device's boards need.
     pub relay: bool,
+    /// Whether to download the names of other boards even without `relay`.
+    pub names: bool,
     /// Whether the session stays open after the meeting is complete, until the link drops.
     pub live: bool,
 }

@@ -23,6 +23,11 @@ pub struct NodeStatus {
     pub listen_address: SocketAddr,
     /// Why peers cannot connect there at present. The node keeps trying to bind the address.
     pub listen_error: Option<String>,
+    /// What a peer can dial: `listen_address`, or each interface's address if that is unspecified.
+    #[schema(value_type = Vec<String>)]
+    pub peer_addresses: Vec<SocketAddr>,
+    /// The node's wall clock, in Unix seconds.
+    pub now_s: u64,
     /// Seconds since the node started.
     pub uptime_s: u64,
     /// Seconds added to the wall clock.

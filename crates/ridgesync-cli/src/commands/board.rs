@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
-use ridgesync::http::types::{BoardContent, Item, ItemKind, ReadRequest};
+use ridgesync::http::types::{BoardContent, Item, ItemKind, ItemsQuery, ReadRequest, Value};
 use serde_json::json;
 
 use crate::directory::{Directory, format_state};
-use crate::fields::format_value;
-use crate::output::{Output, escape_controls, format_list, format_table};
+use crate::fields::{format_value, parse_field};
+use crate::output::{Output, escape_controls, format_count, format_list, format_table};
 
 #[derive(clap::Args)]
 pub struct BoardArguments {
@@ -36,9 +36,14 @@ enum BoardCommand {
         /// Create the board even if another has this name
         #[arg(long)]
         allow_duplicate: bool,
+        /// Makes a retry safe: a second request with this id creates no other board
+        #[arg(long, value_name = "ID")]
+        request_id: Option<String>,
     },
     /// Show the tasks and supplies of boards, from one atomic snapshot
     Show(BoardReferences),
+    /// Search, filter and sort the items of a board
+    Find(FindArguments),
     /// Start storing boards. Their data arrives with the next sync
     Join(BoardReferences),
     /// Stop storing boards. Edits made here still reach the other devices
@@ -52,6 +57,29 @@ struct BoardReferences {
     references: Vec<String>,
 }
 
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  ridgesync board find Tasks --where status=open --sort priority --descending"
+)]
+struct FindArguments {
+    /// The board's name or id
+    board: String,
+    /// Only the items whose id, values and counts contain each word of this text
+    search: Option<String>,
+    /// Only the items that have this field value; may be repeated
+    #[arg(long = "where", value_name = "NAME=VALUE", value_parser = parse_field)]
+    filter: Vec<(String, Value)>,
+    /// Order by this field or counter [default: by id]
+    #[arg(long, value_name = "NAME")]
+    sort: Option<String>,
+    /// Show the highest value first
+    #[arg(long, requires = "sort")]
+    descending: bool,
+    /// The most items to show, up to 10000
+    #[arg(long, value_name = "N", default_value_t = 100)]
+    limit: usize,
+}
+
 pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Output) -> Result<()> {
     let directory = Directory::load(client)?;
     let resolve_boards = |boards: BoardReferences, resolve: fn(&Directory, &str) -> Result<BoardId>| {
@@ -63,13 +91,15 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
             let is_listed = |id: &BoardId| !joined || directory.get_state(*id) != BoardStatus::Absent;
             print_boards(&directory, ids.into_iter().filter(is_listed).collect(), output)
         }
-        BoardCommand::Create { name, allow_duplicate } => {
+        BoardCommand::Create { name, allow_duplicate, request_id } => {
+            let is_retry =
+                request_id.as_deref().map(|id| client.find_request(id)).transpose()?.flatten().is_some();
             ensure!(
-                allow_duplicate || directory.find_boards(&name).is_empty(),
+                allow_duplicate || is_retry || directory.find_boards(&name).is_empty(),
                 "a board named {name:?} exists. Join it with `ridgesync board join`, choose another name, or pass \
                  --allow-duplicate"
             );
-            let id = client.create_board(&name)?.to_string();
+            let id = client.create_board_once(&name, request_id.as_deref())?.to_string();
             output.print(&json!({ "id": id }), || format!("Created board {name:?} with id {id}."))
         }
         BoardCommand::Show(boards) => {
@@ -81,6 +111,7 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
                 ids.iter().map(format).collect::<Vec<_>>().join("\n\n")
             })
         }
+        BoardCommand::Find(arguments) => find_items(arguments, &directory, client, output),
         BoardCommand::Join(boards) => {
             let ids = resolve_boards(boards, Directory::resolve_board)?;
             client.change_replica_set(&ids, &[])?;
@@ -92,6 +123,32 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
             print_boards(&Directory::load(client)?, ids, output)
         }
     }
+}
+
+fn find_items(
+    arguments: FindArguments,
+    directory: &Directory,
+    client: &Client,
+    output: Output,
+) -> Result<()> {
+    let FindArguments { board, search, filter, sort, descending, limit } = arguments;
+    let filter = filter.into_iter().map(|(name, value)| (name, Some(value))).collect();
+    let query = ItemsQuery {
+        search,
+        filter,
+        sort,
+        descending,
+        limit: Some(limit),
+        include_count: true,
+        ..Default::default()
+    };
+    let page = client.list_items(directory.resolve_active_board(&board)?, &query)?;
+    output.print(&page, || {
+        let items: Vec<_> = page.items.iter().map(|found| (&found.id, &found.item)).collect();
+        let summary =
+            format!("{} of {}.", items.len(), format_count(page.total_count.unwrap_or(0), "matching item"));
+        if items.is_empty() { summary } else { format!("{}\n{summary}", format_items("ITEM", &items)) }
+    })
 }
 
 fn print_boards(directory: &Directory, mut ids: Vec<BoardId>, output: Output) -> Result<()> {

@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use indicatif::{DecimalBytes, ProgressBar};
 use ridgesync::SessionKind;
 use ridgesync::http::client::Client;
+use ridgesync::http::types::SyncRequest;
 
 use crate::output::{Output, create_progress_bar, escape_controls, format_count, set_progress_length};
 
@@ -21,9 +22,17 @@ pub struct SyncArguments {
     /// Download only what this device's own boards need, as on a metered link
     #[arg(long, env = "RIDGESYNC_NO_RELAY", value_parser = clap::builder::FalseyValueParser::new())]
     no_relay: bool,
+    /// Download the names of other boards even with --no-relay
+    #[arg(long)]
+    names: bool,
+    /// Join this board and download it, also if this device has not heard of it; may be repeated
+    #[arg(long, value_name = "BOARD")]
+    join: Vec<String>,
 }
 
 pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output) -> Result<()> {
+    let SyncArguments { address, no_relay, names, join } = arguments;
+    let request = SyncRequest { address, relay: Some(!no_relay), names, join, live: false };
     let report = thread::scope(|scope| {
         let (done_sender, done_receiver) = mpsc::channel::<()>();
         scope.spawn(move || {
@@ -34,7 +43,7 @@ pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output)
                 update_progress(&progress, client);
             }
         });
-        let report = client.sync(&arguments.address, !arguments.no_relay);
+        let report = client.sync_with_options(&request);
         drop(done_sender);
         report
     })?;

@@ -73,7 +73,8 @@ impl<S: Store> Replica<S> {
         Ok(RequestOutcome::Cancelled)
     }
 
-    pub(super) fn find_request(&mut self, request_id: &str) -> Result<Option<RequestOutcome>, ReplicaError> {
+    /// Returns the outcome of `request_id`, or `None` if no such request has arrived so far.
+    pub fn find_request(&mut self, request_id: &str) -> Result<Option<RequestOutcome>, ReplicaError> {
         if request_id.is_empty() {
             let message = "request_id is \"\": expected at least 1 byte, or no request_id";
             return Err(ReplicaError::InvalidRequest(message.to_owned()));

@@ -75,6 +75,28 @@ class BindingsTest(unittest.TestCase):
         self.assertEqual(self.get_hose_count(self.crew), 7)
         self.assertTrue(self.crew.remove_peer(self.dispatcher.get_listen_address()))
 
+    def test_a_new_device_joins_by_name_and_sorts_the_board(self) -> None:
+        self.dispatcher.commit(
+            [
+                Operation.CREATE(self.tasks, f"t{index}", {"rank": Value.INT(index), "odd": Value.BOOL(index % 2 == 1)}, {})
+                for index in range(12)
+            ]
+        )
+        self.assertTrue(self.crew.sync(self.dispatcher.get_listen_address(), False, ["tasks"]).complete)
+        query = ridgesync.ItemQuery(filter={"odd": Value.BOOL(True)}, sort="rank", descending=True, limit=2)
+        page = self.crew.find_items(self.tasks, query)
+        self.assertEqual(([found.id for found in page.items], page.total_count), (["t11", "t9"], 6))
+
+    def test_preconditions_and_request_ids_guard_writes(self) -> None:
+        node = self.dispatcher
+        claim = [Operation.SET(self.supplies, "hose", {"crew": Value.INT(7)})]
+        unclaimed = [ridgesync.Precondition(board=self.supplies, item="hose", fields={"crew": None})]
+        transaction = node.commit(claim, "claim", unclaimed)
+        self.assert_error("precondition_failed", lambda: node.commit(claim, "other", unclaimed))
+        self.assertEqual(node.resolve_request("claim"), ridgesync.RequestOutcome.COMMITTED(transaction))
+        self.assertEqual(node.resolve_request("other"), ridgesync.RequestOutcome.CANCELLED())
+        self.assertEqual(node.create_board("Done", "board"), node.create_board("Done", "board"))
+
     def test_values_round_trip(self) -> None:
         values = [
             Value.BOOL(True),

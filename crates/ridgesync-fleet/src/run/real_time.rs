@@ -171,7 +171,7 @@ fn dial_contact(fleet: &Fleet, rates: &Rates, device: &Mutex<Device>, contact: &
 
 /// Returns when the session has ended, with its point of becoming current. Failures are the link's or a fault's.
 fn run_live_session(fleet: &Fleet, client: &Client, proxy: &Proxy) -> Option<(Duration, u64)> {
-    let request = SyncRequest { address: proxy.address().to_string(), relay: None, live: true };
+    let request = SyncRequest { address: proxy.address().to_string(), live: true, ..SyncRequest::default() };
     let report = client.sync_with_options(&request).ok()?;
     let is_open = || {
         client

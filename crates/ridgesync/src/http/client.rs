@@ -167,12 +167,20 @@ impl Client {
         Ok(self.send_json::<TransactionResponse>(Method::POST, "/v1/transactions", &request)?.id)
     }
 
+    /// `GET /v1/requests`. `None` if the write has not taken effect so far.
+    pub fn find_request(&self, request_id: &str) -> Result<Option<RequestOutcome>> {
+        match self.get_json(&format!("/v1/requests?{}", encode_query(&[("request_id", request_id)]))) {
+            Err(error) if error.code() == Some("not_found") => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
     /// `POST /v1/requests/resolve`
     pub fn resolve_request(&self, request_id: &str) -> Result<RequestOutcome> {
         self.send_json(
             Method::POST,
             "/v1/requests/resolve",
-            &ResolveRequest { request_id: request_id.into() },
+            &RequestReference { request_id: request_id.into() },
         )
     }
 
@@ -222,7 +230,11 @@ impl Client {
 
     /// `POST /v1/sync`
     pub fn sync(&self, address: &str, relay: bool) -> Result<SyncReport> {
-        self.sync_with_options(&SyncRequest { address: address.to_owned(), relay: Some(relay), live: false })
+        self.sync_with_options(&SyncRequest {
+            address: address.to_owned(),
+            relay: Some(relay),
+            ..SyncRequest::default()
+        })
     }
 
     /// `POST /v1/sync`, with every option.

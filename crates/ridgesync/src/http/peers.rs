@@ -15,8 +15,9 @@ pub(super) async fn sync_with_peer(
     State(state): State<ApiState>,
     JsonBody(request): JsonBody<SyncRequest>,
 ) -> ApiResult<Json<SyncReport>> {
-    let options = SyncOptions { relay: request.relay.unwrap_or(true), live: request.live };
-    let meeting = state.node.sync_without_progress(&request.address, options);
+    let options =
+        SyncOptions { relay: request.relay.unwrap_or(true), names: request.names, live: request.live };
+    let meeting = state.node.sync_and_join(&request.address, &request.join, options);
     Ok(Json(state.stop.run_until_cancelled(meeting).await.ok_or(Error::ShutDown)??))
 }
 

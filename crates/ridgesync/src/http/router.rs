@@ -75,6 +75,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(conflicts::list_conflicts))
         .routes(routes!(transactions::commit_transaction))
         .routes(routes!(transactions::get_transaction_state))
+        .routes(routes!(transactions::find_request))
         .routes(routes!(transactions::resolve_request))
         .routes(routes!(read::read_snapshot))
         .routes(routes!(changes::stream_changes))

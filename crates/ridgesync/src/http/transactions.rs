@@ -5,10 +5,10 @@ use axum::extract::State;
 use ridgesync_core::Dot;
 
 use super::error::{ApiError, ApiResult};
-use super::extract::{JsonBody, PathId, TransactionBody};
+use super::extract::{JsonBody, PathId, QueryString, TransactionBody};
 use super::schemas;
 use super::types::{
-    RequestOutcome, ResolveRequest, TransactionRequest, TransactionResponse, TransactionStateResponse,
+    RequestOutcome, RequestReference, TransactionRequest, TransactionResponse, TransactionStateResponse,
 };
 use crate::Node;
 
@@ -41,15 +41,27 @@ pub(super) async fn get_transaction_state(
     }
 }
 
+/// Returns the outcome of a write, or `not_found` if it has not taken effect so far.
+#[utoipa::path(
+    get, path = "/v1/requests", params(RequestReference), responses((status = OK, body = schemas::RequestOutcome))
+)]
+pub(super) async fn find_request(
+    State(node): State<Node>,
+    QueryString(RequestReference { request_id }): QueryString<RequestReference>,
+) -> ApiResult<Json<RequestOutcome>> {
+    let message = format!("no write with request_id {request_id:?} has taken effect");
+    node.find_request(request_id).await?.map(Json).ok_or_else(|| ApiError::new("not_found", message))
+}
+
 /// Returns what became of a write whose response was lost. If it has not taken effect, this cancels it, so the
 /// answer is final.
 #[utoipa::path(
-    post, path = "/v1/requests/resolve", request_body = ResolveRequest,
+    post, path = "/v1/requests/resolve", request_body = RequestReference,
     responses((status = OK, body = schemas::RequestOutcome))
 )]
 pub(super) async fn resolve_request(
     State(node): State<Node>,
-    JsonBody(request): JsonBody<ResolveRequest>,
+    JsonBody(request): JsonBody<RequestReference>,
 ) -> ApiResult<Json<RequestOutcome>> {
     Ok(Json(node.resolve_request(request.request_id).await?))
 }

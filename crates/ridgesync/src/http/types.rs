@@ -111,9 +111,10 @@ pub struct TransactionResponse {
 }
 
 /// A write whose response was lost.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema, IntoParams)]
+#[into_params(parameter_in = Query)]
 #[serde(deny_unknown_fields)]
-pub struct ResolveRequest {
+pub struct RequestReference {
     /// The id that the write carried.
     pub request_id: String,
 }
@@ -315,13 +316,19 @@ pub struct ChangeEvent {
 }
 
 /// One meeting with a peer.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SyncRequest {
     /// The peer's `HOST:PORT`.
     pub address: String,
     /// With `false`, downloads only what this device's own boards need. Defaults to `true`.
     pub relay: Option<bool>,
+    /// Downloads the names of other boards even without `relay`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub names: bool,
+    /// Names or ids of boards to join and download. The peer is asked for names that this device does not know.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub join: Vec<String>,
     /// Keeps the session after the response, until the link drops.
     #[serde(default)]
     pub live: bool,

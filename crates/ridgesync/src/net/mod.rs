@@ -1,5 +1,6 @@
 //! Authenticated connections between devices, and finding devices on the local network.
 
+mod addresses;
 mod bounded_listener;
 mod connection;
 mod descriptors;
@@ -9,6 +10,7 @@ mod metered_stream;
 mod tls;
 mod topology;
 
+pub(crate) use addresses::list_peer_addresses;
 pub(crate) use bounded_listener::BoundedListener;
 pub(crate) use connection::{Connection, Endpoint, Stream, close_stream, validate_address};
 pub(crate) use descriptors::ConnectionLimits;

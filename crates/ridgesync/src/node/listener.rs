@@ -29,7 +29,8 @@ async fn start_session(network: Arc<Network>, socket: TcpStream, address: Socket
     network.host.pause_relay_data(address);
     match network.endpoint.accept(socket, address).await {
         Ok(connection) => {
-            let (options, cancellation) = (SyncOptions { relay, live: true }, network.shutdown.child_token());
+            let (options, cancellation) =
+                (SyncOptions { relay, names: false, live: true }, network.shutdown.child_token());
             network.host.spawn_session(connection, SessionKind::Accepted, options, start, cancellation);
         }
         Err(error) => {

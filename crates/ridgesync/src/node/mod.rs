@@ -2,6 +2,7 @@
 
 mod dialer;
 mod disk_usage;
+mod joining;
 mod last_change;
 mod listener;
 mod neighbors;
@@ -27,7 +28,7 @@ use self::last_change::find_last_change;
 use crate::changes::PublishedState;
 use crate::clock::Clock;
 use crate::identity::Identity;
-use crate::net::{Discovery, Endpoint, Listener};
+use crate::net::{Discovery, Endpoint, Listener, list_peer_addresses};
 use crate::session::SessionHost;
 use crate::store::{DirectoryLock, MirrorRecord};
 use crate::writer::Writer;
@@ -211,6 +212,11 @@ impl Node {
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
     }
 
+    /// Returns the outcome of the write with `request_id`, or `None` if it has not taken effect so far.
+    pub async fn find_request(&self, request_id: String) -> Result<Option<RequestOutcome>> {
+        self.writer().write(move |context| context.replica.find_request(&request_id)).await
+    }
+
     /// Returns what became of the write with `request_id`. If it has not taken effect, it never will.
     pub async fn resolve_request(&self, request_id: String) -> Result<RequestOutcome> {
         self.writer().write(move |context| context.replica.resolve_request(&request_id)).await
@@ -222,7 +228,7 @@ impl Node {
     /// It is an error only if no session starts. If the link drops, the report is not `complete`, and every
     /// whole frame has been stored and applied. Dropping the future ends the meeting.
     pub async fn sync(&self, address: &str, relay: bool) -> Result<SyncReport> {
-        self.sync_without_progress(address, SyncOptions { relay, live: false }).await
+        self.sync_without_progress(address, SyncOptions { relay, names: false, live: false }).await
     }
 
     pub(crate) async fn sync_without_progress(
@@ -240,7 +246,7 @@ impl Node {
         relay: bool,
         on_progress: impl FnMut(SessionStatus) + Send,
     ) -> Result<SyncReport> {
-        self.sync_with_options(address, SyncOptions { relay, live: false }, on_progress).await
+        self.sync_with_options(address, SyncOptions { relay, names: false, live: false }, on_progress).await
     }
 
     /// Like [`Node::sync_with_progress`], and can leave the session open.
@@ -305,6 +311,8 @@ impl Node {
             replica,
             listen_address: self.0.listen_address,
             listen_error: self.0.listen_error.borrow().clone(),
+            peer_addresses: list_peer_addresses(self.0.listen_address),
+            now_s: self.host().clock.now().wall_s,
             uptime_s: self.host().clock.now().monotonic_ms / 1000,
             clock_offset_s: self.clock_offset_s(),
             sessions: self.list_sessions(),

@@ -116,12 +116,12 @@ impl<'a> Driver<'a> {
 
     /// Returns the reason of an orderly end.
     async fn run(mut self) -> Result<String, String> {
-        let SyncOptions { relay, live } = self.handle.options;
+        let SyncOptions { relay, names, live } = self.handle.options;
         let mut engine = Engine::new(
             self.host.clone(),
             self.handle,
             self.output.clone(),
-            relay && !self.is_relay_suspended,
+            (relay || names) && !self.is_relay_suspended,
         );
         let mut completion = Completion::Incomplete;
         loop {

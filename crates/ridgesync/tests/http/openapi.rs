@@ -94,6 +94,7 @@ fn every_operation_matches_its_description() {
         "GET /v1/boards/{board}/items?include_count=true",
         "GET /v1/boards/{board}/fields",
         "GET /v1/boards/{board}/item?id=hose",
+        "GET /v1/requests?request_id=1",
         "GET /v1/conflicts",
         "GET /v1/transactions/{id}",
         "GET /v1/status",

@@ -1,8 +1,11 @@
 //! Meetings, live peers and notices.
 
+use std::collections::BTreeSet;
+
 use ridgesync::PeerConfig;
 use ridgesync::core::{DotRange, Notice};
 use ridgesync::http::types::{SyncRequest, TransactionState};
+use serde_json::json;
 
 use crate::support::{Fleet, wait_until};
 
@@ -27,7 +30,7 @@ fn a_live_peer_receives_edits_until_it_is_removed() {
 fn a_revocation_ends_a_live_meeting() {
     let fleet = Fleet::new();
     let (device, lost) = (fleet.start_device("device"), fleet.start_device("lost"));
-    let request = SyncRequest { address: lost.get_listen_address(), relay: None, live: true };
+    let request = SyncRequest { address: lost.get_listen_address(), live: true, ..SyncRequest::default() };
     assert!(device.client.sync_with_options(&request).unwrap().complete);
     assert_eq!(device.client.list_sessions().unwrap().len(), 1);
 
@@ -49,4 +52,28 @@ fn a_signed_write_off_is_refused_where_no_archive_waits_for_it() {
         "{message}"
     );
     assert_eq!(device.node.view().notices().count(), 0);
+}
+
+#[test]
+fn a_new_tablet_joins_boards_by_name_in_one_request() {
+    let fleet = Fleet::new();
+    let (holder, tablet) = (fleet.start_device("holder"), fleet.start_device("tablet"));
+    let board = holder.create_sample_board();
+    let [twin, _] = ["Cache"; 2].map(|name| holder.client.create_board(name).unwrap());
+    let send_sync = |join| {
+        tablet.send(
+            "POST /v1/sync",
+            json!({"address": holder.get_listen_address(), "relay": false, "join": join}),
+        )
+    };
+    let report = send_sync(json!(["division a", twin])).parse_json();
+    assert_eq!(report["complete"], true);
+    assert!(tablet.node.view().boards().keys().eq(&BTreeSet::from([board, twin])));
+    assert_eq!(report["bytes_received"], tablet.client.get_status().unwrap().totals.bytes_received);
+    send_sync(json!(["Division A", "Cache"])).assert_error(
+        400,
+        "invalid_request",
+        "join[1] is \"Cache\": several",
+    );
+    send_sync(json!(["Division Z"])).assert_error(400, "invalid_request", "knows a board with that name");
 }

@@ -67,6 +67,8 @@ fn a_resolved_request_keeps_its_outcome() {
         device.send("POST /v1/transactions", json!({"ops": ops, "request_id": request_id}))
     };
     let id = serde_json::from_value(create_task("task").parse_json()["id"].take()).unwrap();
+    assert_eq!(client.find_request("late").unwrap(), None);
+    assert_eq!(client.find_request("task").unwrap(), Some(RequestOutcome::Committed { id }));
     for _ in 0..2 {
         assert_eq!(client.resolve_request("board").unwrap(), RequestOutcome::BoardCreated { id: board });
         assert_eq!(client.resolve_request("task").unwrap(), RequestOutcome::Committed { id });
