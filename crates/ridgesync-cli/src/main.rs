@@ -51,6 +51,8 @@ enum Command {
     Move(WithClient<transaction::MoveArguments>),
     /// Commit a transaction that is written as JSON
     Commit(WithClient<transaction::CommitArguments>),
+    /// Say what became of a write whose response was lost
+    Request(WithClient<transaction::RequestArguments>),
     /// Print each change to this device's boards as it happens
     Watch(WithClient<watch::WatchArguments>),
     /// Exchange changes with another device once
@@ -113,6 +115,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Item(arguments) => arguments.run(item::run_item_command),
         Command::Move(arguments) => arguments.run(transaction::move_task),
         Command::Commit(arguments) => arguments.run(transaction::commit_file),
+        Command::Request(arguments) => arguments.run(transaction::print_request_outcome),
         Command::Watch(arguments) => arguments.run(watch::watch_changes),
         Command::Sync(arguments) => arguments.run(sync::sync_with_peer),
         Command::Status(arguments) => arguments.run(status::print_status),

@@ -1,13 +1,15 @@
 //! `ridgesync move` and `ridgesync commit`: transactions of several operations.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use ridgesync::core::items::{Operation, Value};
-use ridgesync::core::{BoardId, Dot};
+use ridgesync::core::{BoardId, Precondition, RequestOutcome};
 use ridgesync::http::MAX_PAGE_SIZE;
 use ridgesync::http::client::{Client, ClientError};
 use ridgesync::http::types::{ItemKind, ItemsQuery};
+use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::directory::Directory;
@@ -21,6 +23,26 @@ pub struct CommitOptions {
     /// Makes a retry safe: a second commit with this id writes nothing
     #[arg(long, value_name = "ID")]
     request_id: Option<String>,
+    /// Commit only if the first operation's item has this field value; may be repeated
+    #[arg(long = "if", value_name = "NAME=VALUE", value_parser = parse_field)]
+    expected_fields: Vec<(String, Value)>,
+    /// Commit only if the first operation's item lacks this field; may be repeated
+    #[arg(long = "if-unset", value_name = "NAME")]
+    absent_fields: Vec<String>,
+    /// The `preconditions` of a transaction file.
+    #[arg(skip)]
+    file_preconditions: Vec<JsonObject>,
+}
+
+type JsonObject = serde_json::Map<String, serde_json::Value>;
+
+#[derive(clap::Args)]
+pub struct RequestArguments {
+    /// The --request-id of a command, or the request_id of an API call
+    request_id: String,
+    /// If it has not taken effect, make sure that it never does
+    #[arg(long)]
+    cancel: bool,
 }
 
 #[derive(clap::Args)]
@@ -69,7 +91,7 @@ impl CommitOptions {
         build_operations: impl FnOnce(&Directory) -> Result<Vec<Operation>>,
     ) -> Result<()> {
         if let Some(request_id) = &self.request_id
-            && let Some(id) = find_transaction(client, request_id)?
+            && let Some(RequestOutcome::Committed { id }) = client.find_request(request_id)?
         {
             return output.print(&json!({ "id": id.to_string() }), || {
                 format!("Transaction {id} was already saved with --request-id {request_id:?}. Nothing was written.")
@@ -77,10 +99,20 @@ impl CommitOptions {
         }
         let directory = &Directory::load(client)?;
         let operations = &build_operations(directory)?;
-        let id = match client.commit(operations, self.request_id.as_deref()) {
+        let mut preconditions = parse_objects("preconditions", self.file_preconditions, directory)?;
+        let expected = self.expected_fields.into_iter().map(|(name, value)| (name, Some(value)));
+        let fields: BTreeMap<_, _> =
+            expected.chain(self.absent_fields.into_iter().map(|name| (name, None))).collect();
+        if let Some((board, item)) = operations.first().filter(|_| !fields.is_empty()).map(Operation::target)
+        {
+            preconditions.push(Precondition { board, item: item.to_owned(), fields });
+        }
+        let id = match client.commit_if(operations, &preconditions, self.request_id.as_deref()) {
             Err(error @ ClientError::Transport { .. }) => {
-                return Err(error)
-                    .context("the transaction may or may not be saved, so check before repeating it");
+                return Err(error).context(match self.request_id {
+                    Some(_) => "the transaction may or may not be saved. With the same --request-id, repeating it is safe",
+                    None => "the transaction may or may not be saved, so check before repeating it",
+                });
             }
             result => result?.to_string(),
         };
@@ -123,13 +155,15 @@ pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Outp
     #[derive(serde::Deserialize)]
     #[serde(deny_unknown_fields)]
     struct Request {
-        ops: Vec<serde_json::Map<String, serde_json::Value>>,
+        ops: Vec<JsonObject>,
+        #[serde(default)]
+        preconditions: Vec<JsonObject>,
         request_id: Option<String>,
     }
     let text = read_text(&arguments.file, encoding_rs::UTF_8, "Save the file as UTF-8")?;
     ridgesync::check_exact_numbers(text.as_bytes())?;
     let request = if text.trim_start().starts_with('[') {
-        serde_json::from_str(&text).map(|ops| Request { ops, request_id: None })
+        serde_json::from_str(&text).map(|ops| Request { ops, preconditions: Vec::new(), request_id: None })
     } else {
         serde_json::from_str(&text)
     };
@@ -137,19 +171,39 @@ pub fn commit_file(mut arguments: CommitArguments, client: &Client, output: Outp
         request.with_context(|| format!("{} is not a JSON transaction", arguments.file.display()))?;
 
     arguments.options.request_id = arguments.options.request_id.or(request.request_id);
-    arguments.options.commit(client, output, |directory| {
-        let parse_operation = |mut operation: serde_json::Map<_, _>| -> Result<Operation> {
-            for key in ["board", "to"] {
-                if let Some(serde_json::Value::String(reference)) = operation.get_mut(key) {
-                    *reference = directory.resolve_board(reference)?.to_string();
-                }
-            }
-            Ok(serde_json::from_value(operation.into())?)
-        };
-        (request.ops.into_iter().enumerate())
-            .map(|(index, operation)| parse_operation(operation).with_context(|| format!("ops[{index}]")))
-            .collect()
+    arguments.options.file_preconditions = request.preconditions;
+    arguments.options.commit(client, output, |directory| parse_objects("ops", request.ops, directory))
+}
+
+pub fn print_request_outcome(arguments: RequestArguments, client: &Client, output: Output) -> Result<()> {
+    let id = &arguments.request_id;
+    let outcome =
+        if arguments.cancel { Some(client.resolve_request(id)?) } else { client.find_request(id)? };
+    output.print(&outcome, || match outcome {
+        Some(RequestOutcome::Committed { id }) => format!("It saved transaction {id}."),
+        Some(RequestOutcome::BoardCreated { id }) => format!("It created board {id}."),
+        Some(RequestOutcome::Cancelled) => "It is cancelled, and has written nothing.".to_owned(),
+        None => "It has not taken effect so far. With --cancel, it never will.".to_owned(),
     })
+}
+
+/// Parses the array `key` of a transaction file, in which boards may be named.
+fn parse_objects<T: DeserializeOwned>(
+    key: &str,
+    objects: Vec<JsonObject>,
+    directory: &Directory,
+) -> Result<Vec<T>> {
+    let parse_object = |mut object: JsonObject| -> Result<T> {
+        for key in ["board", "to"] {
+            if let Some(serde_json::Value::String(reference)) = object.get_mut(key) {
+                *reference = directory.resolve_board(reference)?.to_string();
+            }
+        }
+        Ok(serde_json::from_value(object.into())?)
+    };
+    (objects.into_iter().enumerate())
+        .map(|(index, object)| parse_object(object).with_context(|| format!("{key}[{index}]")))
+        .collect()
 }
 
 /// Returns the supply's counter names if `counter` is not among them. The engine starts such a counter at 0, so an
@@ -175,15 +229,6 @@ pub fn list_other_counters(
         }
         let Some(next) = page.next else { return Ok(None) };
         query.after = Some(next);
-    }
-}
-
-/// Returns the transaction that was saved with `request_id`. The node answers a known id before it validates the
-/// operations, and refuses an empty list, so this request never writes.
-fn find_transaction(client: &Client, request_id: &str) -> Result<Option<Dot>> {
-    match client.commit(&[], Some(request_id)) {
-        Err(error) if error.code() == Some("invalid_request") => Ok(None),
-        result => Ok(Some(result?)),
     }
 }
 

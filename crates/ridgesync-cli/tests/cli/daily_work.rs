@@ -48,6 +48,51 @@ fn failed_or_repeated_move_draws_nothing() {
 }
 
 #[test]
+fn conditions_and_request_ids_guard_writes() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("dispatcher");
+    let create = ["board", "create", "Tasks", "--request-id", "board"];
+    assert_eq!(device.run_json(&create), device.run_json(&create));
+    device.run(&["item", "create", "t1", "--board", "Tasks", "status=open"]);
+    let claim = ["item", "set", "t1", "crew=7", "--if", "status=open", "--if-unset", "crew"];
+    let id = device.run_json(&[&claim[..], &["--request-id", "claim"]].concat())["id"].clone();
+    assert_contains(&device.run_failing(&claim), &["is 7, expected absent"]);
+    let target = json!({"board": "Tasks", "item": "t1", "fields": {"crew": 8}});
+    let body = json!({"ops": [{"op": "delete", "board": "Tasks", "item": "t1"}], "preconditions": [target]});
+    let file = device.write_file("delete.json", body.to_string());
+    assert_contains(&device.run_failing(&["commit", file]), &["is 7, expected 8"]);
+    assert_eq!(device.run_json(&["request", "claim"]), json!({"outcome": "committed", "id": id}));
+    assert_eq!(device.run_json(&["request", "late"]), json!(null));
+    assert_eq!(device.run_json(&["request", "late", "--cancel"])["outcome"], "cancelled");
+    assert_contains(&device.run_failing(&["item", "delete", "t1", "--request-id", "late"]), &["cancelled"]);
+}
+
+#[test]
+fn a_new_tablet_joins_by_name_and_finds_items() {
+    let fleet = Fleet::new();
+    let [dispatcher, crew] = ["dispatcher", "crew"].map(|name| fleet.start_tablet(name));
+    dispatcher.run(&["board", "create", "Tasks"]);
+    for (id, status, priority) in [("a", "open", 9), ("b", "done", 11), ("c", "open", 10)] {
+        let fields = [format!("status={status}"), format!("priority={priority}")];
+        dispatcher.run(&["item", "create", id, "--board", "Tasks", &fields[0], &fields[1]]);
+    }
+    crew.run(&["sync", &dispatcher.process.listen_address().to_string(), "--no-relay", "--join", "tasks"]);
+    let find = [
+        "board",
+        "find",
+        "Tasks",
+        "--where",
+        "status=open",
+        "--sort",
+        "priority",
+        "--descending",
+        "--limit",
+        "1",
+    ];
+    assert_eq!(crew.run(&find), "ITEM  priority  status\nc     10        open\n1 of 2 matching items.\n");
+}
+
+#[test]
 fn status_follows_an_edit_to_the_archive() {
     let fleet = Fleet::new();
     let (tablet, peer) = (fleet.start_tablet("tablet"), fleet.start_tablet("peer"));
