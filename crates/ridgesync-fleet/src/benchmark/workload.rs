@@ -113,6 +113,6 @@ fn add_crew_union(scenario: &mut Scenario, mut tablets: Vec<usize>) -> Vec<Strin
             board.holders.push(scenario.devices.len());
         }
     }
-    scenario.devices.push(Device { name: UNION_NAME.into(), archive: false, relay_budget_bytes: None });
+    scenario.devices.push(Device { name: UNION_NAME.into(), ..Device::default() });
     list_names(scenario, tablets)
 }

@@ -23,7 +23,7 @@ pub(super) struct OwnEntry<'a> {
     pub position: usize,
     /// The index of the record that acknowledged it. A repair has none.
     pub acknowledged_position: Option<usize>,
-    /// Empty for a repair.
+    /// Empty for a repair, and for a transaction that is written off.
     pub operations: Vec<SentOperation<'a>>,
 }
 
@@ -67,6 +67,12 @@ pub(super) struct Authorship<'a> {
     pub entries: Vec<OwnEntry<'a>>,
     /// The operations of the commits whose outcome stayed unknown.
     pub uncertain_operations: Vec<SentOperation<'a>>,
+    /// The operations of its transactions that an archive wrote off.
+    pub written_off_operations: Vec<SentOperation<'a>>,
+    /// What this archive wrote off, and when.
+    pub write_offs: Vec<(f64, Dot)>,
+    /// How long the device keeps archived history, unless that is the default.
+    pub retention_s: Option<u64>,
     /// The positions at which the device lost data. Later entries need not follow earlier ones.
     pub loss_positions: Vec<usize>,
     pub disk_events: Vec<(f64, DiskEvent)>,
@@ -144,6 +150,10 @@ impl<'a> Scan<'a> {
         }
         match &record.kind {
             RecordKind::Identity(id) => self.identity = Some(*id),
+            RecordKind::Retention { retention_s } => self.authorship.retention_s = Some(*retention_s),
+            RecordKind::WriteOff => {
+                self.authorship.write_offs.extend(record.transactions.iter().map(|&dot| (record.at, dot)))
+            }
             RecordKind::Downtime { duration_s } => {
                 self.authorship.downtimes.push((record.at, record.at + duration_s))
             }

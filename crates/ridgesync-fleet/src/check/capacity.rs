@@ -1,44 +1,57 @@
 //! What each device must have received: flooding over only those meetings that surely have enough capacity.
 //!
-//! Every estimate here errs towards too little delivery, so that a device is never blamed for a short window.
+//! Entries flood in one direction while they are unarchived, and on unmetered links until they expire. All other
+//! entries are due after a round trip (`round_trips`). Every estimate here errs towards too little delivery, so that a
+//! device is never blamed for a short window.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::sync::Arc;
 
 use foldhash::HashMap;
 
-use super::Run;
-use super::authorship::OwnEntry;
+use super::authorship::DiskEvent;
 use super::contacts::{Contact, Occurrence, Schedule};
 use super::device::DeviceResult;
+use super::entries::Frontier;
 use super::entry_set::EntrySet;
+use super::findings::Findings;
 use super::holdings::{Holdings, HoldingsEvent};
-use crate::scenario::{Action, Device, Fields, Scalar};
+use super::round_trips::{ArchiveState, RoundTrips};
+use super::run::Run;
+use super::sizes::Sizes;
+use crate::report::Promise;
+use crate::scenario::{Device, EventKind, Fault};
 
 /// What an exchange costs before any entry: time, round trips, and bytes for each device and chain.
 const SETUP_S: f64 = 2.0;
 const SETUP_ROUND_TRIP_COUNT: f64 = 10.0;
 const SETUP_BYTES_PER_DEVICE: usize = 10_000;
 const SETUP_BYTES_PER_CHAIN: usize = 16;
-/// Uncompressed sizes, several times those on the wire.
-const BYTES_PER_ENTRY: usize = 40;
-const BYTES_PER_OPERATION: usize = 24;
-const BYTES_PER_MOVE: usize = 120;
-const BYTES_PER_REPAIR: usize = 200;
 /// A long contact is modelled as up to this many exchanges, at least `MIN_EXCHANGE_PERIOD_S` apart.
 const MAX_EXCHANGE_COUNT: f64 = 6.0;
 const MIN_EXCHANGE_PERIOD_S: f64 = 100.0;
+/// A contact whose share of its link is at most this, a tenth of Wi-Fi, may be metered without being declared so.
+const MAX_UPLINK_BYTES_PER_S: f64 = 250_000.0;
 
 /// What has surely reached one device.
 #[derive(Clone, Default)]
 pub(super) struct Knowledge {
     pub holdings: Holdings,
-    /// For each archive, the time at which it had the state that has reached this device.
+    /// For each archive, the latest time of which a chain of relays has brought news.
     pub archive_times: HashMap<usize, f64>,
-    /// For each archive, the start of the last exchange with it.
-    pub direct_archive_times: HashMap<usize, f64>,
+    /// For each archive, the latest time at which it met the device or answered it, and the time of that request.
+    pub answer_times: HashMap<usize, (f64, f64)>,
     /// The start of the last exchange with any device.
     pub last_exchange_at: f64,
+    round_trips: RoundTrips,
+    /// The last join or disk loss. An answer to an earlier request may be of no use.
+    changed_at: f64,
+    lost_disk_at: Option<f64>,
+    /// The size of the entries that the device knows to be archived.
+    archived_bytes: usize,
+    /// Of an archive: the part of its entries that is closed under happens-before.
+    closed: Option<Frontier>,
 }
 
 /// What has surely reached each device at the end.
@@ -46,22 +59,34 @@ pub(super) struct FinalKnowledge {
     pub by_device: Vec<Knowledge>,
     /// By device: whether its relay budget holds the whole run.
     pub is_relay: Vec<bool>,
+    /// Write-offs of entries that were due at their archive.
+    pub findings: Findings,
 }
 
+/// `retention_s` is the shortest retention period of any device.
 pub(super) fn compute_assured_knowledge(
     run: &Run,
+    sizes: &Sizes,
     schedule: &Schedule,
     devices: &[DeviceResult],
+    retention_s: f64,
 ) -> FinalKnowledge {
-    let mut flood = AssuredFlood::new(run, schedule, devices);
+    let mut flood = AssuredFlood::new(run, sizes, schedule, devices, retention_s);
     let mut backups = vec![None; devices.len()];
     for &(at, occurrence) in &schedule.occurrences {
         flood.advance(at);
         match occurrence {
-            Occurrence::Commit { device, entry } => flood.knowledge[device].holdings.add_written(entry),
+            Occurrence::Commit { device, entry } => {
+                flood.knowledge[device].holdings.add_written(entry);
+                flood.committed_bytes += sizes.get_entry_bytes(entry);
+            }
             Occurrence::Disk { device, event } => {
                 flood.apply_events(device, at);
-                event.apply(&mut flood.knowledge[device], &mut backups[device], Knowledge::default)
+                let knowledge = &mut flood.knowledge[device];
+                event.apply(knowledge, &mut backups[device], Knowledge::default);
+                if event != DiskEvent::Backup {
+                    (knowledge.changed_at, knowledge.lost_disk_at) = (at, Some(at));
+                }
             }
             Occurrence::ContactStart(contact) if schedule.contacts[contact].is_assured => {
                 flood.start_exchange(at, contact)
@@ -70,67 +95,142 @@ pub(super) fn compute_assured_knowledge(
         }
     }
     (0..devices.len()).for_each(|device| flood.apply_events(device, f64::INFINITY));
-    FinalKnowledge { by_device: flood.knowledge, is_relay: flood.is_relay }
+    FinalKnowledge { by_device: flood.knowledge, is_relay: flood.is_relay, findings: flood.findings }
 }
 
 /// What the devices of a contact offered when an exchange started.
+#[derive(Default)]
 struct Offer {
     start: f64,
+    /// All that they must pass on, which an archive takes.
     entries: EntrySet,
+    /// The part of `entries` that has not expired.
+    unexpired: EntrySet,
+    /// The part that a metered link carries unasked.
+    unarchived: EntrySet,
+    archive_states: Vec<Arc<ArchiveState>>,
     archive_times: HashMap<usize, f64>,
+    archived_bytes: usize,
+    round_trips: RoundTrips,
+    /// What each device that has room for it takes of `round_trips`.
+    relayed: HashMap<usize, RoundTrips>,
+    /// Whether the contact is long enough for the answers too.
+    has_answers: bool,
 }
 
 type TimedEvents<'a> = &'a [(f64, HoldingsEvent)];
 
+/// All that any archive has shown by some time.
+#[derive(Clone)]
+struct Archived<'a> {
+    entries: EntrySet,
+    /// The archives' events that `entries` does not reflect yet.
+    events: Vec<TimedEvents<'a>>,
+}
+
 struct AssuredFlood<'a> {
     run: &'a Run<'a>,
+    sizes: &'a Sizes,
     contacts: &'a [Contact],
     /// Each contact's share of its link.
     rates: Vec<f64>,
-    /// The size of all entries below each index.
-    cumulative_bytes: Vec<usize>,
     is_relay: Vec<bool>,
     knowledge: Vec<Knowledge>,
     /// The events of each device that its `knowledge` does not reflect yet.
     device_events: Vec<TimedEvents<'a>>,
-    /// All that any archive has shown, and the archives' events that it does not reflect yet.
-    archived: Holdings,
-    archive_events: Vec<TimedEvents<'a>>,
+    archived: Archived<'a>,
+    /// What was archived `retention_s` ago.
+    expired: Archived<'a>,
+    retention_s: f64,
+    committed_bytes: usize,
     offers: HashMap<usize, Offer>,
     /// The contacts whose exchange ends, or whose next one starts, by the bits of that time.
     timers: BinaryHeap<Reverse<(u64, usize)>>,
+    findings: Findings,
 }
 
 impl<'a> AssuredFlood<'a> {
-    fn new(run: &'a Run<'a>, schedule: &'a Schedule, results: &'a [DeviceResult]) -> Self {
-        let (mut cumulative_bytes, mut total_bytes) = (vec![0], 0);
-        for own in &run.entries.details {
-            total_bytes += estimate_bytes(run, own);
-            cumulative_bytes.push(total_bytes);
-        }
+    fn new(
+        run: &'a Run<'a>,
+        sizes: &'a Sizes,
+        schedule: &'a Schedule,
+        results: &'a [DeviceResult],
+        retention_s: f64,
+    ) -> Self {
         let devices = &run.scenario.devices;
         let is_relay = |device: &Device| {
-            device.archive || device.relay_budget_bytes.is_none_or(|budget| budget > 4 * total_bytes as u64)
+            device.archive
+                || device.relay_budget_bytes.is_none_or(|budget| budget > 4 * sizes.get_total_bytes() as u64)
         };
         let device_events: Vec<_> = results.iter().map(|result| &result.holdings_events[..]).collect();
         let archives = (0..devices.len()).filter(|&device| devices[device].archive);
+        let archived = Archived {
+            entries: EntrySet::default(),
+            events: archives.map(|device| device_events[device]).collect(),
+        };
         Self {
             run,
+            sizes,
             contacts: &schedule.contacts,
             rates: compute_rates(run, &schedule.contacts),
-            cumulative_bytes,
             is_relay: devices.iter().map(is_relay).collect(),
             knowledge: vec![Knowledge::default(); devices.len()],
-            archived: Holdings::default(),
-            archive_events: archives.map(|device| device_events[device]).collect(),
             device_events,
+            expired: archived.clone(),
+            archived,
+            retention_s: (retention_s - find_largest_clock_step_s(run)).max(0.0),
+            committed_bytes: 0,
             offers: HashMap::default(),
             timers: BinaryHeap::new(),
+            findings: Findings::default(),
         }
     }
 
+    fn is_archive(&self, device: usize) -> bool {
+        self.run.scenario.devices[device].archive
+    }
+
+    /// Whether the contact with `index` carries archived entries to `device` only on request.
+    fn is_metered(&self, index: usize, device: usize) -> bool {
+        let Device { archive, courier, .. } = self.run.scenario.devices[device];
+        let is_declared = self.run.scenario.links[self.contacts[index].link].metered;
+        (is_declared || self.rates[index] <= MAX_UPLINK_BYTES_PER_S) && !archive && !courier
+    }
+
+    /// Whether the budget of `device` holds the state of all boards, every entry that it does not know to be
+    /// archived, and `extra_bytes`. Entries count twice, since the size of a move is a guess.
+    fn has_room(&self, device: usize, extra_bytes: usize) -> bool {
+        let unarchived_bytes = self.committed_bytes.saturating_sub(self.knowledge[device].archived_bytes);
+        let needed_bytes = self.sizes.state_bytes + 2 * (unarchived_bytes + extra_bytes);
+        self.is_relay[device]
+            || self.run.scenario.devices[device].relay_budget_bytes >= Some(needed_bytes as u64)
+    }
+
     fn apply_events(&mut self, device: usize, now: f64) {
-        self.knowledge[device].holdings.apply_events(take_events(&mut self.device_events[device], now));
+        let (run, is_archive) = (self.run, self.is_archive(device));
+        let (knowledge, events) =
+            (&mut self.knowledge[device], take_events(&mut self.device_events[device], now));
+        for (at, event) in events {
+            match event {
+                HoldingsEvent::Joined => knowledge.changed_at = *at,
+                HoldingsEvent::DiskFailed => knowledge.round_trips = RoundTrips::default(),
+                HoldingsEvent::WrittenOff(entries) => {
+                    let lost = entries.difference(&knowledge.holdings.collect_received());
+                    for entry in entries.difference(&lost).ranges().flatten() {
+                        self.findings.add(Promise::Saved, device, *at, || {
+                            format!(
+                                "named {} as missing, although meetings could bring it",
+                                run.describe(entry)
+                            )
+                        });
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.archived.advance(now);
+        let evictable = if is_archive { &EntrySet::default() } else { &self.archived.entries };
+        knowledge.holdings.apply_events(events.iter().map(|(_, event)| event), evictable);
     }
 
     fn advance(&mut self, now: f64) {
@@ -146,47 +246,145 @@ impl<'a> AssuredFlood<'a> {
     }
 
     fn start_exchange(&mut self, at: f64, index: usize) {
-        let (run, contact) = (self.run, &self.contacts[index]);
-        self.archived.apply_events(self.archive_events.iter_mut().flat_map(|events| take_events(events, at)));
-        let (archived, no_entries) = (self.archived.collect_received(), EntrySet::default());
-        let mut offer = Offer { start: at, entries: EntrySet::default(), archive_times: HashMap::default() };
-        for &device in &contact.devices {
-            self.apply_events(device, at);
-            let (knowledge, is_relay) = (&self.knowledge[device], self.is_relay[device]);
-            let is_archive = run.scenario.devices[device].archive;
-            let trimmed = if is_archive { &no_entries } else { &archived };
-            offer.entries = offer.entries.union(&knowledge.holdings.collect_retained(is_relay, trimmed));
-            if is_relay {
-                join_times(&mut offer.archive_times, &knowledge.archive_times);
-                offer.archive_times.extend(is_archive.then_some((device, at)));
-            }
-        }
-        let count_bytes = |&device: &usize| {
-            let lacking = offer.entries.difference(&self.knowledge[device].holdings.collect_received());
-            let sizes = lacking.ranges().map(|range| {
-                self.cumulative_bytes[range.end as usize] - self.cumulative_bytes[range.start as usize]
-            });
-            sizes.sum::<usize>() + SETUP_BYTES_PER_DEVICE + SETUP_BYTES_PER_CHAIN * run.entries.chains.len()
-        };
-        // In a group, every peer may send a device the same entries.
-        let bytes = contact.devices.iter().map(count_bytes).sum::<usize>() * (contact.devices.len() - 1);
-        let round_trips_s = SETUP_ROUND_TRIP_COUNT * run.scenario.links[contact.link].rtt_ms / 1000.0;
-        let end = at + SETUP_S + round_trips_s + bytes as f64 / self.rates[index];
-        if end < contact.end {
+        let contact = &self.contacts[index];
+        contact.devices.iter().for_each(|&device| self.apply_events(device, at));
+        self.expired.advance(at - self.retention_s);
+        let mut offer = self.collect_entries(at, &contact.devices);
+        self.collect_round_trips(&mut offer, &contact.devices);
+
+        // In a group, every peer may send a device the same data.
+        let bytes_per_s = self.rates[index] / (contact.devices.len() - 1) as f64;
+        let round_trips_s = SETUP_ROUND_TRIP_COUNT * self.run.scenario.links[contact.link].rtt_ms / 1000.0;
+        let devices = || contact.devices.iter().copied();
+        let entry_bytes: usize = devices().map(|device| self.count_entry_bytes(index, device, &offer)).sum();
+        let entries_end = at + SETUP_S + round_trips_s + entry_bytes as f64 / bytes_per_s;
+        if entries_end < contact.end {
+            let answer_bytes: usize = devices().map(|device| self.count_answer_bytes(device, &offer)).sum();
+            let answers_end = entries_end + answer_bytes as f64 / bytes_per_s;
+            offer.has_answers = answers_end < contact.end;
+            let end = if offer.has_answers { answers_end } else { entries_end };
             self.offers.insert(index, offer);
             self.timers.push(Reverse((end.to_bits(), index)));
         }
     }
 
+    fn collect_entries(&mut self, at: f64, devices: &[usize]) -> Offer {
+        let (run, mut offer) = (self.run, Offer { start: at, ..Offer::default() });
+        for &device in devices {
+            let (is_archive, is_relay) = (self.is_archive(device), self.is_relay[device]);
+            let knowledge = &mut self.knowledge[device];
+            if is_archive {
+                let received = knowledge.holdings.collect_received();
+                let closed = knowledge.closed.take().unwrap_or_else(|| run.entries.create_empty_frontier());
+                let closed = run.causality.find_closed_frontier(closed, &received.to_frontier(run.entries));
+                let entries = EntrySet::from_frontier(run.entries, knowledge.closed.insert(closed));
+                knowledge.archived_bytes = self.sizes.sum_entry_bytes(&entries);
+                knowledge.archive_times.insert(device, at);
+                offer.archive_states.push(Arc::new(ArchiveState { archive: device, at, entries }));
+                offer.entries = offer.entries.union(&received);
+            } else {
+                let retained = knowledge.holdings.collect_retained(
+                    is_relay,
+                    &self.archived.entries,
+                    &self.expired.entries,
+                );
+                offer.unarchived = offer.unarchived.union(&retained.difference(&self.archived.entries));
+                offer.entries = offer.entries.union(&retained);
+            }
+            offer.archived_bytes = offer.archived_bytes.max(knowledge.archived_bytes);
+            if is_relay {
+                join_times(&mut offer.archive_times, &knowledge.archive_times);
+            }
+        }
+        offer.unexpired = offer.entries.difference(&self.expired.entries);
+        offer
+    }
+
+    fn collect_round_trips(&self, offer: &mut Offer, devices: &[usize]) {
+        let round_trips = &mut offer.round_trips;
+        for &device in devices {
+            let knowledge = &self.knowledge[device];
+            let own = match knowledge.lost_disk_at {
+                _ if !self.is_archive(device) => RoundTrips::from_request(device, offer.start),
+                Some(lost_at) => RoundTrips::from_refill_request(device, lost_at),
+                None => continue,
+            };
+            *round_trips = round_trips.union(&knowledge.round_trips.union(&own));
+        }
+        offer.archive_states.iter().for_each(|state| round_trips.answer_requests(state));
+        devices
+            .iter()
+            .for_each(|&device| round_trips.answer_refills(&self.knowledge[device].holdings.written));
+        let refill_bytes = self.sizes.sum_entry_bytes(&round_trips.collect_refill_entries());
+        let relays =
+            devices.iter().filter(|&&device| !self.is_archive(device) && self.has_room(device, refill_bytes));
+        offer.relayed = relays
+            .map(|&device| (device, round_trips.select_for_relay(&self.knowledge[device].round_trips)))
+            .collect();
+    }
+
+    /// What `device` must download of the entries of `offer` on the contact with `index`.
+    fn count_entry_bytes(&self, index: usize, device: usize, offer: &Offer) -> usize {
+        let holdings = &self.knowledge[device].holdings;
+        let received = holdings.collect_received();
+        let count_lacking =
+            |offered: &EntrySet, known: &EntrySet| self.sizes.sum_entry_bytes(&offered.difference(known));
+        let count_own_bytes =
+            |offered: &EntrySet| match count_lacking(offered, &holdings.collect_received_slices()) {
+                0 => 0,
+                bytes => bytes.min(self.sizes.sum_board_bytes([device].into_iter())),
+            };
+        let bytes = if self.is_archive(device) {
+            count_lacking(&offer.entries, &received)
+        } else if self.is_metered(index, device) {
+            count_lacking(&offer.unarchived, &received)
+                + count_own_bytes(&offer.entries.difference(&offer.unarchived))
+        } else {
+            count_lacking(&offer.unexpired, &received)
+                + count_own_bytes(&offer.entries.difference(&offer.unexpired))
+        };
+        bytes + SETUP_BYTES_PER_DEVICE + SETUP_BYTES_PER_CHAIN * self.run.entries.chains.len()
+    }
+
+    /// What `device` must download of the answers of `offer`.
+    fn count_answer_bytes(&self, device: usize, offer: &Offer) -> usize {
+        let knowledge = &self.knowledge[device];
+        if self.is_archive(device) {
+            let refill =
+                knowledge.lost_disk_at.and_then(|lost_at| offer.round_trips.find_refill(device, lost_at));
+            let lacking = refill.map(|entries| entries.difference(&knowledge.holdings.collect_received()));
+            return lacking.map_or(0, |entries| self.sizes.sum_entry_bytes(&entries));
+        }
+        let relayed = offer.relayed.get(&device);
+        let is_new = |state: &ArchiveState| {
+            knowledge.answer_times.get(&state.archive).is_none_or(|(at, _)| *at < state.at)
+        };
+        let has_own_answer = offer.archive_states.is_empty()
+            && offer.round_trips.find_answer(device).is_some_and(|answer| is_new(&answer.state));
+        let others = relayed
+            .into_iter()
+            .flat_map(RoundTrips::list_answered_tablets)
+            .filter(|&tablet| tablet != device);
+        self.sizes.sum_board_bytes(others.chain(has_own_answer.then_some(device)))
+            + relayed.map_or(0, |relayed| self.sizes.sum_entry_bytes(&relayed.collect_refill_entries()))
+    }
+
     fn finish_exchange(&mut self, at: f64, index: usize, offer: &Offer) {
-        let (run, contact) = (self.run, &self.contacts[index]);
-        let archives = contact.devices.iter().filter(|&&device| run.scenario.devices[device].archive);
+        let contact = &self.contacts[index];
         for &device in &contact.devices {
             self.apply_events(device, at);
+            if self.is_archive(device) {
+                self.accept_at_archive(device, offer);
+            } else {
+                self.accept_answers(device, offer);
+                self.accept_entries(index, device, offer);
+            }
             let knowledge = &mut self.knowledge[device];
-            knowledge.holdings.accept_offer(run, self.is_relay[device], &offer.entries);
+            for state in &offer.archive_states {
+                knowledge.add_answer(state, offer.start);
+            }
             join_times(&mut knowledge.archive_times, &offer.archive_times);
-            knowledge.direct_archive_times.extend(archives.clone().map(|&archive| (archive, offer.start)));
+            knowledge.archived_bytes = knowledge.archived_bytes.max(offer.archived_bytes);
             knowledge.last_exchange_at = knowledge.last_exchange_at.max(offer.start);
         }
         let period_s = MIN_EXCHANGE_PERIOD_S.max((contact.end - contact.start) / MAX_EXCHANGE_COUNT);
@@ -195,16 +393,84 @@ impl<'a> AssuredFlood<'a> {
             self.timers.push(Reverse((next_start.to_bits(), index)));
         }
     }
+
+    fn accept_at_archive(&mut self, device: usize, offer: &Offer) {
+        let knowledge = &mut self.knowledge[device];
+        knowledge.holdings.add_offered(&offer.entries);
+        let refill =
+            knowledge.lost_disk_at.and_then(|lost_at| offer.round_trips.find_refill(device, lost_at));
+        if let Some(entries) = refill.filter(|_| offer.has_answers) {
+            knowledge.holdings.add_offered(entries);
+        }
+    }
+
+    fn accept_answers(&mut self, device: usize, offer: &Offer) {
+        let knowledge = &mut self.knowledge[device];
+        if let Some(relayed) = offer.relayed.get(&device) {
+            let relayed = if offer.has_answers { relayed } else { &relayed.remove_answers() };
+            knowledge.round_trips = knowledge.round_trips.union(relayed);
+        }
+        let answer = offer.round_trips.find_answer(device).filter(|_| offer.has_answers);
+        if let Some(answer) = answer.filter(|answer| answer.requested_at >= knowledge.changed_at) {
+            knowledge.add_answer(&answer.state, answer.requested_at);
+        }
+    }
+
+    fn accept_entries(&mut self, index: usize, device: usize, offer: &Offer) {
+        let (is_relay, is_metered) = (self.is_relay[device], self.is_metered(index, device));
+        let has_other_tablet = self.contacts[index].devices.len() > offer.archive_states.len() + 1;
+        let has_room = self.has_room(device, 0);
+        let holdings = &mut self.knowledge[device].holdings;
+        holdings.add_offered(if is_metered { &offer.unarchived } else { &offer.unexpired });
+        if has_room && !is_relay {
+            holdings.add_carried(&offer.unarchived);
+        }
+        if !is_relay || (is_metered && has_other_tablet) {
+            offer.archive_states.iter().for_each(|state| holdings.add_answered(&state.entries));
+            holdings.accept_own_transactions(self.run, &offer.unexpired);
+        }
+    }
+}
+
+impl Knowledge {
+    fn add_answer(&mut self, state: &ArchiveState, requested_at: f64) {
+        self.holdings.add_answered(&state.entries);
+        let times = self.answer_times.entry(state.archive).or_default();
+        *times = (times.0.max(state.at), times.1.max(requested_at));
+        join_times(&mut self.archive_times, &HashMap::from_iter([(state.archive, state.at)]));
+    }
+}
+
+impl Archived<'_> {
+    fn advance(&mut self, now: f64) {
+        let events = self.events.iter_mut().flat_map(|events| take_events(events, now));
+        let shown: EntrySet = events
+            .filter_map(
+                |(_, event)| if let HoldingsEvent::Shown(range) = event { Some(range.clone()) } else { None },
+            )
+            .collect();
+        if shown != EntrySet::default() {
+            self.entries = self.entries.union(&shown);
+        }
+    }
 }
 
 /// Splits off the leading `events` up to the time `now`.
-fn take_events<'a>(
-    events: &mut TimedEvents<'a>,
-    now: f64,
-) -> impl Iterator<Item = &'a HoldingsEvent> + use<'a> {
+fn take_events<'a>(events: &mut TimedEvents<'a>, now: f64) -> TimedEvents<'a> {
     let due;
     (due, *events) = events.split_at(events.iter().take_while(|(at, _)| *at <= now).count());
-    due.iter().map(|(_, event)| event)
+    due
+}
+
+/// By how much a clock can step forward, which makes entries expire early.
+fn find_largest_clock_step_s(run: &Run) -> f64 {
+    let (mut lowest, mut highest) = (0f64, 0f64);
+    for event in &run.scenario.events {
+        if let EventKind::Fault { fault: Fault::ClockSkew { offset_s }, .. } = event.kind {
+            (lowest, highest) = (lowest.min(offset_s), highest.max(offset_s));
+        }
+    }
+    highest - lowest
 }
 
 fn join_times(times: &mut HashMap<usize, f64>, other: &HashMap<usize, f64>) {
@@ -228,22 +494,4 @@ fn compute_rates(run: &Run, contacts: &[Contact]) -> Vec<f64> {
         link.bytes_per_s / if link.shared { overlap_count as f64 } else { 1.0 }
     };
     contacts.iter().map(compute_rate).collect()
-}
-
-fn estimate_bytes(run: &Run, own: &OwnEntry) -> usize {
-    let count_field_bytes = |fields: &Fields| {
-        let sizes = fields
-            .iter()
-            .map(|(name, value)| name.len() + if let Scalar::Text(text) = value { text.len() } else { 8 });
-        sizes.sum::<usize>()
-    };
-    let sizes = own.operations.iter().map(|sent| {
-        let payload_bytes = match &sent.operation.action {
-            Action::Create { fields, .. } | Action::Set { fields } => count_field_bytes(fields),
-            Action::Move { .. } => BYTES_PER_MOVE,
-            Action::Add { .. } | Action::Delete => 0,
-        };
-        BYTES_PER_OPERATION + run.catalog.get_item_id(sent.item).len() + payload_bytes
-    });
-    if own.operations.is_empty() { BYTES_PER_REPAIR } else { BYTES_PER_ENTRY + sizes.sum::<usize>() }
 }

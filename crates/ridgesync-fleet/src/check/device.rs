@@ -8,18 +8,19 @@ use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashSet};
 use ridgesync_core::DeviceId;
 
-use super::Run;
 use super::authorship::{DiskEvent, SentOperation, resolve_commit};
 use super::drops::check_drop;
 use super::entries::Frontier;
-use super::findings::{Findings, Promise};
+use super::findings::Findings;
 use super::holdings::HoldingsEvent;
 use super::item_logs::{ItemLogs, OperationPast};
+use super::run::Run;
 use super::step::Step;
 use super::timeline::Timeline;
 use super::visibility::Visibility;
 use crate::history::{BoardRead, Commit, CommitResult, Disk, ItemChanges, Record, RecordKind};
 use crate::report::Measurements;
+use crate::report::Promise;
 use crate::scenario::{Action, ItemSelector};
 
 /// Above this many devices, only archives have [`HoldingsEvent::Shown`], which takes memory for each pair of
@@ -65,8 +66,6 @@ pub(super) struct DeviceResult {
     /// The last time that its visible state changed, by another device's repair too.
     pub last_change_at: f64,
     pub final_state: Option<FinalState>,
-    /// Whether the recorder stopped observing, so that the end of the history is unchecked.
-    pub is_sampled_out: bool,
 }
 
 pub(super) fn check_device(
@@ -91,23 +90,16 @@ pub(super) fn check_device(
         result: DeviceResult { delivered: run.entries.create_empty_set(), ..DeviceResult::default() },
     };
     checker.trace_active_boards(0.0);
-    let (mut held_back, mut observed_findings) = (Vec::new(), None);
+    let mut held_back = Vec::new();
     for (position, record) in timeline.records().enumerate() {
         match &record.kind {
             RecordKind::HeldBack { count } => held_back.push((record.at, *count)),
             RecordKind::Traffic(traffic) => checker.measurements.add_traffic(traffic),
             RecordKind::CatchUp(catch_up) => checker.measurements.add_catch_up(run.scenario, catch_up),
-            RecordKind::StopObserving => {
-                checker.trace_event(record.at, HoldingsEvent::ActiveBoardsChanged(Box::default()));
-                observed_findings.get_or_insert(std::mem::take(&mut checker.result.findings));
-            }
             _ => checker.check_record(position, &record),
         }
     }
     checker.measurements.add_held_back(run.scenario, device, &held_back);
-    if let Some(findings) = observed_findings {
-        checker.result = DeviceResult { findings, is_sampled_out: true, ..checker.result };
-    }
     checker.result
 }
 
@@ -136,11 +128,20 @@ impl DeviceChecker<'_> {
         {
             self.write_entry(entry, record);
         }
+        let collect_entries = || {
+            record
+                .transactions
+                .iter()
+                .filter_map(|&dot| entries.find(dot))
+                .map(|entry| entry..entry + 1)
+                .collect()
+        };
         match &record.kind {
             RecordKind::Change { .. } => self.check_step(record, true),
             RecordKind::Commit(commit) => self.check_answer(record.at, commit),
             RecordKind::Join { board } if !self.state.requested_boards.put(*board) => {
                 self.join_times.insert(*board, record.at);
+                self.trace_event(record.at, HoldingsEvent::Joined);
             }
             RecordKind::Leave { board } => self.state.requested_boards.remove(*board),
             RecordKind::Identity(identity) => self.identity = *identity,
@@ -151,12 +152,11 @@ impl DeviceChecker<'_> {
                 }
             }
             RecordKind::EntriesDamaged => {
-                let damaged = record
-                    .transactions
-                    .iter()
-                    .filter_map(|&dot| entries.find(dot))
-                    .map(|entry| entry..entry + 1);
-                self.trace_event(record.at, HoldingsEvent::Removed(damaged.collect()));
+                self.trace_event(record.at, HoldingsEvent::Removed(collect_entries()))
+            }
+            RecordKind::WriteOff => self.trace_event(record.at, HoldingsEvent::WrittenOff(collect_entries())),
+            RecordKind::Downtime { duration_s } => {
+                self.trace_event(record.at + duration_s, HoldingsEvent::DiskFailed)
             }
             RecordKind::Backup => self.backup = Some(self.state.clone()),
             RecordKind::Restart { disk, .. } => self.check_restart(record, *disk),
@@ -341,14 +341,15 @@ impl DeviceChecker<'_> {
             .counter_checksum
             .wrapping_sub(run.initial_checksums[board])
             .wrapping_sub(sums.checksum_change);
-        if surplus != 0 && !self.logs.uncertain_boards.contains(board) {
+        let has_write_off = self.logs.written_off_boards.contains(board);
+        if surplus != 0 && !has_write_off && !self.logs.uncertain_boards.contains(board) {
             self.report_wrong_counters(at, board, surplus);
         }
-        // The counters are settled above, so observations compare only the rest.
+        // The counters are settled above, so observations compare only the rest, except after a write-off.
         let observation = Observation {
             board: board as u32,
             set_hash: sums.set_hash,
-            content_hash: read.content_hash,
+            content_hash: read.content_hash ^ if has_write_off { read.counter_checksum } else { 0 },
             device: self.device,
             at,
             changes: read.changes.clone(),

@@ -2,8 +2,8 @@
 
 use ridgesync_core::{DeviceId, Dot};
 
-use super::Run;
 use super::entry_set::EntrySet;
+use super::run::Run;
 use super::visibility::Visibility;
 use crate::history::Record;
 

@@ -3,13 +3,14 @@
 use fixedbitset::FixedBitSet;
 use rayon::prelude::*;
 
-use super::Run;
 use super::capacity::{FinalKnowledge, Knowledge};
 use super::device::{DeviceResult, FinalState};
 use super::entry_set::EntrySet;
-use super::findings::{Findings, Promise};
+use super::findings::Findings;
+use super::run::Run;
 use super::values::ValueChecker;
 use crate::report::Ending;
+use crate::report::Promise;
 
 /// Without an archive, a holder repairs a task at most this long after it became due.
 const MAX_REPAIR_DELAY_S: f64 = 72.0 * 3600.0;
@@ -55,7 +56,6 @@ pub(super) fn check_ending(
 
     let mut ending = Ending {
         live_device_count: live_devices.len(),
-        unobserved_device_count: devices.iter().filter(|device| device.is_sampled_out).count(),
         lost_transaction_count: transactions.difference_count(&surviving),
         open_join_count: live_devices.iter().map(|device| device.state.open_joins.len()).sum(),
         ..Ending::default()
@@ -76,7 +76,7 @@ pub(super) fn check_ending(
     let final_archive = archives.iter().find(|archive| surviving.is_subset(&archive.state.shown));
     let settled = if let Some(archive) = final_archive {
         check_ending_with_archive(run, &live_devices, archive, &mut findings)
-    } else if ending.unobserved_device_count == 0 && is_quiescent(&live_devices) {
+    } else if is_quiescent(&live_devices) {
         findings = findings.merge(check_quiescent_ending(values, &live_devices, &surviving));
         ending.is_task_placement_checked = true;
         live_devices.iter().collect()
@@ -99,13 +99,20 @@ fn check_ending_with_archive<'a>(
     archive: &'a LiveDevice<'a>,
     findings: &mut Findings,
 ) -> Vec<&'a LiveDevice<'a>> {
-    let is_after =
-        |at: Option<&f64>, since: f64| at.is_some_and(|&at| at > since.max(archive.result.last_progress_at));
+    let last_progress_at = archive.result.last_progress_at;
     report_open_joins(run, live_devices, findings, |device, _, since| {
-        is_after(device.knowledge.direct_archive_times.get(&archive.index), since)
+        let times = device.knowledge.answer_times.get(&archive.index);
+        times.is_some_and(|&(answered_at, requested_at)| {
+            answered_at > last_progress_at && requested_at > since
+        })
     });
+    let archived = archive.knowledge.holdings.collect_received();
     let is_settled = |device: &&LiveDevice| {
-        device.index != archive.index && is_after(device.knowledge.archive_times.get(&archive.index), 0.0)
+        let Knowledge { archive_times, answer_times, holdings, .. } = device.knowledge;
+        let is_answered = answer_times.get(&archive.index).is_some_and(|&(at, _)| at > last_progress_at);
+        let has_news = archive_times.get(&archive.index).is_some_and(|&at| at > last_progress_at);
+        device.index != archive.index
+            && (is_answered || has_news && archived.is_subset(&holdings.collect_received_slices()))
     };
     std::iter::once(archive).chain(live_devices.iter().filter(is_settled)).collect()
 }

@@ -13,8 +13,9 @@ use ridgesync_core::{Dot, WriterId};
 use smallvec::SmallVec;
 
 use super::authorship::{Authorship, OwnEntry, SentOperation};
-use super::findings::{Findings, Promise};
+use super::findings::Findings;
 use crate::history::{Catalog, get_counter_weight};
+use crate::report::Promise;
 use crate::scenario::{Action, Counters, Scenario};
 
 /// Bounds the table that maps a writer's sequence numbers to entries.
@@ -124,8 +125,11 @@ impl<'a> Entries<'a> {
         let (summary, dot) = (self.get(entry), self.get_detail(entry).dot);
         let author = &scenario.devices[self.chains[summary.chain as usize].device].name;
         let boards: Vec<&str> = summary.boards().map(|board| scenario.boards[board].name.as_str()).collect();
-        let kind =
-            if summary.is_repair() { "a repair".to_owned() } else { format!("on {}", boards.join(", ")) };
+        let kind = match self.get_detail(entry).acknowledged_position {
+            None => "a repair".to_owned(),
+            Some(_) if summary.is_repair() => "written off".to_owned(),
+            Some(_) => format!("on {}", boards.join(", ")),
+        };
         format!("{dot} ({kind}, by {author} at {} s)", summary.at)
     }
 

@@ -1,14 +1,15 @@
 //! What one disk must hold and pass on, if the promises are kept.
 //!
-//! A *relay*, whose budget holds the whole run, keeps all that it is offered until it records a drop. Any
-//! other device keeps what it wrote, and the unarchived causal past of what it shows (custody).
+//! A *relay*, whose budget holds the whole run, keeps all that it is offered until that expires or it records a drop.
+//! Any device keeps what it wrote, the unarchived causal past of what it shows (custody), and the unarchived entries
+//! that it was offered while it had room for them.
 
 use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use super::Run;
 use super::entry_set::EntrySet;
+use super::run::Run;
 
 /// A change of one device that its history shows.
 pub(super) enum HoldingsEvent {
@@ -17,15 +18,25 @@ pub(super) enum HoldingsEvent {
     /// Relay data that a full disk was allowed to drop, or archived entries that an injected fault damaged.
     Removed(EntrySet),
     ActiveBoardsChanged(Box<FixedBitSet>),
+    /// It has joined a board, which its earlier requests do not name.
+    Joined,
+    /// An injected disk fault has ended, during which it may have evicted any archived entry.
+    DiskFailed,
+    /// This archive has written off these entries.
+    WrittenOff(EntrySet),
 }
 
 #[derive(Clone, Default)]
 pub(super) struct Holdings {
     /// What meetings of enough capacity have offered, less what was removed since.
     offered: EntrySet,
-    written: EntrySet,
+    /// The part of `offered` that a device other than a relay had room for.
+    carried: EntrySet,
+    pub written: EntrySet,
     /// What the device shows or must show, with its causal past.
     visible: EntrySet,
+    /// What archives showed when they met the device or answered its requests. It gets only its boards' part.
+    answered: EntrySet,
     active_boards: FixedBitSet,
 }
 
@@ -34,16 +45,33 @@ impl Holdings {
         self.written = self.written.union(&std::iter::once(entry..entry + 1).collect());
     }
 
-    pub fn apply_events<'a>(&mut self, events: impl Iterator<Item = &'a HoldingsEvent>) {
+    pub fn add_offered(&mut self, entries: &EntrySet) {
+        self.offered = self.offered.union(entries);
+    }
+
+    pub fn add_carried(&mut self, entries: &EntrySet) {
+        self.carried = self.carried.union(entries);
+    }
+
+    pub fn add_answered(&mut self, entries: &EntrySet) {
+        self.answered = self.answered.union(entries);
+    }
+
+    /// `archived` is all that any archive has shown.
+    pub fn apply_events<'a>(&mut self, events: impl Iterator<Item = &'a HoldingsEvent>, archived: &EntrySet) {
         let mut shown = Vec::new();
         for event in events {
             match event {
                 HoldingsEvent::Shown(range) => shown.push(range.clone()),
                 HoldingsEvent::Removed(removed) => {
                     self.offered = self.offered.difference(removed);
+                    self.carried = self.carried.difference(removed);
                     self.written = self.written.difference(removed);
                 }
                 HoldingsEvent::ActiveBoardsChanged(boards) => self.active_boards.clone_from(boards),
+                HoldingsEvent::DiskFailed => self.offered = self.offered.difference(archived),
+                HoldingsEvent::WrittenOff(entries) => self.add_offered(entries),
+                HoldingsEvent::Joined => {}
             }
         }
         if !shown.is_empty() {
@@ -56,26 +84,32 @@ impl Holdings {
         self.offered.union(&self.written.union(&self.visible))
     }
 
+    /// The entries whose slices on the device's own boards no meeting needs to carry to it again.
+    pub fn collect_received_slices(&self) -> EntrySet {
+        self.collect_received().union(&self.answered)
+    }
+
     /// The entries that the device must show if they are on its boards and their causal past is among them.
     pub fn collect_accepted(&self, is_relay: bool) -> EntrySet {
-        if is_relay { self.collect_received() } else { self.written.union(&self.visible) }
-    }
-
-    /// The entries that the device must pass on. It may show those in `trimmed` without holding them whole.
-    pub fn collect_retained(&self, is_relay: bool, trimmed: &EntrySet) -> EntrySet {
-        let custody = self.written.union(&self.visible.difference(trimmed));
-        if is_relay { self.offered.union(&custody) } else { custody }
-    }
-
-    /// Whatever its budget, a device takes the transactions on its active boards whose causal past is offered.
-    pub fn accept_offer(&mut self, run: &Run, is_relay: bool, offer: &EntrySet) {
-        self.offered = self.offered.union(offer);
         if is_relay {
-            return;
+            self.collect_received_slices()
+        } else {
+            self.written.union(&self.visible).union(&self.answered)
         }
+    }
+
+    /// The entries that the device must pass on. It may hold those in `archived` trimmed, and have dropped those in
+    /// `expired`, unless it wrote them.
+    pub fn collect_retained(&self, is_relay: bool, archived: &EntrySet, expired: &EntrySet) -> EntrySet {
+        let custody = self.written.union(&self.visible.union(&self.carried).difference(archived));
+        if is_relay { self.offered.difference(expired).union(&custody) } else { custody }
+    }
+
+    /// Whatever its budget and link, a device takes the transactions on its active boards whose causal past is offered.
+    pub fn accept_own_transactions(&mut self, run: &Run, offer: &EntrySet) {
         let entries = run.entries;
         let mut visible = self.visible.to_frontier(entries);
-        let available = self.visible.union(offer).to_frontier(entries);
+        let available = self.visible.union(&self.answered).union(offer).to_frontier(entries);
         let closed = run.causality.find_closed_frontier(visible.clone(), &available);
         for entry in EntrySet::from_frontier(entries, &closed).difference(&self.visible).ranges().flatten() {
             if entries.get(entry).boards().any(|board| self.active_boards.contains(board)) {

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use super::authorship::{Authorship, SentOperation};
 use super::entries::{Entries, Frontier};
 use crate::history::Catalog;
-use crate::scenario::{Action, Operation};
+use crate::scenario::{Action, Counters, Fields, Operation};
 
 /// An accepted operation. The additions to permanent supplies are not logged: a checksum covers them.
 pub(super) struct LoggedOperation<'a> {
@@ -31,6 +31,8 @@ pub(super) struct ItemLogs<'a> {
     /// What commits with an unknown outcome named.
     pub uncertain_items: FixedBitSet,
     pub uncertain_boards: FixedBitSet,
+    /// What written-off transactions named. Their items are in `uncertain_items` too.
+    pub written_off_boards: FixedBitSet,
 }
 
 impl<'a> ItemLogs<'a> {
@@ -54,9 +56,16 @@ impl<'a> ItemLogs<'a> {
         offsets.resize(catalog.item_count() + 1, operations.len() as u32);
         items_by_board.iter_mut().for_each(Vec::dedup);
         let uncertain = authorships.iter().flat_map(|authorship| &authorship.uncertain_operations);
-        let uncertain_items = uncertain.clone().filter(is_known).map(|sent| sent.item as usize).collect();
+        let written_off = authorships.iter().flat_map(|authorship| &authorship.written_off_operations);
+        let uncertain_items = uncertain
+            .clone()
+            .chain(written_off.clone())
+            .filter(is_known)
+            .map(|sent| sent.item as usize)
+            .collect();
         let uncertain_boards = uncertain.flat_map(|sent| sent.operation.boards()).collect();
-        Self { operations, offsets, items_by_board, uncertain_items, uncertain_boards }
+        let written_off_boards = written_off.flat_map(|sent| sent.operation.boards()).collect();
+        Self { operations, offsets, items_by_board, uncertain_items, uncertain_boards, written_off_boards }
     }
 
     pub fn get_log(&self, item: u32) -> &[LoggedOperation<'a>] {
@@ -116,7 +125,21 @@ impl<'a> ItemLogs<'a> {
     }
 }
 
-impl LoggedOperation<'_> {
+impl<'a> LoggedOperation<'a> {
+    /// The fields that the operation writes.
+    pub fn get_fields(&self) -> Option<&'a Fields> {
+        if let Action::Create { fields, .. } | Action::Set { fields } = &self.operation.action {
+            Some(fields)
+        } else {
+            None
+        }
+    }
+
+    /// The counters that the operation creates.
+    pub fn get_counters(&self) -> Option<&'a Counters> {
+        if let Action::Create { counters, .. } = &self.operation.action { Some(counters) } else { None }
+    }
+
     pub fn is_move(&self) -> bool {
         matches!(self.operation.action, Action::Move { .. })
     }

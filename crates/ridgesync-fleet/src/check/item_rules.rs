@@ -10,7 +10,7 @@ use fixedbitset::FixedBitSet;
 
 use super::item_logs::{LoggedOperation, are_concurrent};
 use crate::history::{ValueHash, hash_counter, hash_field};
-use crate::scenario::{Action, Counters, Fields, Item, Pairs, Scalar};
+use crate::scenario::{Action, Item, Pairs, Scalar};
 
 /// One item's history.
 pub(super) struct ItemModel<'a> {
@@ -112,7 +112,9 @@ impl<'a> ItemModel<'a> {
         }
 
         let mut expected = Vec::new();
-        for (name, writes) in self.list_writes(initial.map(|item| &item.fields), &reach, get_fields) {
+        for (name, writes) in
+            self.list_writes(initial.map(|item| &item.fields), &reach, LoggedOperation::get_fields)
+        {
             let (mut values, has_certain_write) = self.list_candidates(&writes, &reach.certain);
             if is_incarnation_unknown || !(has_certain_write || writes[0].0.is_none()) {
                 values.push(&Scalar::Null);
@@ -141,7 +143,8 @@ impl<'a> ItemModel<'a> {
         if self.is_permanent_supply {
             return BTreeMap::new();
         }
-        let starts = self.list_writes(initial.map(|item| &item.counters), reach, get_counters);
+        let starts =
+            self.list_writes(initial.map(|item| &item.counters), reach, LoggedOperation::get_counters);
         let mut sums: BTreeMap<&str, i128> = starts.keys().map(|&name| (name, 0)).collect();
         for index in reach.possible.ones() {
             if let Action::Add { counter, delta } = &self.log[index].operation.action {
@@ -163,12 +166,10 @@ impl<'a> ItemModel<'a> {
         &self,
         initial: Option<&'a Pairs<Value>>,
         reach: &Reach,
-        get_pairs: fn(&Action) -> Option<&Pairs<Value>>,
+        get_pairs: fn(&LoggedOperation<'a>) -> Option<&'a Pairs<Value>>,
     ) -> BTreeMap<&'a str, Vec<Write<&'a Value>>> {
-        let logged = reach
-            .possible
-            .ones()
-            .filter_map(|index| Some((Some(index), get_pairs(&self.log[index].operation.action)?)));
+        let logged =
+            reach.possible.ones().filter_map(|index| Some((Some(index), get_pairs(&self.log[index])?)));
         let mut writes: BTreeMap<&str, Vec<_>> = BTreeMap::new();
         for (index, pairs) in initial.map(|pairs| (None, pairs)).into_iter().chain(logged) {
             pairs.iter().for_each(|(name, value)| writes.entry(name).or_default().push((index, value)));
@@ -226,12 +227,4 @@ fn check_register(
     } else {
         Err(())
     }
-}
-
-fn get_fields(action: &Action) -> Option<&Fields> {
-    if let Action::Create { fields, .. } | Action::Set { fields } = action { Some(fields) } else { None }
-}
-
-fn get_counters(action: &Action) -> Option<&Counters> {
-    if let Action::Create { counters, .. } = action { Some(counters) } else { None }
 }

@@ -19,23 +19,29 @@ mod holdings;
 mod item_logs;
 mod item_rules;
 mod lower_bound;
+mod round_trips;
+mod run;
+mod sizes;
 mod step;
 mod timeline;
 mod values;
 mod visibility;
+mod write_offs;
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
+use ridgesync_core::ReplicaConfig;
 
 use self::causality::Causality;
 use self::contacts::Schedule;
 use self::device::DeviceResult;
-use self::entries::{Entries, compute_initial_checksum};
+use self::entries::Entries;
 use self::findings::Findings;
-pub use self::findings::{Promise, Violation};
 use self::item_logs::ItemLogs;
+use self::run::{Run, compute_initial_checksums};
+use self::sizes::Sizes;
 use self::timeline::Timeline;
 use self::values::ValueChecker;
 use crate::history::{Catalog, Segment, read_history};
@@ -74,13 +80,16 @@ pub fn check_files(arguments: &CheckArguments) -> Result<()> {
 pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment]) -> Result<Report> {
     let timelines = Timeline::group_segments(scenario, segments)?;
     let find_authorship = |timeline| authorship::find_authorship(scenario, catalog, timeline);
-    let authorships: Vec<_> = timelines.par_iter().map(find_authorship).collect::<Result<_>>()?;
+    let mut authorships: Vec<_> = timelines.par_iter().map(find_authorship).collect::<Result<_>>()?;
+    write_offs::withdraw_operations(&mut authorships);
     let mut findings = Findings::default();
     let entries = &Entries::new(scenario, catalog, &authorships, &mut findings)?;
     let initial_boards = scenario.list_initial_boards();
     let causality = Causality::new(entries, &timelines, &initial_boards);
     let initial_checksums = compute_initial_checksums(scenario, catalog);
-    let run = &Run { scenario, catalog, entries, causality, initial_boards, initial_checksums };
+    let write_off_past = write_offs::collect_past(&authorships, entries, &causality);
+    let run =
+        &Run { scenario, catalog, entries, causality, initial_boards, initial_checksums, write_off_past };
     let schedule = Schedule::new(scenario, &authorships);
 
     let mut logs = ItemLogs::new(catalog, entries, &authorships);
@@ -93,6 +102,8 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
     }
 
     let values = ValueChecker::new(run, &logs);
+    let retentions_s = authorships.iter().filter_map(|authorship| authorship.retention_s);
+    let retention_s = retentions_s.min().unwrap_or(ReplicaConfig::DEFAULT_RETENTION_S) as f64;
     let ((lower_bound, read_findings), knowledge) = rayon::join(
         || {
             rayon::join(
@@ -100,10 +111,18 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
                 || values.check_reads(&devices),
             )
         },
-        || capacity::compute_assured_knowledge(run, &schedule, &devices),
+        || {
+            capacity::compute_assured_knowledge(
+                run,
+                &Sizes::new(run, &logs),
+                &schedule,
+                &devices,
+                retention_s,
+            )
+        },
     );
     let (ending, ending_findings) = ending::check_ending(&values, &devices, &knowledge);
-    let findings = findings.merge(read_findings).merge(ending_findings);
+    let findings = findings.merge(read_findings).merge(ending_findings).merge(knowledge.findings);
     let totals = count_totals(run, &logs);
     Ok(Report::new(
         scenario,
@@ -114,26 +133,6 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
         &measurements,
         &lower_bound,
     ))
-}
-
-/// What all checks of one run share.
-struct Run<'a> {
-    scenario: &'a Scenario,
-    catalog: &'a Catalog,
-    entries: &'a Entries<'a>,
-    causality: Causality,
-    initial_boards: Vec<Vec<usize>>,
-    initial_checksums: Vec<u32>,
-}
-
-impl Run<'_> {
-    fn describe(&self, entry: u32) -> String {
-        self.entries.describe(self.scenario, entry)
-    }
-
-    fn get_board_name(&self, board: usize) -> &str {
-        &self.scenario.boards[board].name
-    }
 }
 
 fn check_devices(run: &Run, logs: &ItemLogs, timelines: &[Timeline]) -> (Vec<DeviceResult>, Measurements) {
@@ -155,18 +154,9 @@ fn check_devices(run: &Run, logs: &ItemLogs, timelines: &[Timeline]) -> (Vec<Dev
     )
 }
 
-fn compute_initial_checksums(scenario: &Scenario, catalog: &Catalog) -> Vec<u32> {
-    let compute_checksum = |board: usize| {
-        let items = catalog.get_initial_items(board).zip(&scenario.boards[board].items);
-        items
-            .map(|(index, item)| compute_initial_checksum(catalog, index, &item.counters))
-            .fold(0, u32::wrapping_add)
-    };
-    (0..scenario.boards.len()).map(compute_checksum).collect()
-}
-
 fn count_totals(run: &Run, logs: &ItemLogs) -> Totals {
-    let repair_count = run.entries.all.iter().filter(|entry| entry.is_repair()).count();
+    let repair_count = run.entries.details.iter().filter(|own| own.acknowledged_position.is_none()).count();
+    let written_off_count = run.entries.all.iter().filter(|entry| entry.is_repair()).count() - repair_count;
     let transaction_count = run.entries.all.len() - repair_count;
     let scripted_count = run
         .scenario
@@ -177,6 +167,7 @@ fn count_totals(run: &Run, logs: &ItemLogs) -> Totals {
     Totals {
         transaction_count,
         refused_count: scripted_count.saturating_sub(transaction_count),
+        written_off_count,
         repair_count,
         conflict_count: logs.count_conflicts(run.entries),
     }

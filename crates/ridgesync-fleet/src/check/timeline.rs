@@ -73,7 +73,8 @@ impl<'a> Timeline<'a> {
             RecordKind::Traffic(traffic) => check_index("link", traffic.link, scenario.links.len()),
             RecordKind::CatchUp(catch_up) => check_index("link", catch_up.link, scenario.links.len()),
             RecordKind::Backup
-            | RecordKind::StopObserving
+            | RecordKind::Retention { .. }
+            | RecordKind::WriteOff
             | RecordKind::EntriesDamaged
             | RecordKind::Identity(_)
             | RecordKind::Downtime { .. }

@@ -6,12 +6,13 @@ use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
-use super::Run;
 use super::device::{DeviceResult, Observation};
-use super::findings::{Findings, Promise};
+use super::findings::Findings;
 use super::item_logs::{ItemLogs, LoggedOperation};
 use super::item_rules::{ItemModel, Reach, is_log_sequential};
+use super::run::Run;
 use crate::history::{ValueHash, list_initial_hashes};
+use crate::report::Promise;
 
 pub(super) struct ValueChecker<'a> {
     pub run: &'a Run<'a>,
@@ -48,7 +49,10 @@ impl<'a> ValueChecker<'a> {
         let is_stable = |&item: &u32| {
             !self.logs.uncertain_items.contains(item as usize) && !self.build_model(item).needs_repair()
         };
-        let is_comparable = |board: usize| self.logs.items_by_board[board].iter().all(is_stable);
+        let is_comparable = |board: usize| {
+            !self.logs.written_off_boards.contains(board)
+                && self.logs.items_by_board[board].iter().all(is_stable)
+        };
         let comparable_boards: Vec<bool> =
             (0..self.run.scenario.boards.len()).into_par_iter().map(is_comparable).collect();
         let observations = devices.iter().flat_map(|device| &device.observations);

@@ -2,11 +2,12 @@
 
 use fixedbitset::FixedBitSet;
 
-use super::Run;
 use super::entries::{Frontier, drain_range};
-use super::findings::{Findings, Promise};
+use super::findings::Findings;
+use super::run::Run;
 use super::step::{Step, create_board_set};
 use crate::history::{Record, RecordKind};
+use crate::report::Promise;
 
 /// Sums over the shown transactions on one board.
 #[derive(Clone, Copy, Default)]
@@ -95,11 +96,11 @@ impl Visibility {
                 findings.add(Promise::Join, device, record.at, describe);
             }
         }
-        for &entry in step
-            .outside_cut
-            .iter()
-            .filter(|&&entry| entries.is_within(entry, &self.closure) || self.shown[entry as usize])
-        {
+        for &entry in step.outside_cut.iter().filter(|&&entry| {
+            let is_preceding =
+                entries.is_within(entry, &self.closure) && !run.is_order_written_off(entry, record.at);
+            is_preceding || self.shown[entry as usize]
+        }) {
             let (promise, subject) = if is_restart {
                 (Promise::Saved, "the restarted device")
             } else {
@@ -114,8 +115,12 @@ impl Visibility {
             findings.add(promise, device, record.at, describe);
         }
 
+        let mut excused = Vec::new();
         for &entry in &new_entries {
             self.extend_closure(run, entry, |missing| {
+                if run.is_order_written_off(missing, record.at) {
+                    return excused.push(missing);
+                }
                 let is_on_joined_board =
                     entries.get(missing).boards().any(|board| step.activated_boards.contains(&board));
                 let promise = if is_on_joined_board { Promise::Join } else { Promise::Causal };
@@ -124,6 +129,8 @@ impl Visibility {
                 });
             });
         }
+        // They are still to be delivered.
+        self.absent.extend(excused.into_iter().map(|entry| entry as usize));
         new_entries
     }
 

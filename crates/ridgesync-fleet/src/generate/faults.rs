@@ -1,4 +1,4 @@
-//! Faults of all seven kinds.
+//! Random faults of seven kinds, and those that options script.
 
 use rand::Rng;
 
@@ -15,11 +15,20 @@ pub(super) fn generate_faults(layout: &Layout, device: usize) -> Vec<Event> {
     let random = &mut create_random(options.seed, Stream::Faults, device);
     let end_s = options.active_duration_s();
     // The final phase needs headquarters, and a fleet needs a tablet.
-    let can_be_destroyed = device != HEADQUARTERS && device != layout.tablets().start;
+    // With --relays-only it needs the relays too.
+    let is_needed_relay = options.relays_only && device >= layout.tablets().end;
+    let can_be_destroyed = device != HEADQUARTERS && device != layout.tablets().start && !is_needed_relay;
+    let scripted = list_scripted_faults(layout, device);
     let can_lose_data = device != HEADQUARTERS || options.archives == 0 || options.archive_data_loss;
-    let (mut events, mut has_backup, mut up_at) = (Vec::new(), false, 0.0);
+    let create_event = |&(at, fault): &(f64, Fault)| Event { at, kind: EventKind::Fault { device, fault } };
+    let mut events: Vec<Event> = scripted.iter().map(create_event).collect();
+    if scripted.iter().any(|(_, fault)| *fault == Fault::Destroy) {
+        return events;
+    }
+    let (mut has_backup, mut up_at) = (false, 0.0);
     for at in draw_times(random, options.faults_per_day, end_s) {
-        if at <= up_at {
+        // A random fault must not replace a scripted backup, or keep the device down during a scripted fault.
+        if at <= up_at || scripted.last().is_some_and(|(last_at, _)| at <= *last_at) {
             continue;
         }
         let duration_s = (2.0 * HOUR_S).powf(random.random()).min(end_s - at).floor();
@@ -32,15 +41,30 @@ pub(super) fn generate_faults(layout: &Layout, device: usize) -> Vec<Event> {
             70..74 if can_be_destroyed => Fault::Destroy,
             _ => Fault::Kill { duration_s },
         };
-        events.push(Event { at, kind: EventKind::Fault { device, fault } });
+        events.push(create_event(&(at, fault)));
         up_at = at + 1.0;
         match fault {
             Fault::Kill { .. } | Fault::Pause { .. } => up_at += duration_s,
             Fault::Backup => has_backup = true,
             Fault::Wipe => has_backup = false,
             Fault::Destroy => break,
-            Fault::Restore | Fault::ClockSkew { .. } => {}
+            Fault::Restore | Fault::ClockSkew { .. } | Fault::WriteOff => {}
         }
     }
     events
+}
+
+/// The faults of `device` that options ask for, with their times, ascending.
+fn list_scripted_faults(layout: &Layout, device: usize) -> Vec<(f64, Fault)> {
+    let options = layout.options;
+    let last_lead = layout.get_crew_tablets(layout.crew_count() - 1).start;
+    match (options.archive_loss_hour.map(|hour| hour * HOUR_S), options.new_gateway_hour) {
+        (Some(at), _) if device == HEADQUARTERS && options.archives == 1 => {
+            vec![(0.0, Fault::Backup), (at, Fault::Restore)]
+        }
+        (Some(at), _) if device == HEADQUARTERS => vec![(at, Fault::Wipe)],
+        (Some(at), _) if device == last_lead && options.write_offs => vec![(at, Fault::Destroy)],
+        (_, Some(hour)) if device >= layout.tablets().end => vec![(hour * HOUR_S, Fault::Wipe)],
+        _ => Vec::new(),
+    }
 }

@@ -93,26 +93,38 @@ impl<'a> Layout<'a> {
         self.incidents[self.get_incident(crew)].clone()
     }
 
+    /// The gateway that `crew` meets at its camp. With --relays-only and couriers, every second crew meets none.
+    pub fn find_gateway(&self, crew: usize) -> Option<usize> {
+        let is_remote = self.options.relays_only && self.options.couriers > 0 && crew % 2 == 1;
+        self.gateways().nth(self.get_incident(crew)).filter(|_| !is_remote)
+    }
+
     pub fn hot_boards(&self) -> Range<usize> {
         self.options.board_count() - self.options.hot_boards..self.options.board_count()
     }
 
     pub fn list_links(&self) -> Vec<Link> {
-        let wifi = Link { name: "wifi".into(), bytes_per_s: 2_500_000.0, rtt_ms: 5.0, shared: false };
+        let wifi = Link { name: "wifi".into(), bytes_per_s: 2_500_000.0, rtt_ms: 5.0, ..Link::default() };
         let create_satellite_link = |incident| Link {
             name: format!("camp-{incident}"),
             bytes_per_s: 20_000.0,
             rtt_ms: 700.0,
             shared: true,
+            metered: false,
         };
         std::iter::once(wifi).chain((0..self.incident_count()).map(create_satellite_link)).collect()
     }
 
     pub fn list_devices(&self) -> Vec<Device> {
-        let create_relay = |name: String| Device { name, archive: false, relay_budget_bytes: None };
+        let create_relay = |name| Device {
+            name,
+            relay_budget_bytes: self.options.gateway_budget_bytes,
+            ..Device::default()
+        };
         let create_headquarters = |index: usize| Device {
             archive: self.options.archives > 0,
-            ..create_relay(["hq", "hq-2"][index].into())
+            name: ["hq", "hq-2"][index].into(),
+            ..Device::default()
         };
         let create_tablet = |index| Device {
             relay_budget_bytes: self.options.relay_budget_bytes,

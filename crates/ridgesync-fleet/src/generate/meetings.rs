@@ -1,5 +1,6 @@
 //! Meetings and outages.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rand::Rng;
@@ -8,7 +9,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::layout::{HEADQUARTERS, Layout, WIFI};
 use super::random::{Random, Stream, create_random, draw_daytime_times, draw_times};
 use super::{GenerateOptions, HOUR_S};
-use crate::scenario::{Event, EventKind};
+use crate::scenario::{Event, EventKind, Fault};
 
 /// Without an archive, a holder may wait 72 hours before it repairs a task.
 const REPAIR_PERIOD_S: f64 = 73.0 * HOUR_S;
@@ -17,6 +18,11 @@ const REPAIR_PERIOD_COUNT: usize = 4;
 /// Keeps the hourly meetings from dominating a long scenario with few tablets.
 const MAX_CALLS_PER_TABLET: f64 = 3.0;
 const FINAL_MEETING_DURATION_S: f64 = 240.0;
+const MAX_OUTAGE_HOURS: f64 = 12.0;
+/// A refill takes two rounds, and a third allows for a relay that lacked the request.
+const ROUND_COUNT_BEFORE_WRITE_OFF: usize = 3;
+/// A gateway's call in the final phase lasts this long for each tablet of the fleet, so that it can carry their boards.
+const FINAL_CALL_S_PER_TABLET: f64 = 15.0;
 
 /// The meetings and outages of the whole scenario, and its duration.
 pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
@@ -30,8 +36,13 @@ pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
     schedule.layout.couriers().for_each(|courier| schedule.add_courier_visits(courier));
     schedule.add_hourly_meetings();
     schedule.add_outages();
-    let duration_s =
-        if options.final_relays { schedule.add_relayed_final_phase() } else { schedule.add_final_phase() };
+    let duration_s = if options.relays_only {
+        schedule.add_final_rounds()
+    } else if options.final_relays {
+        schedule.add_relayed_final_phase()
+    } else {
+        schedule.add_final_phase()
+    };
     (schedule.events, duration_s)
 }
 
@@ -82,9 +93,9 @@ impl Schedule<'_> {
         let mut at = random.random_range(0.0..28.0) * hour_s;
         while at < self.options.active_duration_s() {
             let window_s = random.random_range(0.4..1.6) * self.options.window_s;
-            let gateway = self.layout.gateways().nth(incident);
+            let gateway = self.layout.find_gateway(crew);
             self.add_meeting(at, window_s + 300.0, WIFI, tablets.clone().chain(gateway).collect());
-            if gateway.is_none() {
+            if gateway.is_none() && !self.options.relays_only {
                 let (link, headquarters) =
                     (self.layout.get_satellite_link(incident), self.get_headquarters(incident));
                 tablets.clone().for_each(|tablet| {
@@ -98,11 +109,20 @@ impl Schedule<'_> {
     fn add_courier_visits(&mut self, courier: usize) {
         let random = &mut create_random(self.options.seed, Stream::Couriers, courier);
         for at in self.draw_meeting_times(random, 8.0) {
-            let crew = self.layout.get_crew_tablets(random.random_range(0..self.layout.crew_count()));
-            let hosts =
-                if random.random_bool(0.2) { vec![HEADQUARTERS] } else { draw_devices(random, crew, 2) };
+            let crew = random.random_range(0..self.layout.crew_count());
+            let hosts = if random.random_bool(0.2) {
+                vec![self.get_courier_destination(crew)]
+            } else {
+                draw_devices(random, self.layout.get_crew_tablets(crew), 2)
+            };
             self.add_meeting(at, random.random_range(60.0..600.0), WIFI, [vec![courier], hosts].concat());
         }
+    }
+
+    /// Where a courier takes the data of `crew`.
+    fn get_courier_destination(&self, crew: usize) -> usize {
+        let gateway = self.layout.gateways().nth(self.layout.get_incident(crew));
+        gateway.filter(|_| self.options.relays_only).unwrap_or(HEADQUARTERS)
     }
 
     /// Gateways call headquarters, and the two archives each other.
@@ -112,15 +132,14 @@ impl Schedule<'_> {
         for period in 0..(self.options.active_duration_s() / period_s).ceil() as usize {
             let at = period as f64 * period_s;
             self.add_meeting(at, 600.0, WIFI, self.layout.headquarters().collect());
-            for (incident, gateway) in self.layout.gateways().enumerate() {
-                let devices = vec![gateway, self.get_headquarters(incident)];
-                self.add_meeting(
-                    at,
-                    self.options.window_s,
-                    self.layout.get_satellite_link(incident),
-                    devices,
-                );
-            }
+            self.add_gateway_calls(at, self.options.window_s);
+        }
+    }
+
+    fn add_gateway_calls(&mut self, at: f64, duration_s: f64) {
+        for (incident, gateway) in self.layout.gateways().enumerate() {
+            let devices = vec![gateway, self.get_headquarters(incident)];
+            self.add_meeting(at, duration_s, self.layout.get_satellite_link(incident), devices);
         }
     }
 
@@ -131,7 +150,8 @@ impl Schedule<'_> {
             let random = &mut create_random(self.options.seed, Stream::Outages, incident);
             let link = self.layout.get_satellite_link(incident);
             let times = draw_times(random, 0.3, end_s).into_iter();
-            let local_outages = times.map(|at| (at, (random.random_range(1.0..12.0) * HOUR_S).ceil()));
+            let local_outages =
+                times.map(|at| (at, (random.random_range(1.0..MAX_OUTAGE_HOURS) * HOUR_S).ceil()));
             let common_outage =
                 (common_duration_s > 0.0).then_some(((end_s - common_duration_s) / 2.0, common_duration_s));
             let outages = local_outages.chain(common_outage);
@@ -198,6 +218,67 @@ impl Schedule<'_> {
             at += HOUR_S;
         }
         at
+    }
+
+    /// Adds rounds in which the relays travel from the crews to headquarters and back. Returns the end of the last.
+    fn add_final_rounds(&mut self) -> f64 {
+        let options = self.options;
+        let first_count = if options.write_offs { ROUND_COUNT_BEFORE_WRITE_OFF } else { 0 };
+        if first_count + options.final_rounds == 0 {
+            return options.active_duration_s() + HOUR_S;
+        }
+        let mut at = self.add_crew_visits(options.active_duration_s() + MAX_OUTAGE_HOURS * HOUR_S);
+        for round in 1..=first_count + options.final_rounds {
+            at = self.add_courier_deliveries(at);
+            let call_s = FINAL_MEETING_DURATION_S + FINAL_CALL_S_PER_TABLET * options.tablets as f64;
+            self.add_gateway_calls(at, call_s);
+            at += call_s + 1.0;
+            self.add_meeting(at, FINAL_MEETING_DURATION_S, WIFI, self.layout.headquarters().collect());
+            at += FINAL_MEETING_DURATION_S + 1.0;
+            if options.gateways {
+                at = self.add_courier_deliveries(at);
+            }
+            at = self.add_crew_visits(at);
+            if round == first_count {
+                let kind = EventKind::Fault { device: HEADQUARTERS, fault: Fault::WriteOff };
+                self.events.push(Event { at: at - 0.5, kind });
+            }
+        }
+        at
+    }
+
+    /// Lets each crew meet its gateway or a courier, one crew of each relay at a time. Returns the end of the last.
+    fn add_crew_visits(&mut self, start_s: f64) -> f64 {
+        let (layout, mut free_at) = (self.layout, BTreeMap::new());
+        for crew in 0..layout.crew_count() {
+            let relay = layout.find_gateway(crew).unwrap_or_else(|| self.get_courier(crew));
+            let at = free_at.entry(relay).or_insert(start_s);
+            self.add_meeting(
+                *at,
+                FINAL_MEETING_DURATION_S,
+                WIFI,
+                layout.get_crew_tablets(crew).chain([relay]).collect(),
+            );
+            *at += FINAL_MEETING_DURATION_S + 1.0;
+        }
+        free_at.into_values().fold(start_s, f64::max)
+    }
+
+    /// Lets each courier meet the destinations of its crews in turn. Returns the end of the last meeting.
+    fn add_courier_deliveries(&mut self, mut at: f64) -> f64 {
+        let crews = (0..self.layout.crew_count()).filter(|&crew| self.layout.find_gateway(crew).is_none());
+        let pairs: BTreeSet<_> =
+            crews.map(|crew| [self.get_courier(crew), self.get_courier_destination(crew)]).collect();
+        for devices in pairs {
+            self.add_meeting(at, FINAL_MEETING_DURATION_S, WIFI, devices.into());
+            at += FINAL_MEETING_DURATION_S + 1.0;
+        }
+        at
+    }
+
+    /// The courier that serves `crew` in the final phase.
+    fn get_courier(&self, crew: usize) -> usize {
+        self.layout.couriers().start + crew * self.options.couriers / self.layout.crew_count()
     }
 
     fn get_headquarters(&self, incident: usize) -> usize {

@@ -28,7 +28,7 @@ pub struct GenerateArguments {
     /// The file to write, compressed if its name ends in .zst [default: standard output].
     #[arg(long, short)]
     pub output: Option<PathBuf>,
-    /// Ignore every option but --seed, and draw a scenario of 3 to 8 devices with random variations.
+    /// Ignore every option but --seed and --relays-only, and draw a scenario of a few devices with random variations.
     #[arg(long)]
     pub tiny: bool,
     #[command(flatten)]
@@ -39,8 +39,11 @@ pub struct GenerateArguments {
 /// Runs `fleet generate`.
 pub fn write_scenario(arguments: &GenerateArguments) -> Result<()> {
     let options = &arguments.options;
-    let scenario =
-        if arguments.tiny { generate_tiny_scenario(options.seed) } else { generate_scenario(options)? };
+    let scenario = if arguments.tiny {
+        generate_tiny_scenario(options.seed, options.relays_only)
+    } else {
+        generate_scenario(options)?
+    };
     match &arguments.output {
         Some(path) => scenario.write(path)?,
         None => scenario.write_lines(std::io::stdout().lock()).context("cannot write to standard output")?,
@@ -49,9 +52,11 @@ pub fn write_scenario(arguments: &GenerateArguments) -> Result<()> {
     Ok(())
 }
 
-/// The scenario of [`GenerateOptions::draw_tiny`].
-pub fn generate_tiny_scenario(seed: u64) -> Scenario {
-    generate_scenario(&GenerateOptions::draw_tiny(seed)).expect("tiny options are within their ranges")
+/// The scenario of [`GenerateOptions::draw_tiny`], or with `relays_only` of [`GenerateOptions::draw_tiny_relayed`].
+pub fn generate_tiny_scenario(seed: u64, relays_only: bool) -> Scenario {
+    let draw_options =
+        if relays_only { GenerateOptions::draw_tiny_relayed } else { GenerateOptions::draw_tiny };
+    generate_scenario(&draw_options(seed)).expect("tiny options are within their ranges")
 }
 
 /// The scenario for `options`, or an error that names the option that is out of range.
@@ -104,10 +109,14 @@ mod tests {
     fn tiny_scenarios_are_valid_repeatable_and_cover_every_fault() {
         let mut fault_kinds = HashSet::new();
         for seed in 0..200 {
-            let scenario = generate_tiny_scenario(seed);
+            let scenario = generate_tiny_scenario(seed, false);
             let mut bytes = Vec::new();
             scenario.write_lines(&mut bytes).unwrap();
-            assert_eq!(Scenario::parse(&bytes[..]).unwrap(), generate_tiny_scenario(seed), "seed {seed}");
+            assert_eq!(
+                Scenario::parse(&bytes[..]).unwrap(),
+                generate_tiny_scenario(seed, false),
+                "seed {seed}"
+            );
             assert!((3..=8).contains(&scenario.devices.len()), "seed {seed}");
             assert!(scenario.boards.iter().all(|board| !board.holders.is_empty()), "seed {seed}");
             for event in scenario.events {
@@ -117,6 +126,21 @@ mod tests {
             }
         }
         assert_eq!(fault_kinds.len(), 7);
+    }
+
+    #[test]
+    fn with_relays_only_no_tablet_meets_an_archive() {
+        for seed in 0..200 {
+            let scenario = generate_tiny_scenario(seed, true);
+            let mut bytes = Vec::new();
+            scenario.write_lines(&mut bytes).unwrap();
+            assert_eq!(Scenario::parse(&bytes[..]).unwrap(), scenario, "seed {seed}");
+            let has_prefix = |devices: &[usize], prefix| {
+                devices.iter().any(|&index| scenario.devices[index].name.starts_with(prefix))
+            };
+            let is_direct = |kind: &EventKind| matches!(kind, EventKind::Meeting { devices, .. } if has_prefix(devices, "hq") && has_prefix(devices, "tablet"));
+            assert_eq!(count_events(&scenario, is_direct), 0, "seed {seed}");
+        }
     }
 
     #[test]

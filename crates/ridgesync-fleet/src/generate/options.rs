@@ -5,7 +5,7 @@ use clap::{Args, FromArgMatches, ValueEnum};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use super::random::Random;
+use super::random::{Random, Stream, create_random, draw_element};
 
 /// A named set of defaults for the other options.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -122,6 +122,27 @@ pub struct GenerateOptions {
     /// finish with thousands. It is off because it needs relays without faults. See journal/fleet-runs.md.
     #[arg(long, conflicts_with_all = ["faults_per_day", "relay_budget_bytes"])]
     pub final_relays: bool,
+    /// Let no tablet ever meet headquarters, not even in the final phase. It needs --gateways or --couriers. With both,
+    /// every second crew meets only couriers, and they meet only the gateways.
+    #[arg(long, conflicts_with = "final_relays")]
+    pub relays_only: bool,
+    /// With --relays-only: how often the relays travel to headquarters and back in the final phase.
+    #[arg(long, value_name = "COUNT", default_value_t = 4)]
+    pub final_rounds: usize,
+    /// The relay budget of every gateway and courier [default: the engine's].
+    #[arg(long, value_name = "BYTES")]
+    pub gateway_budget_bytes: Option<u64>,
+    /// Replace every gateway and courier by a new device at this hour.
+    #[arg(long, value_name = "HOUR")]
+    pub new_gateway_hour: Option<f64>,
+    /// Let the first archive lose its disk at this hour. If it is the only one, it keeps the boards of hour 0, which
+    /// have no author to refill them.
+    #[arg(long, value_name = "HOUR")]
+    pub archive_loss_hour: Option<f64>,
+    /// With --archive-loss-hour and --relays-only: destroy the last crew's lead at that hour too. After three final
+    /// rounds the archive writes off what it still lacks, and --final-rounds more follow.
+    #[arg(long, requires_all = ["archive_loss_hour", "relays_only"])]
+    pub write_offs: bool,
 }
 
 impl Default for GenerateOptions {
@@ -177,6 +198,50 @@ impl GenerateOptions {
         }
     }
 
+    /// Random options for 3 to 11 devices of which no tablet meets an archive, over 10 or 20 days. Relays run out of
+    /// budget or are replaced, and the archive loses its disk.
+    pub fn draw_tiny_relayed(seed: u64) -> Self {
+        let tiny = Self::draw_tiny(seed);
+        let random = &mut create_random(seed, Stream::Options, 0);
+        let hours = draw_element(random, &[240.0, 480.0]);
+        let (per_day, previous_per_day) = (24.0 / hours, 24.0 / tiny.hours);
+        let (gateways, couriers) =
+            draw_element(random, &[(true, 0), (true, 0), (false, 1), (false, 2), (true, 1)]);
+        // A budget can hold the boards and still evict only if their history is several times larger.
+        let has_budget = random.random_bool(0.25);
+        let transaction_count = if has_budget { 1200.0 } else { random.random_range(20.0..200.0) };
+        let mut draw_hour =
+            |probability| random.random_bool(probability).then(|| hours * random.random_range(0.3..1.0));
+        let (new_gateway_hour, archive_loss_hour) = (draw_hour(0.3), draw_hour(0.3));
+        Self {
+            hours,
+            gateways,
+            couriers,
+            new_gateway_hour,
+            archive_loss_hour,
+            relays_only: true,
+            tablets_per_crew: random.random_range(1..=3),
+            archives: draw_element(random, &[1, 1, 1, 2]),
+            transactions_per_day: transaction_count * per_day / tiny.tablets as f64,
+            replica_changes_per_day: tiny.replica_changes_per_day / previous_per_day * per_day,
+            reassignments_per_day: tiny.reassignments_per_day / previous_per_day * per_day,
+            faults_per_day: if random.random() {
+                tiny.faults_per_day / previous_per_day * per_day
+            } else {
+                0.0
+            },
+            meeting_rate: random.random_range(1.0..12.0) * per_day,
+            satellite_outage_hours: tiny.satellite_outage_hours / tiny.hours * hours,
+            window_s: draw_element(random, &[10.0, 60.0, 240.0, 240.0]),
+            free_text: tiny.free_text && !has_budget,
+            uuid_ids: tiny.uuid_ids && !has_budget,
+            gateway_budget_bytes: has_budget.then_some(120_000),
+            write_offs: archive_loss_hour.is_some() && tiny.tablets > 2 && random.random(),
+            final_rounds: draw_element(random, &[0, 1, 2, 4, 4, 4]),
+            ..tiny
+        }
+    }
+
     pub(super) fn board_count(&self) -> usize {
         self.boards.unwrap_or(self.tablets * 5)
     }
@@ -193,6 +258,15 @@ impl GenerateOptions {
     pub(super) fn validate(&self) -> Result<()> {
         check_range("tablets", self.tablets as f64, 2.0, 100_000.0)?;
         ensure!(!self.final_relays || self.archives > 0, "--final-relays needs --archives 1 or 2");
+        ensure!(
+            !self.relays_only || self.gateways || self.couriers > 0,
+            "--relays-only needs --gateways or --couriers"
+        );
+        ensure!(!self.relays_only || self.archives > 0, "--relays-only needs --archives 1 or 2");
+        ensure!(
+            self.archive_loss_hour.is_none() || self.archives > 0,
+            "--archive-loss-hour needs --archives 1 or 2"
+        );
         let board_count = self.board_count() as f64;
         let ranges = [
             ("hours", self.hours, 0.01, 100_000.0),
@@ -215,6 +289,9 @@ impl GenerateOptions {
             ("meeting-rate", self.meeting_rate, 0.001, 1e4),
             ("window-s", self.window_s, 0.1, 1e5),
             ("satellite-outage-hours", self.satellite_outage_hours, 0.0, self.hours),
+            ("final-rounds", self.final_rounds as f64, 0.0, 100.0),
+            ("new-gateway-hour", self.new_gateway_hour.unwrap_or(0.0), 0.0, self.hours),
+            ("archive-loss-hour", self.archive_loss_hour.unwrap_or(0.0), 0.0, self.hours),
             ("faults-per-day", self.faults_per_day, 0.0, 1e4),
         ];
         ranges.into_iter().try_for_each(|(name, value, low, high)| check_range(name, value, low, high))

@@ -17,6 +17,7 @@ pub(super) enum Stream {
     Outages,
     Faults,
     FinalVisits,
+    Options,
 }
 
 /// The stream for `purpose` and the crew, board or device with `index`.

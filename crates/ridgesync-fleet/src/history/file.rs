@@ -136,7 +136,7 @@ mod tests {
 
     #[test]
     fn files_round_trip_ignore_a_cut_frame_and_refuse_another_scenario() {
-        let catalog = Arc::new(Catalog::new(&generate_tiny_scenario(1)));
+        let catalog = Arc::new(Catalog::new(&generate_tiny_scenario(1, false)));
         let record_segment = |device: usize| {
             let mut recorder = Recorder::new(catalog.clone(), device);
             for writer in [9 << 32 | 5, device as u64, 3 << 32] {
@@ -154,7 +154,7 @@ mod tests {
         file.as_file().set_len(file.as_file().metadata().unwrap().len() - 1).unwrap();
         assert_eq!(read_history(file.path(), &catalog).unwrap(), segments[..2]);
 
-        let error = read_history(file.path(), &Catalog::new(&generate_tiny_scenario(2))).unwrap_err();
+        let error = read_history(file.path(), &Catalog::new(&generate_tiny_scenario(2, false))).unwrap_err();
         assert!(format!("{error:#}").ends_with("it was recorded for another scenario"));
     }
 }

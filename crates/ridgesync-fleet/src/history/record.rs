@@ -13,7 +13,7 @@ pub(crate) struct Record {
     /// Scenario seconds, to the millisecond.
     pub at: f64,
     pub kind: RecordKind,
-    /// The entries of a change, a drop or a damage, or the id of an accepted commit. Ascending within each writer.
+    /// The entries of a change, a drop, a damage or a write-off, or the id of an accepted commit. Ascending within each writer.
     pub transactions: Vec<Dot>,
     /// The highest dot of each writer in the visible cut, where boards were replaced or entries dropped.
     pub cut: Vec<Dot>,
@@ -50,14 +50,18 @@ pub(crate) enum RecordKind {
     },
     Traffic(Traffic),
     CatchUp(CatchUp),
-    /// From here on, the history has no changes, cuts or reads.
-    StopObserving,
+    /// The device keeps archived history for this long, instead of the default.
+    Retention {
+        retention_s: u64,
+    },
     /// A full disk made the device drop unarchived entries, which touch `boards`.
     EntriesDropped {
         boards: Vec<usize>,
     },
     /// An injected fault damaged archived entries in the log.
     EntriesDamaged,
+    /// This archive named entries as missing, and wrote them off.
+    WriteOff,
 }
 
 /// A scripted transaction as it was sent, and the answer.

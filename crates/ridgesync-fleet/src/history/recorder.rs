@@ -42,13 +42,12 @@ pub struct Recorder {
     device: usize,
     encoder: SegmentEncoder,
     held_back_count: u64,
-    is_observing: bool,
 }
 
 impl Recorder {
     /// An empty history for the device with index `device`.
     pub fn new(catalog: Arc<Catalog>, device: usize) -> Self {
-        Self { catalog, device, encoder: SegmentEncoder::default(), held_back_count: 0, is_observing: true }
+        Self { catalog, device, encoder: SegmentEncoder::default(), held_back_count: 0 }
     }
 
     /// One event of the change stream. `cut`, the whole visible cut, matters only with `replaced_boards`.
@@ -61,7 +60,7 @@ impl Recorder {
         cut: &DotSet,
     ) {
         let is_empty = transactions.is_empty() && replaced_boards.is_empty() && removed_boards.is_empty();
-        if self.is_observing && !is_empty {
+        if !is_empty {
             let kind = RecordKind::Change {
                 replaced_boards: replaced_boards.into(),
                 removed_boards: removed_boards.into(),
@@ -172,13 +171,14 @@ impl Recorder {
         self.push_kind(at, RecordKind::CatchUp(catch_up));
     }
 
-    /// Bounds the history by sampling: from now on only commits, faults and measurements are recorded.
-    ///
-    /// The device is no longer checked, and its later transactions seem to follow fewer than they do. That
-    /// can hide a violation, but not cause one. Keep observing archives.
-    pub fn stop_observing(&mut self, at: f64) {
-        self.push_kind(at, RecordKind::StopObserving);
-        self.is_observing = false;
+    /// The device keeps archived history for `retention_s`. Needed only if that is not the default.
+    pub fn record_retention(&mut self, retention_s: u64) {
+        self.push_kind(0.0, RecordKind::Retention { retention_s });
+    }
+
+    /// This archive named `dot` as missing, and is about to write it off.
+    pub fn record_write_off(&mut self, at: f64, dot: Dot) {
+        self.encoder.push_record(at, &RecordKind::WriteOff, &[dot], &[]);
     }
 
     /// The records since the last call.
@@ -187,13 +187,11 @@ impl Recorder {
     }
 
     fn push_kind(&mut self, at: f64, kind: RecordKind) {
-        if self.is_observing || !matches!(kind, RecordKind::Read { .. }) {
-            self.encoder.push_record(at, &kind, &[], &[]);
-        }
+        self.encoder.push_record(at, &kind, &[], &[]);
     }
 
     fn restrict_cut(&self, cut: &DotSet, boards: &[usize]) -> Vec<Dot> {
-        if boards.is_empty() || !self.is_observing {
+        if boards.is_empty() {
             return Vec::new();
         }
         cut.last_dots().filter(|dot| self.catalog.might_write(dot.writer, boards)).collect()

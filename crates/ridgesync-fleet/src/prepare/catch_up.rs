@@ -91,7 +91,7 @@ pub fn prepare_catch_up(
     let (from_s, to_s) = period.to_seconds()?;
     let tablets = find_tablets(&scenario, tablet_names)?;
     let archive_device = scenario.devices.iter().position(|device| device.archive).unwrap_or_else(|| {
-        scenario.devices.push(Device { name: ARCHIVE_NAME.into(), archive: true, relay_budget_bytes: None });
+        scenario.devices.push(Device { name: ARCHIVE_NAME.into(), archive: true, ..Device::default() });
         scenario.devices.len() - 1
     });
     let is_empty = fs::read_dir(output_directory).map_or(true, |mut entries| entries.next().is_none());

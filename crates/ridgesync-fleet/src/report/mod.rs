@@ -5,6 +5,7 @@ mod html;
 mod measurements;
 mod plot;
 mod text;
+mod violation;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -16,7 +17,7 @@ pub(crate) use self::distribution::Distribution;
 pub use self::distribution::Summary;
 use self::measurements::INTERVAL_COUNT;
 pub(crate) use self::measurements::Measurements;
-use crate::check::Violation;
+pub use self::violation::{Promise, Violation};
 use crate::history::Traffic;
 use crate::scenario::Scenario;
 
@@ -95,8 +96,6 @@ pub struct Ending {
     pub open_join_count: usize,
     /// Devices with a final read.
     pub live_device_count: usize,
-    /// Devices whose history was cut short by sampling. They do not count as live.
-    pub unobserved_device_count: usize,
     /// Live devices that all repairs had time to reach, so that their boards must be equal.
     pub settled_device_count: usize,
     /// Final boards that differ from another device's with the same transactions, settled or not.
@@ -112,6 +111,8 @@ pub struct Totals {
     pub transaction_count: usize,
     /// Scripted transactions that were refused or not sent.
     pub refused_count: usize,
+    /// Acknowledged transactions that an archive wrote off. `transaction_count` includes them.
+    pub written_off_count: usize,
     /// Entries that the engine wrote by itself. One can repair many tasks.
     pub repair_count: usize,
     /// Operations that are concurrent with an earlier one on the same task, where either is a move.

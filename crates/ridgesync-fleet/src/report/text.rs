@@ -27,10 +27,7 @@ impl Report {
         vec![
             (
                 "Violations",
-                format!(
-                    "{} ({} board reads verified, {} devices unobserved)",
-                    self.violation_count, self.board_read_count, ending.unobserved_device_count
-                ),
+                format!("{} ({} board reads verified)", self.violation_count, self.board_read_count),
             ),
             (
                 "Undelivered",
@@ -42,8 +39,11 @@ impl Report {
             (
                 "Transactions",
                 format!(
-                    "{} ({} refused, {} on no live device)",
-                    totals.transaction_count, totals.refused_count, ending.lost_transaction_count
+                    "{} ({} refused, {} written off, {} on no live device)",
+                    totals.transaction_count,
+                    totals.refused_count,
+                    totals.written_off_count,
+                    ending.lost_transaction_count
                 ),
             ),
             ("Repairs", format!("{} for {} conflicts", totals.repair_count, totals.conflict_count)),

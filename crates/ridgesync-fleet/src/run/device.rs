@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use ridgesync::Enrollment;
 use ridgesync::http::client::Client;
-use ridgesync_core::DeviceId;
+use ridgesync_core::{DeviceId, DotRange, Notice};
 
 use super::clock::read_unix_time_s;
 use super::fleet::Fleet;
@@ -256,6 +256,7 @@ impl<'a> Device<'a> {
         let backup_directory = self.fleet.directories.get_backup_directory(self.index);
         match fault {
             Fault::Kill { .. } => self.kill_node(),
+            Fault::WriteOff => self.write_off_missing_entries()?,
             Fault::Pause { .. } => self.pause_node()?,
             Fault::Backup => {
                 let was_running = self.find_client().is_some();
@@ -288,6 +289,30 @@ impl<'a> Device<'a> {
                 self.clock_skew_s = offset_s;
                 self.advance_time(self.now)?;
             }
+        }
+        Ok(())
+    }
+
+    fn write_off_missing_entries(&mut self) -> Result<()> {
+        let Some(client) = self.find_client().filter(|_| self.usage.is_archive) else { return Ok(()) };
+        let mut written_off = BTreeSet::new();
+        while let Some(dot) = client
+            .get_status()?
+            .replica
+            .blocked
+            .iter()
+            .map(|blocked| blocked.missing)
+            .find(|&dot| written_off.insert(dot))
+        {
+            self.recorder.record_write_off(self.now, dot);
+            let notice = Notice::WriteOff {
+                range: DotRange { writer: dot.writer, first: dot.sequence, last: dot.sequence },
+            };
+            client.submit_notice(&ridgesync::sign_notice(
+                &self.fleet.directories.get_authority_directory(),
+                notice,
+            )?)?;
+            self.record_changes()?;
         }
         Ok(())
     }

@@ -113,7 +113,7 @@ mod tests {
     /// One archive and four tablets, on shards with the ports `first_port`, `first_port` + 100 and so on.
     fn create_shards(shard_count: u16, own_index: usize, first_port: u16) -> Result<Shards> {
         let create_device =
-            |index| Device { name: format!("d{index}"), archive: index == 0, relay_budget_bytes: None };
+            |index| Device { name: format!("d{index}"), archive: index == 0, ..Device::default() };
         let hosts = (0..shard_count).map(|index| (Ipv4Addr::LOCALHOST, first_port + 100 * index).into());
         Shards::new(&(0..5).map(create_device).collect::<Vec<_>>(), hosts.collect(), own_index)
     }

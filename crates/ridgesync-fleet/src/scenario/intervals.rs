@@ -26,7 +26,7 @@ impl Scenario {
                 Fault::Kill { duration_s } | Fault::Pause { duration_s } => duration_s,
                 Fault::Restore | Fault::Wipe => 0.0,
                 Fault::Destroy => f64::INFINITY,
-                Fault::Backup | Fault::ClockSkew { .. } => continue,
+                Fault::Backup | Fault::ClockSkew { .. } | Fault::WriteOff => continue,
             };
             append_interval(&mut downtimes[device], event.at..event.at + duration_s);
         }

@@ -151,6 +151,7 @@ enum FaultKind {
     Wipe,
     Destroy,
     ClockSkew,
+    WriteOff,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -173,6 +174,7 @@ impl FaultLine {
             Fault::Backup => (FaultKind::Backup, None, None),
             Fault::Restore => (FaultKind::Restore, None, None),
             Fault::Wipe => (FaultKind::Wipe, None, None),
+            Fault::WriteOff => (FaultKind::WriteOff, None, None),
             Fault::Destroy => (FaultKind::Destroy, None, None),
             Fault::ClockSkew { offset_s } => (FaultKind::ClockSkew, None, Some(offset_s)),
         };
@@ -187,6 +189,7 @@ impl FaultLine {
             FaultKind::Backup => Fault::Backup,
             FaultKind::Restore => Fault::Restore,
             FaultKind::Wipe => Fault::Wipe,
+            FaultKind::WriteOff => Fault::WriteOff,
             FaultKind::Destroy => Fault::Destroy,
             FaultKind::ClockSkew => {
                 let offset_s = self.offset_s.context("clock_skew needs offset_s")?;

@@ -37,7 +37,7 @@ pub struct Scenario {
 }
 
 /// A kind of connection between devices.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Link {
     /// Unique among links.
@@ -49,10 +49,13 @@ pub struct Link {
     /// Whether simultaneous meetings divide `bytes_per_s`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub shared: bool,
+    /// Whether devices are told that the link is an uplink, whatever its rate.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub metered: bool,
 }
 
 /// A tablet, gateway, courier or archive.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Device {
     /// Unique among devices.
@@ -60,6 +63,9 @@ pub struct Device {
     /// Whether the device stores every board.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub archive: bool,
+    /// Whether the device downloads the fleet's archived history over uplinks too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub courier: bool,
     /// Replaces the engine's default relay budget.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub relay_budget_bytes: Option<u64>,
@@ -135,6 +141,8 @@ pub enum Fault {
     Destroy,
     /// Sets the wall clock to the true time plus `offset_s`.
     ClockSkew { offset_s: f64 },
+    /// An archive writes off each entry that its status names as missing, until it names none.
+    WriteOff,
 }
 
 impl Scenario {

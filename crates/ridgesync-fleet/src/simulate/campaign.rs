@@ -23,6 +23,9 @@ pub struct CampaignArguments {
     /// The number of seeds.
     #[arg(long = "seeds", value_name = "COUNT", default_value_t = 1000)]
     pub seed_count: u64,
+    /// Let no tablet ever meet an archive, for longer than the retention period.
+    #[arg(long)]
+    pub relays_only: bool,
     /// Stop after this many seeds have failed.
     #[arg(long = "max-failures", value_name = "COUNT", default_value_t = 10)]
     pub max_failure_count: usize,
@@ -41,8 +44,9 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
             && offset < arguments.seed_count
         {
             let seed = arguments.first_seed.wrapping_add(offset);
-            if let Err(error) = check_seed(seed) {
-                progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {}", format_commands(seed)));
+            if let Err(error) = check_seed(seed, arguments.relays_only) {
+                let commands = format_commands(seed, arguments.relays_only);
+                progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {commands}"));
                 lock(&failed_seeds).push(seed);
             }
             progress.inc(1);
@@ -60,29 +64,37 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
 }
 
 /// Plays and checks the scenario and the options that `seed` draws.
-pub(super) fn check_seed(seed: u64) -> Result<()> {
-    let check = || simulate_scenario(&generate_tiny_scenario(seed), &draw_options(seed))?.ensure_success();
+pub(super) fn check_seed(seed: u64, relays_only: bool) -> Result<()> {
+    let check = || {
+        simulate_scenario(&generate_tiny_scenario(seed, relays_only), &draw_options(seed, relays_only))?
+            .ensure_success()
+    };
     catch_unwind(check).unwrap_or_else(|_| Err(anyhow!("the simulation panicked")))
 }
 
-fn draw_options(seed: u64) -> SimulationOptions {
+fn draw_options(seed: u64, relays_only: bool) -> SimulationOptions {
     let (mut rng, defaults) = (ChaCha8Rng::seed_from_u64(seed), SimulationOptions::default());
     let mut choose = |values: &[u64]| *values.choose(&mut rng).expect("values is not empty");
+    let retentions_s: &[u64] = match relays_only {
+        true => &[6 * 3600, 24 * 3600, 72 * 3600, defaults.retention_s],
+        false => &[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s],
+    };
     SimulationOptions {
         seed,
         disk_faults: choose(&[0, 0, 2, 10]) as usize,
-        retention_s: choose(&[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s]),
+        retention_s: choose(retentions_s),
         silent_cuts: rng.random(),
         thread_count: NonZero::<usize>::MIN,
         ..defaults
     }
 }
 
-fn format_commands(seed: u64) -> String {
-    let SimulationOptions { disk_faults, retention_s, silent_cuts, .. } = draw_options(seed);
+fn format_commands(seed: u64, relays_only: bool) -> String {
+    let SimulationOptions { disk_faults, retention_s, silent_cuts, .. } = draw_options(seed, relays_only);
     format!(
-        "ridgesync fleet generate --tiny --seed {seed} -o tiny.jsonl && ridgesync fleet simulate tiny.jsonl \
+        "ridgesync fleet generate --tiny{} --seed {seed} -o tiny.jsonl && ridgesync fleet simulate tiny.jsonl \
          --seed {seed} --disk-faults {disk_faults} --retention-s {retention_s}{}",
+        if relays_only { " --relays-only" } else { "" },
         if silent_cuts { " --silent-cuts" } else { "" }
     )
 }

@@ -71,7 +71,13 @@ mod tests {
         let outage = Event { at: 4.0, kind: EventKind::Outage { duration_s: 3.0, link: 0 } };
         let scenario = Scenario {
             duration_s: 25.0,
-            links: vec![Link { name: "satellite".into(), bytes_per_s: 1.0, rtt_ms: 700.0, shared: true }],
+            links: vec![Link {
+                name: "satellite".into(),
+                bytes_per_s: 1.0,
+                rtt_ms: 700.0,
+                shared: true,
+                metered: false,
+            }],
             events: vec![meet(0.0, 10.0), meet(2.0, 3.0), outage, meet(5.0, 1.0), meet(20.0, 1e9)],
             ..Scenario::default()
         };

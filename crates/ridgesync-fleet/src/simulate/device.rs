@@ -9,11 +9,10 @@ use ridgesync_core::{Delivery, DotSet, Hub, SessionError};
 use super::channel::{Flow, Packet};
 use super::connection::{Connection, Services};
 use super::disk_faults::DiskEvent;
-use super::group::BATCH_INTERVAL;
 use super::host::Host;
 use super::script::{Script, Step};
 use super::storage_report;
-use super::time::{Micros, NEVER, SECOND, to_micros, to_seconds};
+use super::time::{BATCH_INTERVAL, Micros, NEVER, SECOND, to_micros, to_seconds};
 use crate::scenario::{EventKind, Fault};
 
 /// How long a device is down after a power loss.
@@ -238,6 +237,10 @@ impl<'a> Device<'a> {
                 self.kill_process(0);
                 self.host.wipe_disk(self.host.environment.get_replacement_id(event_index));
             }
+            Fault::WriteOff if self.is_running() && self.host.is_archive() => {
+                self.host.write_off_missing_entries()
+            }
+            Fault::WriteOff => {}
             Fault::Destroy => self.kill_process(NEVER),
             Fault::ClockSkew { offset_s } => self.host.clock_offset_s = offset_s,
         }

@@ -8,14 +8,11 @@ use rayon::prelude::*;
 
 use super::lock;
 use super::schedule::{Component, split_component};
-use super::time::{Micros, NEVER};
+use super::time::{BATCH_INTERVAL, Micros, NEVER};
 use super::world::World;
 
 /// A group with more parts than this handles its events in batches, every `BATCH_INTERVAL`.
 const MAX_EXACT_PART_COUNT: usize = 256;
-
-/// Long enough to give each core work when an archive serves a whole fleet on Wi-Fi.
-pub const BATCH_INTERVAL: Micros = 50_000;
 
 enum Group {
     Device(usize),

@@ -34,7 +34,9 @@ pub fn create_hosts<'a>(environment: &'a Environment<'a>, initial: &InitialBoard
         }
         replica.share_memory(&source);
         replica.flush()?;
-        Ok(Host::new(environment, index, replica, boards))
+        let mut host = Host::new(environment, index, replica, boards);
+        host.recorder.record_retention(options.retention_s);
+        Ok(host)
     };
     scenario.list_initial_boards().par_iter().enumerate().map(create_host).collect()
 }

@@ -154,7 +154,7 @@ fn a_share_of_the_campaign_passes() {
     // Seed 11946 once left a stale tablet waiting for entries that were lost. In seed 20900, a full disk
     // once dropped the last copy of an entry on a joining board.
     for seed in (0..40).chain([11946, 20900]) {
-        campaign::check_seed(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        campaign::check_seed(seed, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 

@@ -4,7 +4,6 @@ use ridgesync_core::{Dot, DotSet};
 use serde_json::Value;
 
 use super::script::{Script, build_meeting, build_write, get_dot};
-use crate::check::Promise;
 use crate::history::Disk;
 
 const A: usize = 0;
@@ -25,17 +24,6 @@ impl Script {
 
     fn drop_entry_on_x(&mut self, device: usize, at: f64, dot: Dot) {
         self.recorders[device].record_drop(at, &DotSet::from_iter([dot]), &[X], &DotSet::new());
-    }
-
-    /// The final reads have no boards, which violates only the promise of availability.
-    fn count_undelivered(mut self) -> usize {
-        self.recorders.iter_mut().for_each(|recorder| recorder.record_final_read(1000.0, &[]));
-        let report = self.check();
-        assert!(
-            report.violations.iter().all(|violation| violation.promise == Promise::Available),
-            "{report}"
-        );
-        report.ending.undelivered_count
     }
 }
 

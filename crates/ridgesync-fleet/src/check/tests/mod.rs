@@ -2,15 +2,15 @@
 
 mod delivery;
 mod model_engine;
+mod round_trips;
 mod script;
 mod scripted;
 
 use rayon::prelude::*;
 
 use self::model_engine::{Defect, check_scenario};
-use super::Promise;
-use crate::generate::generate_tiny_scenario;
-use crate::report::Report;
+use crate::generate::{GenerateOptions, generate_scenario, generate_tiny_scenario};
+use crate::report::{Promise, Report};
 
 /// Each defect that violates a promise, with a part of the message.
 const VIOLATIONS: [(Defect, Promise, &str); 10] = [
@@ -29,7 +29,7 @@ const VIOLATIONS: [(Defect, Promise, &str); 10] = [
 fn check_seeds(defect: Defect, seed_count: u64) -> Vec<Report> {
     (0..seed_count)
         .into_par_iter()
-        .map(|seed| check_scenario(&generate_tiny_scenario(seed), defect))
+        .map(|seed| check_scenario(&generate_tiny_scenario(seed, false), defect))
         .collect()
 }
 
@@ -50,10 +50,29 @@ fn a_correct_engine_passes() {
 }
 
 #[test]
-fn sampling_causes_no_violation_and_is_reported() {
-    let reports = check_seeds(Defect::SamplesHistory, 100);
-    assert!(reports.iter().any(|report| report.ending.unobserved_device_count > 0));
-    reports.iter().for_each(|report| assert!(report.ensure_success().is_ok(), "{report}"));
+fn a_correct_engine_passes_without_meetings_between_tablets_and_archives() {
+    let check_seed = |seed| {
+        let options =
+            GenerateOptions { transactions_per_day: 1.0, ..GenerateOptions::draw_tiny_relayed(seed) };
+        let report = check_scenario(&generate_scenario(&options).unwrap(), Defect::None);
+        assert!(report.ensure_success().is_ok(), "seed {seed}:\n{report}");
+    };
+    (0..100).into_par_iter().for_each(check_seed);
+}
+
+#[test]
+fn with_enough_final_rounds_the_relays_excuse_no_transaction() {
+    for relays in
+        ["--gateways", "--couriers 2", "--gateways --couriers 1", "--gateways --new-gateway-hour 400"]
+    {
+        let arguments = format!(
+            "--tablets 8 --tablets-per-crew 2 --boards 6 --items-per-board 4 --hours 480 --transactions-per-day 0.5 \
+             --meeting-rate 0.05 --replica-changes-per-day 0 --relays-only --final-rounds 2 {relays}"
+        );
+        let scenario = generate_scenario(&GenerateOptions::parse(&arguments).unwrap()).unwrap();
+        let ending = check_scenario(&scenario, Defect::NeverDownloads).ending;
+        assert!(ending.undelivered_count > 100 && ending.unreachable_count == 0, "{relays}: {ending:?}");
+    }
 }
 
 #[test]

@@ -41,8 +41,6 @@ pub enum Defect {
     NeverActivates,
     /// Only archives receive.
     NeverDownloads,
-    /// No defect of the engine: the recorders of odd tablets stop observing at their first join.
-    SamplesHistory,
 }
 
 #[derive(Clone, Default, PartialEq)]
@@ -240,9 +238,6 @@ impl<'a> ModelFleet<'a> {
         let ModelDevice { disk, recorder, .. } = &mut self.devices[device];
         disk.joining_boards.extend((!disk.active_boards.contains(&board)).then_some(board));
         recorder.record_join(self.now, board);
-        if self.defect == Defect::SamplesHistory && device % 2 == 1 {
-            recorder.stop_observing(self.now);
-        }
     }
 
     fn leave(&mut self, device: usize, board: usize) {
@@ -261,7 +256,7 @@ impl<'a> ModelFleet<'a> {
     fn inject_fault(&mut self, index: usize, fault: Fault) {
         let device = &mut self.devices[index];
         let disk = match fault {
-            Fault::ClockSkew { .. } => return,
+            Fault::ClockSkew { .. } | Fault::WriteOff => return,
             Fault::Pause { duration_s } => return device.down_until = self.now + duration_s,
             Fault::Destroy => return device.down_until = f64::INFINITY,
             Fault::Backup => {

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use ridgesync_core::{DeviceId, Dot, DotSet, WriterId};
 use serde_json::{Value, json};
 
-use crate::check::{Promise, check_history};
+use crate::check::check_history;
 use crate::history::{Catalog, Outcome, Recorder};
-use crate::report::Report;
+use crate::report::{Promise, Report};
 use crate::scenario::{EventKind, Scenario, resolve_picks};
 
 /// Devices a, b and c store two each of the boards x, y and z. Each board has one supply of its own name.
@@ -74,6 +74,17 @@ impl Script {
     pub fn check(mut self) -> Report {
         check_history(&self.scenario, &self.catalog, &self.recorders.each_mut().map(Recorder::take_segment))
             .unwrap()
+    }
+
+    /// The final reads have no boards, which violates only the promise of availability.
+    pub fn count_undelivered(mut self) -> usize {
+        self.recorders.iter_mut().for_each(|recorder| recorder.record_final_read(1000.0, &[]));
+        let report = self.check();
+        assert!(
+            report.violations.iter().all(|violation| violation.promise == Promise::Available),
+            "{report}"
+        );
+        report.ending.undelivered_count
     }
 
     pub fn list_violated_promises(self) -> Vec<Promise> {

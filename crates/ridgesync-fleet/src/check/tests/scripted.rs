@@ -7,9 +7,9 @@ use serde_json::{Value, json};
 
 use super::model_engine::{Defect, check_scenario, record_scenario};
 use super::script::{Script, build_meeting, build_scenario, build_write, get_dot};
-use crate::check::{CheckArguments, Promise, check_files};
+use crate::check::{CheckArguments, check_files};
 use crate::history::{Catalog, CatchUp, Disk, HistoryWriter, Traffic};
-use crate::report::ReportArguments;
+use crate::report::{Promise, ReportArguments};
 
 #[test]
 fn causality_is_followed_through_boards_that_the_reader_does_not_store() {

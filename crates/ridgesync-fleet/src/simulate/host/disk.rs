@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{DeviceId, DotSet};
+use ridgesync_core::{Delivery, DeviceId, DotRange, DotSet, Notice, SignedNotice};
 
 use super::{Host, change_boards, open_replica};
 use crate::history::Disk;
@@ -61,6 +61,22 @@ impl Host<'_> {
             let chosen = index.and_then(|index| candidates.iter().nth(index)).into_iter().collect();
             store.faults.change_damaged(|damaged| damaged.union(&chosen));
             self.recorder.record_damage(to_seconds(self.now), &chosen);
+        }
+    }
+
+    /// Does what an operator does about a lost transaction, until the status names no other.
+    pub fn write_off_missing_entries(&mut self) {
+        let mut written_off = BTreeSet::new();
+        while let Ok(status) = self.replica.view().get_status(self.replica.store())
+            && let Some(dot) =
+                status.blocked.iter().map(|blocked| blocked.missing).find(|&dot| written_off.insert(dot))
+        {
+            let range = DotRange { writer: dot.writer, first: dot.sequence, last: dot.sequence };
+            if self.replica.view().check_write_off(self.replica.store(), range).is_ok() {
+                self.recorder.record_write_off(to_seconds(self.now), dot);
+                let notice = SignedNotice { notice: Notice::WriteOff { range }, signature: Vec::new() };
+                self.ingest_deliveries(vec![Delivery::Notices(vec![notice])]);
+            }
         }
     }
 

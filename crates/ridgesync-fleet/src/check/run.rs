@@ -1,0 +1,44 @@
+//! What all checks of one run share.
+
+use super::causality::Causality;
+use super::entries::{Entries, Frontier, compute_initial_checksum};
+use crate::history::Catalog;
+use crate::scenario::Scenario;
+
+pub(super) struct Run<'a> {
+    pub scenario: &'a Scenario,
+    pub catalog: &'a Catalog,
+    pub entries: &'a Entries<'a>,
+    pub causality: Causality,
+    pub initial_boards: Vec<Vec<usize>>,
+    pub initial_checksums: Vec<u32>,
+    /// The time of the first write-off, and all that happens before a written-off entry.
+    pub write_off_past: Option<(f64, Frontier)>,
+}
+
+impl Run<'_> {
+    pub fn describe(&self, entry: u32) -> String {
+        self.entries.describe(self.scenario, entry)
+    }
+
+    pub fn get_board_name(&self, board: usize) -> &str {
+        &self.scenario.boards[board].name
+    }
+
+    /// Whether a write-off before `at` may have removed the causal order between `entry` and its successors.
+    pub fn is_order_written_off(&self, entry: u32, at: f64) -> bool {
+        self.write_off_past
+            .as_ref()
+            .is_some_and(|(since, past)| *since <= at && self.entries.is_within(entry, past))
+    }
+}
+
+pub(super) fn compute_initial_checksums(scenario: &Scenario, catalog: &Catalog) -> Vec<u32> {
+    let compute_checksum = |board: usize| {
+        let items = catalog.get_initial_items(board).zip(&scenario.boards[board].items);
+        items
+            .map(|(index, item)| compute_initial_checksum(catalog, index, &item.counters))
+            .fold(0, u32::wrapping_add)
+    };
+    (0..scenario.boards.len()).map(compute_checksum).collect()
+}
