@@ -1,0 +1,54 @@
+# Checking delivery without a visit to an archive
+
+## Problem
+
+Release 0.3.0 left crews behind gateways stale for good, and an archive never refilled through gateways. 100,000 campaign seeds passed, because every
+scenario ended with a meeting between each device and an archive, and delivery is judged at the end.
+
+Removing that visit was not enough. The checker's flood was one-way: a relay was credited with everything that it was ever offered. That blames a correct
+engine once entries expire, and under 0.4.0's metering. It also excused too much: a relay with a small budget owed nothing, and a satellite meeting
+counted only if it could carry the whole fleet's backlog.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the one-way flood, and rely on many final rounds | Passes an engine that needs three round trips, and blames a correct one in any scenario that ends early. Not built. |
+| A relay owes a tablet's boards for one retention period after it heard of the tablet | A courier with legs longer than that would owe nothing, which is the fault under test. Not built. |
+| A relay owes every later state once it has heard of a tablet | Requires a gateway to download for a crew that left months ago. Not built. |
+| One answer for each request, without any expiry | **Chosen.** It has no parameter, and is the sentence "one round trip of the chain". |
+
+## Each change to the checker
+
+| # | Change | Direction |
+|---|---|---|
+| 1 | On an uplink (declared, or at most 250 kB/s for the meeting), a device that is neither an archive nor a courier is credited only with unarchived entries, and with the transactions on its own boards. | Weaker |
+| 2 | A device other than an archive neither takes nor passes on an entry that an archive first showed more than a retention period ago. The period is shortened by the largest scripted clock step. An author still passes its own entries to an archive. | Weaker |
+| 3 | After an injected disk fault, a device is no longer credited with the archived entries, requests and answers that it carried. | Weaker |
+| 4 | Requests and answers (`check/round_trips.rs`): all that an archive shows when a tablet's request arrives is due when the answer returns through devices that had the request. No hop limit, no expiry. A later join or disk loss of the tablet voids the answer. | Stricter |
+| 5 | Refills: after an archive's restore or wipe, what each author wrote is due at the archive after one round trip. | Stricter |
+| 6 | A device whose budget holds the state of all boards, plus twice the entries that it does not know to be archived, must carry unarchived entries, requests and answers. Before, it owed only its own boards' causal past. | Stricter |
+| 7 | An uplink meeting counts if it can carry the unarchived entries and the receiver's own boards, instead of the fleet's whole backlog. Answers count if their boards' state and history fit too; the exchange then ends that much later. | Stricter, but for that delay |
+| 8 | An open join is a violation after an answered request, not only after a direct meeting with the archive. | Stricter |
+| 9 | A device is settled if the archive met or answered it after the archive's last change. News through relays settles it only if the flood has also brought it all of the archive's entries. | Follows from 1, 2 and 4 |
+| 10 | A written-off transaction is treated as a repair: it keeps its position in happens-before, and is due nowhere. Its items are exempt from value checks and its boards from the counter checksum, but settled devices must end equal, counts included. After the first write-off, its causal past may appear after its successors. | New |
+| 11 | Writing off an entry that the flood had brought to that archive is a violation, so a write-off cannot hide a failed refill. | New |
+| 12 | `Recorder::stop_observing` and its exemptions are gone. | Stricter |
+
+`check/tests/round_trips.rs` has the shortest schedule on each side of rules 1 to 7 and 11. With an engine that never downloads and two final rounds, no missing
+pair is excused in four topologies, so the rules are not vacuous.
+
+## Results on the sessions of 0.3.0
+
+| Campaign | Failing seeds |
+|---|--:|
+| `fleet campaign --seeds 1000`, which ends with visits to the archive | 0 |
+| `fleet campaign --relays-only --seeds 150` | 29 |
+
+Of the 29, 21 are an archive that does not refill, or writes off what a live author has.
+
+## What is left out
+
+- The entries that create the boards of hour 0 have no author in the fleet. So a single archive loses its disk by a restore of hour 0, and only one of two is wiped.
+- An archive's own entries are not due in a refill, since the checker does not know which device has their custody. Their successors are then not due either.
+- Several short meetings do not add up to a long one, although transfers resume.
