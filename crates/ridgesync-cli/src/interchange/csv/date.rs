@@ -24,6 +24,9 @@ pub enum DateOrder {
 ///
 /// A time of day after the date is kept as it is.
 pub fn normalize_date(text: &str, order: DateOrder) -> Option<String> {
+    if has_iso_date(text) {
+        return Some(text.to_owned());
+    }
     // Most cells fail this test, which is much faster than `strptime`.
     let parts = || text.split(|character: char| !character.is_ascii_alphanumeric());
     let is_year = |part: &str| part.parse().is_ok_and(|year| YEARS.contains(&year));
@@ -36,9 +39,7 @@ pub fn normalize_date(text: &str, order: DateOrder) -> Option<String> {
         DateOrder::DayFirst => ["%d/%m/%Y", "%d.%m.%Y", "%d-%m-%Y"],
         DateOrder::MonthFirst => ["%m/%d/%Y", "%m.%d.%Y", "%m-%d-%Y"],
     };
-    // `strptime` also accepts `2027-1-5`, which may be a code.
-    let iso_format = (date_text.len() == "YYYY-MM-DD".len()).then_some("%Y-%m-%d");
-    let mut formats = iso_format.into_iter().chain(UNAMBIGUOUS_FORMATS).chain(numeric_formats);
+    let mut formats = UNAMBIGUOUS_FORMATS.into_iter().chain(numeric_formats);
     let date = formats.find_map(|format| {
         Date::strptime(format, date_text).ok().filter(|date| YEARS.contains(&date.year()))
     })?;
@@ -50,4 +51,12 @@ pub fn is_respelled_date(text: &str) -> bool {
     [DateOrder::DayFirst, DateOrder::MonthFirst]
         .into_iter()
         .any(|order| normalize_date(text, order).is_some_and(|date| date != text))
+}
+
+/// Whether `text` starts with the digits and hyphens of `YYYY-MM-DD`. `2027-1-5` may be a code.
+fn has_iso_date(text: &str) -> bool {
+    let pattern = b"0000-00-00";
+    let is_match =
+        |(byte, &expected): (u8, &u8)| byte == expected || expected == b'0' && byte.is_ascii_digit();
+    text.len() >= pattern.len() && text.bytes().zip(pattern).all(is_match)
 }
