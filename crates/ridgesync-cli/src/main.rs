@@ -21,7 +21,7 @@ use serde_json::json;
 
 use crate::client::WithClient;
 use crate::commands::{
-    board, compact, conflicts, enrollment, item, node, notice, status, sync, transaction, watch,
+    board, compact, conflicts, enrollment, history, item, node, notice, status, sync, transaction, watch,
 };
 use crate::interchange::{export, import};
 
@@ -61,6 +61,8 @@ enum Command {
     Status(WithClient<status::StatusArguments>),
     /// List superseded moves and counts below zero
     Conflicts(WithClient<conflicts::ConflictsArguments>),
+    /// List who changed an item, or what a device changed
+    History(WithClient<history::HistoryArguments>),
     /// Load boards from a CSV or JSON Lines file
     Import(WithClient<import::ImportArguments>),
     /// Write boards as CSV or JSON Lines
@@ -120,6 +122,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Sync(arguments) => arguments.run(sync::sync_with_peer),
         Command::Status(arguments) => arguments.run(status::print_status),
         Command::Conflicts(arguments) => arguments.run(conflicts::list_conflicts),
+        Command::History(arguments) => arguments.run(history::print_history),
         Command::Import(arguments) => arguments.run(import::import_file),
         Command::Export(arguments) => arguments.run(export::export_boards),
         Command::Console(options) => options.run(|client, output| {

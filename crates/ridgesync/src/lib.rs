@@ -10,6 +10,7 @@ mod clock;
 mod config;
 mod error;
 mod files;
+pub mod history;
 pub mod http;
 mod identity;
 mod json;

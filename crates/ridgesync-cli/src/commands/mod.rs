@@ -4,6 +4,7 @@ pub mod board;
 pub mod compact;
 pub mod conflicts;
 pub mod enrollment;
+pub mod history;
 pub mod item;
 pub mod node;
 pub mod notice;

@@ -2,6 +2,7 @@
 
 mod daily_work;
 mod fleet_run;
+mod history;
 mod import;
 mod node;
 mod round_trip;

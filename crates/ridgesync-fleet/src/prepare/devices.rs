@@ -130,8 +130,8 @@ pub(super) fn ingest_entries<S: Store>(
 }
 
 /// Leaves the data directory as a clean shutdown does.
-pub(super) fn close_replica<S: Store>(mut replica: Replica<S>) -> Result<()> {
+pub(super) fn close_replica(mut replica: Replica<ridgesync::DiskStore>) -> Result<()> {
     replica.save()?;
     replica.flush()?;
-    Ok(())
+    Ok(ridgesync::history::update_history_index(&replica)?)
 }

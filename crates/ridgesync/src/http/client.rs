@@ -15,6 +15,7 @@ use ureq::{Agent, BodyReader};
 use super::ADDRESS_FILE_NAME;
 use super::resolver::AddressResolver;
 use super::types::*;
+use crate::history::{DeviceChanges, DeviceChangesQuery, ItemHistory, ItemHistoryQuery};
 use crate::{NodeStatus, PeerConfig, SessionStatus, SyncReport, read_api_token};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -213,6 +214,17 @@ impl Client {
     /// `GET /v1/boards/ID/item`
     pub fn get_item(&self, board: BoardId, item: &str) -> Result<ItemDetail> {
         self.get_json(&format!("/v1/boards/{board}/item?{}", encode_query(&[("id", item)])))
+    }
+
+    /// `GET /v1/boards/ID/item/history`
+    pub fn read_item_history(&self, board: BoardId, query: &ItemHistoryQuery) -> Result<ItemHistory> {
+        self.get_json(&format!("/v1/boards/{board}/item/history?{}", encode_query(query)))
+    }
+
+    /// `GET /v1/devices/DEVICE/changes`, where `device` is a name or `#INDEX`.
+    pub fn read_device_changes(&self, device: &str, query: &DeviceChangesQuery) -> Result<DeviceChanges> {
+        let device = percent_encoding::utf8_percent_encode(device, percent_encoding::NON_ALPHANUMERIC);
+        self.get_json(&format!("/v1/devices/{device}/changes?{}", encode_query(query)))
     }
 
     /// `GET /v1/conflicts`

@@ -12,6 +12,7 @@ mod connections;
 mod console;
 mod error;
 mod extract;
+mod history;
 mod item_json;
 mod maintenance;
 mod monitoring;

@@ -13,7 +13,7 @@ use super::error::ApiError;
 use super::state::ApiState;
 use super::types::ErrorResponse;
 use super::{
-    access, boards, changes, conflicts, console, maintenance, monitoring, peers, read, transactions,
+    access, boards, changes, conflicts, console, history, maintenance, monitoring, peers, read, transactions,
 };
 
 #[derive(utoipa::OpenApi)]
@@ -72,6 +72,8 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(boards::list_items))
         .routes(routes!(boards::list_fields))
         .routes(routes!(boards::get_item))
+        .routes(routes!(history::read_item_history))
+        .routes(routes!(history::read_device_changes))
         .routes(routes!(conflicts::list_conflicts))
         .routes(routes!(transactions::commit_transaction))
         .routes(routes!(transactions::get_transaction_state))

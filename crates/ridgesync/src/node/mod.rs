@@ -2,6 +2,7 @@
 
 mod dialer;
 mod disk_usage;
+mod history;
 mod joining;
 mod last_change;
 mod listener;
@@ -27,6 +28,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use self::last_change::find_last_change;
 use crate::changes::PublishedState;
 use crate::clock::Clock;
+use crate::history::HistoryIndex;
 use crate::identity::Identity;
 use crate::net::{Discovery, Endpoint, Listener, list_peer_addresses};
 use crate::session::SessionHost;
@@ -52,6 +54,7 @@ struct NodeState {
     network: Arc<Network>,
     live_peers: Mutex<BTreeMap<String, (PeerConfig, DropGuard)>>,
     commit_count: AtomicU64,
+    history_index: Arc<HistoryIndex>,
     _shutdown_guard: DropGuard,
 }
 
@@ -100,6 +103,13 @@ impl Node {
             let connect = neighbors::connect_neighbors(network.clone(), discovery, info.device);
             network.spawn_task(shutdown.clone(), connect);
         }
+        let history_index = Arc::new(HistoryIndex::new(&config.data_directory));
+        if info.is_archive {
+            network.spawn_task(
+                shutdown.clone(),
+                history::keep_index_current(network.clone(), history_index.clone()),
+            );
+        }
         let node = Self(Arc::new(NodeState {
             info,
             data_directory: config.data_directory,
@@ -108,6 +118,7 @@ impl Node {
             network,
             live_peers: Mutex::default(),
             commit_count: AtomicU64::new(0),
+            history_index,
             _shutdown_guard: shutdown.drop_guard(),
         }));
         config.peers.into_iter().try_for_each(|peer| node.add_peer(peer))?;

@@ -4,13 +4,13 @@ use ridgesync_core::DecodeError;
 use ridgesync_core::varint::{Reader, write_prefixed};
 
 /// Appends the CRC-32 of `bytes`, their length, and `bytes`.
-pub(super) fn write_checksummed(output: &mut Vec<u8>, bytes: &[u8]) {
+pub(crate) fn write_checksummed(output: &mut Vec<u8>, bytes: &[u8]) {
     output.extend_from_slice(&crc32fast::hash(bytes).to_le_bytes());
     write_prefixed(output, bytes);
 }
 
 /// Reads and verifies what [`write_checksummed`] wrote.
-pub(super) fn read_checksummed<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+pub(crate) fn read_checksummed<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     let (checksum, bytes) = (read_checksum(reader)?, reader.read_prefixed()?);
     if crc32fast::hash(bytes) == checksum { Ok(bytes) } else { Err(DecodeError("checksum mismatch")) }
 }

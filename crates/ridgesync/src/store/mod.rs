@@ -28,6 +28,7 @@ use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
 use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef};
 use rusqlite::Connection;
 
+pub(crate) use self::checksum::{read_checksummed, write_checksummed};
 pub use self::database::STORE_FORMAT_VERSION;
 use self::error::{DiskError, DiskResult};
 pub(crate) use self::lock::DirectoryLock;

@@ -2,6 +2,7 @@
 
 mod access;
 mod changes;
+mod history;
 mod invalid_input;
 mod openapi;
 mod peers;

@@ -95,6 +95,8 @@ fn every_operation_matches_its_description() {
         "GET /v1/boards/{board}/fields",
         "GET /v1/boards/{board}/item?id=hose",
         "GET /v1/requests?request_id=1",
+        "GET /v1/boards/{board}/item/history?id=task",
+        "GET /v1/devices/{device}/changes",
         "GET /v1/conflicts",
         "GET /v1/transactions/{id}",
         "GET /v1/status",
@@ -114,8 +116,10 @@ fn every_operation_matches_its_description() {
         let (method, path) = name.split_once(' ').unwrap();
         let operation = &description["paths"][path][method.to_lowercase()];
         assert!(operation["responses"]["200"]["description"].is_string(), "OpenAPI 3.1 requires it: {name}");
-        let request_line =
-            template.replace("{board}", &board.to_string()).replace("{id}", &transaction.to_string());
+        let request_line = template
+            .replace("{board}", &board.to_string())
+            .replace("{id}", &transaction.to_string())
+            .replace("{device}", "device");
         if !body.is_null() {
             assert_eq!(validate(&description, &operation["requestBody"]["content"], &body), Ok(()), "{name}");
         }

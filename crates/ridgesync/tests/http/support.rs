@@ -43,9 +43,10 @@ impl Fleet {
         self.directory.path().join("fleet")
     }
 
+    /// The device called "archive" is one.
     pub fn start_device(&self, name: &str) -> Device {
         let data_directory = self.directory.path().join(name);
-        ridgesync::enroll_device(&self.fleet_directory(), &data_directory, name, false).unwrap();
+        ridgesync::enroll_device(&self.fleet_directory(), &data_directory, name, name == "archive").unwrap();
         let mut config = NodeConfig::new(&data_directory);
         config.listen_address = "127.0.0.1:0".parse().unwrap();
         config.is_discovery_enabled = false;

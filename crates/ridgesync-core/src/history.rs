@@ -1,0 +1,20 @@
+//! How much of the past a view's log holds.
+
+use crate::{DotSet, View};
+
+impl View {
+    /// Whether this device stores every board and never drops history.
+    pub fn is_archive(&self) -> bool {
+        self.0.is_archive
+    }
+
+    /// The entries that the log holds whole.
+    pub fn whole_dots(&self) -> &DotSet {
+        &self.0.whole
+    }
+
+    /// Whether the log holds all of `dots` whole, except those that are written off.
+    pub fn has_whole_entries(&self, dots: &DotSet) -> bool {
+        dots.difference(&self.0.whole).is_subset(&self.0.collect_write_offs())
+    }
+}

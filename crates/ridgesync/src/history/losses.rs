@@ -1,0 +1,223 @@
+//! Finds the writes in an item's history that lost a conflict.
+//!
+//! Each field, each counter's initial value and the item's location is a register in which the latest write wins. A
+//! write *lost* if the next write of its register has another value, and that one's author had not seen it. Entries do
+//! not say what they overwrote, so this is decided from the item's own changes where they prove it, and otherwise by a
+//! [`CausalSearch`].
+
+use std::collections::{BTreeMap, HashMap};
+
+use fixedbitset::FixedBitSet;
+use ridgesync_core::items::{Operation, SliceOperation, Value};
+use ridgesync_core::store::StoreError;
+use ridgesync_core::{BoardId, EntryRef, Stamp};
+
+use super::causality::CausalSearch;
+use super::operations::{copy_text, hash_birth, list_edits, list_moved_fields};
+use super::types::{HistoryChange, LostOperation};
+
+/// Each search first gets few reads, so that a long one does not use up those of the short ones.
+const READ_COUNTS_BY_ROUND: [usize; 3] = [16, 256, usize::MAX];
+
+/// A change, and what its entry says about the item besides the operations.
+pub(super) struct ItemChange {
+    pub change: HistoryChange,
+    /// Of the item that the change leaves, if it deletes one and creates another.
+    birth_hash: u16,
+    /// The name and the stamp of each field that a move carried.
+    moved_fields: Vec<(String, Stamp)>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Register {
+    Location,
+    Field(String),
+    InitialCount(String),
+}
+
+struct Write {
+    change_index: usize,
+    /// `None` for a removed field and for a deleted item.
+    value: Option<Value>,
+    operation: Operation,
+}
+
+/// The writes of each register of each birth, in the order in which they override each other.
+type Registers = BTreeMap<(u16, Register), Vec<Write>>;
+
+impl ItemChange {
+    pub(super) fn new(
+        change: HistoryChange,
+        entry: EntryRef<'_>,
+        is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
+    ) -> Self {
+        let mut result = Self { change, birth_hash: 0, moved_fields: Vec::new() };
+        for (_, operation) in
+            list_edits(entry, |_| true).filter(|(board, operation)| is_selected(*board, operation))
+        {
+            result.birth_hash = hash_birth(&operation);
+            let fields = list_moved_fields(&operation).iter();
+            result.moved_fields.extend(fields.map(|field| (copy_text(field.name), field.stamp)));
+        }
+        result
+    }
+}
+
+/// Sets `lost` and `is_loss_undetermined` of the first `page_length` of `changes`, which are ascending by stamp.
+/// `has_first` and `has_last` say whether `changes` reaches the start and the end of the item's history.
+pub(super) fn mark_losses(
+    changes: &mut [ItemChange],
+    page_length: usize,
+    has_first: bool,
+    has_last: bool,
+    search: &mut CausalSearch<'_>,
+) -> Result<(), StoreError> {
+    let registers = collect_registers(changes);
+    let ancestors = find_proven_ancestors(changes, &registers, has_first);
+    let mut candidates = Vec::new();
+    for ((birth_hash, register), writes) in &registers {
+        let last_location =
+            registers.get(&(*birth_hash, Register::Location)).and_then(|writes| writes.last());
+        let delete = last_location.filter(|write| write.value.is_none() && *register != Register::Location);
+        for (index, write) in writes.iter().enumerate().filter(|(_, write)| write.change_index < page_length)
+        {
+            match writes.get(index + 1).or(delete) {
+                Some(winner) if winner.value == write.value || winner.change_index == write.change_index => {}
+                Some(winner) if ancestors[winner.change_index].contains(write.change_index) => {}
+                Some(winner) => candidates.push((write, winner.change_index)),
+                None => changes[write.change_index].change.is_loss_undetermined |= !has_last,
+            }
+        }
+    }
+
+    let get_pair = |write: &Write, winner_index: usize| {
+        (&changes[write.change_index].change, &changes[winner_index].change)
+    };
+    // Conflicts are likeliest, and searches shortest, between writes that are close in time.
+    candidates.sort_by_key(|&(write, winner_index)| {
+        let (earlier, later) = get_pair(write, winner_index);
+        later.stamp.0.saturating_sub(earlier.stamp.0)
+    });
+    let mut was_seen = HashMap::new();
+    for max_read_count in READ_COUNTS_BY_ROUND {
+        let mut searched = HashMap::new();
+        for &(write, winner_index) in &candidates {
+            let (key, (earlier, later)) = ((write.change_index, winner_index), get_pair(write, winner_index));
+            if !was_seen.contains_key(&key) && !searched.contains_key(&key) {
+                let result = search.is_ancestor(
+                    (earlier.transaction, earlier.stamp),
+                    later.transaction,
+                    max_read_count,
+                )?;
+                searched.insert(key, result);
+            }
+        }
+        was_seen.extend(searched.into_iter().filter_map(|(key, result)| Some((key, result?))));
+    }
+    for (write, winner_index) in candidates {
+        let winner = changes[winner_index].change.transaction;
+        let change = &mut changes[write.change_index].change;
+        match was_seen.get(&(write.change_index, winner_index)) {
+            Some(true) => {}
+            Some(false) => change.lost.push(LostOperation { op: write.operation.clone(), winner }),
+            None => change.is_loss_undetermined = true,
+        }
+    }
+    Ok(())
+}
+
+fn collect_registers(changes: &[ItemChange]) -> Registers {
+    let mut registers = Registers::new();
+    for (change_index, ItemChange { change, birth_hash, .. }) in changes.iter().enumerate() {
+        let mut add_write = |register, value, operation| {
+            registers.entry((*birth_hash, register)).or_default().push(Write {
+                change_index,
+                value,
+                operation,
+            })
+        };
+        for operation in &change.ops {
+            let (board, item) = operation.target();
+            let mut written_fields = BTreeMap::new();
+            match operation {
+                Operation::Create { fields, counters, .. } => {
+                    add_write(Register::Location, Some(Value::UInt(board.0)), operation.clone());
+                    written_fields
+                        .extend(fields.iter().map(|(name, value)| (name.clone(), Some(value.clone()))));
+                    for (name, &count) in counters {
+                        let counters = BTreeMap::from([(name.clone(), count)]);
+                        let create =
+                            Operation::Create { board, item: item.into(), fields: BTreeMap::new(), counters };
+                        add_write(Register::InitialCount(name.clone()), Some(count.into()), create);
+                    }
+                }
+                Operation::Set { fields, .. } => written_fields.clone_from(fields),
+                Operation::Move { to, .. } => {
+                    add_write(Register::Location, Some(Value::UInt(to.0)), operation.clone())
+                }
+                Operation::Delete { .. } => add_write(Register::Location, None, operation.clone()),
+                Operation::Add { .. } => {}
+            }
+            for (name, value) in written_fields {
+                let fields = BTreeMap::from([(name.clone(), value.clone())]);
+                add_write(Register::Field(name), value, Operation::Set { board, item: item.into(), fields });
+            }
+        }
+    }
+    // Among equal stamps the greater value wins.
+    for writes in registers.values_mut() {
+        writes.sort_by(|left, right| {
+            let get_stamp = |write: &Write| changes[write.change_index].change.stamp;
+            let [left_value, right_value] =
+                [left, right].map(|write| write.value.as_ref().map(Value::as_ref));
+            (get_stamp(left), left_value).cmp(&(get_stamp(right), right_value))
+        });
+    }
+    registers
+}
+
+/// For each change, the earlier ones that its author must have seen: those of the same writer, the only arrival of the
+/// item on the board that it names, the writes that its move carried, and their ancestors.
+fn find_proven_ancestors(changes: &[ItemChange], registers: &Registers, has_first: bool) -> Vec<FixedBitSet> {
+    let mut ancestors: Vec<FixedBitSet> = Vec::with_capacity(changes.len());
+    let (mut last_by_writer, mut arrivals) = (HashMap::new(), HashMap::<_, Vec<usize>>::new());
+    for (index, ItemChange { change, birth_hash, moved_fields }) in changes.iter().enumerate() {
+        let mut parents = Vec::from_iter(last_by_writer.insert(change.transaction.writer, index));
+        let mut destinations = Vec::new();
+        for operation in &change.ops {
+            let board = operation.target().0;
+            let is_arrival = matches!(operation, Operation::Create { .. }) || destinations.contains(&board);
+            if has_first
+                && !is_arrival
+                && let Some(&[arrival]) = arrivals.get(&(*birth_hash, board)).map(Vec::as_slice)
+            {
+                parents.push(arrival);
+            }
+            match *operation {
+                Operation::Create { board, .. } | Operation::Move { to: board, .. } => {
+                    destinations.push(board)
+                }
+                _ => {}
+            }
+        }
+        destinations
+            .into_iter()
+            .for_each(|board| arrivals.entry((*birth_hash, board)).or_default().push(index));
+        for (name, stamp) in moved_fields.iter().filter(|(_, stamp)| *stamp < change.stamp) {
+            let writes =
+                registers.get(&(*birth_hash, Register::Field(name.clone()))).map_or(&[][..], Vec::as_slice);
+            let get_stamp = |write: &Write| changes[write.change_index].change.stamp;
+            let start = writes.partition_point(|write| get_stamp(write) < *stamp);
+            if let [write] = &writes[start..writes.partition_point(|write| get_stamp(write) <= *stamp)] {
+                parents.push(write.change_index);
+            }
+        }
+        let mut seen = FixedBitSet::with_capacity(index);
+        for parent in parents {
+            seen.union_with(&ancestors[parent]);
+            seen.insert(parent);
+        }
+        ancestors.push(seen);
+    }
+    ancestors
+}

@@ -1,0 +1,27 @@
+//! Who changed what: the history of an item, and the transactions of a device. See `docs/history.md`.
+//!
+//! [`Node::read_item_history`](crate::Node::read_item_history) and
+//! [`Node::read_device_changes`](crate::Node::read_device_changes) read them from the log. An archive finds an
+//! item's entries through an index; a tablet scans what its log still holds.
+
+mod causality;
+mod device;
+mod index;
+mod item;
+mod losses;
+mod operations;
+mod posting;
+mod scan;
+mod segment;
+#[cfg(test)]
+mod tests;
+mod types;
+
+pub(crate) use device::read_device_changes;
+pub(crate) use index::HistoryIndex;
+pub use index::update_history_index;
+pub(crate) use item::read_item_history;
+pub use types::{
+    DEFAULT_CHANGE_COUNT, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryCursor, ItemHistory,
+    ItemHistoryQuery, LostOperation, MAX_CHANGE_COUNT, MAX_OTHER_OPERATION_COUNT,
+};

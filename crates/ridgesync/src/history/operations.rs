@@ -1,0 +1,132 @@
+//! Reads an entry's slices as the operations that a client would have sent.
+
+use std::collections::{BTreeMap, HashMap};
+
+use ridgesync_core::items::{Amount, Effect, Field, Operation, SliceOperation, StampedField, parse_slice};
+use ridgesync_core::{BoardId, EntryRef, View};
+
+use super::types::{HistoryChange, MAX_OTHER_OPERATION_COUNT};
+
+/// The source board of each move of one entry, by destination, item id and birth.
+pub(super) type MoveSources<'a> = HashMap<(BoardId, &'a [u8], u16), BoardId>;
+
+/// The operations of `entry` on the boards that satisfy `is_board_selected`. Repairs are not edits.
+pub(super) fn list_edits<'a>(
+    entry: EntryRef<'a>,
+    is_board_selected: impl Fn(BoardId) -> bool,
+) -> impl Iterator<Item = (BoardId, SliceOperation<'a>)> {
+    let slices = entry.slices().filter(move |(board, _)| is_board_selected(*board));
+    let operations =
+        slices.flat_map(|(board, slice)| parse_slice(slice).map(move |operation| (board, operation)));
+    operations.filter(|(_, operation)| !matches!(operation.effect, Effect::Repair { .. }))
+}
+
+pub(super) fn hash_birth(_: &SliceOperation<'_>) -> u16 {
+    0
+}
+
+/// The time that users see, in Unix seconds.
+pub(super) fn get_time_s(entry: EntryRef<'_>) -> u64 {
+    entry.stamp.seconds()
+}
+
+/// The fields that the author of a move showed, with the stamps of their writes.
+pub(super) fn list_moved_fields<'a, 'b>(operation: &'b SliceOperation<'a>) -> &'b [StampedField<'a>] {
+    if let Effect::MoveIn { fields, .. } = &operation.effect { fields } else { &[] }
+}
+
+/// The other board, if `operation` on `board` is half of a move. A trimmed entry can lack the source. `sources`
+/// is filled at the first need, and belongs to `entry`.
+pub(super) fn find_linked_board<'a>(
+    entry: EntryRef<'a>,
+    board: BoardId,
+    operation: &SliceOperation<'a>,
+    sources: &mut Option<MoveSources<'a>>,
+) -> Option<BoardId> {
+    let list_sources = || {
+        let sources = list_edits(entry, |_| true).filter_map(|(source, operation)| match operation.effect {
+            Effect::MoveOut { to, .. } => Some(((to, operation.item, hash_birth(&operation)), source)),
+            _ => None,
+        });
+        sources.collect()
+    };
+    match operation.effect {
+        Effect::MoveOut { to, .. } => Some(to),
+        Effect::MoveIn { .. } => sources
+            .get_or_insert_with(list_sources)
+            .get(&(board, operation.item, hash_birth(operation)))
+            .copied(),
+        _ => None,
+    }
+}
+
+/// Describes the edits of `entry` on the active boards of `view`. Those that satisfy `is_selected` are its `ops`.
+pub(super) fn describe_entry(
+    view: &View,
+    entry: EntryRef<'_>,
+    is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
+) -> HistoryChange {
+    let is_active = |board| view.boards().contains_key(&board);
+    let (mut ops, mut other_ops, mut sources) = (Vec::new(), Vec::new(), None);
+    for (board, operation) in list_edits(entry, is_active) {
+        let linked_board = find_linked_board(entry, board, &operation, &mut sources);
+        // The destination's half describes the move, unless this device does not store that board.
+        if !matches!(operation.effect, Effect::MoveOut { to, .. } if is_active(to)) {
+            let output = if is_selected(board, &operation) { &mut ops } else { &mut other_ops };
+            push_operations(entry, board, linked_board, &operation, output);
+        }
+    }
+    let other_op_count = other_ops.len();
+    other_ops.truncate(MAX_OTHER_OPERATION_COUNT);
+    HistoryChange {
+        transaction: entry.dot,
+        stamp: entry.stamp,
+        device: entry.dot.writer.device(),
+        device_name: None,
+        changed_at_s: get_time_s(entry),
+        ops,
+        other_ops,
+        other_op_count,
+        lost: Vec::new(),
+        is_loss_undetermined: false,
+    }
+}
+
+fn push_operations(
+    entry: EntryRef<'_>,
+    board: BoardId,
+    linked_board: Option<BoardId>,
+    operation: &SliceOperation<'_>,
+    output: &mut Vec<Operation>,
+) {
+    let item = || copy_text(operation.item);
+    let (mut written_fields, mut additions): (Vec<Field<'_>>, &[Amount<'_>]) = (Vec::new(), &[]);
+    match &operation.effect {
+        Effect::Create { fields, counters } => {
+            let fields =
+                fields.iter().filter_map(|field| Some((copy_text(field.name), field.value.to_value()?)));
+            let counters = counters.iter().map(|counter| (copy_text(counter.name), counter.value)).collect();
+            output.push(Operation::Create { board, item: item(), fields: fields.collect(), counters });
+        }
+        Effect::Update { fields, deltas } => (written_fields, additions) = (fields.to_vec(), deltas),
+        Effect::MoveOut { to, .. } => output.push(Operation::Move { board, item: item(), to: *to }),
+        Effect::MoveIn { .. } => {
+            output.push(Operation::Move { board: linked_board.unwrap_or(board), item: item(), to: board });
+            let fields = list_moved_fields(operation).iter().filter(|field| field.stamp == entry.stamp);
+            written_fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
+        }
+        Effect::Delete { .. } => output.push(Operation::Delete { board, item: item() }),
+        Effect::Repair { .. } => {}
+    }
+    if !written_fields.is_empty() {
+        let fields = written_fields.iter().map(|field| (copy_text(field.name), field.value.to_value()));
+        output.push(Operation::Set { board, item: item(), fields: BTreeMap::from_iter(fields) });
+    }
+    for &Amount { name, value } in additions {
+        output.push(Operation::Add { board, item: item(), counter: copy_text(name), delta: value });
+    }
+}
+
+pub(super) fn copy_text(bytes: &[u8]) -> String {
+    String::from_utf8_lossy(bytes).into_owned()
+}
