@@ -52,6 +52,6 @@ pub use session::{
     SessionError, WireCodec,
 };
 pub use set_cache::with_set_cache;
-pub use status::{BlockedTransaction, PeerMeeting, ReplicaStatus};
+pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
 pub use varint::DecodeError;
 pub use view::{BoardInfo, BoardStatus, TransactionState, View};

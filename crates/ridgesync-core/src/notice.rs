@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::store::StoreReader;
-use crate::{DeviceId, Dot, DotRange, ReplicaError, View};
+use crate::{DeviceId, DotRange, DotSet, ReplicaError, View};
 
 /// An order that the fleet authority signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ pub enum Notice {
         /// The lost device.
         device: DeviceId,
     },
-    /// Archives count the entries of `range` that they lack as empty, and tablets take new snapshots.
+    /// Every device counts the entries of `range` as empty, and reissues those that it holds whole.
     WriteOff {
         /// The destroyed entries, at most [`Notice::MAX_WRITE_OFF_COUNT`].
         range: DotRange,
@@ -50,26 +50,22 @@ pub struct SignedNotice {
 }
 
 impl View {
-    /// Refuses a write-off of `range` unless this archive is waiting for exactly such entries. A write-off
-    /// cannot be withdrawn, and one that no archive can complete would leave every tablet waiting for snapshots.
+    /// Refuses a write-off of `range` unless this device knows that those entries exist, and lacks them all. A
+    /// write-off cannot be withdrawn, and makes the tablets that show the entries take snapshots.
     pub fn check_write_off(&self, store: &dyn StoreReader, range: DotRange) -> Result<(), ReplicaError> {
-        let (state, first, last) = (&self.0, Dot::new(range.writer, range.first), range.last_dot());
-        let next = Dot::new(range.writer, state.whole.get_prefix_length(range.writer) + 1);
-        let mut is_known = state.archived.contains(last);
-        store.scan_entries(state.whole.difference(&state.visible).ranges(), &mut |entry| {
-            is_known |=
-                entry.dependencies().chain([entry.dot]).any(|dot| dot.writer == last.writer && dot >= last);
-        })?;
-        let problem = if state.notices.contains_key(&Notice::WriteOff { range }) {
-            return Ok(());
-        } else if !state.is_archive {
-            "this device is not an archive".to_owned()
-        } else if first != next {
-            format!("the first entry of that writer that this archive lacks is {next}")
-        } else if !is_known {
-            format!("this archive has no evidence that {last} exists")
-        } else {
-            return Ok(());
+        let (state, first, last) = (&self.0, range.first_dot(), range.last_dot());
+        let unfounded = DotSet::from_iter([range]).difference(&self.find_missing(store)?);
+        let problem = match unfounded.iter().next() {
+            _ if state.notices.contains_key(&Notice::WriteOff { range }) => return Ok(()),
+            // In a fleet without an archive, the devices that wait are the only ones that can tell.
+            _ if !state.is_archive && !(unfounded.is_empty() && state.archived.is_empty()) => {
+                "this device is not an archive".to_owned()
+            }
+            Some(dot) if state.whole.contains(dot) || state.visible.contains(dot) => {
+                format!("this archive has {dot}")
+            }
+            Some(dot) => format!("this archive has no evidence that {dot} exists"),
+            None => return Ok(()),
         };
         Err(ReplicaError::InvalidRequest(format!("cannot write off {first} to {last}: {problem}")))
     }

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::causality::Walker;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, DeviceId, Dot, DotSet, Stamp, View};
+use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, Stamp, View};
 
-/// The most rows in [`ReplicaStatus::blocked`].
+/// The most rows in [`ReplicaStatus::blocked`] and in [`ReplicaStatus::missing`].
 const MAX_BLOCKED_COUNT: usize = 100;
 
 /// The state of one replica, without any item data.
@@ -24,6 +24,10 @@ pub struct ReplicaStatus {
     pub partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.
     pub blocked: Vec<BlockedTransaction>,
+    /// On an archive, the transactions that are known to exist and have not arrived.
+    pub missing_count: u64,
+    /// The first ranges of those transactions.
+    pub missing: Vec<MissingTransactions>,
     /// Whether the active boards wait for snapshots, since peers no longer serve the missing history.
     pub needs_snapshots: bool,
     /// Data carried for other devices, inside the relay budget.
@@ -51,6 +55,15 @@ pub struct BlockedTransaction {
     pub since_s: u64,
 }
 
+/// Consecutive transactions of one writer, which a write-off can name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingTransactions {
+    /// The first transaction.
+    pub first: Dot,
+    /// The last transaction.
+    pub last: Dot,
+}
+
 /// The last meeting with one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerMeeting {
@@ -72,6 +85,9 @@ impl View {
             .map(|(&device, &(last_met_s, is_archive))| PeerMeeting { device, is_archive, last_met_s })
             .collect();
         peers.sort_by_key(|peer| std::cmp::Reverse(peer.last_met_s));
+        let missing = if state.is_archive { self.find_missing(store)? } else { DotSet::new() };
+        let describe_range =
+            |range: DotRange| MissingTransactions { first: range.first_dot(), last: range.last_dot() };
         Ok(ReplicaStatus {
             active_board_count: state.active.len() as u64,
             joining_board_count: state.joining.len() as u64,
@@ -79,6 +95,8 @@ impl View {
             held_back_count: held_back.count,
             partial_step_count,
             blocked: self.explain_held_back(store, held_back.oldest_by_writer)?,
+            missing_count: missing.count_dots(),
+            missing: missing.ranges().iter().copied().take(MAX_BLOCKED_COUNT).map(describe_range).collect(),
             needs_snapshots: state.needs_rebase(),
             relay_bytes: state.count_relay_bytes(),
             custody_bytes: state.counters.custody_bytes,
@@ -92,6 +110,24 @@ impl View {
     /// [`ReplicaStatus::held_back_count`] alone.
     pub fn count_held_back(&self, store: &dyn StoreReader) -> Result<u64, StoreError> {
         Ok(self.find_held_back(store)?.0.count)
+    }
+
+    /// The entries that this device neither shows nor holds whole, although peers count them as archived or an
+    /// entry in the log follows them.
+    pub(crate) fn find_missing(&self, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
+        let state = &self.0;
+        let waiting = state.whole.difference(&state.visible);
+        let mut required: Vec<Dot> = waiting.last_dots().collect();
+        store.scan_entries(waiting.ranges(), &mut |entry| {
+            required.extend(
+                entry.dependencies().filter(|dot| !waiting.contains(*dot) && !state.visible.contains(*dot)),
+            )
+        })?;
+        Ok(state
+            .archived
+            .union(&DotSet::from_prefixes(required))
+            .difference(&state.visible)
+            .difference(&waiting))
     }
 
     /// Returns the held-back transactions, and the count of those in unfinished steps.

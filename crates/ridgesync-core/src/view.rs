@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::items::{BoardMap, BoardState, Conflict};
-use crate::state::{KnownCut, State};
+use crate::state::{KnownCut, State, derive_reissued_dot};
 use crate::{BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Notice, ReplicaError, SignedNotice};
 
 /// An immutable state that has been synced to disk. Cloning is O(1).
@@ -123,9 +123,13 @@ impl View {
         Arc::ptr_eq(&self.0, &other.0)
     }
 
-    /// The state of a transaction of this device, or `None` for any other `dot`.
+    /// The state of a transaction of this device, or `None` for any other `dot`. A written-off transaction has
+    /// the state of its reissue, if it has one.
     pub fn get_transaction_state(&self, dot: Dot) -> Option<TransactionState> {
         let state = &self.0;
+        if state.applied_write_offs.contains(dot) {
+            return self.get_transaction_state(derive_reissued_dot(dot));
+        }
         (dot.writer.device() == state.device && state.visible.contains(dot)).then(|| {
             if state.archived.contains(dot) {
                 TransactionState::Archived

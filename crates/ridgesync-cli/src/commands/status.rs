@@ -47,6 +47,7 @@ pub fn print_status(arguments: StatusArguments, client: &Client, output: Output)
             ("Boards", describe_boards(&status)),
             ("Joins", describe_joins(&status, directory.as_ref())),
             ("Held back", describe_held_back(&status)),
+            ("Missing", describe_missing(&status)),
             ("Peers", describe_peers(&status)),
             ("Disk", describe_disk(&status)),
         ];
@@ -138,6 +139,24 @@ fn describe_held_back(status: &NodeStatus) -> Vec<String> {
         lines.push("Nothing.".to_owned());
     }
     lines
+}
+
+fn describe_missing(status: &NodeStatus) -> Vec<String> {
+    let replica = &status.replica;
+    if replica.missing_count == 0 {
+        return Vec::new();
+    }
+    let count = format_count(replica.missing_count, "transaction");
+    let advice =
+        format!("{count} that other devices know of. If no sync brings them, see `ridgesync write-off`.");
+    let ranges = replica.missing.iter().map(|range| {
+        let author = get_device_name(status, range.first.writer.device());
+        match range.first == range.last {
+            true => format!("{} from {author}", range.first),
+            false => format!("{} to {} from {author}", range.first, range.last),
+        }
+    });
+    [advice].into_iter().chain(truncate_lines(ranges.collect())).collect()
 }
 
 fn describe_peers(status: &NodeStatus) -> Vec<String> {

@@ -42,7 +42,7 @@ fn compute_stored_id(origin: &Origin) -> u64 {
 
 pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -> Result<State, StoreError> {
     let convert_deadline = |((board, item), deadline_s)| ((BoardId(board), item), deadline_s);
-    Ok(State {
+    let mut state = State {
         device: DeviceId(stored.device),
         is_archive: stored.is_archive,
         visible: stored.visible.0,
@@ -55,7 +55,6 @@ pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -
         adopted: stored.adopted.0,
         active: stored.active.into(),
         joining: stored.joining.into(),
-        snapshots: convert_snapshots(stored.snapshots, origin_ids)?,
         stale_until: stored.stale_until.0,
         written_off: stored.written_off.0,
         repair_deadlines: stored.repair_deadlines.into_iter().map(convert_deadline).collect(),
@@ -71,7 +70,14 @@ pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -
         meetings: stored.meetings.into_iter().map(|(peer, meeting)| (DeviceId(peer), meeting)).collect(),
         counters: stored.counters.into(),
         ..State::default()
-    })
+    };
+    // A tablet dropped the entries and its snapshots when the notice arrived. An archive can still hold the entries.
+    if !state.is_archive {
+        state.applied_write_offs = state.collect_write_offs();
+        state.unverified_write_offs = state.applied_write_offs.intersection(&state.visible);
+    }
+    state.snapshots = convert_snapshots(stored.snapshots, &state, origin_ids)?;
+    Ok(state)
 }
 
 /// The event to apply to `state` in place of `stored`.
@@ -100,7 +106,7 @@ pub(super) fn convert_event(
         ReplicaSetChanged { join, leave } => {
             Event::ReplicaSetChanged { join: join.into(), leave: leave.into() }
         }
-        OriginLearned(origin) => Event::OriginLearned(origin.into()),
+        OriginLearned(origin) => Event::OriginLearned(convert_origin(origin, state)),
         PieceStaged(board, piece) => {
             Event::PieceStaged(BoardId(board), convert_piece(piece, &state.snapshots, origin_ids)?)
         }
@@ -169,10 +175,14 @@ fn convert_step(stored: store3::CoalescedStep, content: Difference) -> Coalesced
     }
 }
 
-fn convert_snapshots(stored: store3::Snapshots, origin_ids: &mut OriginIds) -> Result<Snapshots, StoreError> {
+fn convert_snapshots(
+    stored: store3::Snapshots,
+    state: &State,
+    origin_ids: &mut OriginIds,
+) -> Result<Snapshots, StoreError> {
     let mut snapshots = Snapshots::default();
     for (stored_id, origin) in stored.origins {
-        let origin = Origin::from(origin);
+        let origin = convert_origin(origin, state);
         origin_ids.0.insert(stored_id, origin.compute_id());
         snapshots.origins.insert(origin.compute_id(), origin);
     }
@@ -186,6 +196,11 @@ fn convert_snapshots(stored: store3::Snapshots, origin_ids: &mut OriginIds) -> R
         snapshots.retained.insert(BoardId(board), piece);
     }
     Ok(snapshots)
+}
+
+fn convert_origin(stored: store3::Origin, state: &State) -> Origin {
+    let write_offs = state.applied_write_offs.intersection(&stored.cut.0);
+    Origin { cut: stored.cut.0, stamp: Stamp(stored.stamp), write_offs }
 }
 
 fn convert_piece(
@@ -261,12 +276,6 @@ impl From<store3::KnownCut> for KnownCut {
 impl From<store3::HeadSummary> for HeadSummary {
     fn from(stored: store3::HeadSummary) -> Self {
         Self { dominated: stored.dominated.0, heads: stored.heads.0, stamp: Stamp(stored.stamp) }
-    }
-}
-
-impl From<store3::Origin> for Origin {
-    fn from(stored: store3::Origin) -> Self {
-        Self { cut: stored.cut.0, stamp: Stamp(stored.stamp) }
     }
 }
 

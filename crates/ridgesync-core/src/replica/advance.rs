@@ -61,7 +61,8 @@ impl<S: Store> Replica<S> {
     /// Does one bounded unit of applying, activating or repairing. Returns whether there may be more.
     pub fn advance(&mut self, now: Time) -> Result<bool, StoreError> {
         self.run_staged(|replica| {
-            let has_worked = replica.install_snapshots(now)?
+            let has_worked = replica.apply_write_offs()?
+                || replica.install_snapshots(now)?
                 || replica.extend_visible_cut()?
                 || replica.repair_slots(now)?;
             replica.state.counters.clock.synchronize(now.wall_s);

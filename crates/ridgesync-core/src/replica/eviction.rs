@@ -163,7 +163,7 @@ impl<S: Store> Replica<S> {
         self.finish_removal()
     }
 
-    fn remove_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
+    pub(super) fn remove_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
         self.store.remove_entries(dots.ranges())?;
         self.state.whole = self.state.whole.difference(dots);
         self.state.coverage.remove_dots(dots);
@@ -173,7 +173,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Recounts the foreign bytes, and writes a save point, since the journal can refer to removed entries.
-    fn finish_removal(&mut self) -> Result<(), StoreError> {
+    pub(super) fn finish_removal(&mut self) -> Result<(), StoreError> {
         while !self.state.is_archive {
             let state = &self.state;
             let custody = state.visible.difference(&state.archived);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Replica;
 use crate::state::{Event, JoinRequest, Origin, Piece};
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, Delivery, Dot, DotSet, Entry, EntryRef, Notice, SignedNotice, Stamp, Time};
+use crate::{BoardId, Delivery, Dot, DotSet, Entry, EntryRef, SignedNotice, Stamp, Time};
 
 /// A catch-up that has delivered nothing for this long counts as interrupted.
 const CATCH_UP_TIMEOUT_MS: u64 = 30_000;
@@ -92,7 +92,7 @@ impl<S: Store> Replica<S> {
 
     /// Keeps the new whole entries that touch the replica set or fit in the relay budget.
     fn admit_entries(&mut self, mut entries: Vec<Entry>) -> Result<Vec<Entry>, StoreError> {
-        entries.retain(|entry| entry.as_ref().is_whole());
+        entries.retain(|entry| entry.as_ref().is_whole() && !self.state.precedes_write_off(entry.as_ref()));
         let total_bytes: u64 = entries.iter().map(|entry| entry.as_ref().count_stored_bytes()).sum();
         if total_bytes <= self.state.count_free_relay_bytes() {
             return Ok(entries);
@@ -112,10 +112,8 @@ impl<S: Store> Replica<S> {
     }
 
     /// Adds `entries` to the log. A whole entry replaces a trimmed one, and trimmed ones are merged.
-    fn store_entries(&mut self, mut entries: Vec<Entry>) -> Result<(), StoreError> {
-        // A tablet gets the effects of written-off entries, if an archive has them after all, by snapshots.
-        let write_offs = if self.state.is_archive { DotSet::new() } else { self.state.collect_write_offs() };
-        entries.retain(|entry| !write_offs.contains(entry.dot) || entry.as_ref().slices().next().is_none());
+    pub(super) fn store_entries(&mut self, mut entries: Vec<Entry>) -> Result<(), StoreError> {
+        self.replace_written_off(&mut entries);
         entries.sort_unstable_by_key(|entry| (entry.dot, !entry.as_ref().is_whole()));
         entries.dedup_by(|later, earlier| {
             let is_duplicate = later.dot == earlier.dot;
@@ -189,8 +187,8 @@ impl<S: Store> Replica<S> {
         mut pieces: Vec<(BoardId, Piece)>,
     ) -> Result<(), StoreError> {
         let state = &self.state;
-        let can_rebase = state.needs_rebase() && state.written_off.is_subset(&origin.cut);
-        pieces.retain(|(board, _)| can_rebase || !state.active.contains(*board));
+        let (is_accepted, can_rebase) = (state.accepts_origin(&origin), state.needs_rebase());
+        pieces.retain(|(board, _)| is_accepted && (can_rebase || !state.active.contains(*board)));
         if !pieces.is_empty() && !state.snapshots.origins.contains_key(&pieces[0].1.origin_id) {
             self.record(Event::OriginLearned(origin))?;
         }
@@ -203,14 +201,7 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         self.record(Event::NoticeLearned(signed))?;
-        let Notice::WriteOff { range } = notice else { return Ok(()) };
-        let dots: DotSet = [range].into_iter().collect();
-        if self.state.is_archive {
-            let create_empty_entry = |dot: Dot| Entry::new(dot, Stamp::default(), Some(&[]), []);
-            self.store_entries(dots.difference(&self.state.whole).iter().map(create_empty_entry).collect())
-        } else {
-            self.forget_entries(&dots)
-        }
+        self.apply_write_offs().map(drop)
     }
 
     fn learn_request(&mut self, mut request: JoinRequest, wall_s: u64) -> Result<(), StoreError> {

@@ -8,6 +8,7 @@ mod persistence;
 mod repair;
 mod requests;
 mod sharing;
+mod write_offs;
 
 use std::sync::Arc;
 

@@ -154,8 +154,6 @@ pub struct Session {
     offers: Offers,
     summary_attempt: SummaryAttempt,
     has_hello: bool,
-    /// Set if the peer's first request precedes its receipt of this side's notices.
-    has_other_notices: bool,
     /// Set from `UnknownBaseline` or `SummaryRejected` to `Restart`.
     is_ignoring_sets: bool,
     peer_partial_frame: Option<(u64, u32)>,
@@ -211,7 +209,6 @@ impl Session {
             offers: Offers::default(),
             summary_attempt: SummaryAttempt::default(),
             has_hello: false,
-            has_other_notices: false,
             is_ignoring_sets: false,
             peer_partial_frame: None,
             reassembly: Reassembly::load(context.store, state.is_archive.then_some(config.peer)),
@@ -390,13 +387,7 @@ impl Session {
             Message::JoinRequests(requests) => self.receive_join_requests(requests)?,
             Message::Uplink(uplink) => self.receive_uplink(uplink),
             Message::Request(coded) => {
-                let mut request = coded.map_sets(|register, set| self.incoming.decode(register, set))?;
-                // The peer can show a written-off entry without knowing it.
-                if let wire::Request::CatchUp(request) = &mut request
-                    && std::mem::take(&mut self.has_other_notices)
-                {
-                    request.allows_dictionary = false;
-                }
+                let request = coded.map_sets(|register, set| self.incoming.decode(register, set))?;
                 self.receive_request(request)?;
             }
             Message::Response(response) => self.receive_response(response)?,
@@ -417,9 +408,6 @@ impl Session {
     fn receive_hello(&mut self, hello: &Hello, context: &Context<'_>) {
         self.gossip.is_peer_relaying = hello.relay;
         self.gossip.peer_notice_digest = Some(hello.notice_digest);
-        let state = &context.view.0;
-        self.has_other_notices =
-            hello.notice_digest != compute_notice_digest(state) && !state.collect_write_offs().is_empty();
         self.peer_partial_frame = hello.partial_frame;
         if let Some(id) = hello.baseline_id {
             self.load_peer_baseline(id, context);

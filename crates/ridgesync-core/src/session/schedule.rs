@@ -205,6 +205,7 @@ impl Session {
             required: state.find_required_dots(),
             dependencies: state.dependencies.clone(),
             allows_dictionary,
+            write_off_digest: state.compute_write_off_digest(),
             min_coalesced_count: state.volatile.min_coalesced_count.filter(|_| prefers_coalesced),
         })
     }
@@ -308,13 +309,9 @@ impl Session {
         (byte_count > 0).then_some(Limit { byte_count, is_urgent: relay_bytes.is_none() })
     }
 
-    /// The needed snapshots that this peer may serve. After a write-off, only archives replace active boards.
+    /// The needed snapshots that this peer may serve.
     fn list_snapshots_to_ask(&self, state: &State) -> BoardSet {
-        if self.config.is_peer_archive || state.written_off.is_empty() {
-            state.list_needed_snapshots()
-        } else {
-            state.joining.clone()
-        }
+        state.list_needed_snapshots()
     }
 
     fn list_snapshots_to_carry(&self, state: &State) -> BoardSet {
@@ -355,6 +352,7 @@ fn request_steps(purpose: Purpose, boards: &BoardSet, from: DotSet, covered: &Do
         required: DotSet::new(),
         dependencies: DotSet::new(),
         allows_dictionary: false,
+        write_off_digest: 0,
         min_coalesced_count: None,
     })
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::chunks::LARGE_ENTRY_LENGTH;
 use super::wire::{Response, decode_heads, decode_vector, encode_heads};
-use crate::codec::{SnapshotDecoder, SnapshotEncoder, encode_dot_set};
+use crate::codec::{SnapshotDecoder, SnapshotEncoder, decode_dot_set, encode_dot_set};
 use crate::items::BoardState;
 use crate::state::{Origin, Piece, State};
 use crate::{BoardId, BoardSet, DecodeError, Delivery, DotSet, MAX_BOARD_NAME_LENGTH};
@@ -36,7 +36,9 @@ impl SnapshotSender {
         let mut own_origin = None;
         let mut pieces = Vec::new();
         // Until it has new snapshots, a tablet may show the effects of written-off entries.
-        for board in boards.iter().filter(|_| state.written_off.is_empty()) {
+        for board in
+            boards.iter().filter(|board| !state.shows_written_off() || !state.active.contains(*board))
+        {
             // An archive that has not heard of an active board of the peer knows it to be empty.
             let mut parts: Vec<(Origin, Piece)> =
                 if state.active.contains(board) || (state.is_archive && peer_active.contains(board)) {
@@ -88,6 +90,7 @@ impl SnapshotSender {
                 cut: encode_dot_set(&origin.cut, &reference),
                 archived,
                 stamp: origin.stamp,
+                write_offs: encode_dot_set(&origin.write_offs, &DotSet::new()),
             });
         }
         if self.announced_board.replace(*board) != Some(*board) || !responses.is_empty() {
@@ -147,15 +150,19 @@ pub(super) struct SnapshotReceiver {
 
 impl SnapshotReceiver {
     pub fn new(from: DotSet) -> Self {
-        let origin = Origin { cut: from, stamp: Default::default() };
+        let origin = Origin { cut: from, stamp: Default::default(), write_offs: DotSet::new() };
         Self { origin: (0, origin), decoder: None, board: None, pieces: Vec::new(), names: Vec::new() }
     }
 
     pub fn receive(&mut self, response: Response, deliveries: &mut Vec<Delivery>) -> Result<(), DecodeError> {
         match response {
-            Response::Origin { cut, archived, stamp } => {
+            Response::Origin { cut, archived, stamp, write_offs } => {
                 self.deliver_pieces(deliveries);
-                let origin = Origin { cut: decode_vector(&cut, &self.origin.1.cut)?, stamp };
+                let origin = Origin {
+                    cut: decode_vector(&cut, &self.origin.1.cut)?,
+                    stamp,
+                    write_offs: decode_dot_set(&write_offs, &DotSet::new())?,
+                };
                 deliveries.push(Delivery::Archived(decode_vector(&archived, &origin.cut)?));
                 (self.origin, self.board) = ((origin.compute_id(), origin), None);
                 self.decoder.get_or_insert_with(SnapshotDecoder::new);

@@ -131,6 +131,8 @@ pub(super) struct CatchUp<Set> {
     /// The requester's pending dependencies, to be reduced together with the delivered entries.
     pub dependencies: Set,
     pub allows_dictionary: bool,
+    /// A dictionary requires that both sides have applied the same write-offs.
+    pub write_off_digest: u32,
     /// Allows a response of at least this many entries to be coalesced.
     pub min_coalesced_count: Option<u32>,
 }
@@ -164,6 +166,7 @@ pub(super) enum Response {
         cut: Vec<u8>,
         archived: Vec<u8>,
         stamp: Stamp,
+        write_offs: Vec<u8>,
     },
     /// The board of the following pieces. It is apart from them so that a long piece is the same every time.
     Board {

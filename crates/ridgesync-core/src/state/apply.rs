@@ -58,10 +58,13 @@ impl State {
         let (mut batch, mut graph) = (SliceBatch::default(), DependencyGraph::default());
         let (unarchived, unforwarded) = (added.difference(&self.archived), self.collect_unforwarded());
         let (mut custody_bytes, mut forwarded) = (0, Vec::new());
+        let shown_reissues = self.list_shown_reissues();
         let scanned = if self.active.is_empty() && !self.is_archive { &unarchived } else { added };
         store.scan_entries(scanned.ranges(), &mut |entry| {
             graph.insert(entry);
-            if !batch.insert(entry, &self.volatile.active_filter) && unarchived.contains(entry.dot) {
+            let is_applied =
+                !shown_reissues.contains(entry.dot) && batch.insert(entry, &self.volatile.active_filter);
+            if !is_applied && unarchived.contains(entry.dot) {
                 custody_bytes += self.count_foreign_bytes(entry);
             }
             // The author of an entry stores its unarchived causal past.
@@ -172,7 +175,7 @@ impl State {
         }
         let replayed: Vec<_> = batches.into_values().flat_map(|batch| batch.entries).collect();
         self.add_dependencies(&replayed, &DotSet::from_prefixes(all_heads), DependencyGraph::default());
-        if self.active.is_subset(&installed) && self.written_off.is_subset(&self.visible) {
+        if self.active.is_subset(&installed) {
             self.written_off = DotSet::new();
         }
         self.drop_snapshots(&installed, &installed);

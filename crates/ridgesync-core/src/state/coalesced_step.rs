@@ -67,6 +67,8 @@ impl State {
             let Some(slots) = self.boards.get_mut(board) else { continue };
             step.prepared.apply(index, slots, |slots| slots.apply_difference(*board, bytes));
         }
+        // The sender may not have known of a write-off.
+        self.mark_written_off(&self.applied_write_offs.intersection(&step.cut).difference(&step.base));
         self.dependencies = step.summary.replace_dominated(&self.dependencies);
         self.counters.clock.observe(step.summary.stamp);
         self.visible = self.visible.union(&step.archived.intersection(&step.cut));

@@ -2,12 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{
-    BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, LoadedStep, Origin, Piece, Snapshots, State,
-};
+use super::{BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, LoadedStep, Origin, Piece, State};
 use crate::board_set::Scope;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Notice, SignedNotice};
+use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, SignedNotice};
 
 /// The most peers whose last meeting is remembered.
 const MAX_MEETING_COUNT: usize = 8_192;
@@ -69,6 +67,8 @@ pub(crate) enum Event {
     CoalescedStepApplied(CoalescedStep),
     /// These boards were written to the store, ahead of the next save point.
     BoardsSaved(BoardSet),
+    /// The active boards are computed again from the log.
+    BoardsRebuilt,
 }
 
 impl State {
@@ -132,7 +132,8 @@ impl State {
                 }
             }
             MilestoneSet { wall_s } => self.milestones.push((wall_s, self.find_evictable())),
-            NoticeLearned(signed) => self.learn_notice(signed),
+            NoticeLearned(signed) => drop(self.notices.insert(signed.notice, signed)),
+            BoardsRebuilt => return self.rebuild_boards(store).map(Some),
             NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
             JoinRequested { request, wall_s } => self.neighborhood.insert_request(request, wall_s),
             NeighborhoodExpired { wall_s } => self.neighborhood.expire(wall_s),
@@ -208,7 +209,7 @@ impl State {
         let origin_id = origin.compute_id();
         self.snapshots.origins.insert(origin_id, origin);
         for board in removed.iter() {
-            if self.written_off.is_empty() {
+            if !self.shows_written_off() {
                 self.snapshots.retained.insert(board, self.create_piece(board, origin_id));
             }
             self.boards.remove(&board);
@@ -227,18 +228,6 @@ impl State {
         staged.iter().for_each(|board| drop(self.snapshots.staged.remove(&board)));
         retained.iter().for_each(|board| drop(self.snapshots.retained.remove(&board)));
         self.snapshots.drop_unused_origins();
-    }
-
-    fn learn_notice(&mut self, signed: SignedNotice) {
-        if let Notice::WriteOff { range } = signed.notice
-            && !self.is_archive
-        {
-            if !self.active.is_empty() {
-                self.written_off = self.written_off.union(&[range].into_iter().collect());
-            }
-            self.snapshots = Snapshots::default();
-        }
-        self.notices.insert(signed.notice, signed);
     }
 
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {

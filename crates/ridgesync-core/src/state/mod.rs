@@ -10,6 +10,7 @@ mod prepared_boards;
 mod slice_batch;
 mod snapshots;
 mod stored;
+mod write_offs;
 
 use std::sync::Arc;
 
@@ -27,6 +28,7 @@ pub(crate) use self::prepared_boards::PreparedBoards;
 pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece};
 pub(crate) use self::stored::{PresentFormat, STATE_KEY, SavedBoard, StoredFormat, take_value};
+pub(crate) use self::write_offs::{create_placeholder, derive_reissued_dot, reissue_entry};
 use crate::board_set::BoardFilter;
 use crate::clock::Clock;
 use crate::coverage::Coverage;
@@ -64,8 +66,12 @@ pub(crate) struct State {
     pub snapshots: Snapshots,
     /// The active boards need snapshots unless the visible cut reaches this cut.
     pub stale_until: DotSet,
-    /// The active boards need snapshots, from an archive, that include these dots.
+    /// The written-off dots whose content the active boards may show. Snapshots must replace those boards.
     pub written_off: DotSet,
+    /// The written-off dots that the log and the stored snapshots count as empty.
+    pub applied_write_offs: DotSet,
+    /// Those that a tablet applied under release 0.3, whose snapshots came from an archive that may have had the entries.
+    pub unverified_write_offs: DotSet,
     /// The slots that are due, each with the wall time at which this device repairs it.
     pub repair_deadlines: OrdMap<(BoardId, String), u64>,
 
@@ -144,13 +150,6 @@ impl State {
         self.unforwarded.iter().copied().collect()
     }
 
-    /// The dots of every write-off that has reached this device.
-    pub fn collect_write_offs(&self) -> DotSet {
-        let get_range =
-            |notice: &Notice| if let Notice::WriteOff { range } = notice { Some(*range) } else { None };
-        self.notices.keys().filter_map(get_range).collect()
-    }
-
     /// Custody: only archived entries may leave the log once they are visible.
     pub fn find_evictable(&self) -> DotSet {
         self.visible.intersection(&self.archived)
@@ -171,6 +170,7 @@ impl State {
         let is_foreign = !self.is_archive
             && entry.dot.writer.device() != self.device
             && !self.adopted.contains(entry.dot)
+            && !self.applied_write_offs.contains(entry.dot)
             && !entry.slices().any(|(board, _)| {
                 self.volatile.active_filter.contains(board) || self.joining.contains(board)
             });

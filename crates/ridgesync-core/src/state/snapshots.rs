@@ -13,6 +13,8 @@ pub struct Origin {
     pub(crate) cut: DotSet,
     /// At least the stamp of each entry in the snapshots.
     pub(crate) stamp: Stamp,
+    /// The members of `cut` that the snapshots count as empty.
+    pub(crate) write_offs: DotSet,
 }
 
 impl Origin {
@@ -97,7 +99,11 @@ impl Snapshots {
 impl State {
     /// The origin of snapshots of the active boards.
     pub fn create_origin(&self) -> Origin {
-        Origin { cut: self.visible.clone(), stamp: self.counters.clock.latest }
+        Origin {
+            cut: self.visible.clone(),
+            stamp: self.counters.clock.latest,
+            write_offs: self.applied_write_offs.intersection(&self.visible),
+        }
     }
 
     /// A snapshot of `board` in one piece. A board that is not active is empty.
@@ -113,7 +119,7 @@ impl State {
 
     /// Whether the active boards must be replaced by snapshots.
     pub fn needs_rebase(&self) -> bool {
-        !self.written_off.is_empty() || !self.stale_until.is_subset(&self.visible)
+        (self.shows_written_off() && !self.is_archive) || !self.stale_until.is_subset(&self.visible)
     }
 
     /// The boards of which this device needs snapshots for itself.

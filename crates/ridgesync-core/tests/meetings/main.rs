@@ -13,3 +13,4 @@ mod satellite;
 mod scoped;
 mod season;
 mod vectors;
+mod write_offs;

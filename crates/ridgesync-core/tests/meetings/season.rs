@@ -131,7 +131,7 @@ fn a_tablet_enrolled_after_expiry_relays_its_neighborhood() {
 }
 
 #[test]
-fn no_board_is_joined_from_a_holder_that_shows_a_written_off_entry() {
+fn a_written_off_entry_that_a_holder_has_whole_counts_once_on_a_joiner() {
     let mut fleet = Fleet::new(&["X", "X", "Y", "", "*"]);
     let lost = fleet.add(1, "X");
     fleet.run_meeting(0, 1, false);
@@ -145,7 +145,7 @@ fn no_board_is_joined_from_a_holder_that_shows_a_written_off_entry() {
     for (dialer, listener) in [(2, 0), (2, 4), (0, 4)] {
         fleet.run_meeting(dialer, listener, true);
     }
-    assert_eq!([0, 2, 4].map(|device| fleet.get_count(device, 'X')), [Some(0); 3]);
+    assert_eq!([0, 2, 4].map(|device| fleet.get_count(device, 'X')), [Some(1); 3]);
 }
 
 #[test]

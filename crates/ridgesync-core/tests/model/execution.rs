@@ -6,7 +6,7 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::Operation;
-use ridgesync_core::{BoardId, BoardStatus, DeviceId, Hub, MemoryStore, Replica, ReplicaConfig};
+use ridgesync_core::{BoardId, BoardStatus, DeviceId, Dot, Hub, MemoryStore, Replica, ReplicaConfig};
 use serde_json::json;
 
 use crate::network::{Device, Network};
@@ -15,16 +15,20 @@ use crate::oracle::{Oracle, Transactions, read_witnesses};
 /// More boards than a step names as omitted.
 const WIDE_BOARD_COUNT: usize = 70;
 
-struct Execution {
-    random: ChaCha8Rng,
-    network: Network,
+pub struct Execution {
+    pub random: ChaCha8Rng,
+    pub network: Network,
     boards: Vec<BoardId>,
     /// Boards of device 0 that no tablet joins.
     wide_boards: Vec<BoardId>,
     backup: Option<(usize, MemoryStore, Transactions)>,
     /// At most one disk is lost, since two losses can destroy every copy of an entry.
-    has_lost_disk: bool,
-    destroyed: Option<usize>,
+    pub has_lost_disk: bool,
+    pub destroyed: Option<usize>,
+    /// The devices whose disk was restored or emptied.
+    pub restored: BTreeSet<usize>,
+    /// The id of each transaction of the oracle.
+    pub dots: Vec<Dot>,
 }
 
 pub fn run_execution(seed: u64) {
@@ -36,7 +40,7 @@ pub fn run_execution(seed: u64) {
 }
 
 impl Execution {
-    fn new(seed: u64) -> Self {
+    pub fn new(seed: u64) -> Self {
         let mut random = ChaCha8Rng::seed_from_u64(seed);
         let (tablet_count, archive_count) =
             (random.random_range(3..7), *[0, 1, 1, 1, 2].choose(&mut random).unwrap());
@@ -64,6 +68,8 @@ impl Execution {
             backup: None,
             has_lost_disk: false,
             destroyed: None,
+            restored: BTreeSet::new(),
+            dots: Vec::new(),
         };
         for _ in 0..execution.random.random_range(2..8) {
             let creator = execution.random.random_range(0..tablet_count as usize);
@@ -82,7 +88,7 @@ impl Execution {
         execution
     }
 
-    fn run_action(&mut self) {
+    pub fn run_action(&mut self) {
         let device = self.choose_device();
         let now = self.network.get_time(device);
         let is_archive = self.network.devices[device].config.is_archive;
@@ -131,7 +137,7 @@ impl Execution {
         *self.list_devices().choose(&mut self.random).unwrap()
     }
 
-    fn list_devices(&self) -> Vec<usize> {
+    pub fn list_devices(&self) -> Vec<usize> {
         (0..self.network.devices.len()).filter(|device| Some(*device) != self.destroyed).collect()
     }
 
@@ -172,7 +178,7 @@ impl Execution {
         let (operations, now) =
             (self.network.oracle.create_operations(&boards, &payload), self.network.get_time(device));
         let author = &mut self.network.devices[device];
-        author.replica.commit(&operations, None, now).unwrap();
+        self.dots.push(author.replica.commit(&operations, None, now).unwrap());
         let index = self.network.oracle.record_commit(&boards, &author.observed);
         author.observed.insert(index);
     }
@@ -198,13 +204,14 @@ impl Execution {
     }
 
     /// Restores the backup, or empties an archive, or destroys a tablet.
-    fn lose_disk(&mut self, device: usize) {
+    pub fn lose_disk(&mut self, device: usize) {
         self.has_lost_disk = true;
         let empty = (device, MemoryStore::new(), Transactions::new());
         match self.backup.take().or(self.network.devices[device].config.is_archive.then_some(empty)) {
             Some((device, store, observed)) => {
                 self.network.devices[device].observed = observed;
                 self.network.restart(device, store);
+                self.restored.insert(device);
             }
             None => {
                 self.network.disconnect(device);
@@ -213,7 +220,7 @@ impl Execution {
         }
     }
 
-    fn meet_all_pairs(&mut self) {
+    pub fn meet_all_pairs(&mut self) {
         self.network.connections.clear();
         let devices = self.list_devices();
         for (index, &dialer) in devices.iter().enumerate() {
@@ -228,9 +235,14 @@ impl Execution {
     /// Everything that a surviving disk has seen reaches every holder, and every servable join completes.
     fn check_delivery(&mut self) {
         (0..3).for_each(|_| self.meet_all_pairs());
+        let devices = self.list_devices().into_iter().map(|index| &self.network.devices[index]);
+        self.check_boards(&devices.flat_map(|device| &device.observed).copied().collect());
+    }
+
+    /// Every holder of a board shows exactly the `expected` transactions on it.
+    pub fn check_boards(&self, expected: &Transactions) {
         let devices: Vec<&Device> =
             self.list_devices().into_iter().map(|index| &self.network.devices[index]).collect();
-        let observed: Transactions = devices.iter().flat_map(|device| &device.observed).copied().collect();
         let served: BTreeSet<BoardId> = devices
             .iter()
             .flat_map(|device| device.replica.view().boards().keys().copied().collect::<Vec<_>>())
@@ -241,7 +253,9 @@ impl Execution {
                 format!("{}, device {} at the end", self.network.label, device.config.device.0),
             );
             let status = view.get_status(device.replica.store()).unwrap();
-            let is_unservable = |board: &BoardId| self.has_lost_disk && !served.contains(board);
+            let is_unservable = |board: &BoardId| {
+                (self.destroyed.is_some() || !self.restored.is_empty()) && !served.contains(board)
+            };
             assert!(
                 status.joining_boards.iter().all(is_unservable) && !status.needs_snapshots,
                 "{label}: {status:?}"
@@ -249,7 +263,7 @@ impl Execution {
             for (board, witnesses) in read_witnesses(&view) {
                 assert_eq!(
                     witnesses,
-                    self.network.oracle.select_on_board(&observed, board),
+                    self.network.oracle.select_on_board(expected, board),
                     "{label}: {board}, {status:?}"
                 );
                 let mut holders = devices.iter().filter_map(|other| {

@@ -5,6 +5,7 @@
 mod execution;
 mod network;
 mod oracle;
+mod write_offs;
 
 use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -18,13 +19,22 @@ fn read_seeds() -> Range<u64> {
 
 #[test]
 fn random_executions_keep_every_promise() {
+    run_seeds(execution::run_execution);
+}
+
+#[test]
+fn random_executions_with_write_offs_converge() {
+    run_seeds(write_offs::run_execution);
+}
+
+fn run_seeds(run_execution: fn(u64)) {
     let (seeds, failed_seeds) = (Mutex::new(read_seeds()), Mutex::new(Vec::new()));
     let take_seed = || seeds.lock().unwrap().next().filter(|_| failed_seeds.lock().unwrap().len() < 5);
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from) {
             scope.spawn(|| {
                 while let Some(seed) = take_seed() {
-                    if catch_unwind(AssertUnwindSafe(|| execution::run_execution(seed))).is_err() {
+                    if catch_unwind(AssertUnwindSafe(|| run_execution(seed))).is_err() {
                         failed_seeds.lock().unwrap().push(seed);
                     }
                 }

@@ -15,6 +15,8 @@ pub type Transactions = BTreeSet<usize>;
 pub struct Oracle {
     /// The boards and the causal past of each transaction.
     transactions: Vec<(Vec<BoardId>, Transactions)>,
+    /// Set for executions with write-offs, in which only the counts are checked in every state.
+    pub is_order_lost: bool,
 }
 
 impl Oracle {
@@ -39,6 +41,18 @@ impl Oracle {
     /// Checks `view`, and adds what it shows, with the causal past, to `observed`.
     pub fn check_view(&self, view: &View, observed: &mut Transactions, label: &str) {
         let shown = read_witnesses(view);
+        if self.is_order_lost {
+            observed.extend(shown.values().flatten());
+            for (board, witnesses) in &shown {
+                let count =
+                    view.boards()[board].get_item(*board, "supply").map(|supply| supply.counters["count"]);
+                assert!(
+                    count.is_none_or(|count| count == witnesses.len() as i64),
+                    "{label}: count on {board}"
+                );
+            }
+            return;
+        }
         for &index in shown.values().flatten() {
             if observed.insert(index) {
                 observed.extend(&self.transactions[index].1);

@@ -110,6 +110,10 @@ pub struct ReplicaStatus {
     partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.
     blocked: Vec<BlockedTransaction>,
+    /// On an archive, the transactions that are known to exist and have not arrived.
+    missing_count: u64,
+    /// The first 100 ranges of those transactions.
+    missing: Vec<MissingTransactions>,
     /// Whether the active boards wait for snapshots, since peers no longer serve the missing history.
     needs_snapshots: bool,
     /// Data carried for other devices, inside the relay budget.
@@ -132,6 +136,13 @@ pub struct BlockedTransaction {
     waiting: String,
     missing: String,
     since_s: u64,
+}
+
+/// Consecutive transactions of one writer, which a write-off can name.
+#[derive(ToSchema)]
+pub struct MissingTransactions {
+    first: String,
+    last: String,
 }
 
 #[derive(ToSchema)]

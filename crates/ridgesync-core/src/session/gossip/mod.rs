@@ -118,6 +118,11 @@ impl Session {
     /// Tells the peer what has changed since the last call.
     pub(super) fn send_gossip(&mut self, context: &Context<'_>) -> Result<(), SessionError> {
         let (state, now_ms) = (&*context.view.0, context.now.monotonic_ms);
+        let digest = compute_notice_digest(state);
+        if self.gossip.peer_notice_digest.is_some_and(|known| known != digest) {
+            self.gossip.peer_notice_digest = Some(digest);
+            self.send(Message::Notices(state.notices.values().cloned().collect()));
+        }
         let uplink =
             self.registration.lock().find_uplink().filter(|_| !self.is_slow && !self.config.is_peer_archive);
         if std::mem::replace(&mut self.gossip.sent_uplink, uplink) != uplink {
@@ -137,11 +142,6 @@ impl Session {
             self.send_neighbors(context);
             self.send_join_requests(context);
             self.push_new_entries(context)?;
-        }
-        let digest = compute_notice_digest(state);
-        if self.gossip.peer_notice_digest.is_some_and(|known| known != digest) {
-            self.gossip.peer_notice_digest = Some(digest);
-            self.send(Message::Notices(state.notices.values().cloned().collect()));
         }
         if let Some(urgency) = self.gossip.due_announcement.filter(|_| !self.upload.is_serving_own) {
             // Every announcement starts a round, and relay data from a slow link arrives for minutes.

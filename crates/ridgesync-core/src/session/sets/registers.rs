@@ -138,6 +138,7 @@ impl<Set> Request<Set> {
                 required: convert(Register::Required, &request.required)?,
                 dependencies: convert(Register::Dependencies, &request.dependencies)?,
                 allows_dictionary: request.allows_dictionary,
+                write_off_digest: request.write_off_digest,
                 min_coalesced_count: request.min_coalesced_count,
             }),
             Self::Snapshots { boards, active, from, resume_ids, limit } => Request::Snapshots {

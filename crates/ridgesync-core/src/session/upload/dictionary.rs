@@ -26,11 +26,16 @@ pub struct DictionarySource {
 pub struct InitialState {
     cut: DotSet,
     boards: BoardMap,
+    write_off_digest: u32,
 }
 
 impl InitialState {
     pub fn new(state: &State) -> Self {
-        Self { cut: state.visible.clone(), boards: state.boards.clone() }
+        Self {
+            cut: state.visible.clone(),
+            boards: state.boards.clone(),
+            write_off_digest: state.compute_write_off_digest(),
+        }
     }
 
     /// Lowers the cut of the dictionary of `plan`, which was made from `state`, to this one joined with the base.
@@ -43,6 +48,7 @@ impl InitialState {
         let Some(dictionary) = &mut plan.dictionary else { return Ok(()) };
         let (uploaded, cut) = (plan.base.difference(&self.cut), self.cut.union(&plan.base));
         if cut == dictionary.cut
+            || self.write_off_digest != state.compute_write_off_digest()
             || !cut.is_subset(&dictionary.cut)
             || !uploaded.is_subset(&state.whole)
             || uploaded.count_dots() > MAX_REPLAYED_COUNT

@@ -99,6 +99,8 @@ impl Plan {
         let (state, store) = (&*context.view.0, context.store);
         let is_own = request.purpose == Purpose::Own;
         let base = if is_own { request.from.clone() } else { request.from.union(&state.expired) };
+        // Each device creates its own placeholders.
+        let peer_whole = &peer_whole.union(&state.applied_write_offs);
         let have = request.have.union(&base).union(peer_whole);
         let shown = BoardSet::from_dots(request.scope.clone())?;
         let scope = shown.union(&BoardSet::from_dots(request.local_peer_scope.clone())?);
@@ -161,6 +163,7 @@ impl Plan {
         let added = target.difference(&self.base);
         let has_dictionary = inputs.is_own
             && request.allows_dictionary
+            && request.write_off_digest == state.compute_write_off_digest()
             && !self.scope.is_empty()
             && state.written_off.is_empty()
             && target.is_subset(&state.visible)

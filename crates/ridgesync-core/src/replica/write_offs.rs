@@ -1,0 +1,81 @@
+//! What a write-off does to the log. `state::write_offs` explains the rule.
+
+use super::{Frontier, Replica};
+use crate::state::{Event, create_placeholder, derive_reissued_dot, reissue_entry};
+use crate::store::{Store, StoreError};
+use crate::{DotRange, DotSet, Entry};
+
+impl<S: Store> Replica<S> {
+    /// Acts on the write-offs that have not been applied, which includes those of an archive of release 0.3.
+    /// Returns whether anything changed.
+    pub(super) fn apply_write_offs(&mut self) -> Result<bool, StoreError> {
+        let state = &self.state;
+        let mut dots = state.collect_write_offs().difference(&state.applied_write_offs);
+        if dots.is_empty() {
+            return self.complete_write_offs();
+        }
+        let (mut entries, mut reissued, mut empty) = (Vec::new(), Vec::new(), Vec::new());
+        self.store.scan_entries(
+            dots.intersection(&state.whole).ranges(),
+            &mut |entry| match reissue_entry(entry) {
+                Some(reissue) => {
+                    entries.push(reissue);
+                    reissued.push(entry.dot);
+                }
+                None => empty.push(entry.dot),
+            },
+        )?;
+        let reissued = DotSet::from_iter(reissued);
+        if state.is_archive {
+            // An archive has applied exactly its log, whereas a tablet can have had the content from a snapshot.
+            let empty = DotSet::from_iter(empty);
+            dots = dots.difference(&empty);
+            self.state.applied_write_offs = state.applied_write_offs.union(&empty);
+        }
+        let state = &mut self.state;
+        let known = state.whole.union(&state.archived);
+        let own =
+            state.select_own_dots(&reissued.iter().map(derive_reissued_dot).collect()).difference(&known);
+        state.unforwarded.splice(..0, own.iter().map(DotRange::from));
+        entries.extend(dots.iter().map(create_placeholder));
+        self.remove_entries(&dots)?;
+        self.store_entries(entries)?;
+        self.state.apply_write_offs(&dots, &reissued);
+        self.finish_removal().map(|()| true)
+    }
+
+    /// Reacts to reissues of unverified write-offs, stores evicted placeholders again, and rebuilds the boards of an
+    /// archive, which takes no snapshots.
+    fn complete_write_offs(&mut self) -> Result<bool, StoreError> {
+        let state = &self.state;
+        let evicted = state.applied_write_offs.difference(&state.whole);
+        let reissued = state.find_reissued_unverified();
+        if !reissued.is_empty() {
+            self.state.unverified_write_offs = state.unverified_write_offs.difference(&reissued);
+            self.state.mark_written_off(&reissued);
+            self.frontier = Frontier::default();
+            self.write_save_point()?;
+        } else if !evicted.is_empty() {
+            self.store_entries(evicted.iter().map(create_placeholder).collect())?;
+        } else if state.is_archive && state.shows_written_off() && state.visible.is_subset(&state.whole) {
+            self.record(Event::BoardsRebuilt)?;
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Replaces each of `entries` that is written off by its placeholder, and adds its reissue.
+    pub(super) fn replace_written_off(&self, entries: &mut Vec<Entry>) {
+        let write_offs = &self.state.applied_write_offs;
+        let mut index = 0;
+        // A reissue can be written off in turn.
+        while let Some(entry) = entries.get_mut(index).filter(|_| !write_offs.is_empty()) {
+            if write_offs.contains(entry.dot) {
+                let original = std::mem::replace(entry, create_placeholder(entry.dot));
+                entries.extend(reissue_entry(original.as_ref()));
+            }
+            index += 1;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! Entries that archives have lost, and what a write-off does to the copies that survive.
+
+use ridgesync_core::local::apply_deliveries;
+use ridgesync_core::{Delivery, Dot, MissingTransactions, Notice, SignedNotice, TransactionState};
+
+use crate::fleet::Fleet;
+
+const AUTHOR: usize = 0;
+const TABLET: usize = 1;
+const ARCHIVE: usize = 2;
+
+/// The archive loses a transaction on X and Y, which the author holds whole and the tablet trimmed to X.
+/// The tablet then adds 1 to X.
+fn lose_transaction(other_replica_sets: &[&str]) -> (Fleet, Dot) {
+    let mut fleet = Fleet::new(&[&["XY", "X", "*"], other_replica_sets].concat());
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let lost = fleet.add(AUTHOR, "XY");
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.add(TABLET, "X");
+    (fleet, lost)
+}
+
+fn write_off(fleet: &mut Fleet, device: usize, dot: Dot) {
+    let replica = &mut fleet.replicas[device];
+    replica.view().check_write_off(replica.store(), dot.into()).unwrap();
+    let notice = SignedNotice { notice: Notice::WriteOff { range: dot.into() }, signature: Vec::new() };
+    apply_deliveries(replica, vec![Delivery::Notices(vec![notice])], fleet.now).unwrap();
+}
+
+#[test]
+fn a_copy_that_another_archive_receives_before_the_notice_counts_once_everywhere() {
+    let ((mut fleet, lost), other_archive) = (lose_transaction(&["*"]), 3);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    assert_eq!(fleet.get_count(ARCHIVE, 'X'), Some(1));
+    fleet.run_meeting(AUTHOR, other_archive, false);
+    fleet.meet_all();
+    assert_eq!(
+        [AUTHOR, TABLET, ARCHIVE, other_archive].map(|device| fleet.get_count(device, 'X')),
+        [Some(2); 4]
+    );
+    assert_eq!([AUTHOR, ARCHIVE, other_archive].map(|device| fleet.get_count(device, 'Y')), [Some(1); 3]);
+    assert_eq!(fleet.replicas[AUTHOR].view().get_transaction_state(lost), Some(TransactionState::Archived));
+}
+
+#[test]
+fn a_tablet_that_waits_for_snapshots_does_not_count_the_reissue_twice() {
+    let (mut fleet, lost) = lose_transaction(&[]);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    for byte_limit in (0..1_500).step_by(25) {
+        fleet.meet_briefly(TABLET, AUTHOR, byte_limit);
+        assert_eq!(fleet.get_count(TABLET, 'X'), Some(2), "after {byte_limit} bytes");
+    }
+    assert!(!fleet.get_status(TABLET).needs_snapshots);
+}
+
+#[test]
+fn a_tablet_behind_a_gateway_drops_a_transaction_of_which_no_whole_copy_survives() {
+    let ((mut fleet, lost), gateway) = (lose_transaction(&[""]), 3);
+    fleet.run_meeting(TABLET, gateway, true);
+    fleet.run_meeting(gateway, ARCHIVE, true);
+    write_off(&mut fleet, ARCHIVE, lost);
+    for _ in 0..2 {
+        fleet.run_meeting(gateway, ARCHIVE, true);
+        fleet.run_meeting(TABLET, gateway, true);
+    }
+    assert_eq!([TABLET, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(1); 2]);
+    assert!(!fleet.get_status(TABLET).needs_snapshots);
+}
+
+#[test]
+fn a_snapshot_from_before_the_notice_is_not_shown_after_it() {
+    let (mut fleet, lost) = lose_transaction(&[""]);
+    let joiner = 3;
+    let deliveries = fleet.replicas[TABLET].view().create_bootstrap(&[fleet.boards[&'X']]);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(joiner, ARCHIVE, true);
+    fleet.change_replica_set(joiner, "X", "");
+    apply_deliveries(&mut fleet.replicas[joiner], deliveries, fleet.now).unwrap();
+    assert_eq!(fleet.get_count(joiner, 'X'), None);
+    fleet.run_meeting(joiner, ARCHIVE, true);
+    assert_eq!(fleet.get_count(joiner, 'X'), Some(1));
+}
+
+#[test]
+fn an_archive_names_a_lost_transaction_that_nothing_follows() {
+    let mut fleet = Fleet::new(&["X", "Y", "*"]);
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let [first, last] = [0, 1].map(|_| fleet.add(AUTHOR, "X"));
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    let status = fleet.get_status(ARCHIVE);
+    assert_eq!((status.missing_count, status.missing), (2, vec![MissingTransactions { first, last }]));
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    assert_eq!(fleet.get_status(ARCHIVE).missing_count, 0);
+}
+
+#[test]
+fn without_an_archive_the_device_that_waits_takes_the_write_off() {
+    let mut fleet = Fleet::new(&["X", "X"]);
+    let [lost, later] = [0, 1].map(|_| fleet.add(AUTHOR, "X"));
+    fleet.copy_entry(later, AUTHOR, TABLET);
+    assert_eq!(fleet.get_status(TABLET).blocked[0].missing, lost);
+    write_off(&mut fleet, TABLET, lost);
+    assert_eq!((fleet.get_count(TABLET, 'X'), fleet.get_status(TABLET).held_back_count), (Some(1), 0));
+    fleet.meet_all();
+    assert_eq!([AUTHOR, TABLET].map(|device| fleet.get_count(device, 'X')), [Some(2); 2]);
+}
+
+#[test]
+fn an_archive_whose_copy_was_damaged_rebuilds_its_boards() {
+    let (mut fleet, other_archive) = (Fleet::new(&["XY", "X", "*", "*"]), 3);
+    let lost = fleet.add(AUTHOR, "XY");
+    fleet.run_meeting(AUTHOR, other_archive, false);
+    fleet.run_meeting(TABLET, other_archive, false);
+    fleet.add(TABLET, "X");
+    let damaged = &mut fleet.replicas[other_archive];
+    apply_deliveries(damaged, vec![Delivery::Damaged(lost.into())], fleet.now).unwrap();
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(other_archive, ARCHIVE, true);
+    let counts = |device| ['X', 'Y'].map(|board| fleet.get_count(device, board));
+    assert_eq!([counts(ARCHIVE), counts(other_archive)], [[Some(1), Some(0)]; 2]);
+}
