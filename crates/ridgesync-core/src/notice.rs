@@ -58,7 +58,7 @@ impl View {
         let problem = match unfounded.iter().next() {
             _ if state.notices.contains_key(&Notice::WriteOff { range }) => return Ok(()),
             // In a fleet without an archive, the devices that wait are the only ones that can tell.
-            _ if !state.is_archive && !(unfounded.is_empty() && state.archived.is_empty()) => {
+            _ if !(state.is_archive || (unfounded.is_empty() && state.archived.is_empty())) => {
                 "this device is not an archive".to_owned()
             }
             Some(dot) if state.whole.contains(dot) || state.visible.contains(dot) => {
