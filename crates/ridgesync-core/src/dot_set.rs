@@ -1,5 +1,6 @@
 //! Sets of dots as sorted ranges. A version vector is a set whose ranges all start at 1.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -78,8 +79,22 @@ impl DotSet {
     }
 
     /// The ranges: sorted, and neither overlapping nor adjacent.
-    pub fn ranges(&self) -> &[DotRange] {
-        &self.ranges
+    pub fn ranges(&self) -> impl Iterator<Item = DotRange> + Clone + '_ {
+        self.ranges.iter().copied()
+    }
+
+    /// [`DotSet::ranges`] as a slice.
+    pub fn list_ranges(&self) -> Cow<'_, [DotRange]> {
+        Cow::Borrowed(&self.ranges)
+    }
+
+    /// The number of ranges.
+    pub fn count_ranges(&self) -> usize {
+        self.ranges.len()
+    }
+
+    pub(crate) fn get_address(&self) -> *const DotRange {
+        self.ranges.as_ptr()
     }
 
     /// Every dot, ascending.
@@ -130,8 +145,8 @@ impl DotSet {
 
     /// The ranges from `first_dot` on, in groups of `dot_count` dots. The last group can have fewer.
     pub fn split_ranges(&self, first_dot: Dot, dot_count: u32) -> impl Iterator<Item = Vec<DotRange>> + '_ {
-        let first_index = self.ranges().partition_point(|range| range.last_dot() < first_dot);
-        let mut ranges = self.ranges()[first_index..].iter().copied();
+        let first_index = self.ranges.partition_point(|range| range.last_dot() < first_dot);
+        let mut ranges = self.ranges[first_index..].iter().copied();
         let clip = |range: DotRange| DotRange { first: range.first_dot().max(first_dot).sequence, ..range };
         let mut remainder = ranges.next().map(clip);
         std::iter::from_fn(move || {
@@ -204,7 +219,7 @@ impl DotSet {
         if Arc::ptr_eq(&self.ranges, &other.ranges) {
             return true;
         }
-        let (mut ranges, mut others) = (self.ranges(), other.ranges());
+        let (mut ranges, mut others) = (&self.ranges[..], &other.ranges[..]);
         while let Some(&range) = ranges.first() {
             split_while(&mut others, |candidate| candidate.precedes(range));
             // Vectors have mostly the same writers, so both sides advance together for long runs.
@@ -225,7 +240,7 @@ impl DotSet {
         if self.test_subset(other) {
             return other.clone();
         }
-        let (mut longer, mut shorter) = (self.ranges(), other.ranges());
+        let (mut longer, mut shorter) = (&self.ranges[..], &other.ranges[..]);
         if longer.len() < shorter.len() {
             (longer, shorter) = (shorter, longer);
         }
@@ -290,7 +305,7 @@ impl DotSet {
 
     /// Calls `visit` with each range and the ranges of `other` that overlap it.
     fn visit_overlaps(&self, other: &Self, mut visit: impl FnMut(DotRange, &[DotRange])) {
-        let mut others = other.ranges();
+        let mut others = &other.ranges[..];
         for &range in self.ranges.iter() {
             if let [previous, only, next, ..] = others
                 && previous.writer < range.writer

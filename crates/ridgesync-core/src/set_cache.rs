@@ -44,7 +44,7 @@ pub(crate) fn memoize_operation<T: Any + Clone>(
     [left, right]: [&DotSet; 2],
     compute: impl FnOnce(&DotSet, &DotSet) -> T,
 ) -> T {
-    let is_large = |set: &DotSet| set.ranges().len() >= MIN_RANGE_COUNT;
+    let is_large = |set: &DotSet| set.count_ranges() >= MIN_RANGE_COUNT;
     // An encoding against a short reference is the most expensive one.
     let is_expensive = is_large(left) && (is_large(right) || operation == SetOperation::Encode);
     let Some(mut cache) = is_expensive.then(|| CACHE.take()).flatten() else { return compute(left, right) };
@@ -52,11 +52,11 @@ pub(crate) fn memoize_operation<T: Any + Clone>(
         cache = SetCache::default();
     }
     let [left, right] = [left, right].map(|set| cache.intern_set(set));
-    let key = (operation, [&left, &right].map(|set| set.ranges().as_ptr()));
+    let key = (operation, [&left, &right].map(|set| set.get_address()));
     let compute_result = || -> Box<dyn Any> {
         let result: Box<dyn Any> = Box::new(compute(&left, &right));
-        let is_new = |set: &&DotSet| !cache.by_address.contains_key(&set.ranges().as_ptr());
-        cache.range_count += result.downcast_ref().filter(is_new).map_or(0, |set| set.ranges().len());
+        let is_new = |set: &&DotSet| !cache.by_address.contains_key(&set.get_address());
+        cache.range_count += result.downcast_ref().filter(is_new).map_or(0, |set| set.count_ranges());
         result
     };
     let result = cache.results.entry(key).or_insert_with(compute_result).downcast_ref().cloned();
@@ -79,9 +79,9 @@ struct SetCache {
 
 impl SetCache {
     fn intern_set(&mut self, set: &DotSet) -> DotSet {
-        let [_, interned] = self.by_address.entry(set.ranges().as_ptr()).or_insert_with(|| {
-            self.range_count += set.ranges().len();
-            let candidates = self.by_size.entry((set.ranges().len(), set.count_dots())).or_default();
+        let [_, interned] = self.by_address.entry(set.get_address()).or_insert_with(|| {
+            self.range_count += set.count_ranges();
+            let candidates = self.by_size.entry((set.count_ranges(), set.count_dots())).or_default();
             let equal = candidates.iter().find(|candidate| *candidate == set).cloned();
             candidates.extend(equal.is_none().then(|| set.clone()));
             [set.clone(), equal.unwrap_or_else(|| set.clone())]

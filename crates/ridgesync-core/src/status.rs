@@ -135,7 +135,7 @@ impl View {
         let state = &self.0;
         let stored = state.whole.union(&state.coverage.collect_dots()).difference(&state.visible);
         let (mut held_back, mut partial_step_count) = (HeldBack::default(), 0);
-        store.scan_entries(stored.ranges(), &mut |entry| {
+        store.scan_dots(&stored, &mut |entry| {
             if !state.volatile.active_filter.is_touched_by(entry) {
                 return;
             }
@@ -170,7 +170,7 @@ impl View {
             let chain = std::iter::successors(Some(get_next(dot)), |next| {
                 walker.get_missing_dependency(*next).map(get_next)
             });
-            let missing = chain.take(self.0.whole.ranges().len() + 1).last().unwrap_or(dot);
+            let missing = chain.take(self.0.whole.count_ranges() + 1).last().unwrap_or(dot);
             BlockedTransaction { waiting: dot, missing, since_s: stamp.seconds() }
         };
         Ok(waiting.into_iter().filter(|(_, dot)| !cut.contains(*dot)).map(explain).collect())

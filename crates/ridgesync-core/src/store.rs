@@ -1,6 +1,6 @@
 //! What the protocol needs from a disk: a sparse log of entries and a few key-value tables.
 
-use crate::{DotRange, Entry, EntryRef};
+use crate::{DotRange, DotSet, Entry, EntryRef};
 
 /// A failure of the disk.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,6 +55,11 @@ pub trait StoreReader {
         ranges: &[DotRange],
         visit: &mut dyn FnMut(EntryRef<'_>),
     ) -> Result<(), StoreError>;
+
+    /// Like [`StoreReader::scan_entries`], for the entries of `dots`.
+    fn scan_dots(&self, dots: &DotSet, visit: &mut dyn FnMut(EntryRef<'_>)) -> Result<(), StoreError> {
+        self.scan_entries(&dots.list_ranges(), visit)
+    }
 
     /// The value of `key`.
     fn get_value(&self, table: Table, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;

@@ -88,8 +88,7 @@ impl Publisher {
                 history.changes.iter().rposition(|change| change.cursor == cursor).ok_or(CursorExpired)? + 1
             }
         };
-        let later_dots =
-            history.changes.range(offset..).flat_map(|change| change.cut.ranges().iter().copied());
+        let later_dots = history.changes.range(offset..).flat_map(|change| change.cut.ranges());
         Ok(Subscription {
             publisher: self.clone(),
             published_states: self.watch_states(),
@@ -133,7 +132,7 @@ fn measure_change(change: &Change) -> usize {
         + size_of_val(&*change.boards)
         + size_of_val(&*change.replaced_boards)
         + size_of_val(&*change.removed_boards)
-        + (change.cut.ranges().len() + 4) * size_of::<DotRange>()
+        + (change.cut.count_ranges() + 4) * size_of::<DotRange>()
 }
 
 /// A position in the sequence of atomic steps of the visible state. It buffers nothing, so a subscriber

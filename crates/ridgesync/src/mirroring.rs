@@ -92,7 +92,7 @@ fn encode_missing_records(
         return Ok(records);
     }
     let missing = unarchived.difference(&contents.entries.iter().map(|entry| entry.dot).collect::<DotSet>());
-    store.scan_entries(missing.ranges(), &mut |EntryRef { dot, stamp, body }| {
+    store.scan_dots(&missing, &mut |EntryRef { dot, stamp, body }| {
         MirrorRecord::Entry { dot, stamp, body }.encode(&mut records)
     })?;
     let mirrored_keys: HashSet<&[u8]> = contents.requests.iter().map(|(key, _)| *key).collect();

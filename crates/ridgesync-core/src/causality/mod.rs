@@ -46,11 +46,11 @@ impl Walker {
             .difference(cut)
             .filter_ranges(|range| range.first == cut.get_prefix_length(range.writer) + 1);
         let create_cursor =
-            |&remaining: &DotRange| Cursor { remaining, read_ahead: VecDeque::new(), waiters: Vec::new() };
+            |remaining: DotRange| Cursor { remaining, read_ahead: VecDeque::new(), waiters: Vec::new() };
         let mut cursors: HashMap<WriterId, Cursor> =
-            candidates.ranges().iter().map(|range| (range.writer, create_cursor(range))).collect();
+            candidates.ranges().map(|range| (range.writer, create_cursor(range))).collect();
         self.missing.retain(|waiting, _| !cut.contains(*waiting));
-        let mut ready: Vec<WriterId> = candidates.ranges().iter().map(|range| range.writer).collect();
+        let mut ready: Vec<WriterId> = candidates.ranges().map(|range| range.writer).collect();
         let mut walked_count = 0;
         while walked_count < limit
             && let Some(&writer) = ready.last()
@@ -91,8 +91,7 @@ impl Walker {
         }
         let walked = candidates
             .ranges()
-            .iter()
-            .map(|range| DotRange { last: cursors[&range.writer].remaining.first - 1, ..*range });
+            .map(|range| DotRange { last: cursors[&range.writer].remaining.first - 1, ..range });
         Ok(cut.union(&walked.collect()))
     }
 

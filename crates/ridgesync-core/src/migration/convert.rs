@@ -36,8 +36,8 @@ impl OriginIds {
 
 fn compute_stored_id(origin: &Origin) -> u64 {
     let store_range =
-        |range: &DotRange| store3::DotRange { writer: range.writer.0, first: range.first, last: range.last };
-    compute_hash(&(Vec::from_iter(origin.cut.ranges().iter().map(store_range)), origin.stamp.0))
+        |range: DotRange| store3::DotRange { writer: range.writer.0, first: range.first, last: range.last };
+    compute_hash(&(Vec::from_iter(origin.cut.ranges().map(store_range)), origin.stamp.0))
 }
 
 pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -> Result<State, StoreError> {

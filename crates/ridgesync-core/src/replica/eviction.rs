@@ -82,7 +82,7 @@ impl<S: Store> Replica<S> {
             replica.remove_cached_values(..)?;
             replica.trim_to_active_boards(&replica.state.find_evictable())?;
             let mut foreign = Vec::new();
-            replica.store.scan_entries(waiting.ranges(), &mut |entry| {
+            replica.store.scan_dots(&waiting, &mut |entry| {
                 foreign.extend((replica.state.count_foreign_bytes(entry) > 0).then_some(entry.dot));
             })?;
             replica.forget_entries(&foreign.into_iter().collect())
@@ -121,7 +121,7 @@ impl<S: Store> Replica<S> {
     pub(super) fn sum_foreign_bytes(&self, dots: &DotSet) -> Result<u64, StoreError> {
         let mut byte_count = 0;
         self.store
-            .scan_entries(dots.ranges(), &mut |entry| byte_count += self.state.count_foreign_bytes(entry))?;
+            .scan_dots(dots, &mut |entry| byte_count += self.state.count_foreign_bytes(entry))?;
         Ok(byte_count)
     }
 
@@ -152,7 +152,7 @@ impl<S: Store> Replica<S> {
         let removed = state.select_foreign_dots(cut);
         let covered = removed.intersection(&state.find_covered(&state.active));
         let (filter, mut kept) = (&state.volatile.active_filter, Vec::new());
-        self.store.scan_entries(covered.ranges(), &mut |entry| {
+        self.store.scan_dots(&covered, &mut |entry| {
             kept.extend(filter.is_touched_by(entry).then(|| entry.trim(|board| filter.contains(board))));
         })?;
         self.remove_entries(&removed)?;
@@ -164,7 +164,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(super) fn remove_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
-        self.store.remove_entries(dots.ranges())?;
+        self.store.remove_entries(&dots.list_ranges())?;
         self.state.whole = self.state.whole.difference(dots);
         self.state.coverage.remove_dots(dots);
         self.state.volatile.removed = self.state.volatile.removed.union(dots);

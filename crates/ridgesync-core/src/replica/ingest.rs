@@ -132,7 +132,7 @@ impl<S: Store> Replica<S> {
             return Ok(());
         }
         let mut replaced_bytes = 0;
-        self.store.scan_entries(state.coverage.select_dots(&new_dots).ranges(), &mut |stored| {
+        self.store.scan_dots(&state.coverage.select_dots(&new_dots), &mut |stored| {
             if let Ok(index) = entries.binary_search_by_key(&stored.dot, |entry| entry.dot) {
                 replaced_bytes += state.count_foreign_bytes(stored);
                 merge_slices(&mut entries[index], stored);

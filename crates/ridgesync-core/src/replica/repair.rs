@@ -93,12 +93,12 @@ impl<S: Store> Replica<S> {
             return Ok(authored);
         }
         let unarchived = self.state.select_own_dots(&self.state.visible).difference(&self.state.archived);
-        let keep_latest = |range: &DotRange| DotRange {
+        let keep_latest = |range: DotRange| DotRange {
             first: range.first.max(range.last.saturating_sub(AUTHOR_HISTORY_COUNT)),
-            ..*range
+            ..range
         };
-        let recent: DotSet = unarchived.ranges().iter().map(keep_latest).collect();
-        self.store.scan_entries(recent.ranges(), &mut |entry| {
+        let recent: DotSet = unarchived.ranges().map(keep_latest).collect();
+        self.store.scan_dots(&recent, &mut |entry| {
             for (board, slice) in entry.slices() {
                 authored.extend(
                     slice_item_ids(slice)

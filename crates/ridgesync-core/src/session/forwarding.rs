@@ -59,7 +59,7 @@ impl Session {
         for step in steps {
             let dots = step.cut.difference(&step.archived).union(&step.base).difference(&peer_cut);
             let mut entries = Vec::new();
-            context.store.scan_entries(dots.intersection(&state.whole).ranges(), &mut |entry| {
+            context.store.scan_dots(&dots.intersection(&state.whole), &mut |entry| {
                 entries.extend(entry.is_whole().then(|| entry.to_entry()))
             })?;
             let parts =

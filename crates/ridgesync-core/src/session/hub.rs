@@ -166,7 +166,7 @@ impl Registration {
     pub fn claim_repairs(&self, select: impl FnOnce(&DotSet, usize) -> DotSet) {
         let mut shared = self.lock();
         let own = &shared.links[&self.id];
-        let (mut claimed, mut session_count) = (shared.stored_elsewhere.ranges().to_vec(), 1);
+        let (mut claimed, mut session_count) = (shared.stored_elsewhere.ranges().collect::<Vec<_>>(), 1);
         for (id, link) in &shared.links {
             if *id != self.id && own.last_received_ms < link.last_received_ms + LINK_SILENCE_MS {
                 claimed.extend(link.claimed_repairs.ranges());

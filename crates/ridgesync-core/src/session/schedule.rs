@@ -172,7 +172,7 @@ impl Session {
         let stored =
             if state.is_archive { state.whole.clone() } else { state.whole.union(&state.relay_floor) };
         let missing = peer.archived.difference(&stored);
-        if missing.ranges().len() <= MAX_LISTED_RANGE_COUNT {
+        if missing.count_ranges() <= MAX_LISTED_RANGE_COUNT {
             return self.request_entries(missing, Some(state.count_spare_relay_bytes()));
         }
         Some(Request::Entries {

@@ -82,7 +82,7 @@ impl StepSender {
                 Some(SenderDictionary { boards: &boards, sent: &sent, unsent: &unsent }),
             )
         });
-        let writer_count = plan.get_target().difference(&plan.base).ranges().len();
+        let writer_count = plan.get_target().difference(&plan.base).count_ranges();
         let is_resumed = request.purpose == Purpose::Own && request.have != request.from;
         let max_step_length = if is_resumed { STEP_LENGTH } else { usize::MAX };
         let sender = Self {

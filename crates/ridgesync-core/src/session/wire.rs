@@ -260,7 +260,8 @@ pub(super) fn deserialize<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Resul
 
 /// Codes the vector `heads`, a subset of the vector `cut`, as index gaps and distances from the cut.
 pub(super) fn encode_heads(heads: &DotSet, cut: &DotSet) -> Vec<u8> {
-    let (mut output, mut remaining) = (Vec::new(), cut.ranges());
+    let ranges = cut.list_ranges();
+    let (mut output, mut remaining) = (Vec::new(), &ranges[..]);
     for head in heads.last_dots() {
         let gap = remaining.partition_point(|range| range.writer < head.writer);
         let range =
@@ -276,7 +277,7 @@ pub(super) fn encode_heads(heads: &DotSet, cut: &DotSet) -> Vec<u8> {
 }
 
 pub(super) fn decode_heads(bytes: &[u8], cut: &DotSet) -> Result<DotSet, DecodeError> {
-    let (mut reader, mut ranges, mut heads) = (Reader::new(bytes), cut.ranges().iter(), Vec::new());
+    let (mut reader, mut ranges, mut heads) = (Reader::new(bytes), cut.ranges(), Vec::new());
     while !reader.is_empty() {
         let (range, distance) = (ranges.nth(reader.read_varint_u32()? as usize), reader.read_varint_u32()?);
         let range =

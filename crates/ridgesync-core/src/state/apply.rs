@@ -60,7 +60,7 @@ impl State {
         let (mut custody_bytes, mut forwarded) = (0, Vec::new());
         let shown_reissues = self.list_shown_reissues();
         let scanned = if self.active.is_empty() && !self.is_archive { &unarchived } else { added };
-        store.scan_entries(scanned.ranges(), &mut |entry| {
+        store.scan_dots(scanned, &mut |entry| {
             graph.insert(entry);
             let is_applied =
                 !shown_reissues.contains(entry.dot) && batch.insert(entry, &self.volatile.active_filter);
@@ -184,9 +184,9 @@ impl State {
 
     /// A board gains a head with each writer. The pending dependencies follow them all, so they can stand in.
     fn shorten_board_heads(&mut self, boards: &[BoardId]) {
-        let limit = MAX_BOARD_HEAD_COUNT.max(4 * self.dependencies.ranges().len());
+        let limit = MAX_BOARD_HEAD_COUNT.max(4 * self.dependencies.count_ranges());
         for board in boards {
-            if self.board_heads[board].ranges().len() > limit {
+            if self.board_heads[board].count_ranges() > limit {
                 self.board_heads.insert(*board, self.dependencies.clone());
             }
         }

@@ -51,7 +51,7 @@ impl State {
             && self.active.is_subset(&step.scope)
             && overtaken.union(&unarchived).is_subset(&self.whole);
         if is_applicable {
-            store.scan_entries(overtaken.ranges(), &mut |entry| {
+            store.scan_dots(&overtaken, &mut |entry| {
                 is_applicable &= !self.volatile.active_filter.is_touched_by(entry)
             })?;
         }

@@ -44,7 +44,7 @@ impl HeadSummary {
 
 impl State {
     pub(super) fn learn_cut(&mut self, known: KnownCut) {
-        let limit = (KNOWN_RANGE_COUNT / (known.cut.ranges().len() + 1))
+        let limit = (KNOWN_RANGE_COUNT / (known.cut.count_ranges() + 1))
             .clamp(KNOWN_CUT_COUNTS.0, KNOWN_CUT_COUNTS.1);
         while self.known_cuts.len() >= limit {
             // Intermediate steps go first, and of those the one whose neighbors are closest.
@@ -99,8 +99,8 @@ impl State {
         required: &DotSet,
     ) -> Result<DotSet, StoreError> {
         let base = from.union(&reachable.intersection(&self.archived));
-        let mut seeds: Vec<DotRange> = required.intersection(reachable).ranges().to_vec();
-        store.scan_entries(reachable.difference(checked).difference(&base).ranges(), &mut |entry| {
+        let mut seeds: Vec<DotRange> = required.intersection(reachable).ranges().collect();
+        store.scan_dots(&reachable.difference(checked).difference(&base), &mut |entry| {
             if filter.is_touched_by(entry) {
                 seeds.push(DotRange::up_to(entry.dot));
             }
@@ -113,9 +113,9 @@ impl State {
     pub fn summarize_heads(&self, mut heads: DotSet, cut: &DotSet) -> (DotSet, Stamp) {
         let mut stamp = Stamp::default();
         for summary in self.known_cuts.iter().filter_map(|known| known.summary.as_ref()) {
-            if heads.ranges().len() > 1 && summary.heads.is_subset(cut) {
+            if heads.count_ranges() > 1 && summary.heads.is_subset(cut) {
                 let replaced = summary.replace_dominated(&heads);
-                if replaced.ranges().len() < heads.ranges().len() {
+                if replaced.count_ranges() < heads.count_ranges() {
                     (heads, stamp) = (replaced, stamp.max(summary.stamp));
                 }
             }

@@ -29,7 +29,7 @@ struct Slice {
 impl SliceBatch {
     pub fn read(store: &dyn StoreReader, dots: &DotSet, filter: &BoardFilter) -> Result<Self, StoreError> {
         let mut batch = Self::default();
-        store.scan_entries(dots.ranges(), &mut |entry| {
+        store.scan_dots(dots, &mut |entry| {
             batch.insert(entry, filter);
         })?;
         batch.sort();

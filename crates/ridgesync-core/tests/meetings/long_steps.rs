@@ -15,10 +15,7 @@ fn a_step_that_is_applied_in_parts_keeps_the_commits_in_between() {
     fleet.run_meeting(0, 2, false);
     let (archive, mut entries) = (&fleet.replicas[2], Vec::new());
     let view = archive.view();
-    archive
-        .store()
-        .scan_entries(view.visible_cut().ranges(), &mut |entry| entries.push(entry.to_entry()))
-        .unwrap();
+    archive.store().scan_dots(view.visible_cut(), &mut |entry| entries.push(entry.to_entry())).unwrap();
     for delivery in view.create_bootstrap(&[]).into_iter().chain([Delivery::Entries(entries)]) {
         fleet.replicas[1].ingest(delivery, fleet.now).unwrap();
     }

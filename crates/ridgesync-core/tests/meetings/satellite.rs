@@ -189,10 +189,7 @@ fn run_crew_catch_up(has_offline_mate: bool) {
     assert_eq!((links[0].get_dialer_progress().expected_entries, &counts[1..]), (counts[0], &[0, 0][..]));
     let mut logged_count = 0;
     let follower = &network.fleet.replicas[3];
-    follower
-        .store()
-        .scan_entries(follower.view().visible_cut().ranges(), &mut |_| logged_count += 1)
-        .unwrap();
+    follower.store().scan_dots(follower.view().visible_cut(), &mut |_| logged_count += 1).unwrap();
     assert_eq!(logged_count > 2_000, has_offline_mate);
     TABLETS
         .into_iter()

@@ -88,7 +88,7 @@ impl DiskFaults {
             return Ok(());
         }
         let found = damaged.intersection(&ranges.iter().copied().collect());
-        found.ranges().first().map_or(Ok(()), |&range| Err(StoreError::DamagedEntries(range)))
+        found.ranges().next().map_or(Ok(()), |range| Err(StoreError::DamagedEntries(range)))
     }
 
     /// The outcome of the next read.

@@ -81,7 +81,7 @@ impl SimulatedStore {
     pub fn measure_usage(&self) -> StoreUsage {
         let table_bytes = self.tables.iter().map(|((_, key), value)| (key.len() + value.len()) as u64).sum();
         let mut usage = StoreUsage { table_bytes, ..StoreUsage::default() };
-        self.visit_entries(self.list_dots().ranges(), &mut |entry| {
+        self.visit_entries(&self.list_dots().list_ranges(), &mut |entry| {
             usage.entry_count += 1;
             usage.entry_bytes += entry.body.len() as u64;
         });

@@ -172,10 +172,10 @@ fn apply_store_operation(store: &mut dyn Store, (kind, variant, dots): &(u8, u8,
         0 | 1 => store
             .put_entries(&dots.iter().map(|dot| create_entry(dot, *variant)).collect::<Vec<_>>())
             .unwrap(),
-        2 => store.remove_entries(dots.ranges()).unwrap(),
+        2 => store.remove_entries(&dots.list_ranges()).unwrap(),
         3 => store.commit().unwrap(),
         4 => store.roll_back(),
-        _ => store.scan_entries(dots.ranges(), &mut |entry| scanned.push(entry.to_entry())).unwrap(),
+        _ => store.scan_dots(dots, &mut |entry| scanned.push(entry.to_entry())).unwrap(),
     }
     scanned
 }

@@ -120,8 +120,9 @@ fn rebuild_block(block: &Block<'_>, additions: &[EntryRef<'_>], removals: &[DotR
     if !damaged.is_empty() {
         damaged = damaged.difference(&removals.iter().copied().collect());
     }
-    let mut markers = damaged.ranges().iter().copied().peekable();
-    let (mut removals, mut hidden) = (RangeCursor(removals), RangeCursor(damaged.ranges()));
+    let mut markers = damaged.ranges().peekable();
+    let damaged_ranges = damaged.list_ranges();
+    let (mut removals, mut hidden) = (RangeCursor(removals), RangeCursor(&damaged_ranges));
     let mut builder = BlockBuilder::new(block.start);
     for entry in merge_entries(stored_entries, additions.iter().copied()) {
         if !removals.contains(entry.dot) && !hidden.contains(entry.dot) {

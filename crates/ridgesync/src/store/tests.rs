@@ -57,7 +57,7 @@ impl Model {
             }
             10..13 => {
                 let dots = generate_dots(random);
-                store.remove_entries(dots.ranges()).unwrap();
+                store.remove_entries(&dots.list_ranges()).unwrap();
                 self.entries.retain(|&dot, _| !dots.contains(dot));
             }
             13..17 => {
@@ -118,8 +118,14 @@ fn random_operations_match_the_model() {
         for step in 0..250 {
             staged.write_randomly(&mut store, &mut random);
             let dots = generate_dots(&mut random);
-            assert!(scan(&store, dots.ranges()).unwrap() == staged.select(&dots), "seed {seed}, step {step}");
-            assert!(scan(&store.reader(), dots.ranges()).unwrap() == committed.select(&dots), "seed {seed}");
+            assert!(
+                scan(&store, &dots.list_ranges()).unwrap() == staged.select(&dots),
+                "seed {seed}, step {step}"
+            );
+            assert!(
+                scan(&store.reader(), &dots.list_ranges()).unwrap() == committed.select(&dots),
+                "seed {seed}"
+            );
             match random.random_range(0..20) {
                 0..10 => {
                     store.commit().unwrap();
@@ -155,7 +161,7 @@ fn scattered_writes_keep_the_replay_bounded() {
     }
     drop(store);
     assert_eq!(
-        scan(&open_store(&directory), DotSet::from_prefixes(dots(60)).ranges()).unwrap().len(),
+        scan(&open_store(&directory), &DotSet::from_prefixes(dots(60)).list_ranges()).unwrap().len(),
         120_000
     );
 }

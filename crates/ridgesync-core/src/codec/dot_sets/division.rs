@@ -28,7 +28,7 @@ impl Growth {
     /// `None` unless `set` is a vector that extends the non-empty vector `reference` by the writers of many restarts.
     pub fn find(set: &DotSet, reference: &DotSet) -> Option<Self> {
         let has_many_more =
-            |other: &DotSet| set.ranges().len() >= other.ranges().len() + MIN_NEW_WRITER_COUNT;
+            |other: &DotSet| set.count_ranges() >= other.count_ranges() + MIN_NEW_WRITER_COUNT;
         let counts = (!reference.is_empty() && has_many_more(reference))
             .then(|| set.count_by_device())
             .filter(has_many_more)?;
@@ -171,7 +171,7 @@ mod tests {
             let mut bytes = encode_dot_set(&set, &reference);
             bytes[index] = byte;
             let decoded = decode_dot_set(&bytes, &reference).unwrap_or_default();
-            prop_assert!(decoded.ranges().iter().all(|range| range.is_valid()));
+            prop_assert!(decoded.ranges().all(|range| range.is_valid()));
         }
     }
 }

@@ -96,7 +96,12 @@ fn code_set<C: Coder>(
     let growth = Growth::find(set, reference);
     // Stored baselines of earlier releases are coded against the empty set, without this flag.
     if reference.is_empty() || !coder.code_bit(growth.is_some(), BY_DEVICE_PROBABILITY) {
-        return RangeModel::default().code_set(coder, set.ranges(), reference.ranges(), predictor);
+        return RangeModel::default().code_set(
+            coder,
+            &set.list_ranges(),
+            &reference.list_ranges(),
+            predictor,
+        );
     }
     if !reference.is_vector() {
         return Err(DecodeError("a set goes by device, but its reference is not a vector"));
@@ -105,7 +110,7 @@ fn code_set<C: Coder>(
     let decoded_counts = code_device_counts(coder, &counts, &known_counts, predictor)?;
     let counts = if C::IS_ENCODER { counts } else { decoded_counts };
     let mut model = DivisionModel::default();
-    for &growth in counts.difference(&known_counts).ranges() {
+    for growth in counts.difference(&known_counts).ranges() {
         let [added, known] = [&added, reference].map(|set| set.get_device_ranges(growth.writer.device()));
         model.code_device(coder, growth, added, known)?;
     }
@@ -118,8 +123,12 @@ fn code_device_counts<C: Coder>(
     reference: &DotSet,
     predictor: GrowthPredictor<'_>,
 ) -> Result<DotSet, DecodeError> {
-    let decoded =
-        RangeModel::without_nonces().code_set(coder, counts.ranges(), reference.ranges(), predictor)?;
+    let decoded = RangeModel::without_nonces().code_set(
+        coder,
+        &counts.list_ranges(),
+        &reference.list_ranges(),
+        predictor,
+    )?;
     if decoded != decoded.count_by_device() {
         return Err(DecodeError("the counts by device are not one prefix for each device"));
     }

@@ -92,7 +92,7 @@ fn changed_dot_sets_give_an_error_or_valid_ranges() {
                 first.iter().filter(|&dot| second.contains(dot) || dot.sequence % 3 == 0).collect();
             let bytes = mutate_bytes(&encode_dot_set(&set, reference), &mut history.rng);
             let decoded = decode_dot_set(&bytes, reference).unwrap_or_default();
-            assert!(decoded.ranges().iter().all(|range| range.is_valid()));
+            assert!(decoded.ranges().all(|range| range.is_valid()));
         }
     }
 }

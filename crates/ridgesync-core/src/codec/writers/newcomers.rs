@@ -33,7 +33,7 @@ impl NewcomerModel {
         id: DeviceId,
         from: &DotSet,
     ) -> Result<(DeviceId, u32), DecodeError> {
-        let ranges = self.counts.get_or_insert_with(|| from.count_by_device()).ranges();
+        let ranges = self.counts.get_or_insert_with(|| from.count_by_device()).list_ranges();
         let index = ranges.binary_search_by_key(&id, |range| range.writer.device()).ok();
         if ranges.is_empty() || !self.is_in_from.code(coder, index.is_some()) {
             self.previous_device = self.devices.code_relative(coder, id.0.into(), self.previous_device);

@@ -27,8 +27,7 @@ impl Session {
         requests.truncate(MAX_REQUEST_COUNT);
         for request in &mut requests {
             // Deserialization does not check that the ranges are sorted.
-            request.boards =
-                BoardSet::from_dots(request.boards.as_dots().ranges().iter().copied().collect())?;
+            request.boards = BoardSet::from_dots(request.boards.as_dots().ranges().collect())?;
         }
         self.deliveries.push(Delivery::JoinRequests(requests));
         Ok(())

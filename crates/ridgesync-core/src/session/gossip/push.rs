@@ -33,7 +33,7 @@ impl Session {
         let unarchived = unarchived.difference(&self.select_peer_dots(&unarchived));
         if is_speculative && is_short(&unarchived) {
             let mut length = 0;
-            context.store.scan_entries(unarchived.ranges(), &mut |entry| length += entry.body.len())?;
+            context.store.scan_dots(&unarchived, &mut |entry| length += entry.body.len())?;
             if length <= MAX_SPECULATIVE_UPLOAD_LENGTH {
                 return Ok(unarchived.union(&state.collect_unforwarded()));
             }
@@ -105,7 +105,7 @@ impl Session {
         if !stored.is_empty() {
             self.send(Message::Receipt(encode_dot_set(&stored, &DotSet::new())));
         }
-        context.store.scan_entries(pushed.difference(&state.visible).ranges(), &mut |entry| {
+        context.store.scan_dots(&pushed.difference(&state.visible), &mut |entry| {
             self.download.is_restart_due |= state.volatile.active_filter.is_touched_by(entry);
         })
     }
@@ -172,7 +172,7 @@ impl Session {
         context: &Context<'_>,
     ) -> Result<Option<Urgency>, StoreError> {
         let (mut entries, mut urgency) = (Vec::new(), None);
-        context.store.scan_entries(dots.ranges(), &mut |entry| match filter.is_touched_by(entry) {
+        context.store.scan_dots(dots, &mut |entry| match filter.is_touched_by(entry) {
             true if entry.is_whole() => entries.push(entry.to_entry()),
             _ => urgency = Some(Urgency::Low),
         })?;

@@ -78,7 +78,7 @@ impl Registers {
 
     /// The `reference` of a [`CodedSet`] for `set`. Of equally near registers, `register` comes first.
     fn find_nearest(&self, register: Register, set: &DotSet) -> usize {
-        let other_count = if set.ranges().len() <= SMALL_RANGE_COUNT { 0 } else { REGISTER_COUNT };
+        let other_count = if set.count_ranges() <= SMALL_RANGE_COUNT { 0 } else { REGISTER_COUNT };
         let candidates = [register as usize].into_iter().chain(0..other_count);
         if let Some(index) = candidates.clone().find(|&index| !set.is_empty() && self.0[index] == *set) {
             return index;
@@ -86,7 +86,7 @@ impl Registers {
         let mut nearest = (REGISTER_COUNT, estimate_distance(set, &DotSet::new(), usize::MAX));
         let mut compared = SmallVec::<[_; REGISTER_COUNT]>::new();
         for index in candidates {
-            let address = self.0[index].ranges().as_ptr();
+            let address = self.0[index].get_address();
             if !compared.contains(&address) {
                 compared.push(address);
                 let candidate = (index, estimate_distance(set, &self.0[index], nearest.1));
@@ -101,7 +101,7 @@ impl Registers {
 fn estimate_distance(set: &DotSet, reference: &DotSet, limit: usize) -> usize {
     const NEW_WRITER_BITS: usize = 48;
     const REMOVED_WRITER_BITS: usize = 2;
-    let (mut others, mut distance) = (reference.ranges().iter().peekable(), 0);
+    let (mut others, mut distance) = (reference.ranges().peekable(), 0);
     for range in set.ranges() {
         while others.next_if(|other| other.writer < range.writer).is_some() {
             distance += REMOVED_WRITER_BITS;
@@ -115,7 +115,7 @@ fn estimate_distance(set: &DotSet, reference: &DotSet, limit: usize) -> usize {
             break;
         }
     }
-    distance + others.len() * REMOVED_WRITER_BITS
+    distance + others.count() * REMOVED_WRITER_BITS
 }
 
 impl<Set> Request<Set> {

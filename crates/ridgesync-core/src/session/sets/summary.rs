@@ -56,7 +56,7 @@ impl BucketHashes {
     fn new(vector: &DotSet) -> Self {
         let mut hashes = [0; BUCKET_COUNT];
         for range in vector.ranges() {
-            hashes[get_bucket(range)] ^= xxh3_64_with_seed(&range.writer.0.to_le_bytes(), range.last.into());
+            hashes[get_bucket(&range)] ^= xxh3_64_with_seed(&range.writer.0.to_le_bytes(), range.last.into());
         }
         Self(hashes.map(|hash| (hash as u16).to_le_bytes()).to_vec())
     }
@@ -89,7 +89,7 @@ impl SummaryAttempt {
             }
             Self::Nothing => return None,
         };
-        (vector.ranges().len() >= reference.ranges().len() + MIN_NEW_WRITER_COUNT).then_some(vector)
+        (vector.count_ranges() >= reference.count_ranges() + MIN_NEW_WRITER_COUNT).then_some(vector)
     }
 }
 
@@ -97,12 +97,12 @@ impl SummaryAttempt {
 /// is read only for the writers beyond that.
 fn select_base(counts: &DotSet, cuts: [&DotSet; 2]) -> DotSet {
     let cuts = cuts.map(|cut| (cut, cut.count_by_device()));
-    let select_part = |count: &DotRange| {
+    let select_part = |count: DotRange| {
         let lengths = cuts.iter().map(|(cut, lengths)| (lengths.get_prefix_length(count.writer), cut));
         let longest = lengths.filter(|(length, _)| *length <= count.last).max_by_key(|(length, _)| *length);
         longest.map_or(&[][..], |(_, cut)| cut.get_device_ranges(count.writer.device()))
     };
-    counts.ranges().iter().flat_map(select_part).copied().collect()
+    counts.ranges().flat_map(select_part).copied().collect()
 }
 
 /// `base` with as many of each device's `candidates` as bring it to its count, by the age of their writers.
@@ -113,8 +113,8 @@ fn add_oldest_entries(
     store: &dyn StoreReader,
 ) -> DotSet {
     let missing = counts.difference(&base.count_by_device());
-    let get_candidates = |missing: &DotRange| candidates.get_device_ranges(missing.writer.device());
-    let unordered = missing.ranges().iter().map(get_candidates).filter(|ranges| ranges.len() > 1);
+    let get_candidates = |missing: DotRange| candidates.get_device_ranges(missing.writer.device());
+    let unordered = missing.ranges().map(get_candidates).filter(|ranges| ranges.len() > 1);
     let first_dots: Vec<DotRange> = unordered.flatten().map(|range| range.first_dot().into()).collect();
     let mut stamps = HashMap::default();
     // An unreadable entry gives a wrong order, which the hash detects.

@@ -56,7 +56,7 @@ impl InitialState {
             return Ok(());
         }
         let mut entries = Vec::new();
-        store.scan_entries(uploaded.ranges(), &mut |entry| entries.push(entry.to_entry()))?;
+        store.scan_dots(&uploaded, &mut |entry| entries.push(entry.to_entry()))?;
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         let get_board = |board| (board, self.boards.get(&board).cloned().unwrap_or_default());
         let mut boards: BoardMap = dictionary.boards.keys().copied().map(get_board).collect();

@@ -73,7 +73,7 @@ impl History {
         is_kept: impl FnMut(Dot, BoardId) -> bool,
     ) -> Result<(), StoreError> {
         let writers: HashSet<WriterId> =
-            dots.difference(&self.collect_dots()).ranges().iter().map(|range| range.writer).collect();
+            dots.difference(&self.collect_dots()).ranges().map(|range| range.writer).collect();
         for index in writers.iter().filter_map(|writer| self.indices.get_index(*writer)) {
             self.runs[index] = None;
         }
@@ -151,7 +151,7 @@ impl History {
 
     fn list_runs<'a>(&'a self, dots: &'a DotSet) -> impl Iterator<Item = (DotRange, &'a Run)> {
         let get_run = |range: &DotRange| self.runs[self.indices.get_index(range.writer)?].as_deref();
-        dots.ranges().iter().filter_map(move |range| Some((*range, get_run(range)?)))
+        dots.ranges().filter_map(move |range| Some((range, get_run(&range)?)))
     }
 
     /// Adds the entries of `dots`, or only those on `scope`. They extend a writer's run if they follow it, and
@@ -167,7 +167,7 @@ impl History {
     ) -> Result<(), StoreError> {
         let (indices, runs) = (Arc::make_mut(&mut self.indices), &mut self.runs);
         let (mut run, mut author, mut is_left_out) = (Run::default(), WriterId::default(), false);
-        let result = store.scan_entries(dots.ranges(), &mut |entry| {
+        let result = store.scan_dots(dots, &mut |entry| {
             if scope.is_some_and(|scope| !scope.is_touched_by(entry)) {
                 return;
             }
@@ -325,7 +325,7 @@ impl SharedHistory {
         // Requests move on in time, so a history without room for new entries starts again.
         let loaded = history.collect_dots();
         if appended.is_subset(&loaded) && store.get_removal_count() == self.removal_count {
-            let left_out = replaced.ranges().iter().filter(|range| !is_covered(&loaded, range));
+            let left_out = replaced.ranges().filter(|range| !is_covered(&loaded, range));
             self.rejected =
                 rejected.union(&left_out.map(|range| Dot::new(range.writer, range.first)).collect());
             self.history = history.clone();
@@ -336,7 +336,8 @@ impl SharedHistory {
 
 /// For each writer of `dots`, the range from its first dot to its last.
 fn fill_gaps(dots: &DotSet) -> DotSet {
-    let by_writer = dots.ranges().chunk_by(|left, right| left.writer == right.writer);
+    let ranges = dots.list_ranges();
+    let by_writer = ranges.chunk_by(|left, right| left.writer == right.writer);
     by_writer.map(|ranges| DotRange { last: ranges[ranges.len() - 1].last, ..ranges[0] }).collect()
 }
 
@@ -388,7 +389,7 @@ mod tests {
                 prop_assert!(max_bytes < MAX_SHARED_BYTES || dots.is_subset(&history.collect_dots()));
                 history.read_missing(&store, &dots, |_, board| filter.contains(board))?;
                 let (mut expected, mut graph) = (Vec::new(), DependencyGraph::default());
-                store.scan_entries(dots.ranges(), &mut |entry| {
+                store.scan_dots(&dots, &mut |entry| {
                     graph.insert(entry);
                     expected.extend(filter.is_touched_by(entry).then(|| entry.trim(|board| filter.contains(board))));
                 })?;

@@ -148,9 +148,7 @@ impl Plan {
             has_deferred_repairs: !repairs.deferred.is_empty(),
             ..Self::default()
         };
-        store.scan_entries(repairs.handed_over.ranges(), &mut |entry| {
-            plan.handed_over.push(entry.to_entry())
-        })?;
+        store.scan_dots(&repairs.handed_over, &mut |entry| plan.handed_over.push(entry.to_entry()))?;
         if target != plan.base {
             plan.create_steps(&inputs, &target)?;
         }
@@ -176,7 +174,7 @@ impl Plan {
                     && has_dictionary
                     && request.have.difference(&request.from).count_dots()
                         <= added.count_dots() / MAX_KNOWN_SHARE
-                    && added.ranges().len() >= count / ENTRIES_PER_WRITER
+                    && added.count_ranges() >= count / ENTRIES_PER_WRITER
                     && added.is_subset(&state.whole)
             });
         let skipped = match min_coalesced_count {
@@ -211,7 +209,7 @@ impl Plan {
     ) -> Result<(), StoreError> {
         let Inputs { state, store, hub, ref peer_whole, .. } = *inputs;
         let needed_whole = added.difference(&state.archived).difference(peer_whole);
-        store.scan_entries(needed_whole.ranges(), &mut |entry| self.entries.push(entry.to_entry()))?;
+        store.scan_dots(&needed_whole, &mut |entry| self.entries.push(entry.to_entry()))?;
         if self.scope.is_empty() || (!inputs.is_own && added.is_subset(skipped)) {
             return Ok(());
         }

@@ -111,7 +111,7 @@ impl EntrySelection {
     /// Replaces the current class by consecutive intervals of stamps, each of `max_length` at most, or one entry.
     fn split_current_class(&mut self, max_length: u64, store: &dyn StoreReader) -> Result<(), StoreError> {
         let mut headers = Vec::new();
-        store.scan_entries(self.current_dots.ranges(), &mut |entry| {
+        store.scan_dots(&self.current_dots, &mut |entry| {
             headers.push((entry.stamp, entry.dot, entry.count_stored_bytes()));
         })?;
         // Entries that have been evicted since the request are in no period, and leave the selection.
