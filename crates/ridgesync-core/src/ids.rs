@@ -1,5 +1,6 @@
 //! Identifiers and stamps.
 
+use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
@@ -23,26 +24,92 @@ impl DeviceId {
     pub const MAX: Self = Self((1 << 24) - 1);
 }
 
-/// One run of one device: the device in the high 32 bits, and a random nonce in the low 32.
+/// One run of one device. Writers sort by device, and then by *run*: a 14-bit ordinal and a random 26-bit nonce.
 ///
-/// Each process start draws a new nonce, so a restored or cloned disk does not reuse a dot.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+/// A run's ordinal exceeds that of every writer of its device that the replica knows. So only a restored, cloned or
+/// emptied disk can repeat an ordinal, and the nonce then keeps it from reusing a dot.
+///
+/// The number has the device in bits 32 to 55, the low 32 bits of the run below it, and the high 8 above it. Versions
+/// up to 0.3 drew the low 32 bits at random and left the high 8 at zero, so their writers sort first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterId(pub u64);
 
 impl WriterId {
-    /// Combines `device` and `nonce`.
-    pub fn new(device: DeviceId, nonce: u32) -> Self {
-        Self(u64::from(device.0) << 32 | u64::from(nonce))
+    /// The width of a run.
+    pub const RUN_BITS: u32 = 40;
+    /// The width of a nonce.
+    pub const NONCE_BITS: u32 = 26;
+    /// The ordinal of a device's first run. The runs below it are those of [`WriterId::new`].
+    pub const FIRST_ORDINAL: u32 = 1 << (u32::BITS - Self::NONCE_BITS);
+    /// From this ordinal on, after 16,319 runs that commit, runs are drawn at random and no longer sort by age.
+    pub const MAX_ORDINAL: u32 = (1 << (Self::RUN_BITS - Self::NONCE_BITS)) - 1;
+
+    /// A writer of `device` that has no ordinal, and sorts before those that have one.
+    pub fn new(device: DeviceId, run: u32) -> Self {
+        Self::from_run(device, run.into())
+    }
+
+    /// Combines `device` and the low [`WriterId::RUN_BITS`] of `run`.
+    #[inline]
+    pub fn from_run(device: DeviceId, run: u64) -> Self {
+        Self(run >> 32 << 56 | u64::from(device.0 & DeviceId::MAX.0) << 32 | run & u64::from(u32::MAX))
+    }
+
+    /// Combines `device`, `ordinal` and the low [`WriterId::NONCE_BITS`] of `nonce`.
+    pub fn from_ordinal(device: DeviceId, ordinal: u32, nonce: u64) -> Self {
+        Self::from_run(device, u64::from(ordinal) << Self::NONCE_BITS | nonce & ((1 << Self::NONCE_BITS) - 1))
+    }
+
+    /// A writer for a new run of `device`, whose highest known writer is `latest`.
+    pub fn create_successor(device: DeviceId, latest: Option<Self>, random: u64) -> Self {
+        match latest.map_or(0, |writer| writer.ordinal() + 1) {
+            ordinal @ ..=Self::MAX_ORDINAL => {
+                Self::from_ordinal(device, ordinal.max(Self::FIRST_ORDINAL), random)
+            }
+            _ => Self::from_run(device, random),
+        }
     }
 
     /// The device that this writer ran on.
+    #[inline]
     pub fn device(self) -> DeviceId {
-        DeviceId((self.0 >> 32) as u32)
+        DeviceId((self.0 >> 32) as u32 & DeviceId::MAX.0)
     }
 
     /// What tells this writer from the device's others.
-    pub fn nonce(self) -> u32 {
-        self.0 as u32
+    #[inline]
+    pub fn run(self) -> u64 {
+        self.0 >> 56 << 32 | self.0 & u64::from(u32::MAX)
+    }
+
+    /// The high bits of the run.
+    #[inline]
+    pub fn ordinal(self) -> u32 {
+        (self.run() >> Self::NONCE_BITS) as u32
+    }
+
+    /// Whether the ordinal gives the writer's age among those of its device.
+    pub fn has_ordinal(self) -> bool {
+        self.ordinal() >= Self::FIRST_ORDINAL
+    }
+
+    #[inline]
+    fn get_sort_key(self) -> u64 {
+        u64::from(((self.0 >> 32) as u32).rotate_left(8)) << 32 | self.0 & u64::from(u32::MAX)
+    }
+}
+
+impl Ord for WriterId {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        self.get_sort_key().cmp(&other.get_sort_key())
+    }
+}
+
+impl PartialOrd for WriterId {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

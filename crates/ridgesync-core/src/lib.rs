@@ -24,9 +24,9 @@ mod migration;
 mod notice;
 mod peer_cache;
 mod precondition;
+mod range_list;
 mod replica;
 mod session;
-mod set_cache;
 mod state;
 mod status;
 pub mod store;
@@ -37,7 +37,7 @@ pub use board_set::{BoardSet, Scope};
 pub use change::{Change, Cursor};
 pub use clock::Time;
 pub use delivery::Delivery;
-pub use dot_set::{DotRange, DotSet};
+pub use dot_set::{DeviceCounts, DotRange, DotSet};
 pub use entry::{Entry, EntryRef};
 pub use ids::{BoardId, DeviceId, Dot, Stamp, WriterId};
 pub use memory_store::MemoryStore;
@@ -51,7 +51,6 @@ pub use session::{
     Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, Progress, Session, SessionConfig,
     SessionError, WireCodec,
 };
-pub use set_cache::with_set_cache;
 pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
 pub use varint::DecodeError;
 pub use view::{BoardInfo, BoardStatus, TransactionState, View};

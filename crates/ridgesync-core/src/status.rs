@@ -96,7 +96,7 @@ impl View {
             partial_step_count,
             blocked: self.explain_held_back(store, held_back.oldest_by_writer)?,
             missing_count: missing.count_dots(),
-            missing: missing.ranges().iter().copied().take(MAX_BLOCKED_COUNT).map(describe_range).collect(),
+            missing: missing.ranges().take(MAX_BLOCKED_COUNT).map(describe_range).collect(),
             needs_snapshots: state.needs_rebase(),
             relay_bytes: state.count_relay_bytes(),
             custody_bytes: state.counters.custody_bytes,
@@ -118,7 +118,7 @@ impl View {
         let state = &self.0;
         let waiting = state.whole.difference(&state.visible);
         let mut required: Vec<Dot> = waiting.last_dots().collect();
-        store.scan_entries(waiting.ranges(), &mut |entry| {
+        store.scan_dots(&waiting, &mut |entry| {
             required.extend(
                 entry.dependencies().filter(|dot| !waiting.contains(*dot) && !state.visible.contains(*dot)),
             )

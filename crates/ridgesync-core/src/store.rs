@@ -2,6 +2,9 @@
 
 use crate::{DotRange, DotSet, Entry, EntryRef};
 
+/// [`StoreReader::scan_dots`] lists this many ranges at a time, since a set can have one for each writer.
+const SCAN_RANGE_COUNT: usize = 4_096;
+
 /// A failure of the disk.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -58,7 +61,11 @@ pub trait StoreReader {
 
     /// Like [`StoreReader::scan_entries`], for the entries of `dots`.
     fn scan_dots(&self, dots: &DotSet, visit: &mut dyn FnMut(EntryRef<'_>)) -> Result<(), StoreError> {
-        self.scan_entries(&dots.list_ranges(), visit)
+        let mut ranges = dots.ranges().peekable();
+        while ranges.peek().is_some() {
+            self.scan_entries(&Vec::from_iter(ranges.by_ref().take(SCAN_RANGE_COUNT)), visit)?;
+        }
+        Ok(())
     }
 
     /// The value of `key`.

@@ -30,8 +30,10 @@ pub use bulk::{
     MAX_BULK_ENTRY_COUNT, MAX_BULK_LENGTH, compress_bulk_part, decode_bulk, encode_bulk, encode_bulk_with,
 };
 pub use columns::{Column, ColumnBits};
-pub(crate) use dot_sets::{decode_device_counts, encode_device_counts};
-pub use dot_sets::{decode_dot_set, encode_dot_set};
+pub use dot_sets::{
+    decode_board_set, decode_device_counts, decode_dot_set, encode_board_set, encode_device_counts,
+    encode_dot_set,
+};
 pub use snapshot::{SnapshotDecoder, SnapshotEncoder};
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
 pub use transfer::{

@@ -113,7 +113,7 @@ impl EntryEncoder {
     /// are interchangeable with the stateless ones.
     pub fn encode_cut(&mut self, cut: &DotSet, reference: &DotSet) -> Vec<u8> {
         let writers = &mut self.0.model.writers;
-        let bytes = encode_with_predictor(cut, reference, &|writer| writers.predict_growth(writer));
+        let bytes = encode_with_predictor(cut, reference, &|device| writers.predict_growth(device));
         writers.record_cut(cut);
         bytes
     }
@@ -165,7 +165,7 @@ impl EntryDecoder {
     /// Reverses [`EntryEncoder::encode_cut`], given the same `reference`.
     pub fn decode_cut(&mut self, bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
         let writers = &mut self.0.as_mut().ok_or(FAILED_STREAM)?.model.writers;
-        let cut = decode_with_predictor(bytes, reference, &|writer| writers.predict_growth(writer))?;
+        let cut = decode_with_predictor(bytes, reference, &|device| writers.predict_growth(device))?;
         writers.record_cut(&cut);
         Ok(cut)
     }

@@ -231,7 +231,7 @@ impl From<store3::DotRange> for DotRange {
 
 impl From<Vec<store3::DotRange>> for store3::DotSet {
     fn from(ranges: Vec<store3::DotRange>) -> Self {
-        Self(DotSet::from_iter(ranges))
+        Self(DotSet::from_stored_ranges(ranges))
     }
 }
 

@@ -8,7 +8,8 @@ mod convert;
 mod store3;
 
 use self::convert::OriginIds;
-use crate::state::{Counters, Event, SavedBoard, State, StoredFormat};
+use crate::dot_set::WriterTable;
+use crate::state::{Counters, Event, SavedBoard, State, StoredFormat, take_value};
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
 
 /// The decoder of formats 2 and 3.
@@ -20,8 +21,15 @@ pub(crate) struct ReleasedFormat {
 impl StoredFormat for ReleasedFormat {
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
         let Some(bytes) = store.get_value(Table::State, store3::STATE_KEY)? else { return Ok(None) };
-        let stored = postcard::from_bytes(&bytes).map_err(describe_damage)?;
-        convert::convert_state(stored, &mut self.origin_ids).map(Some)
+        // With the table first, at most one set at a time has a range for each writer.
+        let store3::StateStart { visible, .. } = take_value(&mut &bytes[..])?;
+        let extensions = Vec::from_iter(WriterTable::EMPTY.find_extension(&{ visible }.0));
+        let table = WriterTable::EMPTY.extend(&extensions).map_err(describe_damage)?;
+        let stored = table.use_for_serde(|| take_value(&mut &bytes[..]))?;
+        let mut state = convert::convert_state(stored, &mut self.origin_ids)?;
+        state.volatile.writer_table = table;
+        state.volatile.unsaved_table_extensions = extensions.into();
+        Ok(Some(state))
     }
 
     fn decode_board(&mut self, bytes: &[u8]) -> Result<SavedBoard, StoreError> {
@@ -29,11 +37,15 @@ impl StoredFormat for ReleasedFormat {
     }
 
     fn take_counters(&mut self, record: &mut &[u8]) -> Result<Counters, StoreError> {
-        crate::state::take_value::<store3::Counters>(record).map(Counters::from)
+        take_value::<store3::Counters>(record).map(Counters::from)
     }
 
     fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Event, StoreError> {
-        convert::convert_event(crate::state::take_value(record)?, state, &mut self.origin_ids)
+        while let Some(extension) = state.find_table_extension() {
+            state.extend_writer_table(extension)?;
+        }
+        let stored = state.volatile.writer_table.use_for_serde(|| take_value(record))?;
+        convert::convert_event(stored, state, &mut self.origin_ids)
     }
 }
 

@@ -40,6 +40,14 @@ pub(super) enum Scope {
     Except(BoardSet),
 }
 
+/// The first fields of [`State`].
+#[derive(Deserialize)]
+pub(super) struct StateStart {
+    _device: DeviceId,
+    _is_archive: bool,
+    pub visible: DotSet,
+}
+
 /// The value of [`STATE_KEY`] in `Table::State`.
 #[derive(Deserialize)]
 pub(super) struct State {

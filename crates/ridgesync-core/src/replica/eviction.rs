@@ -120,8 +120,7 @@ impl<S: Store> Replica<S> {
 
     pub(super) fn sum_foreign_bytes(&self, dots: &DotSet) -> Result<u64, StoreError> {
         let mut byte_count = 0;
-        self.store
-            .scan_dots(dots, &mut |entry| byte_count += self.state.count_foreign_bytes(entry))?;
+        self.store.scan_dots(dots, &mut |entry| byte_count += self.state.count_foreign_bytes(entry))?;
         Ok(byte_count)
     }
 

@@ -134,10 +134,7 @@ impl<S: Store> Replica<S> {
         request_hash: Option<RequestHash>,
         slices: &[(BoardId, Vec<u8>)],
     ) -> Result<Dot, StoreError> {
-        if self.state.visible.get_prefix_length(self.writer) == Dot::MAX_SEQUENCE {
-            self.start_new_writer();
-        }
-        let dot = Dot::new(self.writer, self.state.visible.get_prefix_length(self.writer) + 1);
+        let dot = self.allocate_dot();
         let dependencies = self.state.dependencies.last_dots().filter(|head| head.writer != dot.writer);
         let header: Vec<Dot> =
             request_hash.map(RequestHash::to_header_dot).into_iter().chain(dependencies).collect();

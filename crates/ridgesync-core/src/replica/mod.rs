@@ -18,7 +18,7 @@ pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use crate::items::OperationError;
 use crate::state::{Event, State, compute_hash};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Change, DeviceId, DotRange, View, WriterId};
+use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, View, WriterId};
 
 /// The settings of a [`Replica`].
 #[derive(Clone, Copy, Debug)]
@@ -130,7 +130,10 @@ pub struct Replica<S> {
     /// The serialized events since the last flush or save point.
     journal_record: Vec<u8>,
     changes: Vec<Change>,
-    writer: WriterId,
+    /// The writer of this run, once it has committed.
+    writer: Option<WriterId>,
+    /// The highest writer of this run whose commit has failed.
+    failed_writer: Option<WriterId>,
     /// The number of values drawn from `config.seed`.
     draw_count: u64,
     next_board_counter: u64,
@@ -162,7 +165,8 @@ impl<S: Store> Replica<S> {
             state,
             journal_record: Vec::new(),
             changes: Vec::new(),
-            writer: WriterId::default(),
+            writer: None,
+            failed_writer: None,
             draw_count: 0,
             next_board_counter: 0,
             frontier: Frontier::default(),
@@ -171,7 +175,6 @@ impl<S: Store> Replica<S> {
             cache_cutoff_s: 0,
             damaged: Vec::new(),
         };
-        replica.start_new_writer();
         replica.next_board_counter = replica.draw_random();
         replica
     }
@@ -211,11 +214,10 @@ impl<S: Store> Replica<S> {
         if let Err(error) = &result {
             self.store.roll_back();
             // A commit that reported a failure may still be on the disk, so its dots are never used again.
-            if self.state.whole.get_prefix_length(self.writer)
-                != self.flushed.0.whole.get_prefix_length(self.writer)
-            {
-                self.start_new_writer();
-            }
+            let has_committed = |writer: &mut WriterId| {
+                self.state.whole.get_prefix_length(*writer) != self.flushed.0.whole.get_prefix_length(*writer)
+            };
+            self.failed_writer = self.failed_writer.max(self.writer.take_if(has_committed));
             self.state = State::clone(&self.flushed.0);
             self.publish_state();
             self.journal_record.clear();
@@ -237,9 +239,7 @@ impl<S: Store> Replica<S> {
     /// Applies `event` and stages it for the journal.
     fn record(&mut self, event: Event) -> Result<(), StoreError> {
         if self.store.is_persistent() {
-            let record = std::mem::take(&mut self.journal_record);
-            self.journal_record =
-                postcard::to_extend(&event, record).expect("serializing to a vector cannot fail");
+            self.journal_record = self.state.append_event(&event, std::mem::take(&mut self.journal_record));
         }
         if let Some(mut change) = self.state.apply_event(event, &self.store)? {
             change.cursor = self.state.counters.cursor.advance(&change, &self.state);
@@ -256,11 +256,26 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    fn start_new_writer(&mut self) {
+    /// The dot of the next local entry. Its writer is the highest of this device that the replica knows, so that a
+    /// cut has the lowest dots of each device.
+    fn allocate_dot(&mut self) -> Dot {
+        let device = self.config.device;
+        let known = [&self.state.visible, &self.state.whole, &self.state.archived].map(DotSet::clone);
+        let latest_dots = known.iter().filter_map(|dots| dots.get_device(device).get_last_dot());
+        let latest = latest_dots.map(|dot| dot.writer).max().max(self.failed_writer);
+        let has_successor =
+            |writer| latest.is_some_and(|latest| latest > writer && latest.ordinal() < WriterId::MAX_ORDINAL);
+        if let Some(writer) = self.writer.filter(|&writer| !has_successor(writer)) {
+            let next = Dot::new(writer, self.state.visible.get_prefix_length(writer) + 1);
+            if next.is_valid() {
+                return next;
+            }
+        }
         loop {
-            self.writer = WriterId::new(self.config.device, self.draw_random() as u32);
-            if self.state.visible.union(&self.state.whole).get_prefix_length(self.writer) == 0 {
-                return;
+            let first = Dot::new(WriterId::create_successor(device, latest, self.draw_random()), 1);
+            if !known.iter().any(|dots| dots.contains(first)) {
+                self.writer = Some(first.writer);
+                return first;
             }
         }
     }

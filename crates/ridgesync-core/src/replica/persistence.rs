@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::{Replica, ReplicaConfig};
 use crate::migration::{ReleasedFormat, remove_released_rows};
-use crate::state::{Event, PresentFormat, STATE_KEY, SavedBoard, State, StoredFormat, serialize};
+use crate::state::{Event, PresentFormat, SavedBoard, State, StoredFormat, serialize};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::{BoardId, BoardSet};
 
@@ -81,7 +81,7 @@ impl<S: Store> Replica<S> {
         for board in unsaved_boards {
             self.write_board(board)?;
         }
-        self.store.put_value(Table::State, STATE_KEY, Some(&serialize(&self.state)))
+        self.state.write_to(&mut self.store)
     }
 
     /// Stores `board`, or removes it if it is not active. Returns the bytes written.
@@ -93,8 +93,20 @@ impl<S: Store> Replica<S> {
         Ok(saved.map_or(0, |bytes| bytes.len()))
     }
 
+    fn has_table_grown(&self) -> bool {
+        self.state.volatile.writer_table.get_hash() != self.flushed.0.volatile.writer_table.get_hash()
+    }
+
     pub(super) fn write_journal_record(&mut self) -> Result<(), StoreError> {
-        if self.state.volatile.needs_first_save_point {
+        if self.state.visible != self.flushed.0.visible || !self.journal_record.is_empty() {
+            while let Some(extension) = self.state.find_table_extension() {
+                self.record(Event::TableExtended(extension))?;
+            }
+        }
+        // The record of a first catch-up lists every writer in each of its sets.
+        if self.state.volatile.needs_first_save_point
+            || self.journal_record.len() as u64 > MAX_JOURNAL_BYTES && self.has_table_grown()
+        {
             return self.write_save_point();
         }
         let has_changed = !self.journal_record.is_empty() || self.state.counters != self.flushed.0.counters;

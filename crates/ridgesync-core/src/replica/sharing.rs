@@ -1,9 +1,9 @@
 //! Lets the replicas of one process, as in a simulation, keep a single copy of what they have in common.
 
 use super::{Replica, ReplicaConfig};
+use crate::View;
 use crate::state::State;
 use crate::store::Store;
-use crate::{DotSet, View};
 
 impl<S: Store> Replica<S> {
     /// A replica with the last flushed state, as [`Replica::open`] would recover it from `store`, which must be
@@ -23,12 +23,13 @@ impl<S: Store> Replica<S> {
         {
             state.names = other.names.clone();
         }
-        let others: Vec<DotSet> = list_sets(&mut other).map(|set| set.clone()).collect();
-        for set in list_sets(state) {
+        let mut others = Vec::new();
+        other.visit_sets(|set| others.push(set.clone()));
+        state.visit_sets(|set| {
             if let Some(equal) = others.iter().find(|other| **other == *set) {
                 *set = equal.clone();
             }
-        }
+        });
         let find_slots =
             |board| other.boards.get(&board).or_else(|| Some(&other.snapshots.get_staged(board)?[0].slots));
         for (&board, slots) in &state.boards.clone() {
@@ -42,12 +43,4 @@ impl<S: Store> Replica<S> {
             }
         }
     }
-}
-
-/// The sets of `state` that can have a range for each writer.
-fn list_sets(state: &mut State) -> impl Iterator<Item = &mut DotSet> {
-    let known_cuts = state.known_cuts.iter_mut().map(|known| &mut known.cut);
-    let milestones = state.milestones.iter_mut().map(|(_, cut)| cut);
-    let current = [&mut state.visible, &mut state.archived, &mut state.whole];
-    current.into_iter().chain(known_cuts).chain(milestones).chain(state.coverage.list_sets_mut())
 }

@@ -15,16 +15,13 @@ impl<S: Store> Replica<S> {
             return self.complete_write_offs();
         }
         let (mut entries, mut reissued, mut empty) = (Vec::new(), Vec::new(), Vec::new());
-        self.store.scan_entries(
-            dots.intersection(&state.whole).ranges(),
-            &mut |entry| match reissue_entry(entry) {
-                Some(reissue) => {
-                    entries.push(reissue);
-                    reissued.push(entry.dot);
-                }
-                None => empty.push(entry.dot),
-            },
-        )?;
+        self.store.scan_dots(&dots.intersection(&state.whole), &mut |entry| match reissue_entry(entry) {
+            Some(reissue) => {
+                entries.push(reissue);
+                reissued.push(entry.dot);
+            }
+            None => empty.push(entry.dot),
+        })?;
         let reissued = DotSet::from_iter(reissued);
         if state.is_archive {
             // An archive has applied exactly its log, whereas a tablet can have had the content from a snapshot.

@@ -9,9 +9,9 @@ use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, DotRange, DotSet, Stamp};
 
 /// Above these counts the least useful cut is forgotten, which can delay peers but is safe. The limit
-/// is the upper count for a small fleet, and the lower one from 4,000 writers on.
+/// is the upper count for a small fleet, and the lower one from 4,000 devices on.
 const KNOWN_CUT_COUNTS: (usize, usize) = (16, 128);
-const KNOWN_RANGE_COUNT: usize = 64_000;
+const KNOWN_DEVICE_COUNT: usize = 64_000;
 
 /// The latest cuts are never forgotten, since they may not be visible yet.
 const RECENT_CUT_COUNT: usize = 4;
@@ -44,7 +44,7 @@ impl HeadSummary {
 
 impl State {
     pub(super) fn learn_cut(&mut self, known: KnownCut) {
-        let limit = (KNOWN_RANGE_COUNT / (known.cut.count_ranges() + 1))
+        let limit = (KNOWN_DEVICE_COUNT / (known.cut.count_devices() + 1))
             .clamp(KNOWN_CUT_COUNTS.0, KNOWN_CUT_COUNTS.1);
         while self.known_cuts.len() >= limit {
             // Intermediate steps go first, and of those the one whose neighbors are closest.

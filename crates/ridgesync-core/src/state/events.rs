@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, LoadedStep, Origin, Piece, State};
 use crate::board_set::Scope;
+use crate::dot_set::TableExtension;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, SignedNotice};
 
@@ -69,6 +70,8 @@ pub(crate) enum Event {
     BoardsSaved(BoardSet),
     /// The active boards are computed again from the log.
     BoardsRebuilt,
+    /// The sets of later events refer to the extended table.
+    TableExtended(TableExtension),
 }
 
 impl State {
@@ -122,6 +125,7 @@ impl State {
             BoardsSaved(boards) => {
                 boards.iter().for_each(|board| _ = self.volatile.unsaved_boards.remove(&board))
             }
+            TableExtended(extension) => self.extend_writer_table(extension)?,
             FoundStale(cut) => self.stale_until = cut,
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {

@@ -11,10 +11,11 @@ mod slice_batch;
 mod snapshots;
 mod stored;
 mod write_offs;
+mod writer_table;
 
 use std::sync::Arc;
 
-use imbl::{OrdMap, OrdSet};
+use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::apply::LoadedStep;
@@ -27,11 +28,12 @@ pub(crate) use self::neighborhood::{BoardsByDistance, LinkBoards, MAX_REQUEST_CO
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece};
-pub(crate) use self::stored::{PresentFormat, STATE_KEY, SavedBoard, StoredFormat, take_value};
+pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, take_value};
 pub(crate) use self::write_offs::{create_placeholder, derive_reissued_dot, reissue_entry};
 use crate::board_set::BoardFilter;
 use crate::clock::Clock;
 use crate::coverage::Coverage;
+use crate::dot_set::{TableExtension, WriterTable};
 use crate::items::BoardMap;
 use crate::{BoardId, BoardSet, Cursor, DeviceId, DotRange, DotSet, EntryRef, Notice, SignedNotice};
 
@@ -125,6 +127,10 @@ pub(crate) struct Volatile {
     /// When the neighborhood last grew, in Unix seconds.
     pub neighbors_learned_s: u64,
     pub link_boards: LinkBoards,
+    /// The table that the sets share. The store has it as its extensions.
+    pub writer_table: WriterTable,
+    pub saved_table_extension_count: u32,
+    pub unsaved_table_extensions: Vector<TableExtension>,
     /// The boards that differ from their copy in the store.
     pub unsaved_boards: OrdSet<BoardId>,
     /// The boards that were left since the last save point.
@@ -157,12 +163,12 @@ impl State {
 
     /// The members of `dots` that any run of this device committed.
     pub fn select_own_dots(&self, dots: &DotSet) -> DotSet {
-        dots.filter_ranges(|range| range.writer.device() == self.device)
+        dots.select_device(self.device)
     }
 
     /// The members of `dots` that this device neither committed nor adopted.
     pub fn select_foreign_dots(&self, dots: &DotSet) -> DotSet {
-        dots.filter_ranges(|range| range.writer.device() != self.device).difference(&self.adopted)
+        dots.filter_devices(|device| device != self.device).difference(&self.adopted)
     }
 
     /// What `entry` adds to `foreign_bytes`.

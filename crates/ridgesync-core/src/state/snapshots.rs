@@ -19,7 +19,7 @@ pub struct Origin {
 
 impl Origin {
     pub(crate) fn compute_id(&self) -> u64 {
-        super::compute_hash(self)
+        super::compute_hash(&(self.cut.compute_hash(), Self { cut: DotSet::new(), ..self.clone() }))
     }
 }
 

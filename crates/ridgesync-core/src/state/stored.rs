@@ -4,13 +4,14 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::snapshots::board_bytes;
-use super::{Counters, Event, State};
+use super::{Counters, Event, State, serialize};
 use crate::DotSet;
+use crate::dot_set::{TableExtension, WriterTable};
 use crate::items::BoardState;
-use crate::store::{StoreError, StoreReader, Table, describe_damage};
+use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
 
 /// The key of the state in [`Table::State`]. A store without it is empty, or has a released format.
-pub(crate) const STATE_KEY: &[u8] = b"state 4";
+const STATE_KEY: &[u8] = b"state 4";
 
 /// A value of [`Table::Boards`].
 #[derive(Serialize, Deserialize)]
@@ -39,8 +40,26 @@ pub(crate) struct PresentFormat;
 
 impl StoredFormat for PresentFormat {
     fn read_state(&mut self, store: &dyn StoreReader) -> Result<Option<State>, StoreError> {
-        let bytes = store.get_value(Table::State, STATE_KEY)?;
-        bytes.map(|bytes| take_value(&mut &bytes[..])).transpose()
+        let Some(bytes) = store.get_value(Table::State, STATE_KEY)? else { return Ok(None) };
+        let mut bytes = &bytes[..];
+        let (extension_count, table_hash): (u32, u128) = take_value(&mut bytes)?;
+        let read_extension = |index| {
+            let value = store.get_value(Table::State, &get_extension_key(index))?;
+            let value =
+                value.ok_or_else(|| describe_damage(format_args!("table extension {index} is missing")))?;
+            Ok(TableExtension(value.into()))
+        };
+        let extensions = (0..extension_count).map(read_extension).collect::<Result<Vec<_>, StoreError>>()?;
+        let table = WriterTable::EMPTY.extend(&extensions).map_err(describe_damage)?;
+        if table.get_hash() != table_hash {
+            return Err(describe_damage(format_args!(
+                "{table:?} differs from the stored hash {table_hash:032x}"
+            )));
+        }
+        let mut state: State = table.use_for_serde(|| take_value(&mut bytes))?;
+        state.volatile.writer_table = table;
+        state.volatile.saved_table_extension_count = extension_count;
+        Ok(Some(state))
     }
 
     fn decode_board(&mut self, mut bytes: &[u8]) -> Result<SavedBoard, StoreError> {
@@ -51,9 +70,37 @@ impl StoredFormat for PresentFormat {
         take_value(record)
     }
 
-    fn take_event(&mut self, record: &mut &[u8], _: &mut State) -> Result<Event, StoreError> {
-        take_value(record)
+    fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Event, StoreError> {
+        state.volatile.writer_table.use_for_serde(|| take_value(record))
     }
+}
+
+impl State {
+    /// Stages the state, and the extensions of its writer table that the store lacks.
+    pub fn write_to(&mut self, store: &mut impl Store) -> Result<(), StoreError> {
+        let volatile = &mut self.volatile;
+        while let Some(TableExtension(bytes)) = volatile.unsaved_table_extensions.pop_front() {
+            store.put_value(
+                Table::State,
+                &get_extension_key(volatile.saved_table_extension_count),
+                Some(&bytes),
+            )?;
+            volatile.saved_table_extension_count += 1;
+        }
+        let table = &self.volatile.writer_table;
+        let value = (self.volatile.saved_table_extension_count, table.get_hash(), &*self);
+        store.put_value(Table::State, STATE_KEY, Some(&table.use_for_serde(|| serialize(&value))))
+    }
+
+    /// Appends `event`, which is about to be applied, to the journal's `record`.
+    pub fn append_event(&self, event: &Event, record: Vec<u8>) -> Vec<u8> {
+        let result = self.volatile.writer_table.use_for_serde(|| postcard::to_extend(event, record));
+        result.expect("serializing to a vector cannot fail")
+    }
+}
+
+fn get_extension_key(index: u32) -> Vec<u8> {
+    [b"writers ", &index.to_be_bytes()[..]].concat()
 }
 
 /// Splits one postcard value off the start of `bytes`.

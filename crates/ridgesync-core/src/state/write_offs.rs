@@ -51,8 +51,7 @@ impl State {
     /// Equal on devices that have applied the same write-offs, and 0 if there are none.
     pub fn compute_write_off_digest(&self) -> u32 {
         let hash_dot = |dot: Dot| compute_hash(&(dot.writer.0, dot.sequence)) as u32;
-        let bounds =
-            self.applied_write_offs.ranges().iter().flat_map(|range| [range.first_dot(), range.last_dot()]);
+        let bounds = self.applied_write_offs.ranges().flat_map(|range| [range.first_dot(), range.last_dot()]);
         bounds.map(hash_dot).fold(0, u32::wrapping_add)
     }
 

@@ -20,8 +20,8 @@ const MAX_STRONGLY_COMPRESSED_LENGTH: usize = 4 << 20;
 #[derive(Default, Serialize, Deserialize)]
 struct Frame {
     /// Ascending, as differences of the high half, and the random low half.
-    writer_devices: Vec<u32>,
-    writer_nonces: Vec<[u8; 4]>,
+    writer_high_halves: Vec<u32>,
+    writer_low_halves: Vec<[u8; 4]>,
     /// Each segment's device and start, and its writers as differences of their indexes in the table.
     heads: Vec<(usize, i64, Vec<i64>)>,
     columns: Columns<Vec<Vec<u8>>>,
@@ -82,18 +82,20 @@ impl Frame {
     fn new(segments: &[Segment]) -> Self {
         let mut writers: Vec<WriterId> =
             segments.iter().flat_map(|segment| &segment.writers).copied().collect();
-        writers.sort_unstable();
+        writers.sort_unstable_by_key(|writer| writer.0);
         writers.dedup();
-        let (mut frame, mut previous_device) = (Self::default(), 0);
+        let (mut frame, mut previous_high_half) = (Self::default(), 0);
         for writer in &writers {
-            let device = writer.device().0;
-            frame.writer_devices.push(device - std::mem::replace(&mut previous_device, device));
-            frame.writer_nonces.push((writer.0 as u32).to_le_bytes());
+            let high_half = (writer.0 >> 32) as u32;
+            frame.writer_high_halves.push(high_half - std::mem::replace(&mut previous_high_half, high_half));
+            frame.writer_low_halves.push((writer.0 as u32).to_le_bytes());
         }
         for segment in segments {
             let mut previous = 0;
-            let indexes =
-                segment.writers.iter().map(|writer| writers.partition_point(|other| other < writer) as i64);
+            let indexes = segment
+                .writers
+                .iter()
+                .map(|writer| writers.partition_point(|other| other.0 < writer.0) as i64);
             let differences = indexes.map(|index| index - std::mem::replace(&mut previous, index));
             frame.heads.push((segment.device, segment.start_ms, differences.collect()));
             frame.columns.iter_mut().zip(&segment.columns).for_each(|(all, column)| all.push(column.clone()));
@@ -103,11 +105,11 @@ impl Frame {
 
     fn into_segments(mut self) -> Result<Vec<Segment>> {
         ensure!(self.columns.iter().all(|column| column.len() == self.heads.len()), "a frame lacks a column");
-        let mut device = ridgesync_core::DeviceId(0);
+        let mut high_half = 0u32;
         let mut writers = Vec::new();
-        for (&difference, &nonce) in self.writer_devices.iter().zip(&self.writer_nonces) {
-            device.0 = device.0.wrapping_add(difference);
-            writers.push(WriterId::new(device, u32::from_le_bytes(nonce)));
+        for (&difference, &low_half) in self.writer_high_halves.iter().zip(&self.writer_low_halves) {
+            high_half = high_half.wrapping_add(difference);
+            writers.push(WriterId(u64::from(high_half) << 32 | u64::from(u32::from_le_bytes(low_half))));
         }
         let mut segments = Vec::new();
         for (segment_index, (device, start_ms, differences)) in self.heads.into_iter().enumerate() {

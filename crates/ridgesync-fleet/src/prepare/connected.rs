@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use ridgesync_core::items::{self, BoardMap, apply_entry, build_slices};
-use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp, WriterId};
+use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp};
 
 use super::InitialBoards;
 use super::dependencies::DependencyTracker;
-use super::initial::derive_nonce;
+use super::initial::derive_writer;
 use crate::scenario::{Event, EventKind, Operation, Scenario, resolve_picks_on_boards};
 
 const DAY_S: u64 = 86_400;
@@ -36,6 +36,7 @@ struct Author {
     boards: Vec<usize>,
     transaction_count: u32,
     entry_count: u32,
+    earlier_run_count: u32,
     /// The last entry of its runs before time 0, until it commits again.
     earlier_entry: Option<Dot>,
 }
@@ -43,8 +44,13 @@ struct Author {
 impl ConnectedFleet {
     /// Starts at time 0.
     pub fn new(scenario: &Scenario, initial: &InitialBoards) -> Self {
-        let create_author =
-            |boards| Author { boards, transaction_count: 0, entry_count: 0, earlier_entry: None };
+        let create_author = |boards| Author {
+            boards,
+            transaction_count: 0,
+            entry_count: 0,
+            earlier_run_count: 0,
+            earlier_entry: None,
+        };
         let mut devices: Vec<Author> =
             scenario.list_initial_boards().into_iter().map(create_author).collect();
         for event in &scenario.events {
@@ -79,7 +85,8 @@ impl ConnectedFleet {
         let authors = (0..).map(DeviceId).zip(&mut self.devices);
         for (id, author) in authors.filter(|(_, author)| author.transaction_count > 0) {
             for age_days in (1..=run_count).rev() {
-                let dot = Dot::new(WriterId::new(id, derive_nonce(id, age_days.wrapping_neg())), 1);
+                let dot = Dot::new(derive_writer(id, author.earlier_run_count), 1);
+                author.earlier_run_count += 1;
                 let stamp = Stamp::from_seconds(self.start_wall_s - u64::from(age_days) * DAY_S);
                 entries.push(Entry::new(dot, stamp, Some(author.earlier_entry.replace(dot).as_slice()), []));
             }
@@ -145,6 +152,6 @@ impl Author {
         let run_length = self.transaction_count.div_ceil(restart_count.saturating_add(1));
         let (run_index, sequence) = (self.entry_count / run_length, self.entry_count % run_length + 1);
         self.entry_count += 1;
-        Dot::new(WriterId::new(id, derive_nonce(id, run_index)), sequence)
+        Dot::new(derive_writer(id, self.earlier_run_count + run_index), sequence)
     }
 }

@@ -46,7 +46,7 @@ impl InitialBoards {
         let board_ids: Vec<_> = (first_id..).map(BoardId).take(scenario.boards.len()).collect();
         let first_stamp = Stamp::from_seconds(start_wall_s.saturating_sub(AGE_S));
         let build_entry = |(index, batch): (usize, Batch<'_>)| {
-            let dot = Dot::new(WriterId::new(author, derive_nonce(author, 0)), index as u32 + 1);
+            let dot = Dot::new(derive_writer(author, 0), index as u32 + 1);
             let stamp = Stamp(first_stamp.0 + index as u64);
             let mut slices = Vec::new();
             for (board, items) in batch.into_iter().filter(|(board, _)| is_needed(*board)) {
@@ -72,8 +72,18 @@ impl InitialBoards {
     }
 }
 
+/// The writer of the run of `device` at `run_index`, counting from its first.
+pub(super) fn derive_writer(device: DeviceId, run_index: u32) -> WriterId {
+    let previous = WriterId::from_ordinal(
+        device,
+        (WriterId::FIRST_ORDINAL - 1).saturating_add(run_index).min(WriterId::MAX_ORDINAL),
+        0,
+    );
+    WriterId::create_successor(device, Some(previous), derive_nonce(device, run_index).into())
+}
+
 /// A nonce that is repeatable, and as incompressible as the random one of a real process.
-pub(super) fn derive_nonce(device: DeviceId, run_index: u32) -> u32 {
+fn derive_nonce(device: DeviceId, run_index: u32) -> u32 {
     xxhash_rust::xxh3::xxh3_64_with_seed(&device.0.to_le_bytes(), run_index.into()) as u32
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use ridgesync_core::{DotSet, with_set_cache};
+use ridgesync_core::DotSet;
 
 use super::device::Device;
 use super::environment::Environment;
@@ -45,7 +45,7 @@ impl World<'_> {
         visit_members(&|index| contacts[index].interval.start == task.start, &|device, index| {
             device.open_contact(index)
         });
-        with_set_cache(|| self.run_component(&task.component, task.end));
+        self.run_component(&task.component, task.end);
         fork_indexes.iter().for_each(|&index| self.detach_fork(scenario.devices.len() + index));
         visit_members(&|index| contacts[index].interval.end == task.end, &|device, index| {
             device.cut_contact(index)

@@ -48,7 +48,7 @@ pub(super) fn read_page(
     let (mut entries, mut length, mut read_count) = (Vec::new(), 0, 0);
     'batches: for batch in cursors[..limit.min(cursors.len())].chunks(BATCH_LENGTH) {
         let (dots, mut found) = (batch.iter().map(|cursor| cursor.dot).collect::<DotSet>(), Vec::new());
-        reader.scan_entries(dots.ranges(), &mut |entry| found.push(entry.to_entry()))?;
+        reader.scan_dots(&dots, &mut |entry| found.push(entry.to_entry()))?;
         for cursor in batch {
             read_count += 1;
             if let Ok(index) = found.binary_search_by_key(&cursor.dot, |entry| entry.dot) {

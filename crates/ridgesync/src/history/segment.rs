@@ -81,7 +81,7 @@ impl Segment {
         let mut header = Header {
             format_version: FORMAT_VERSION,
             is_full,
-            ranges: dots.ranges().iter().map(|range| (range.writer, range.first, range.last)).collect(),
+            ranges: dots.ranges().map(|range| (range.writer, range.first, range.last)).collect(),
             boards: BTreeSet::from_iter(boards).into_iter().collect(),
             min_time_s: postings.iter().map(|posting| posting.stamp.seconds()).min().unwrap_or(0),
             pages: Vec::new(),

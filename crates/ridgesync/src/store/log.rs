@@ -145,10 +145,13 @@ fn write_blocks(connection: &Connection, blocks: Vec<(Dot, Vec<u8>)>) -> DiskRes
     Ok(())
 }
 
-/// Big-endian, so that keys sort as dots do.
-fn encode_key(dot: Dot) -> [u8; 12] {
-    let mut key = [0; 12];
-    key[..8].copy_from_slice(&dot.writer.0.to_be_bytes());
-    key[8..].copy_from_slice(&dot.sequence.to_be_bytes());
+/// Big-endian, so that keys sort as dots do. A run above 32 bits follows the device's highest key of 12 bytes.
+fn encode_key(dot: Dot) -> Vec<u8> {
+    let mut key = dot.writer.device().0.to_be_bytes().to_vec();
+    match u32::try_from(dot.writer.run()) {
+        Ok(run) => key.extend(run.to_be_bytes()),
+        Err(_) => key.extend([u64::MAX, dot.writer.run()].into_iter().flat_map(u64::to_be_bytes)),
+    }
+    key.extend(dot.sequence.to_be_bytes());
     key
 }

@@ -1,177 +1,136 @@
-//! Divides each device's new entries among its writers.
+//! Divides the dots that a set adds for one device into ranges, and names their writers.
 //!
-//! A device commits at a steadier rate than any of its writers, so a vector that has gained many writers goes as
-//! the number of entries of each device, and then this division.
+//! A device commits at a steadier rate than any of its writers, so its number of dots goes first (`counts`).
 
-use crate::codec::entropy::numbers::{NumberModel, get_half_octave};
+use super::MAX_ADDED_RANGE_COUNT;
+use super::writer_ids::WriterIdModel;
+use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel, get_half_octave};
 use crate::codec::entropy::range_coder::Coder;
-use crate::{DecodeError, DotRange, DotSet, WriterId};
+use crate::dot_set::DevicePart;
+use crate::{DecodeError, Dot, DotRange, WriterId};
 
-/// With fewer new writers, the passes over both vectors are not worth the few bytes that they save.
-const MIN_NEW_WRITER_COUNT: usize = 64;
-
-/// The number of contexts for a number of entries.
+/// The number of contexts for a number of dots.
 const CLASS_COUNT: usize = 20;
-
-/// The mean distance between two nonces is modelled in this many parts.
-const PARTS_PER_NONCE_GAP: u64 = 4;
-
-/// What a vector adds to its reference.
-#[derive(Default)]
-pub struct Growth {
-    /// [`DotSet::count_by_device`] of the vector.
-    pub counts: DotSet,
-    pub added: DotSet,
-}
-
-impl Growth {
-    /// `None` unless `set` is a vector that extends the non-empty vector `reference` by the writers of many restarts.
-    pub fn find(set: &DotSet, reference: &DotSet) -> Option<Self> {
-        let has_many_more =
-            |other: &DotSet| set.count_ranges() >= other.count_ranges() + MIN_NEW_WRITER_COUNT;
-        let counts = (!reference.is_empty() && has_many_more(reference))
-            .then(|| set.count_by_device())
-            .filter(has_many_more)?;
-        let is_exact = counts.count_dots() == set.count_dots();
-        (is_exact && set.is_vector() && reference.is_vector() && reference.is_subset(set))
-            .then(|| Self { counts, added: set.difference(reference) })
-    }
-}
 
 #[derive(Default)]
 pub struct DivisionModel {
     /// A decoder's added dots.
     pub decoded: Vec<DotRange>,
-    /// The numbers of writers with new entries: those that the reference has, and the others.
-    known_counts: [NumberModel; 2],
-    new_counts: [NumberModel; CLASS_COUNT],
-    /// By the mean length of the device's remaining writers.
+    is_continuation: BitModel,
+    /// By whether the reference has the device.
+    is_single: [BitModel; 2],
+    range_counts: [NumberModel; CLASS_COUNT],
+    /// For a device's first range, and for the others.
+    is_same_writer: [BitModel; 2],
+    writer_ids: WriterIdModel,
+    /// For a writer that the reference lacks, and for one that it has.
+    is_adjacent: [BitModel; 2],
+    starts_at_one: BitModel,
+    first_offsets: SignedModel,
+    /// Between two ranges of one writer: after a long gap, and after a short one.
+    gaps: [NumberModel; 2],
+    was_gap_short: bool,
+    /// By the mean length of the device's remaining ranges.
     lengths: [NumberModel; CLASS_COUNT],
-    /// By the number of the device's remaining nonces.
-    nonce_gaps: [NumberModel; 4],
 }
 
 impl DivisionModel {
-    /// Codes the `added` ranges of a device that has the `known` ones in the reference. `growth` has as many dots.
+    /// Codes the `added` ranges, with `dot_count` dots, of the device whose part of the reference is `known`.
     pub fn code_device<C: Coder>(
         &mut self,
         coder: &mut C,
-        growth: DotRange,
         added: &[DotRange],
-        known: &[DotRange],
+        mut dot_count: u64,
+        known: DevicePart<'_>,
     ) -> Result<(), DecodeError> {
-        let (continued, new) =
-            (added.iter().filter(|range| range.first > 1), added.iter().filter(|range| range.first == 1));
-        let mut entry_count = growth.count_dots();
-        let known_count =
-            self.known_counts[usize::from(known.is_empty())].code_count(coder, continued.clone().count());
-        let new_count = self.new_counts[get_class(entry_count)].code_count(coder, new.clone().count());
-        let (mut ranges, mut min_nonce) = (continued.chain(new), 0);
-        for writer_count in (1..=known_count.saturating_add(new_count)).rev() {
-            coder.check_input()?;
-            if writer_count > entry_count as usize || self.decoded.len() >= super::MAX_ADDED_RANGE_COUNT {
-                return Err(DecodeError("a device's writers exceed its entries or MAX_ADDED_RANGE_COUNT"));
+        let mut previous = known.get_last_dot();
+        if let Some(Dot { writer, sequence }) = previous {
+            let is_continuation =
+                matches!(added, [range] if range.first_dot() == Dot::new(writer, sequence + 1));
+            if self.is_continuation.code(coder, is_continuation) {
+                return self.push_range::<C>(writer, u64::from(sequence) + 1, dot_count).map(drop);
             }
-            let range = *ranges.next().unwrap_or(&growth);
-            let (writer, known_length) = if writer_count > new_count {
-                let index = known.partition_point(|known| known.writer < range.writer);
-                let known = known[coder.code_index(index, known.len())?];
-                (known.writer, known.last)
-            } else {
-                let nonce = self.code_nonce(coder, range.writer.nonce(), min_nonce, writer_count);
-                min_nonce = nonce.saturating_add(1);
-                (WriterId::new(growth.writer.device(), nonce), 0)
+        }
+        let range_count = if dot_count == 1
+            || self.is_single[usize::from(previous.is_some())].code(coder, added.len() == 1)
+        {
+            1
+        } else {
+            self.range_counts[get_class(dot_count)].code_count(coder, added.len().wrapping_sub(2)) as u64 + 2
+        };
+        if range_count > dot_count {
+            return Err(DecodeError("the ranges of a device exceed its dots"));
+        }
+        for index in 0..range_count {
+            coder.check_input()?;
+            let range = added.get(index as usize).copied().unwrap_or(Dot::new(WriterId(0), 1).into());
+            let model = &mut self.is_same_writer[usize::from(index > 0)];
+            let (writer, first) = match previous.filter(|dot| model.code(coder, dot.writer == range.writer)) {
+                Some(dot) if index > 0 => (dot.writer, self.code_after_gap(coder, range.first, dot.sequence)),
+                Some(dot) => (dot.writer, self.code_first(coder, range.first, dot.sequence)),
+                None => {
+                    let previous_writer = previous.map(|dot| dot.writer);
+                    let dot = self.writer_ids.code(coder, range.writer, previous_writer, known)?;
+                    (dot.writer, self.code_first(coder, range.first, dot.sequence))
+                }
             };
-            let length = self.code_length(coder, range.count_dots(), entry_count, writer_count as u32);
-            entry_count -= length;
-            // The device's count is at most `Dot::MAX_SEQUENCE`, and includes both terms.
-            let decoded = DotRange { writer, first: known_length + 1, last: known_length + length };
-            self.decoded.extend((!C::IS_ENCODER).then_some(decoded));
+            let length = self.code_length(coder, range.count_dots(), dot_count, range_count - index);
+            dot_count -= length;
+            previous = Some(self.push_range::<C>(writer, first, length)?);
         }
         Ok(())
     }
 
-    /// Codes the lowest of `nonce_count` random nonces from `min_nonce` on.
-    fn code_nonce<C: Coder>(&mut self, coder: &mut C, nonce: u32, min_nonce: u32, nonce_count: usize) -> u32 {
-        let unit = (u64::from(u32::MAX - min_nonce) / (nonce_count as u64 * PARTS_PER_NONCE_GAP)) as u32 + 1;
-        let gap = nonce.wrapping_sub(min_nonce);
-        let model = &mut self.nonce_gaps[nonce_count.min(self.nonce_gaps.len()) - 1];
-        let quotient = model.code(coder, (gap / unit).into()) as u32;
-        min_nonce.wrapping_add(quotient.wrapping_mul(unit)).wrapping_add(coder.code_uniform(gap % unit, unit))
+    /// Codes the `first` sequence number of a writer whose highest one in the reference is `known_last`, or 0.
+    fn code_first<C: Coder>(&mut self, coder: &mut C, first: u32, known_last: u32) -> u64 {
+        if self.is_adjacent[usize::from(known_last > 0)].code(coder, first == known_last + 1) {
+            u64::from(known_last) + 1
+        } else if known_last > 0 && self.starts_at_one.code(coder, first == 1) {
+            1
+        } else {
+            self.first_offsets.code_relative(coder, first.into(), known_last.into())
+        }
     }
 
-    /// Codes the share of `entry_count` of the first of `writer_count` writers. Each has at least one entry.
-    fn code_length<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        length: u32,
-        entry_count: u32,
-        writer_count: u32,
-    ) -> u32 {
-        let spare_count = entry_count - writer_count;
-        if writer_count == 1 || spare_count == 0 {
+    /// Codes the `first` sequence number of a range that follows one of the same writer up to `previous_last`.
+    fn code_after_gap<C: Coder>(&mut self, coder: &mut C, first: u32, previous_last: u32) -> u64 {
+        let min_first = u64::from(previous_last) + 2;
+        let gap =
+            self.gaps[usize::from(self.was_gap_short)].code(coder, u64::from(first).wrapping_sub(min_first));
+        self.was_gap_short = gap < 4;
+        min_first.saturating_add(gap)
+    }
+
+    /// Codes the share of `dot_count` of the first of `range_count` ranges. Each has at least one dot.
+    fn code_length<C: Coder>(&mut self, coder: &mut C, length: u32, dot_count: u64, range_count: u64) -> u64 {
+        let spare_count = dot_count - range_count;
+        if range_count == 1 || spare_count == 0 {
             return spare_count + 1;
         }
-        let model = &mut self.lengths[get_class(entry_count.div_ceil(writer_count))];
-        model.code(coder, (length - 1).into()).min(spare_count.into()) as u32 + 1
+        let model = &mut self.lengths[get_class(dot_count.div_ceil(range_count))];
+        model.code(coder, (length - 1).into()).min(spare_count) + 1
+    }
+
+    /// Returns the last dot of the range.
+    fn push_range<C: Coder>(
+        &mut self,
+        writer: WriterId,
+        first: u64,
+        length: u64,
+    ) -> Result<Dot, DecodeError> {
+        let last = first.saturating_add(length - 1);
+        let range = DotRange { writer, first: first as u32, last: last as u32 };
+        if last > Dot::MAX_SEQUENCE.into() || !range.is_valid() || self.decoded.len() >= MAX_ADDED_RANGE_COUNT
+        {
+            return Err(DecodeError("a dot set has an invalid range or exceeds MAX_ADDED_RANGE_COUNT"));
+        }
+        if !C::IS_ENCODER {
+            self.decoded.push(range);
+        }
+        Ok(range.last_dot())
     }
 }
 
-fn get_class(entry_count: u32) -> usize {
-    get_half_octave(entry_count, CLASS_COUNT - 1)
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::codec::{decode_dot_set, encode_dot_set};
-    use crate::{DeviceId, Dot};
-
-    /// A vector, and a reference that has a part of it.
-    fn generate_vectors() -> impl Strategy<Value = (DotSet, DotSet)> {
-        let nonce = prop_oneof![20 => any::<u32>(), 1 => 0..2u32, 1 => u32::MAX - 1..];
-        let length = prop_oneof![10 => 1..4u32, 10 => 1..100u32, 1 => 1..1u32 << 24];
-        let rows = prop::collection::vec((0..40u32, nonce, length, 0..3u32), 400..600);
-        rows.prop_map(|rows| {
-            let create_ranges = |(index, (device, nonce, length, growth)): (usize, (u32, u32, u32, u32))| {
-                let range = DotRange::up_to(Dot::new(WriterId::new(DeviceId(device), nonce), length));
-                (
-                    range,
-                    DotRange {
-                        last: if index % 4 == 0 { length.saturating_sub(growth) } else { 0 },
-                        ..range
-                    },
-                )
-            };
-            let (set, reference): (Vec<_>, Vec<_>) = rows.into_iter().enumerate().map(create_ranges).unzip();
-            (DotSet::from_iter(set), DotSet::from_iter(reference))
-        })
-    }
-
-    #[test]
-    fn a_division_against_a_reference_that_is_no_vector_is_refused() {
-        let create_dot = |nonce, sequence| Dot::new(WriterId::new(DeviceId(1), nonce), sequence);
-        let set = DotSet::from_prefixes((0..100).map(|nonce| create_dot(nonce, 9)));
-        let [reference, other] =
-            [1, Dot::MAX_SEQUENCE].map(|sequence| DotSet::from_iter([create_dot(0, sequence)]));
-        assert!(decode_dot_set(&encode_dot_set(&set, &reference), &other).is_err());
-    }
-
-    proptest! {
-        #[test]
-        fn a_vector_with_many_new_writers_round_trips((set, reference) in generate_vectors()) {
-            prop_assert!(Growth::find(&set, &reference).is_some());
-            prop_assert_eq!(decode_dot_set(&encode_dot_set(&set, &reference), &reference), Ok(set));
-        }
-
-        #[test]
-        fn a_changed_byte_causes_no_panic((set, reference) in generate_vectors(), index in 0..200usize, byte: u8) {
-            let mut bytes = encode_dot_set(&set, &reference);
-            bytes[index] = byte;
-            let decoded = decode_dot_set(&bytes, &reference).unwrap_or_default();
-            prop_assert!(decoded.ranges().all(|range| range.is_valid()));
-        }
-    }
+fn get_class(dot_count: u64) -> usize {
+    get_half_octave(dot_count.min(u32::MAX.into()) as u32, CLASS_COUNT - 1)
 }

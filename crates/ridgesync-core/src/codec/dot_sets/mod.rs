@@ -1,31 +1,29 @@
 //! A set of dots as its difference from a reference set that both sides know.
 //!
-//! Any set can go writer by writer (`ranges`). A vector that has gained many writers goes device by device
-//! (`division`).
+//! First go the dots that each device lacks or adds, as numbers (`counts`), and then the ranges of the added ones
+//! (`division`). Time and memory follow the number of devices and of added ranges, and a decoded set shares the
+//! writer table of its reference.
 
+mod counts;
 mod division;
-mod ranges;
+mod writer_ids;
 
-use self::division::{DivisionModel, Growth};
-use self::ranges::RangeModel;
-use super::entropy::range_coder::{Coder, Decoder, Encoder, PROBABILITY_BITS};
-use crate::set_cache::{SetOperation, memoize_operation};
-use crate::{DecodeError, DotSet, WriterId};
+use self::counts::{CountModel, DeviceChange};
+use self::division::DivisionModel;
+pub(super) use self::writer_ids::WriterIdModel;
+use super::entropy::range_coder::{Coder, Decoder, Encoder};
+use crate::dot_set::DeviceCounts;
+use crate::{BoardSet, DecodeError, DeviceId, DotSet};
 
-/// The probability that a set goes device by device.
-const BY_DEVICE_PROBABILITY: u32 = (1 << PROBABILITY_BITS) / 64;
-
-/// The most ranges that a decoded set may have beyond the number in its reference.
+/// The most ranges that a decoded set may add to its reference, and the most that it may remove.
 const MAX_ADDED_RANGE_COUNT: usize = 1 << 22;
 
-/// For a writer, the expected growth of its device's entries over the reference, if the caller has an estimate.
-pub type GrowthPredictor<'a> = &'a dyn Fn(WriterId) -> Option<f32>;
+/// For a device, the expected growth of its entries over the reference, if the caller has an estimate.
+pub type GrowthPredictor<'a> = &'a dyn Fn(DeviceId) -> Option<f32>;
 
 /// Encodes `set` for a peer that knows `reference`. Equal sets take no bytes.
 pub fn encode_dot_set(set: &DotSet, reference: &DotSet) -> Vec<u8> {
-    memoize_operation(SetOperation::Encode, [set, reference], |set, reference| {
-        encode_with_predictor(set, reference, &|_| None)
-    })
+    encode_with_predictor(set, reference, &|_| None)
 }
 
 /// Reverses [`encode_dot_set`], given the same `reference`.
@@ -35,7 +33,23 @@ pub fn decode_dot_set(bytes: &[u8], reference: &DotSet) -> Result<DotSet, Decode
 
 /// Like [`encode_dot_set`], for a peer that also has the same `predictor`.
 pub fn encode_with_predictor(set: &DotSet, reference: &DotSet, predictor: GrowthPredictor<'_>) -> Vec<u8> {
-    encode_with(set, reference, |encoder| code_set(encoder, set, reference, predictor))
+    encode_with(set, reference, |encoder| {
+        let added = set.difference(reference);
+        let changes = list_changes(reference, &reference.difference(set), &added);
+        CountModel::default().code_changes(
+            encoder,
+            &changes,
+            reference.count_by_device().as_slice(),
+            predictor,
+        )?;
+        let (mut model, mut ranges) = (DivisionModel::default(), Vec::new());
+        for part in added.devices() {
+            ranges.clear();
+            ranges.extend(part.ranges());
+            model.code_device(encoder, &ranges, part.count_dots(), reference.get_device(part.device()))?;
+        }
+        Ok(())
+    })
 }
 
 /// Reverses [`encode_with_predictor`].
@@ -44,25 +58,79 @@ pub fn decode_with_predictor(
     reference: &DotSet,
     predictor: GrowthPredictor<'_>,
 ) -> Result<DotSet, DecodeError> {
-    decode_with(bytes, reference, |decoder| code_set(decoder, &DotSet::new(), reference, predictor))
+    decode_with(bytes, reference, |decoder| {
+        let known_counts = reference.count_by_device();
+        let changes = CountModel::default().code_changes(decoder, &[], known_counts.as_slice(), predictor)?;
+        let mut model = DivisionModel::default();
+        for change in changes.iter().filter(|change| change.added_count > 0) {
+            decoder.check_input()?;
+            model.code_device(decoder, &[], change.added_count, reference.get_device(change.device))?;
+        }
+        let removals = changes.iter().filter(|change| !change.removed.is_empty());
+        let removed = reference.select_ranks(removals.map(|change| (change.device, &change.removed)));
+        let added = DotSet::from_iter(model.decoded).share_table(reference);
+        Ok(reference.difference(&removed).union(&added))
+    })
 }
 
 /// Like [`encode_dot_set`], for two results of [`DotSet::count_by_device`].
-pub fn encode_device_counts(counts: &DotSet, reference: &DotSet) -> Vec<u8> {
-    encode_with(counts, reference, |encoder| code_device_counts(encoder, counts, reference, &|_| None))
+pub fn encode_device_counts(counts: &DeviceCounts, reference: &DeviceCounts) -> Vec<u8> {
+    encode_with(counts, reference, |encoder| {
+        let all_devices = DeviceCounts::from_iter(counts.iter().chain(reference.iter()));
+        let create_change = |(device, _)| {
+            DeviceChange::from_counts(device, reference.get_count(device), counts.get_count(device))
+        };
+        let is_changed = |change: &DeviceChange| change.added_count > 0 || !change.removed.is_empty();
+        let changes = Vec::from_iter(all_devices.iter().map(create_change).filter(is_changed));
+        CountModel::default().code_changes(encoder, &changes, reference.as_slice(), &|_| None).map(drop)
+    })
 }
 
 /// Reverses [`encode_device_counts`].
-pub fn decode_device_counts(bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
-    decode_with(bytes, reference, |decoder| code_device_counts(decoder, &DotSet::new(), reference, &|_| None))
+pub fn decode_device_counts(bytes: &[u8], reference: &DeviceCounts) -> Result<DeviceCounts, DecodeError> {
+    decode_with(bytes, reference, |decoder| {
+        let changes = CountModel::default().code_changes(decoder, &[], reference.as_slice(), &|_| None)?;
+        let get_count = |change: &DeviceChange| {
+            let count = change.get_new_count(reference.get_count(change.device));
+            Ok((change.device, count.ok_or(DecodeError("the counts by device have a set of ranks"))?))
+        };
+        changes.iter().map(get_count).chain(reference.iter().map(Ok)).collect()
+    })
 }
 
-fn encode_with(
-    set: &DotSet,
-    reference: &DotSet,
-    code: impl FnOnce(&mut Encoder) -> Result<DotSet, DecodeError>,
+/// Encodes `boards` for a peer that knows `reference`. Equal sets take no bytes.
+pub fn encode_board_set(boards: &BoardSet, reference: &BoardSet) -> Vec<u8> {
+    encode_dot_set(boards.as_dots(), reference.as_dots())
+}
+
+/// Reverses [`encode_board_set`], given the same `reference`.
+pub fn decode_board_set(bytes: &[u8], reference: &BoardSet) -> Result<BoardSet, DecodeError> {
+    BoardSet::from_dots(decode_dot_set(bytes, reference.as_dots())?)
+}
+
+/// The change of each device that has a dot in `removed`, a subset of `reference`, or in `added`.
+fn list_changes(reference: &DotSet, removed: &DotSet, added: &DotSet) -> Vec<DeviceChange> {
+    let create_removal = |(device, removed)| DeviceChange { device, removed, added_count: 0 };
+    let mut changes = Vec::from_iter(reference.find_ranks(removed).into_iter().map(create_removal));
+    changes
+        .extend(added.devices().map(|part| DeviceChange::from_counts(part.device(), 0, part.count_dots())));
+    changes.sort_by_key(|change| change.device);
+    changes.dedup_by(|addition, removal| {
+        let is_same_device = addition.device == removal.device;
+        if is_same_device {
+            removal.added_count = addition.added_count;
+        }
+        is_same_device
+    });
+    changes
+}
+
+fn encode_with<T: PartialEq>(
+    value: &T,
+    reference: &T,
+    code: impl FnOnce(&mut Encoder) -> Result<(), DecodeError>,
 ) -> Vec<u8> {
-    if set == reference {
+    if value == reference {
         return Vec::new();
     }
     let mut encoder = Encoder::new();
@@ -73,64 +141,15 @@ fn encode_with(
     bytes
 }
 
-fn decode_with(
+fn decode_with<T: Clone>(
     bytes: &[u8],
-    reference: &DotSet,
-    code: impl FnOnce(&mut Decoder<'_>) -> Result<DotSet, DecodeError>,
-) -> Result<DotSet, DecodeError> {
+    reference: &T,
+    code: impl FnOnce(&mut Decoder<'_>) -> Result<T, DecodeError>,
+) -> Result<T, DecodeError> {
     if bytes.is_empty() {
         return Ok(reference.clone());
     }
     let mut decoder = Decoder::new(bytes);
-    let set = code(&mut decoder)?;
-    decoder.finish().map(|()| set)
-}
-
-/// Only a decoder's result is meaningful.
-fn code_set<C: Coder>(
-    coder: &mut C,
-    set: &DotSet,
-    reference: &DotSet,
-    predictor: GrowthPredictor<'_>,
-) -> Result<DotSet, DecodeError> {
-    let growth = Growth::find(set, reference);
-    // Stored baselines of earlier releases are coded against the empty set, without this flag.
-    if reference.is_empty() || !coder.code_bit(growth.is_some(), BY_DEVICE_PROBABILITY) {
-        return RangeModel::default().code_set(
-            coder,
-            &set.list_ranges(),
-            &reference.list_ranges(),
-            predictor,
-        );
-    }
-    if !reference.is_vector() {
-        return Err(DecodeError("a set goes by device, but its reference is not a vector"));
-    }
-    let (Growth { counts, added }, known_counts) = (growth.unwrap_or_default(), reference.count_by_device());
-    let decoded_counts = code_device_counts(coder, &counts, &known_counts, predictor)?;
-    let counts = if C::IS_ENCODER { counts } else { decoded_counts };
-    let mut model = DivisionModel::default();
-    for growth in counts.difference(&known_counts).ranges() {
-        let [added, known] = [&added, reference].map(|set| set.get_device_ranges(growth.writer.device()));
-        model.code_device(coder, growth, added, known)?;
-    }
-    Ok(reference.union(&model.decoded.into_iter().collect()))
-}
-
-fn code_device_counts<C: Coder>(
-    coder: &mut C,
-    counts: &DotSet,
-    reference: &DotSet,
-    predictor: GrowthPredictor<'_>,
-) -> Result<DotSet, DecodeError> {
-    let decoded = RangeModel::without_nonces().code_set(
-        coder,
-        &counts.list_ranges(),
-        &reference.list_ranges(),
-        predictor,
-    )?;
-    if decoded != decoded.count_by_device() {
-        return Err(DecodeError("the counts by device are not one prefix for each device"));
-    }
-    Ok(decoded)
+    let value = code(&mut decoder)?;
+    decoder.finish().map(|()| value)
 }

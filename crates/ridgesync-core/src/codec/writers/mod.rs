@@ -2,12 +2,13 @@
 //!
 //! A writer is coded as its device, and then as one of that device's runs, so a restart resets no statistics.
 
-mod newcomers;
+mod new_devices;
 
 use foldhash::HashMap;
 
-use self::newcomers::NewcomerModel;
+use self::new_devices::NewDeviceModel;
 use super::columns::Column;
+use super::dot_sets::WriterIdModel;
 use super::entropy::counts::{DenseCounts, SparseCounts, UNIT};
 use super::entropy::mixer::{Guess, Mixer};
 use super::entropy::numbers::{BitModel, NumberModel, SignedModel, get_half_octave};
@@ -29,7 +30,7 @@ pub struct WriterModel {
     devices: Vec<Device>,
     indices: HashMap<DeviceId, WriterIndex>,
     roles: [Role; 2],
-    newcomers: NewcomerModel,
+    new_devices: NewDeviceModel,
     previous_author: Option<WriterIndex>,
     /// The entries so far. It serves as a clock that slows down when the fleet does.
     entry_count: u64,
@@ -84,7 +85,8 @@ impl Device {
 
     fn advance_to_cut(&mut self, (cut, clock): &(DotSet, u64)) {
         self.runs.iter_mut().for_each(|run| run.sequence = cut.get_prefix_length(run.id).max(run.sequence));
-        self.advance(*clock, cut.count_device_dots(self.id).saturating_sub(self.count));
+        let count = cut.get_device(self.id).count_dots().min(u32::MAX.into()) as u32;
+        self.advance(*clock, count.saturating_sub(self.count));
     }
 }
 
@@ -169,9 +171,9 @@ impl WriterModel {
         Ok(())
     }
 
-    /// The expected number of entries of the device of `id` since its last one in the stream, if it has had one.
-    pub fn predict_growth(&self, id: WriterId) -> Option<f32> {
-        self.indices.get(&id.device()).map(|&index| self.predict_gap(&self.devices[index as usize]))
+    /// The expected number of entries of the device `id` since its last one in the stream, if it has had one.
+    pub fn predict_growth(&self, id: DeviceId) -> Option<f32> {
+        self.indices.get(&id).map(|&index| self.predict_gap(&self.devices[index as usize]))
     }
 
     /// Records that every writer had reached `cut` after the entries so far.
@@ -215,7 +217,7 @@ impl WriterModel {
         }
         role.frequencies.add(count, UNIT * 3 / 4);
         context.observe(count);
-        let (id, initial_count) = self.newcomers.code(coder, id, &self.from)?;
+        let (id, initial_count) = self.new_devices.code(coder, id, &self.from)?;
         let mut device = Device { id, initial_count, count: initial_count, ..Device::default() };
         device.advance_to_cut(&self.last_cut);
         self.devices.push(device);
@@ -237,7 +239,11 @@ impl WriterModel {
         if let Some(run_index) = model.code_known(coder, id, device)? {
             return Ok(run_index);
         }
-        let id = model.code_new(coder, WriterId::new(device.id, id.nonce()), &self.from)?;
+        let known =
+            if self.last_cut.0.is_empty() { &self.from } else { &self.last_cut.0 }.get_device(device.id);
+        let previous =
+            device.runs.last().map(|run| run.id).or_else(|| known.get_last_dot().map(|dot| dot.writer));
+        let id = model.ids.code(coder, id, previous, known)?.writer;
         let sequence = self.from.get_prefix_length(id).max(self.last_cut.0.get_prefix_length(id));
         device.run_index = device.runs.len();
         device.runs.push(Run { id, sequence, dependency_sequence: 0 });
@@ -293,7 +299,7 @@ struct RunModel {
     is_latest: BitModel,
     is_known: BitModel,
     ages: NumberModel,
-    is_in_from: BitModel,
+    ids: WriterIdModel,
 }
 
 impl RunModel {
@@ -315,20 +321,5 @@ impl RunModel {
         }
         let index = (device.runs.len() - 1).checked_sub(self.ages.code_count(coder, age.unwrap_or(0)));
         index.map(Some).ok_or(DecodeError("the age of a writer exceeds its device's runs"))
-    }
-
-    /// Codes the nonce of `id`. A decoder passes the right device.
-    fn code_new<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        id: WriterId,
-        from: &DotSet,
-    ) -> Result<WriterId, DecodeError> {
-        let ranges = from.get_device_ranges(id.device());
-        let index = ranges.binary_search_by_key(&id, |range| range.writer);
-        if !ranges.is_empty() && self.is_in_from.code(coder, index.is_ok()) {
-            return Ok(ranges[coder.code_index(index.unwrap_or(0), ranges.len())?].writer);
-        }
-        Ok(WriterId::new(id.device(), coder.code_raw_bits(id.0, u32::BITS) as u32))
     }
 }

@@ -1,7 +1,6 @@
 //! The sets that one direction of a session has sent last. Each new set is coded against the nearest of them.
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use super::Baseline;
 use crate::codec::{decode_dot_set, encode_dot_set};
@@ -84,14 +83,9 @@ impl Registers {
             return index;
         }
         let mut nearest = (REGISTER_COUNT, estimate_distance(set, &DotSet::new(), usize::MAX));
-        let mut compared = SmallVec::<[_; REGISTER_COUNT]>::new();
         for index in candidates {
-            let address = self.0[index].get_address();
-            if !compared.contains(&address) {
-                compared.push(address);
-                let candidate = (index, estimate_distance(set, &self.0[index], nearest.1));
-                nearest = std::cmp::min_by_key(nearest, candidate, |(_, distance)| *distance);
-            }
+            let candidate = (index, estimate_distance(set, &self.0[index], nearest.1));
+            nearest = std::cmp::min_by_key(nearest, candidate, |(_, distance)| *distance);
         }
         nearest.0
     }

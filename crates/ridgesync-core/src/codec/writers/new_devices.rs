@@ -4,19 +4,17 @@ use crate::codec::entropy::counts::DenseCounts;
 use crate::codec::entropy::mixer::{Guess, Mixer};
 use crate::codec::entropy::numbers::{BitModel, SignedModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
-use crate::{DecodeError, DeviceId, DotSet};
+use crate::{DecodeError, DeviceCounts, DeviceId, DotSet};
 
 /// A device that is new to the stream is coded as a block of those in `from`, and an index in the block.
 const BLOCK_LENGTH: usize = 32;
-/// Devices this close in `from` to a known one are likelier to appear.
-const NEIGHBOR_DISTANCE: usize = 3;
 
 #[derive(Default)]
-pub struct NewcomerModel {
+pub struct NewDeviceModel {
     is_in_from: BitModel,
     is_next: BitModel,
     /// [`DotSet::count_by_device`] of `from`, and whether each of those devices has been named.
-    counts: Option<DotSet>,
+    counts: Option<DeviceCounts>,
     is_named: Vec<bool>,
     next_index: usize,
     blocks: DenseCounts,
@@ -25,7 +23,7 @@ pub struct NewcomerModel {
     devices: SignedModel,
 }
 
-impl NewcomerModel {
+impl NewDeviceModel {
     /// Codes `id`, and also returns its entry count in `from`.
     pub fn code<C: Coder>(
         &mut self,
@@ -33,33 +31,31 @@ impl NewcomerModel {
         id: DeviceId,
         from: &DotSet,
     ) -> Result<(DeviceId, u32), DecodeError> {
-        let ranges = self.counts.get_or_insert_with(|| from.count_by_device()).list_ranges();
-        let index = ranges.binary_search_by_key(&id, |range| range.writer.device()).ok();
-        if ranges.is_empty() || !self.is_in_from.code(coder, index.is_some()) {
+        let counts = self.counts.get_or_insert_with(|| from.count_by_device()).as_slice();
+        let index = counts.binary_search_by_key(&id, |(device, _)| *device).ok();
+        if counts.is_empty() || !self.is_in_from.code(coder, index.is_some()) {
             self.previous_device = self.devices.code_relative(coder, id.0.into(), self.previous_device);
             return Ok((DeviceId(self.previous_device as u32), 0));
         }
-        self.is_named.resize(ranges.len(), false);
+        self.is_named.resize(counts.len(), false);
         let mut index = index.unwrap_or(0);
-        if self.next_index < ranges.len() && self.is_next.code(coder, index == self.next_index) {
+        if self.next_index < counts.len() && self.is_next.code(coder, index == self.next_index) {
             index = self.next_index;
         } else {
-            let symbol = ((index / BLOCK_LENGTH) as u32, ranges.len().div_ceil(BLOCK_LENGTH) as u32);
+            let symbol = ((index / BLOCK_LENGTH) as u32, counts.len().div_ceil(BLOCK_LENGTH) as u32);
             let guess =
                 Some(Guess { symbol: (self.next_index.saturating_sub(1) / BLOCK_LENGTH) as u32, class: 0 });
             let start = self.mixer.code(coder, symbol, [&mut self.blocks], [], guess) as usize * BLOCK_LENGTH;
             let mut weights = [0; BLOCK_LENGTH];
-            for (candidate, weight) in (start..ranges.len()).zip(&mut weights) {
-                let neighbors = candidate.saturating_sub(NEIGHBOR_DISTANCE)
-                    ..ranges.len().min(candidate + NEIGHBOR_DISTANCE + 1);
-                let has_neighbor = self.is_named[neighbors].contains(&true);
-                let activity = get_width(ranges[candidate].last.into(), 16).pow(2) as u32 + 2;
-                *weight = u32::from(!self.is_named[candidate]) * activity * if has_neighbor { 3 } else { 1 };
+            for (candidate, weight) in (start..counts.len()).zip(&mut weights) {
+                let activity = get_width(counts[candidate].1, 16).pow(2) as u32 + 2;
+                *weight = u32::from(!self.is_named[candidate]) * activity;
             }
             index = start + code_weighted(coder, index.wrapping_sub(start), &weights)?;
         }
         (self.is_named[index], self.next_index) = (true, index + 1);
-        Ok((ranges[index].writer.device(), ranges[index].last))
+        let (device, count) = counts[index];
+        Ok((device, count.min(u32::MAX.into()) as u32))
     }
 }
 

@@ -1,0 +1,322 @@
+//! The writer table: a version vector of finished writers, which numbers each device's dots consecutively.
+//!
+//! The table is local to one replica and no part of a set's meaning. It only decides which dots a set can store as
+//! [`Span`]s, so no table, however old or incomplete, can make an answer wrong.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use super::DotRange;
+use crate::range_list::KeyedRange;
+use crate::{DecodeError, DeviceId, Dot, WriterId};
+
+const POSITION_BITS: u32 = u64::BITS - WriterId::RUN_BITS;
+
+/// The most dots of one device in a table. Sets keep its further writers as plain ranges.
+pub(super) const MAX_POSITION: u32 = (1 << POSITION_BITS) - 1;
+
+/// The dots of `device` at the table positions from `first` to `last`, inclusive. Positions start at 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Span {
+    pub device: DeviceId,
+    pub first: u32,
+    pub last: u32,
+}
+
+impl KeyedRange for Span {
+    type Key = DeviceId;
+
+    #[inline]
+    fn key(self) -> DeviceId {
+        self.device
+    }
+
+    #[inline]
+    fn first(self) -> u64 {
+        self.first.into()
+    }
+
+    #[inline]
+    fn last(self) -> u64 {
+        self.last.into()
+    }
+
+    #[inline]
+    fn with_bounds(self, first: u64, last: u64) -> Self {
+        Self { first: first as u32, last: last as u32, ..self }
+    }
+}
+
+/// An immutable table of 8 bytes per writer. Cloning is O(1).
+#[derive(Clone, Default)]
+pub(crate) struct WriterTable(Option<Arc<Contents>>);
+
+#[derive(Clone, Default)]
+struct Contents {
+    devices: HashMap<DeviceId, DeviceRows>,
+    writer_count: usize,
+    dot_count: u64,
+    hash: u128,
+}
+
+#[derive(Clone, Default)]
+struct DeviceRows {
+    rows: Arc<[u64]>,
+    hash: u128,
+}
+
+impl WriterTable {
+    /// The table without writers.
+    pub const EMPTY: &Self = &Self(None);
+
+    pub fn count_writers(&self) -> usize {
+        self.0.as_ref().map_or(0, |contents| contents.writer_count)
+    }
+
+    pub(super) fn count_dots(&self) -> u64 {
+        self.0.as_ref().map_or(0, |contents| contents.dot_count)
+    }
+
+    /// The hash of the table's dots as a set.
+    pub fn get_hash(&self) -> u128 {
+        self.0.as_ref().map_or(0, |contents| contents.hash)
+    }
+
+    /// Whether both are one allocation.
+    #[inline]
+    pub(super) fn is_same(&self, other: &Self) -> bool {
+        self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)
+    }
+
+    #[inline]
+    pub(super) fn get_device(&self, device: DeviceId) -> DeviceTable<'_> {
+        match self.0.as_ref().and_then(|contents| contents.devices.get(&device)) {
+            Some(DeviceRows { rows, hash }) => DeviceTable { device, rows, hash: *hash },
+            None => DeviceTable { device, rows: &[], hash: 0 },
+        }
+    }
+
+    /// This table with each writer of `last_dots` up to its dot. Fails if a device would exceed [`MAX_POSITION`].
+    pub(super) fn insert_prefixes(&self, last_dots: impl Iterator<Item = Dot>) -> Result<Self, DecodeError> {
+        let mut changed: HashMap<DeviceId, Vec<u64>> = HashMap::default();
+        for Dot { writer, sequence } in last_dots {
+            if !(1..=MAX_POSITION).contains(&sequence) {
+                return Err(DecodeError("a writer's count in the writer table is 0 or exceeds MAX_POSITION"));
+            }
+            changed.entry(writer.device()).or_default().push(create_row(writer, sequence));
+        }
+        let mut contents = self.0.as_deref().cloned().unwrap_or_default();
+        for (device, added) in changed {
+            let old = self.get_device(device);
+            let new_rows = old.insert_rows(added)?;
+            let new = DeviceTable { device, rows: &new_rows.rows, hash: new_rows.hash };
+            contents.writer_count += new.rows.len() - old.rows.len();
+            contents.dot_count += u64::from(new.count_dots() - old.count_dots());
+            contents.hash = contents.hash.wrapping_sub(old.hash).wrapping_add(new.hash);
+            contents.devices.insert(device, new_rows);
+        }
+        Ok(Self((contents.writer_count > 0).then(|| Arc::new(contents))))
+    }
+}
+
+impl std::fmt::Debug for WriterTable {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "WriterTable({} writers, hash {:032x})", self.count_writers(), self.get_hash())
+    }
+}
+
+/// One device's writers, ascending.
+#[derive(Clone, Copy)]
+pub(super) struct DeviceTable<'a> {
+    pub device: DeviceId,
+    /// Each has a writer's run in the high bits, and the position of its last dot in the low ones.
+    rows: &'a [u64],
+    /// The hash of all its dots.
+    hash: u128,
+}
+
+impl<'a> DeviceTable<'a> {
+    #[inline]
+    pub fn count_dots(self) -> u32 {
+        self.count_dots_before_row(self.rows.len())
+    }
+
+    /// The position of the dot before the first of `writer`, and the number of dots of `writer`.
+    #[inline]
+    pub fn locate_writer(self, writer: WriterId) -> (u32, u32) {
+        let index = self.find_row(|row| row >> POSITION_BITS < writer.run());
+        let offset = self.count_dots_before_row(index);
+        let row = self.rows.get(index).filter(|&row| row >> POSITION_BITS == writer.run());
+        (offset, row.map_or(0, |&row| get_end(row) - offset))
+    }
+
+    /// The number of the table's dots that are below `dot`.
+    #[inline]
+    pub fn count_dots_before(self, dot: Dot) -> u32 {
+        let (offset, count) = self.locate_writer(dot.writer);
+        offset + count.min(dot.sequence.saturating_sub(1))
+    }
+
+    /// The part of `range` that the table has, and the part beyond that.
+    #[inline]
+    pub fn split_range(self, range: DotRange) -> (Option<Span>, Option<DotRange>) {
+        let (offset, count) = self.locate_writer(range.writer);
+        let create_span = || Span {
+            device: self.device,
+            first: offset + range.first,
+            last: offset + range.last.min(count),
+        };
+        let beyond = DotRange { first: range.first.max(count + 1), ..range };
+        ((range.first <= count).then(create_span), (range.last > count).then_some(beyond))
+    }
+
+    /// The dots of `span`, as one range for each writer.
+    #[inline]
+    pub fn expand_span(self, span: Span) -> impl DoubleEndedIterator<Item = DotRange> + Clone + use<'a> {
+        self.find_span_rows(span).map(move |index| self.get_range(index, span))
+    }
+
+    pub fn count_span_writers(self, span: Span) -> usize {
+        self.find_span_rows(span).len()
+    }
+
+    /// Reads the rows inside `span` or those outside it, whichever are fewer. A cut has nearly all rows.
+    pub fn hash_span(self, span: Span) -> u128 {
+        let sum_hashes = |first, last| {
+            let spans = (first <= last).then_some(Span { first, last, ..span }).into_iter();
+            let ranges = spans.flat_map(|span| self.expand_span(span));
+            ranges.map(DotRange::compute_hash).fold(0, u128::wrapping_add)
+        };
+        if self.count_span_writers(span) <= self.rows.len() / 2 {
+            return sum_hashes(span.first, span.last);
+        }
+        let outside =
+            sum_hashes(1, span.first - 1).wrapping_add(sum_hashes(span.last + 1, self.count_dots()));
+        self.hash.wrapping_sub(outside)
+    }
+
+    /// Appends the dots of `span` to `spans` as positions of `target`, or to `ranges` where `target` lacks them.
+    pub fn translate_span(
+        self,
+        mut span: Span,
+        target: Self,
+        spans: &mut Vec<Span>,
+        ranges: &mut Vec<DotRange>,
+    ) {
+        if span.last <= target.count_dots() && self.starts_like(target) {
+            return spans.push(span);
+        }
+        while span.first <= span.last {
+            let index = self.find_row(|row| get_end(row) < span.first);
+            let range = self.get_range(index, span);
+            let (inside, beyond) = target.split_range(range);
+            spans.extend(inside);
+            ranges.extend(beyond);
+            span.first += range.count_dots();
+            // The rows that follow in both tables with equal writers and counts move by one distance.
+            let next_index = target.find_row(|row| row >> POSITION_BITS <= range.writer.run());
+            let shift = target.count_dots_before_row(next_index).wrapping_sub(get_end(self.rows[index]));
+            let pairs = self.rows[index + 1..].iter().zip(&target.rows[next_index..]);
+            let is_shifted = |(row, other): &(&u64, &u64)| {
+                row.wrapping_add_signed((shift as i32).into()) == **other && get_end(**row) <= span.last
+            };
+            let last = get_end(self.rows[index + pairs.take_while(is_shifted).count()]).min(span.last);
+            if span.first <= last {
+                spans.push(Span {
+                    first: span.first.wrapping_add(shift),
+                    last: last.wrapping_add(shift),
+                    ..span
+                });
+                span.first = last + 1;
+            }
+        }
+    }
+
+    /// Whether the positions that both tables have are the same dots. They are, unless a restored disk, a clone or a
+    /// writer without an ordinal has put dots between older ones.
+    fn starts_like(self, other: Self) -> bool {
+        let [shorter, longer] =
+            if self.count_dots() <= other.count_dots() { [self, other] } else { [other, self] };
+        let shared = Span { device: self.device, first: 1, last: shorter.count_dots() };
+        shorter.hash == longer.hash || longer.hash_span(shared) == shorter.hash
+    }
+
+    /// The rows after inserting `added`, whose low bits are their writers' own counts.
+    fn insert_rows(self, mut added: Vec<u64>) -> Result<DeviceRows, DecodeError> {
+        let mut hash = self.hash;
+        added.sort_unstable();
+        // Of two rows of one writer, the later has the higher count.
+        added.dedup_by(|later, earlier| {
+            let is_same_writer = *later >> POSITION_BITS == *earlier >> POSITION_BITS;
+            if is_same_writer {
+                *earlier = *later;
+            }
+            is_same_writer
+        });
+        let (mut rows, mut copied_count, mut growth) =
+            (Vec::with_capacity(self.rows.len() + added.len()), 0, 0);
+        for row in added {
+            let writer = WriterId::from_run(self.device, row >> POSITION_BITS);
+            let (offset, count) = self.locate_writer(writer);
+            let range = DotRange { writer, first: count + 1, last: get_end(row) };
+            if range.first > range.last {
+                continue;
+            }
+            if self.count_dots() + growth + range.count_dots() > MAX_POSITION {
+                return Err(DecodeError("a device's dots in the writer table exceed MAX_POSITION"));
+            }
+            let index = self.find_row(|row| row >> POSITION_BITS < writer.run());
+            rows.extend(self.rows[copied_count..index].iter().map(|row| row + u64::from(growth)));
+            rows.push(create_row(writer, offset + growth + range.last));
+            copied_count = index + usize::from(count > 0);
+            growth += range.count_dots();
+            hash = hash.wrapping_add(range.compute_hash());
+        }
+        rows.extend(self.rows[copied_count..].iter().map(|row| row + u64::from(growth)));
+        Ok(DeviceRows { rows: rows.into(), hash })
+    }
+
+    /// The index of the first row for which `is_before` is false. Most searches end at the first or the last row.
+    #[inline]
+    fn find_row(self, is_before: impl Fn(u64) -> bool) -> usize {
+        match self.rows {
+            [.., last] if is_before(*last) => self.rows.len(),
+            [.., previous, _] if is_before(*previous) => self.rows.len() - 1,
+            [first, ..] if is_before(*first) => self.rows.partition_point(|&row| is_before(row)),
+            _ => 0,
+        }
+    }
+
+    #[inline]
+    fn find_span_rows(self, span: Span) -> std::ops::Range<usize> {
+        self.find_row(|row| get_end(row) < span.first)..self.find_row(|row| get_end(row) < span.last) + 1
+    }
+
+    #[inline]
+    fn count_dots_before_row(self, index: usize) -> u32 {
+        index.checked_sub(1).map_or(0, |previous| get_end(self.rows[previous]))
+    }
+
+    /// The dots of the row at `index` that are within `span`.
+    #[inline]
+    fn get_range(self, index: usize, span: Span) -> DotRange {
+        let (row, offset) = (self.rows[index], self.count_dots_before_row(index));
+        DotRange {
+            writer: WriterId::from_run(self.device, row >> POSITION_BITS),
+            first: span.first.max(offset + 1) - offset,
+            last: span.last.min(get_end(row)) - offset,
+        }
+    }
+}
+
+#[inline]
+fn create_row(writer: WriterId, end: u32) -> u64 {
+    writer.run() << POSITION_BITS | u64::from(end)
+}
+
+#[inline]
+fn get_end(row: u64) -> u32 {
+    row as u32 & MAX_POSITION
+}
