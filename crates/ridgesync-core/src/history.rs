@@ -12,9 +12,4 @@ impl View {
     pub fn whole_dots(&self) -> &DotSet {
         &self.0.whole
     }
-
-    /// Whether the log holds all of `dots` whole, except those that are written off.
-    pub fn has_whole_entries(&self, dots: &DotSet) -> bool {
-        dots.difference(&self.0.whole).is_subset(&self.0.collect_write_offs())
-    }
 }

@@ -135,7 +135,9 @@ impl<'a> CausalSearch<'a> {
         self.reader.scan_entries(&[range], &mut |entry| {
             let build_vertex =
                 || Rc::new(Vertex { stamp: entry.stamp, dependencies: entry.dependencies().collect() });
-            chunk[(entry.dot.sequence - first) as usize] = entry.is_whole().then(build_vertex);
+            // The placeholder of a written-off entry has neither its stamp nor its dependencies.
+            let is_known = entry.is_whole() && entry.stamp != Stamp::default();
+            chunk[(entry.dot.sequence - first) as usize] = is_known.then(build_vertex);
         })?;
         Ok(chunk)
     }

@@ -1,8 +1,8 @@
 //! An archive's index from items to the entries that changed them.
 //!
 //! It is derived from the log after entries are stored, so it costs ingestion nothing. A query scans the entries that no
-//! segment covers, so a missing, old or damaged index costs only time. Entries never change, so a segment stays
-//! right through a restore or a rebuild of the store.
+//! segment covers, so a missing, old or damaged index costs only time. An entry can only become empty, by a
+//! write-off, so a segment stays right through a restore or a rebuild of the store.
 
 use std::fs;
 use std::path::{Path, PathBuf};

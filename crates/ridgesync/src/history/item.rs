@@ -55,7 +55,7 @@ pub(crate) fn read_item_history(
         ItemChange::new(describe_entry(view, entry.as_ref(), is_selected), entry.as_ref(), is_selected)
     };
     let mut changes: Vec<_> = entries.iter().chain(&later_entries).map(describe).collect();
-    let is_complete = view.is_archive() && view.has_whole_entries(view.visible_cut());
+    let is_complete = view.is_archive() && view.visible_cut().is_subset(view.whole_dots());
     let mut search = CausalSearch::new(reader, if query.exact { usize::MAX } else { MAX_SEARCH_READ_COUNT });
     mark_losses(&mut changes, entries.len(), is_complete && previous.is_none(), next.is_none(), &mut search)?;
     let changes = changes.into_iter().take(entries.len()).map(|change| change.change);

@@ -67,7 +67,9 @@ pub(super) fn describe_entry(
     is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
 ) -> HistoryChange {
     let is_active = |board| view.boards().contains_key(&board);
-    let (mut ops, mut other_ops, mut sources) = (Vec::new(), Vec::new(), None);
+    let (mut ops, mut other_ops) =
+        (OperationList::new(usize::MAX), OperationList::new(MAX_OTHER_OPERATION_COUNT));
+    let mut sources = None;
     for (board, operation) in list_edits(entry, is_active) {
         let linked_board = find_linked_board(entry, board, &operation, &mut sources);
         // The destination's half describes the move, unless this device does not store that board.
@@ -76,19 +78,37 @@ pub(super) fn describe_entry(
             push_operations(entry, board, linked_board, &operation, output);
         }
     }
-    let other_op_count = other_ops.len();
-    other_ops.truncate(MAX_OTHER_OPERATION_COUNT);
     HistoryChange {
         transaction: entry.dot,
         stamp: entry.stamp,
         device: entry.dot.writer.device(),
         device_name: None,
         changed_at_s: get_time_s(entry),
-        ops,
-        other_ops,
-        other_op_count,
+        ops: ops.operations,
+        other_ops: other_ops.operations,
+        other_op_count: other_ops.count,
         lost: Vec::new(),
         is_loss_undetermined: false,
+    }
+}
+
+/// Counts operations, and builds only the first `max_length`, since an import has thousands in one entry.
+struct OperationList {
+    operations: Vec<Operation>,
+    count: usize,
+    max_length: usize,
+}
+
+impl OperationList {
+    fn new(max_length: usize) -> Self {
+        Self { operations: Vec::new(), count: 0, max_length }
+    }
+
+    fn push_with(&mut self, build_operation: impl FnOnce() -> Operation) {
+        self.count += 1;
+        if self.count <= self.max_length {
+            self.operations.push(build_operation());
+        }
     }
 }
 
@@ -97,33 +117,37 @@ fn push_operations(
     board: BoardId,
     linked_board: Option<BoardId>,
     operation: &SliceOperation<'_>,
-    output: &mut Vec<Operation>,
+    output: &mut OperationList,
 ) {
     let item = || copy_text(operation.item);
     let (mut written_fields, mut additions): (Vec<Field<'_>>, &[Amount<'_>]) = (Vec::new(), &[]);
     match &operation.effect {
-        Effect::Create { fields, counters } => {
+        Effect::Create { fields, counters } => output.push_with(|| {
             let fields =
                 fields.iter().filter_map(|field| Some((copy_text(field.name), field.value.to_value()?)));
             let counters = counters.iter().map(|counter| (copy_text(counter.name), counter.value)).collect();
-            output.push(Operation::Create { board, item: item(), fields: fields.collect(), counters });
-        }
+            Operation::Create { board, item: item(), fields: fields.collect(), counters }
+        }),
         Effect::Update { fields, deltas } => (written_fields, additions) = (fields.to_vec(), deltas),
-        Effect::MoveOut { to, .. } => output.push(Operation::Move { board, item: item(), to: *to }),
+        Effect::MoveOut { to, .. } => output.push_with(|| Operation::Move { board, item: item(), to: *to }),
         Effect::MoveIn { .. } => {
-            output.push(Operation::Move { board: linked_board.unwrap_or(board), item: item(), to: board });
+            output.push_with(|| Operation::Move {
+                board: linked_board.unwrap_or(board),
+                item: item(),
+                to: board,
+            });
             let fields = list_moved_fields(operation).iter().filter(|field| field.stamp == entry.stamp);
             written_fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
         }
-        Effect::Delete { .. } => output.push(Operation::Delete { board, item: item() }),
+        Effect::Delete { .. } => output.push_with(|| Operation::Delete { board, item: item() }),
         Effect::Repair { .. } => {}
     }
     if !written_fields.is_empty() {
         let fields = written_fields.iter().map(|field| (copy_text(field.name), field.value.to_value()));
-        output.push(Operation::Set { board, item: item(), fields: BTreeMap::from_iter(fields) });
+        output.push_with(|| Operation::Set { board, item: item(), fields: BTreeMap::from_iter(fields) });
     }
     for &Amount { name, value } in additions {
-        output.push(Operation::Add { board, item: item(), counter: copy_text(name), delta: value });
+        output.push_with(|| Operation::Add { board, item: item(), counter: copy_text(name), delta: value });
     }
 }
 
