@@ -20,7 +20,7 @@ pub use workload::select_tablets;
 
 use crate::generate::{GenerateOptions, generate_scenario};
 use crate::prepare::CatchUpPeriod;
-use crate::run::{create_temporary_directory, raise_open_file_limit};
+use crate::run::create_temporary_directory;
 use crate::scenario::Scenario;
 use testbed::Testbed;
 use workload::Workload;
@@ -100,7 +100,7 @@ pub fn run_benchmark(
     mut on_result: impl FnMut(Measurement, Table),
 ) -> Result<()> {
     let temporary_directory = create_temporary_directory()?;
-    raise_open_file_limit();
+    ridgesync::raise_descriptor_limit();
     let directory =
         &arguments.prepared_directory.clone().unwrap_or(temporary_directory.path().join("prepared"));
     let workload = Workload::prepare(arguments, directory)?;

@@ -33,7 +33,6 @@ pub use arguments::{RunArguments, ShardArguments};
 pub(crate) use interrupts::create_temporary_directory;
 pub use process::{NodeCommand, NodeProcess, ResourceUsage};
 pub use proxy::{LinkConditions, Proxy, Rate};
-pub(crate) use set_up::raise_open_file_limit;
 pub(crate) use work_directory::copy_directory;
 
 use crate::check::check_history;

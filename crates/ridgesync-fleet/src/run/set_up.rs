@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::RunArguments;
@@ -34,7 +33,7 @@ pub(super) fn create_fleet(
     temporary_directory: &Path,
 ) -> Result<(Fleet, PathBuf)> {
     let (start, options) = (Instant::now(), &arguments.shard);
-    raise_open_file_limit();
+    ridgesync::raise_descriptor_limit();
     let hosts = options.hosts.as_deref().map(read_hosts).transpose()?.unwrap_or_default();
     let (plan, host_count) = (Plan::new(&scenario), hosts.len());
     let shards = Shards::new(&scenario.devices, hosts, options.shard_index.unwrap_or(0))?;
@@ -90,12 +89,6 @@ pub(super) fn create_fleet(
         directories,
     };
     Ok((fleet, history_path))
-}
-
-/// Each device needs several sockets, and a usual soft limit is 1,024. A failure shows later, if it matters.
-pub(crate) fn raise_open_file_limit() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 fn derive_authority_seed(text: &str) -> [u8; 32] {

@@ -16,8 +16,8 @@ use super::scan::{collect_in_parallel, read_page};
 use super::segment::{PageCache, Segment};
 use super::types::{HistoryCursor, ItemHistory, ItemHistoryQuery};
 
-/// The reads of the log that one query spends on finding lost values, about 50 ms.
-const MAX_SEARCH_READ_COUNT: usize = 2000;
+/// The reads of the log that one query spends on finding lost values, about 80 ms.
+const MAX_SEARCH_READ_COUNT: usize = 1200;
 
 /// The changes after a page among which the winners over its values are looked for.
 const LOOKAHEAD_COUNT: usize = 200;
