@@ -46,6 +46,12 @@ impl Clock {
         self.offset_s = self.offset_s.max(self.latest.seconds().saturating_sub(wall_s));
     }
 
+    /// The least stamp that exceeds all earlier ones.
+    pub fn issue_successor(&mut self) -> Stamp {
+        self.latest = Stamp(self.latest.0.saturating_add(1));
+        self.latest
+    }
+
     pub fn issue_stamp(&mut self, wall_s: u64) -> Stamp {
         self.synchronize(wall_s);
         let successor = Stamp(self.latest.0.saturating_add(1));

@@ -26,10 +26,17 @@ pub struct Precondition {
 impl Precondition {
     pub(crate) fn check(&self, state: &State) -> Result<(), ReplicaError> {
         let Self { board, item, fields } = self;
-        let Some(shown) = state.get_board(*board)?.get_item(*board, item) else {
+        let Some(slot) = state.get_board(*board)?.get_slot(item.as_bytes()) else {
             return Err(OperationError::ItemNotFound { board: *board, item: item.clone() }.into());
         };
+        let data = slot.parse();
+        let shown = data.to_item();
         for (name, expected) in fields {
+            if data.content.absent.iter().any(|field| field.name == name.as_bytes()) {
+                return Err(ReplicaError::PreconditionFailed(format!(
+                    "field {name:?} of item {item:?} on board {board} has a value that has not arrived yet"
+                )));
+            }
             let (expected, actual) = (expected.as_ref(), shown.fields.get(name));
             if !are_equal(expected, actual) {
                 let (expected, actual) = (describe_value(expected), describe_value(actual));

@@ -64,7 +64,7 @@ impl View {
         let mut conflicts = self.get_board(board)?.list_conflicts(board);
         conflicts.retain(|conflict| match conflict {
             Conflict::SupersededMove { item, winner: Some(winner), .. } => {
-                self.boards().get(winner).is_none_or(|state| state.get_item(*winner, item).is_some())
+                self.boards().get(winner).is_none_or(|state| state.get_slot(item.as_bytes()).is_some())
             }
             _ => true,
         });

@@ -117,6 +117,7 @@ pub enum RequestOutcome {
 #[uniffi::remote(Enum)]
 pub enum Conflict {
     SupersededMove { item: String, to: BoardId, stamp: Stamp, winner: Option<BoardId> },
+    DuplicateId { item: String, original: String },
     NegativeCount { item: String, counter: String, value: i64 },
 }
 

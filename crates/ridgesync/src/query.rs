@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, HashMap};
 
-use ridgesync_core::items::{Item, ItemKind, Slot, SlotData, Value, ValueRef};
+use ridgesync_core::items::{Item, ItemKind, PendingTask, Slot, SlotData, Value, ValueRef};
 use ridgesync_core::{BoardId, View};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -55,6 +55,11 @@ pub struct ItemsQuery {
 pub struct ItemPage {
     /// In the order of `sort`, then ascending by id.
     pub items: Vec<IdentifiedItem>,
+    /// On the first page, by id, the tasks that are withheld from `items` until a value arrives. `search` applies to
+    /// their known values. Absent if there are none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, schemas::PendingTask>)]
+    pub pending: BTreeMap<String, PendingTask>,
     /// The id of this page's last item, or `null` on the last page.
     pub next: Option<String>,
     /// With `include_count`: the matching items, from `after` on.
@@ -102,8 +107,13 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
     let (state, offset) = (view.get_board(board)?, query.offset.unwrap_or(0));
     let mut search = Search::new(query.search.as_deref().unwrap_or_default());
     let needs_all = query.sort.is_some() || query.include_count;
-    let mut matches: Vec<&Slot> = (state.slots_from(query.after.as_deref().unwrap_or_default()))
-        .filter(|slot| is_shown_as(slot, query.kind) && Some(slot.id()) != query.after.as_deref())
+    let has_pending = query.after.is_none() && offset == 0 && query.kind != Some(ItemKind::Supply);
+    let pending = (state.pending_tasks().take_while(|_| has_pending))
+        .filter(|(id, _)| state.get_slot(id.as_bytes()).is_some_and(|slot| is_found(slot, &mut search)))
+        .map(|(id, task)| (id.to_owned(), task))
+        .collect();
+    let mut matches: Vec<&Slot> = (state.slots_after(query.after.as_deref().unwrap_or_default()))
+        .filter(|slot| is_shown_as(slot, query.kind))
         .filter(|slot| passes_filter(slot, &query.filter) && is_found(slot, &mut search))
         .take(if needs_all { usize::MAX } else { offset.saturating_add(limit + 1) })
         .collect();
@@ -121,6 +131,7 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
             .filter(|_| matches.len() > offset.saturating_add(limit))
             .map(|item| item.id.clone()),
         items,
+        pending,
         total_count: query.include_count.then_some(matches.len()),
         cursor: view.cursor().to_string(),
     })

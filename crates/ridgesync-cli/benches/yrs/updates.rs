@@ -52,11 +52,11 @@ impl<'a> UpdateWriter<'a> {
 
     fn write_operation(&mut self, device: u32, item_key: MapKey<'a>, effect: &Effect<'a>) -> Result<()> {
         let (fields, amounts): (Vec<(&[u8], ValueRef<'_>)>, &[Amount<'_>]) = match effect {
-            Effect::Create { fields, counters: amounts } | Effect::Update { fields, deltas: amounts } => {
+            Effect::Create { fields, counters: amounts, .. } | Effect::Update { fields, deltas: amounts } => {
                 (fields.iter().map(|field| (field.name, field.value)).collect(), amounts)
             }
-            Effect::MoveIn { fields, .. } => {
-                (fields.iter().map(|field| (field.name, field.value)).collect(), &[])
+            Effect::MoveIn { content } => {
+                (content.fields.iter().map(|field| (field.name, field.value)).collect(), &[])
             }
             Effect::MoveOut { .. } | Effect::Delete { .. } => {
                 self.remove_key(item_key);
@@ -75,7 +75,8 @@ impl<'a> UpdateWriter<'a> {
                 None => self.remove_key(key),
             }
         }
-        for amount in amounts {
+        let deltas = if let Effect::Create { deltas, .. } = effect { &deltas[..] } else { &[] };
+        for amount in amounts.iter().chain(deltas) {
             let key = (Some(item), str::from_utf8(amount.name)?);
             let count = self.counts.get(&key).unwrap_or(&0.0) + amount.value as f64;
             self.counts.insert(key, count);

@@ -26,6 +26,9 @@ pub fn list_conflicts(arguments: ConflictsArguments, client: &Client, output: Ou
     output.print(&json!({ "conflicts": conflicts }), || {
         let rows = conflicts.iter().map(|conflict| {
             let description = match &conflict.kind {
+                ConflictKind::DuplicateId { original } => {
+                    format!("another item on this board has the id {original:?}")
+                }
                 ConflictKind::NegativeCount { counter, value } => {
                     format!("{counter} is {value}, which is below zero")
                 }

@@ -31,7 +31,8 @@ pub const TOO_LONG: DecodeError = DecodeError("a string or an entry exceeds MAX_
 #[inline]
 pub fn exceeds_limits(slot: &SlotData<'_>, length: usize) -> bool {
     length > MAX_MODELLED_LENGTH
-        || slot.content.fields.len() + slot.counters.len() + slot.locations.len() > MAX_ELEMENT_COUNT
+        || slot.content.fields.len() + slot.content.absent.len() + slot.counters.len() + slot.locations.len()
+            > MAX_ELEMENT_COUNT
 }
 
 /// Fails if `length` exceeds [`MAX_MODELLED_LENGTH`].

@@ -6,10 +6,12 @@ use std::fmt;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::encoding::Element;
+use super::slot::SUFFIX_LENGTH;
 use super::slot_list::{Position, SlotList};
+use super::value::to_str;
 use super::{
-    Amount, Conflict, Field, Item, ItemKind, SliceOperation, Slot, SlotData, SlotDifference, ValueRef,
-    parse_slice,
+    Amount, Conflict, Field, Item, ItemKey, ItemKind, PendingTask, SliceOperation, Slot, SlotData,
+    SlotDifference, ValueRef, parse_slice,
 };
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, DecodeError, Entry, Stamp};
@@ -24,7 +26,7 @@ pub fn apply_entry(boards: &mut BoardMap, entry: &Entry) {
     }
 }
 
-/// One slot for each item id that an applied slice has named. Slots are never removed.
+/// One slot for each item that an applied slice has named.
 ///
 /// Cloning takes constant time, and clones share the slots that neither has changed. `==` also compares
 /// repair flags, which depend on the order of application: compare [`BoardState::content_hash`] or
@@ -35,6 +37,7 @@ pub struct BoardState {
     due_ids: imbl::OrdSet<Box<str>>,
     /// The slots that may have a conflict.
     conflict_count: usize,
+    pending_count: usize,
 }
 
 thread_local! {
@@ -52,7 +55,7 @@ impl BoardState {
     /// Applies one operation of a slice.
     pub fn apply_operation(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'_>) {
         let (position, slot) =
-            self.build_slot(board, operation.item, |data| data.apply(board, stamp, operation));
+            self.build_slot(board, operation.key(), |data| data.apply(board, stamp, operation));
         self.put_slot(position, slot);
     }
 
@@ -62,19 +65,45 @@ impl BoardState {
         let (mut reader, mut difference) = (Reader::new(bytes), SlotDifference::default());
         while difference.read_in_place(&mut reader).is_ok() {
             let (position, slot) = self
-                .build_slot(board, difference.change.id, |data| data.apply_difference(board, &difference));
+                .build_slot(board, difference.change.key(), |data| data.apply_difference(board, &difference));
             self.put_slot(position, slot);
         }
     }
 
-    /// The shown items, ascending by id.
-    pub fn items(&self, board: BoardId) -> impl Iterator<Item = (&str, Item)> {
-        self.shown_slots().filter_map(move |slot| Some((slot.id(), show_item(slot, board)?)))
+    /// The slots as the part on `board` of a [`Difference`](super::Difference), which turns an empty board into this one.
+    pub fn to_difference(&self, board: BoardId) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        for slot in self.slots() {
+            SlotDifference { change: slot.parse(), ..SlotDifference::default() }.write(board, &mut bytes);
+        }
+        bytes
+    }
+
+    /// The shown items, ascending by id. An id with a suffix is ordered as if it had none.
+    pub fn items(&self, _board: BoardId) -> impl Iterator<Item = (&str, Item)> {
+        self.shown_slots().map(|slot| (slot.id(), slot.parse().to_item()))
     }
 
     /// The item `id`, if the board shows it.
-    pub fn get_item(&self, board: BoardId, id: &str) -> Option<Item> {
-        show_item(self.get_slot(id.as_bytes())?, board)
+    pub fn get_item(&self, _board: BoardId, id: &str) -> Option<Item> {
+        let slot = self.get_slot(id.as_bytes()).filter(|slot| slot.shown_kind().is_some())?;
+        Some(slot.parse().to_item())
+    }
+
+    /// The tasks that are on this board but not among its items, in the order of [`BoardState::items`].
+    pub fn pending_tasks(&self) -> impl Iterator<Item = (&str, PendingTask)> {
+        let slots = self.slots.iter().filter(|slot| slot.is_pending()).take(self.pending_count);
+        slots.map(|slot| (slot.id(), slot.parse().to_pending_task()))
+    }
+
+    /// The board to which the last task with `id` has left `board`, unless that task is known to be deleted.
+    pub fn find_departure(&self, board: BoardId, id: &str) -> Option<BoardId> {
+        let winners = self.slots_with_id(id.as_bytes()).filter_map(|slot| slot.parse().location());
+        winners
+            .filter_map(|winner| winner.to_address())
+            .filter(|to| to.board != board)
+            .max()
+            .map(|to| to.board)
     }
 
     /// The ids of the shown tasks, ascending.
@@ -98,7 +127,7 @@ impl BoardState {
         self.shown_slots().fold(0, |hash, slot| {
             let data = slot.parse();
             buffer.clear();
-            write_prefixed(&mut buffer, data.id);
+            write_prefixed(&mut buffer, slot.id().as_bytes());
             for field in data.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
                 buffer.push(0);
                 Field { name: field.name, value: field.value }.write(Stamp(0), &mut buffer);
@@ -111,14 +140,14 @@ impl BoardState {
         })
     }
 
-    /// The superseded moves and the counts below zero, ascending by item id.
+    /// The superseded moves, duplicate ids and counts below zero, ascending by item id.
     pub fn list_conflicts(&self, board: BoardId) -> Vec<Conflict> {
         let mut conflicts = Vec::new();
         self.slots
             .iter()
             .filter(|slot| slot.may_have_conflict())
             .take(self.conflict_count)
-            .for_each(|slot| slot.parse().collect_conflicts(board, &mut conflicts));
+            .for_each(|slot| slot.collect_conflicts(board, &mut conflicts));
         conflicts
     }
 
@@ -132,31 +161,70 @@ impl BoardState {
         self.slots.len()
     }
 
-    /// Every slot, ascending by id.
+    /// Every slot, ascending by key.
     pub fn slots(&self) -> impl Iterator<Item = &Slot> + Clone {
         self.slots.iter()
     }
 
-    /// The slots whose id is at least `start`, ascending.
+    /// The slots whose id, without its suffix, is at least `start`, ascending.
     pub fn slots_from(&self, start: &str) -> impl Iterator<Item = &Slot> + use<'_> {
         self.slots.iter_from(start.as_bytes())
     }
 
-    /// The slot of `id`, shown or not.
-    #[inline]
-    pub fn get_slot(&self, id: &[u8]) -> Option<&Slot> {
-        self.slots.get(self.slots.find(id))
+    /// The slots that follow the item which clients see as `id`, or would follow it.
+    pub fn slots_after(&self, id: &str) -> impl Iterator<Item = &Slot> + use<'_> {
+        let slot = self.get_slot(id.as_bytes());
+        let start = slot.map_or(id.as_bytes(), Slot::id_bytes);
+        let is_passed =
+            |other: &&Slot| slot.map_or(other.id_bytes() == start, |slot| other.key() <= slot.key());
+        self.slots.iter_from(start).skip(self.slots.iter_from(start).take_while(is_passed).count())
     }
 
-    /// Appends `slot`. Fails unless its id exceeds all others.
+    /// The slot of the shown or pending item that clients see as `id`.
+    #[inline]
+    pub fn get_slot(&self, id: &[u8]) -> Option<&Slot> {
+        let find = |key_id, has_suffix| {
+            self.slots_with_id(key_id).find(|slot| {
+                slot.is_located()
+                    && slot.has_suffix() == has_suffix
+                    && (!has_suffix || slot.id().as_bytes() == id)
+            })
+        };
+        find(id, false).or_else(|| {
+            let length = id.len().checked_sub(SUFFIX_LENGTH).filter(|&length| id[length] == b'~')?;
+            find(&id[..length], true)
+        })
+    }
+
+    /// The slot of `key`, shown or not.
+    #[inline]
+    pub fn get_slot_by_key(&self, key: ItemKey<'_>) -> Option<&Slot> {
+        self.slots.get(self.slots.find(key))
+    }
+
+    /// The slots, shown or not, whose key has `id`.
+    #[inline]
+    pub fn slots_with_id<'a>(&'a self, id: &[u8]) -> impl Iterator<Item = &'a Slot> {
+        self.slots.iter_from(id).take_while(move |slot| slot.id_bytes() == id)
+    }
+
+    /// Calls `visit` with each slot that was written since this state was a clone of `earlier`.
+    pub(super) fn visit_changed_slots<'a>(&'a self, earlier: &Self, visit: impl FnMut(&'a Slot)) {
+        if !self.slots.is_same_allocation(&earlier.slots) {
+            self.slots.visit_changed_slots(&earlier.slots, visit);
+        }
+    }
+
+    /// Appends `slot`. Fails unless its key exceeds all others.
     pub fn push_slot(&mut self, slot: Slot) -> Result<(), DecodeError> {
-        if self.slots.last().is_some_and(|last| last.id_bytes() >= slot.id_bytes()) {
-            return Err(DecodeError("slots are not ascending by id"));
+        if self.slots.last().is_some_and(|last| last.key() >= slot.key()) {
+            return Err(DecodeError("slots are not ascending by key"));
         }
         if slot.is_due() {
-            self.due_ids.insert(slot.id().into());
+            self.due_ids.insert(to_str(slot.id_bytes()).into());
         }
         self.conflict_count += usize::from(slot.may_have_conflict());
+        self.pending_count += usize::from(slot.is_pending());
         self.slots.push(slot);
         Ok(())
     }
@@ -172,7 +240,7 @@ impl BoardState {
         selection
     }
 
-    /// Appends the slots of `higher`, except those whose id does not exceed all ids of `self`.
+    /// Appends the slots of `higher`, except those whose key does not exceed all keys of `self`.
     pub fn append(&mut self, higher: &Self) {
         if self.slot_count() == 0 {
             self.clone_from(higher);
@@ -204,19 +272,19 @@ impl BoardState {
         Ok(state)
     }
 
-    /// The position of `id`, and its slot after `update`.
+    /// The position of `key`, and its slot after `update`.
     #[inline]
     fn build_slot<'a>(
         &'a self,
         board: BoardId,
-        id: &'a [u8],
+        key: ItemKey<'a>,
         update: impl FnOnce(&mut SlotData<'a>),
     ) -> (Position, Slot) {
-        let position = self.slots.find(id);
+        let position = self.slots.find(key);
         let mut data = SlotData::default();
         match self.slots.get(position) {
             Some(slot) => slot.parse_into(&mut data),
-            None => data.id = id,
+            None => (data.id, data.birth) = (key.id, key.birth),
         }
         update(&mut data);
         (position, SLOT_BUFFER.with_borrow_mut(|buffer| data.to_slot(board, buffer)))
@@ -224,15 +292,40 @@ impl BoardState {
 
     #[inline]
     fn put_slot(&mut self, position: Position, slot: Slot) {
+        let has_namesake = self.slots.has_neighbor_with_id(position, slot.id_bytes());
         let was_due = self.slots.get(position).is_some_and(Slot::is_due);
-        if slot.is_due() && !was_due {
-            self.due_ids.insert(slot.id().into());
-        } else if was_due && !slot.is_due() {
-            self.due_ids.remove(slot.id());
+        let changed = (has_namesake || was_due != slot.is_due()).then(|| slot.clone());
+        self.replace_slot(position, slot);
+        let Some(id) = changed.as_ref().map(Slot::id_bytes) else { return };
+        if self.slots_with_id(id).any(Slot::is_due) {
+            self.due_ids.insert(to_str(id).into());
+        } else {
+            self.due_ids.remove(to_str(id));
         }
+        if has_namesake {
+            self.assign_suffixes(id);
+        }
+    }
+
+    #[inline]
+    fn replace_slot(&mut self, position: Position, slot: Slot) {
+        let previous = self.slots.get(position);
         self.conflict_count += usize::from(slot.may_have_conflict());
-        self.conflict_count -= usize::from(self.slots.get(position).is_some_and(Slot::may_have_conflict));
+        self.conflict_count -= usize::from(previous.is_some_and(Slot::may_have_conflict));
+        self.pending_count += usize::from(slot.is_pending());
+        self.pending_count -= usize::from(previous.is_some_and(Slot::is_pending));
         self.slots.put(position, slot);
+    }
+
+    /// Gives a suffix to each item with `id` on this board, except the one that arrived first.
+    fn assign_suffixes(&mut self, id: &[u8]) {
+        let located = self.slots_with_id(id).filter(|slot| slot.is_located());
+        let first = located.min_by_key(|slot| slot.parse().location().map(|key| key.stamp)).map(Slot::key);
+        let needs_suffix = |slot: &Slot| slot.is_located() && Some(slot.key()) != first;
+        let outdated = self.slots_with_id(id).filter(|slot| slot.has_suffix() != needs_suffix(slot));
+        for slot in outdated.map(|slot| slot.with_suffix(!slot.has_suffix())).collect::<Vec<_>>() {
+            self.replace_slot(self.slots.find(slot.key()), slot);
+        }
     }
 
     fn shown_slots(&self) -> impl Iterator<Item = &Slot> {
@@ -245,11 +338,6 @@ impl BoardState {
             self.push_slot(slot.clone()).ok();
         }
     }
-}
-
-fn show_item(slot: &Slot, board: BoardId) -> Option<Item> {
-    let data = slot.parse();
-    data.is_shown(board).then(|| data.to_item())
 }
 
 impl PartialEq for BoardState {

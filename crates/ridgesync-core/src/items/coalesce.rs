@@ -46,11 +46,11 @@ fn coalesce_board(
     latest: Stamp,
 ) -> Vec<u8> {
     let mut operations: Vec<_> = operations.iter().collect();
-    operations.sort_by_key(|(_, operation)| operation.item);
+    operations.sort_by_key(|(_, operation)| operation.key());
     let mut output = Vec::new();
-    for operations in operations.chunk_by(|left, right| left.1.item == right.1.item) {
+    for operations in operations.chunk_by(|left, right| left.1.key() == right.1.key()) {
         if let (Some(_), first) = operations[0] {
-            let mut difference = coalesce_slot(board, state.get_slot(first.item), operations);
+            let mut difference = coalesce_slot(board, state.get_slot_by_key(first.key()), operations);
             let counters = difference.change.counters.iter_mut();
             counters
                 .filter(|counter| counter.changed != counter.initial_stamp)
@@ -72,11 +72,12 @@ fn coalesce_slot<'a>(
         slot.map_or(0, |slot| slot.tallies().slice_count).wrapping_sub(counted.clone().count() as u64);
     let mut difference = SlotDifference { base_count, ..SlotDifference::default() };
     let change = &mut difference.change;
-    (change.id, change.tallies.slice_count) = (operations[0].1.item, base_count);
+    let first = &operations[0].1;
+    (change.id, change.birth, change.tallies.slice_count) = (first.item, first.birth, base_count);
     let (mut is_stated, mut settled) = (false, SmallVec::<[Location; 2]>::new());
     for (stamp, operation) in operations.iter().map_while(|(stamp, operation)| Some(((*stamp)?, operation))) {
         match &operation.effect {
-            Effect::Update { fields, .. } => is_stated &= fields.is_empty() || change.is_shown(board),
+            Effect::Update { fields, .. } => is_stated &= fields.is_empty() || change.is_located(board),
             Effect::Repair { locations, .. } => {
                 is_stated = false;
                 settled.extend(Location::list_settled(locations));
@@ -98,7 +99,7 @@ fn coalesce_slot<'a>(
     change.is_due = !is_stated;
     change.merge_locations(&settled);
     // A board's own key matters only while it wins.
-    if !change.is_shown(board) {
+    if !change.is_located(board) {
         change.locations.retain(|key| key.board != Some(board) || key.is_superseded);
     }
     difference

@@ -7,15 +7,18 @@ use smallvec::SmallVec;
 use super::limits::{MAX_COUNTER_COUNT, MAX_FIELD_COUNT, MAX_ITEM_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
 use super::merge::find_or_insert;
 use super::value::to_str;
-use super::{Amount, Content, Effect, Field, ItemKind, OperationError, Slot, StampedField, ValueRef};
+use super::{
+    AbsentField, Address, Amount, Content, Effect, Field, ItemKind, OperationError, Slot, StampedField,
+    ValueRef,
+};
 use crate::{BoardId, Stamp};
 
 /// An item after some operations of a transaction.
 pub(super) struct Draft<'a> {
-    /// The boards that showed it before the transaction. Empty if the transaction created it.
-    pub origins: SmallVec<[BoardId; 1]>,
+    /// The id as the operations name it.
     id: &'a str,
     stamp: Stamp,
+    pub incarnation: Stamp,
     /// The fields that the transaction wrote have `stamp`.
     content: Content<'a>,
     counters: BTreeMap<&'a [u8], DraftCounter>,
@@ -25,7 +28,9 @@ pub(super) struct Draft<'a> {
 #[derive(Clone, Copy, Default)]
 struct DraftCounter {
     before: i128,
-    /// `None` if the transaction has not named the counter.
+    /// The value in the transaction's create, if that named the counter.
+    initial: Option<i64>,
+    /// `None` if the transaction has not added to the counter.
     delta: Option<i128>,
 }
 
@@ -38,16 +43,18 @@ struct Size {
 
 impl<'a> Draft<'a> {
     pub fn new(id: &'a str, stamp: Stamp) -> Self {
-        let (origins, content, counters, initial_size) = Default::default();
-        Self { origins, id, stamp, content, counters, initial_size }
+        let (incarnation, content, counters, initial_size) = Default::default();
+        Self { id, stamp, incarnation, content, counters, initial_size }
     }
 
-    pub fn from_slot(id: &'a str, stamp: Stamp, board: BoardId, slot: &'a Slot) -> Self {
+    pub fn from_slot(id: &'a str, stamp: Stamp, slot: &'a Slot) -> Self {
         let data = slot.parse();
-        let mut draft = Self { content: data.content, ..Self::new(id, stamp) };
-        draft.origins.push(board);
+        let mut draft = Self { incarnation: data.incarnation, content: data.content, ..Self::new(id, stamp) };
         for counter in data.counters {
-            draft.counters.insert(counter.name, DraftCounter { before: counter.exact_value(), delta: None });
+            draft.counters.insert(
+                counter.name,
+                DraftCounter { before: counter.exact_value(), ..DraftCounter::default() },
+            );
         }
         draft.initial_size = draft.measure_size();
         draft
@@ -71,16 +78,21 @@ impl<'a> Draft<'a> {
             }
             _ => {}
         }
-        let field = StampedField { name: name.as_bytes(), stamp: self.stamp, value };
+        let field = StampedField::new(name.as_bytes(), self.stamp, value);
+        self.content.absent.retain(|absent| absent.name != field.name);
         *find_or_insert(&mut self.content.fields, field).0 = field;
+        Ok(())
+    }
+
+    pub fn create_counter(&mut self, name: &'a str, value: i64) -> Result<(), OperationError> {
+        *self.open_counter(name)? = DraftCounter { before: value.into(), initial: Some(value), delta: None };
         Ok(())
     }
 
     /// Refuses an addition that leaves the count outside 64 bits, unless it moves the count towards them.
     pub fn add_to_counter(&mut self, name: &'a str, delta: i64) -> Result<(), OperationError> {
         let id = self.id;
-        check_limit(name.len(), MAX_NAME_LENGTH, || format!("item {id:?}: counter name length"))?;
-        let counter = self.counters.entry(name.as_bytes()).or_default();
+        let counter = self.open_counter(name)?;
         let total_delta = counter.delta.get_or_insert(0);
         *total_delta += i128::from(delta);
         let value = counter.before.saturating_add(*total_delta);
@@ -88,19 +100,6 @@ impl<'a> Draft<'a> {
             narrow_count(value, || format!("item {id:?}: counter {name:?} value"))?;
         }
         Ok(())
-    }
-
-    /// Absorbs the copy of the same task that a move's destination shows. Returns false if it is a supply,
-    /// or if the transaction created either copy.
-    pub fn merge_duplicate(&mut self, duplicate: Self) -> bool {
-        if duplicate.kind() == ItemKind::Supply || duplicate.origins.is_empty() || self.origins.is_empty() {
-            return false;
-        }
-        let Content { incarnation, created, fields } = duplicate.content;
-        self.content.merge(incarnation, created, fields);
-        self.origins.extend(duplicate.origins);
-        self.initial_size = self.measure_size();
-        true
     }
 
     /// Checks the limits on one item. An item that concurrent writes took above one may stay there.
@@ -118,59 +117,64 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    pub fn to_create(&self) -> Effect<'a> {
-        let fields = self.written_fields().filter(|field| field.value != ValueRef::Null).collect();
-        // `add_to_counter` kept each count of a new item within 64 bits.
-        let counters = self.deltas().map(|(name, value)| Amount { name, value: value as i64 }).collect();
-        Effect::Create { fields, counters }
+    /// Whether a value is still on another board.
+    pub fn is_pending(&self) -> bool {
+        !self.content.absent.is_empty()
     }
 
-    /// The incarnation and the effect, or `None` if nothing was written.
-    pub fn to_update(&self) -> Result<Option<(Stamp, Effect<'a>)>, OperationError> {
-        let fields: SmallVec<_> = self.written_fields().collect();
-        let mut deltas = SmallVec::new();
-        for (name, delta) in self.deltas() {
+    /// Whether `slot`, which has the key of this task, holds another item. Only items of unknown birth share a key.
+    pub fn is_other_item(&self, slot: &Slot) -> bool {
+        let data = slot.parse();
+        slot.is_located()
+            || !data.counters.is_empty()
+            || (data.content.created != Stamp(0)
+                && (data.incarnation, data.content.created) != (self.incarnation, self.content.created))
+    }
+
+    pub fn to_create(&self) -> Result<Effect<'a>, OperationError> {
+        let fields = self.content.fields.iter().filter(|field| field.value != ValueRef::Null);
+        let initial = self
+            .counters
+            .iter()
+            .filter_map(|(&name, counter)| Some(Amount { name, value: counter.initial? }));
+        Ok(Effect::Create {
+            fields: fields.map(|field| Field { name: field.name, value: field.value }).collect(),
+            counters: initial.collect(),
+            deltas: self.collect_deltas()?,
+        })
+    }
+
+    /// The effect, or `None` if nothing was written.
+    pub fn to_update(&self) -> Result<Option<Effect<'a>>, OperationError> {
+        let written = self.content.fields.iter().filter(|field| field.stamp == self.stamp);
+        let fields: SmallVec<_> =
+            written.map(|field| Field { name: field.name, value: field.value }).collect();
+        let deltas = self.collect_deltas()?;
+        Ok((!fields.is_empty() || !deltas.is_empty()).then_some(Effect::Update { fields, deltas }))
+    }
+
+    /// The source half and the destination half of a move to `board`. Absent fields keep their addresses.
+    pub fn to_move(&self, board: BoardId) -> [Effect<'a>; 2] {
+        let (mut content, address) = (self.content.clone(), Address { stamp: self.stamp, board });
+        content.fields.iter_mut().for_each(|field| field.arrival = address.stamp);
+        let absent =
+            content.fields.iter().map(|field| AbsentField { name: field.name, stamp: field.stamp, address });
+        let departure = Content { absent: absent.collect(), ..Content::default() };
+        [Effect::MoveOut { to: board, content: departure }, Effect::MoveIn { content }]
+    }
+
+    fn open_counter(&mut self, name: &'a str) -> Result<&mut DraftCounter, OperationError> {
+        check_limit(name.len(), MAX_NAME_LENGTH, || format!("item {:?}: counter name length", self.id))?;
+        Ok(self.counters.entry(name.as_bytes()).or_default())
+    }
+
+    fn collect_deltas(&self) -> Result<SmallVec<[Amount<'a>; 2]>, OperationError> {
+        let deltas = self.counters.iter().filter_map(|(&name, counter)| Some((name, counter.delta?)));
+        let narrow_delta = |(name, delta)| {
             let describe = || format!("item {:?}: sum of deltas on counter {:?}", self.id, to_str(name));
-            deltas.push(Amount { name, value: narrow_count(delta, describe)? });
-        }
-        let is_empty = fields.is_empty() && deltas.is_empty();
-        Ok((!is_empty).then_some((self.content.incarnation, Effect::Update { fields, deltas })))
-    }
-
-    /// The incarnation and the effect of a move to `board`, whose slot is `destination`.
-    pub fn to_move_in(&self, board: BoardId, destination: Option<&'a Slot>) -> (Stamp, Effect<'a>) {
-        let Content { mut incarnation, created, mut fields } = self.content.clone();
-        if let Some(previous) = destination.map(Slot::parse)
-            && let Some(location) = previous.location()
-        {
-            let has_left = location.board != Some(board);
-            // The slot holds an earlier item with this id, which the task's creator could not see, or which
-            // this transaction removed. Its values must not show.
-            let is_earlier_item =
-                if has_left { location.stamp < created } else { !self.origins.contains(&board) };
-            let needs_incarnation = previous.content.incarnation > incarnation || !has_left;
-            if !previous.counters.is_empty() || (is_earlier_item && needs_incarnation) {
-                incarnation = self.stamp;
-            } else if is_earlier_item && previous.content.incarnation == incarnation {
-                // Unlike a new incarnation, tombstones keep the edits that are concurrent with this move.
-                for field in previous.content.fields {
-                    find_or_insert(
-                        &mut fields,
-                        StampedField { stamp: created, value: ValueRef::Null, ..field },
-                    );
-                }
-            }
-        }
-        (incarnation, Effect::MoveIn { created, fields })
-    }
-
-    fn written_fields(&self) -> impl Iterator<Item = Field<'a>> {
-        (self.content.fields.iter().filter(|field| field.stamp == self.stamp))
-            .map(|field| Field { name: field.name, value: field.value })
-    }
-
-    fn deltas(&self) -> impl Iterator<Item = (&'a [u8], i128)> {
-        self.counters.iter().filter_map(|(&name, counter)| Some((name, counter.delta?)))
+            Ok(Amount { name, value: narrow_count(delta, describe)? })
+        };
+        deltas.map(narrow_delta).collect()
     }
 
     fn measure_size(&self) -> Size {

@@ -2,8 +2,8 @@
 
 use smallvec::{Array, SmallVec};
 
-use super::ValueRef;
 use super::limits::{MAX_ID_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
+use super::{Address, ValueRef};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -16,15 +16,25 @@ pub struct Field<'a> {
     pub value: ValueRef<'a>,
 }
 
-/// A last-writer-wins register: the greater `(stamp, value)` wins.
+/// A last-writer-wins register: the greater `(stamp, arrival, value)` wins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StampedField<'a> {
     /// UTF-8.
     pub name: &'a [u8],
     /// The stamp of the entry that wrote `value`.
     pub stamp: Stamp,
+    /// The stamp of the location key under which `value` reached this board, or 0 if it was written here.
+    pub arrival: Stamp,
     /// The value, or a tombstone.
     pub value: ValueRef<'a>,
+}
+
+impl<'a> StampedField<'a> {
+    /// A field on the board where it was written.
+    #[inline]
+    pub fn new(name: &'a [u8], stamp: Stamp, value: ValueRef<'a>) -> Self {
+        Self { name, stamp, arrival: Stamp(0), value }
+    }
 }
 
 /// One key of an item's location map. The greatest `(stamp, board)` says where the item is.
@@ -44,6 +54,18 @@ impl Location {
     /// A key that is neither superseded nor settled.
     pub fn new(board: Option<BoardId>, stamp: Stamp) -> Self {
         Self { board, stamp, is_superseded: false, is_settled: false }
+    }
+
+    /// The address of the values that travel under this key. A delete has none.
+    #[inline]
+    pub fn to_address(self) -> Option<Address> {
+        Some(Address { stamp: self.stamp, board: self.board? })
+    }
+
+    /// The address of the winner among `locations`, or the default if there is none.
+    #[inline]
+    pub fn find_winning_address(locations: &[Self]) -> Address {
+        locations.iter().copied().max_by_key(Self::rank).and_then(Self::to_address).unwrap_or_default()
     }
 
     pub(crate) fn rank(&self) -> (Stamp, Option<BoardId>) {
@@ -131,7 +153,7 @@ impl<'a> Element<'a> for StampedField<'a> {
     #[inline]
     fn read(base: Stamp, reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let Field { name, value } = Field::read(base, reader)?;
-        Ok(Self { name, value, stamp: read_stamp(reader, base)? })
+        Ok(Self::new(name, read_stamp(reader, base)?, value))
     }
 
     fn is_valid(&self) -> bool {
@@ -212,7 +234,7 @@ pub(super) fn is_valid_list<'a, T: Element<'a>>(elements: &[T]) -> bool {
 }
 
 pub(super) fn is_valid_id(id: &[u8]) -> bool {
-    !id.is_empty() && is_valid_text(id, MAX_ID_LENGTH)
+    is_valid_text(id, MAX_ID_LENGTH)
 }
 
 pub(super) fn is_valid_name(name: &[u8]) -> bool {

@@ -1,11 +1,11 @@
 //! What clients read: items and conflicts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use super::value::to_str;
-use super::{SlotData, Value};
+use super::{Slot, SlotData, Value};
 use crate::{BoardId, Stamp};
 
 /// Whether an item has counters.
@@ -38,6 +38,18 @@ impl Item {
     }
 }
 
+/// A task that is on a board, but withheld from its items until the latest value of each field has arrived. Concurrent
+/// moves took those values to other boards. The task can still be set, moved and deleted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PendingTask {
+    /// The fields whose latest values are here.
+    pub fields: BTreeMap<String, Value>,
+    /// The names of the other fields, ascending.
+    pub missing_fields: Vec<String>,
+    /// The boards that those values went to, ascending. A holder of each sends them on.
+    pub waiting_for: Vec<BoardId>,
+}
+
 /// An outcome of concurrent operations that a user should review.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Conflict {
@@ -52,6 +64,13 @@ pub enum Conflict {
         /// Where the task is, as far as this board knows; `None` if it is deleted.
         winner: Option<BoardId>,
     },
+    /// Two items that were created independently with one id are on this board. The later one has a suffix.
+    DuplicateId {
+        /// The id with the suffix, by which operations name the later item.
+        item: String,
+        /// The id that both were created with.
+        original: String,
+    },
     /// A count is below zero.
     NegativeCount {
         /// The supply.
@@ -64,7 +83,7 @@ pub enum Conflict {
 }
 
 impl SlotData<'_> {
-    pub(super) fn to_item(&self) -> Item {
+    pub(crate) fn to_item(&self) -> Item {
         let fields = &self.content.fields;
         let stamps = (fields.iter().map(|field| field.stamp))
             .chain(self.counters.iter().map(|counter| counter.changed))
@@ -80,10 +99,25 @@ impl SlotData<'_> {
         }
     }
 
+    pub(super) fn to_pending_task(&self) -> PendingTask {
+        let absent = &self.content.absent;
+        let boards: BTreeSet<BoardId> = absent.iter().map(|field| field.address.board).collect();
+        PendingTask {
+            fields: self.to_item().fields,
+            missing_fields: absent.iter().map(|field| to_str(field.name).to_owned()).collect(),
+            waiting_for: boards.into_iter().collect(),
+        }
+    }
+}
+
+impl Slot {
     pub(super) fn collect_conflicts(&self, board: BoardId, conflicts: &mut Vec<Conflict>) {
-        let get_id = || to_str(self.id).to_owned();
-        let winner = self.location().and_then(|location| location.board);
-        for location in self.locations.iter().filter(|location| location.is_superseded) {
+        let (data, get_id) = (self.parse(), || self.id().to_owned());
+        if self.has_suffix() {
+            conflicts.push(Conflict::DuplicateId { item: get_id(), original: to_str(data.id).to_owned() });
+        }
+        let winner = data.location().and_then(|location| location.board);
+        for location in data.locations.iter().filter(|location| location.is_superseded) {
             if let Some(to) = location.board.filter(|&to| Some(to) != winner) {
                 conflicts.push(Conflict::SupersededMove {
                     item: get_id(),
@@ -93,7 +127,7 @@ impl SlotData<'_> {
                 });
             }
         }
-        for counter in self.counters.iter().filter(|counter| winner == Some(board) && counter.value() < 0) {
+        for counter in data.counters.iter().filter(|counter| winner == Some(board) && counter.value() < 0) {
             let (counter, value) = (to_str(counter.name).to_owned(), counter.value());
             conflicts.push(Conflict::NegativeCount { item: get_id(), counter, value });
         }

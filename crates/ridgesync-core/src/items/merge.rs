@@ -1,7 +1,7 @@
 //! How an operation changes a slot, and when the slot becomes due for repair.
 //!
-//! A slot's *digest* is its location map, plus its content if the board does not show the item. A slot is
-//! *due* from a change of its digest until a slice states the result.
+//! A slot becomes *due* when its location map changes, or when it gains a value after the task has departed. It stays
+//! due until a slice states the result.
 
 use smallvec::{Array, SmallVec};
 
@@ -16,41 +16,42 @@ impl<'a> SlotData<'a> {
     pub fn apply<'b: 'a>(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'b>) {
         let mut is_stated = operation.stated_count == Some(self.tallies.slice_count);
         self.tallies.apply(&operation.effect);
-        let has_content_changed = self.merge_values(stamp, operation);
+        let has_new_value = self.merge_values(board, stamp, operation);
         let has_location_changed = match &operation.effect {
             Effect::Update { .. } => false,
             Effect::Create { .. } | Effect::MoveIn { .. } => {
                 self.relocate(board, Some(board), stamp, is_stated)
             }
-            Effect::MoveOut { to } => self.relocate(board, Some(*to), stamp, is_stated),
+            Effect::MoveOut { to, .. } => self.relocate(board, Some(*to), stamp, is_stated),
             Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
-            Effect::Repair { created, fields, locations } => {
-                let has_changed = self.merge_repaired_locations(locations);
+            Effect::Repair { content, locations } => {
+                let previous = self.location().filter(|key| key.board == Some(board));
+                let has_changed = self.merge_repaired_locations(board, locations, previous);
                 let winner = self.location();
                 let is_covered = (self.locations.iter())
                     .filter(|key| Some(**key) == winner || key.is_open_elsewhere(board))
                     .all(|key| find_key(locations, key).is_some());
-                let Content { incarnation, created: own_created, fields: own_fields } = &self.content;
-                is_stated = is_covered
-                    && (self.is_shown(board)
-                        || (*incarnation, own_created, &own_fields[..])
-                            == (operation.incarnation, created, &fields[..]));
-                has_changed
+                // A repair of a release before 0.4 has its values on every board.
+                let has_stranded_value = self.has_departed(board)
+                    && !self.content.fields.is_empty()
+                    && self.content.fields[..] != content.fields[..];
+                is_stated = is_covered && !has_stranded_value;
+                has_changed || has_stranded_value || self.has_unrepaired_key(board, locations)
             }
         };
-        self.update_due_flag(board, is_stated, has_location_changed, has_content_changed);
+        self.update_due_flag(board, is_stated, has_location_changed, has_new_value);
     }
 
     /// Applies the run of slices on `board` that `difference` stands for.
     pub fn apply_difference<'b: 'a>(&mut self, board: BoardId, difference: &SlotDifference<'b>) {
-        let SlotData { is_due, tallies, content, locations, counters, .. } = &difference.change;
+        let SlotData { is_due, tallies, incarnation, content, locations, counters, .. } = &difference.change;
         let is_base = self.tallies.slice_count == difference.base_count;
         self.tallies.merge(*tallies);
-        if self.admit_incarnation(content.incarnation) {
+        let mut has_new_value = false;
+        if self.admit_incarnation(*incarnation) {
             counters.iter().for_each(|counter| self.merge_counter(*counter));
+            has_new_value = self.content.merge(board, content);
         }
-        let has_content_changed =
-            self.content.merge(content.incarnation, content.created, content.fields.iter().copied());
         let departures =
             locations.iter().filter(|key| difference.starts_with_departure && key.board != Some(board));
         let mut has_location_changed = (departures.min_by_key(|key| key.rank()))
@@ -59,8 +60,11 @@ impl<'a> SlotData<'a> {
             self.close_conflicts();
         }
         has_location_changed |= self.merge_locations(locations);
-        self.settle_locations(locations.iter().copied().filter(|key| key.is_settled));
-        self.update_due_flag(board, is_base && !is_due, has_location_changed, has_content_changed);
+        if locations.iter().any(|key| key.is_settled) {
+            self.settle_locations(board, locations.iter().copied().filter(|key| key.is_settled));
+            has_location_changed |= self.has_unrepaired_key(board, locations);
+        }
+        self.update_due_flag(board, is_base && !is_due, has_location_changed, has_new_value);
     }
 
     #[inline]
@@ -69,44 +73,67 @@ impl<'a> SlotData<'a> {
         board: BoardId,
         is_stated: bool,
         has_location_changed: bool,
-        has_content_changed: bool,
+        has_new_value: bool,
     ) {
-        if is_stated {
-            self.is_due = false;
-        } else if has_location_changed || (has_content_changed && !self.is_shown(board)) {
-            // A slot that names no other board has nobody to inform.
-            self.is_due = self.names_other_board(board);
-        }
+        let is_due = self.is_due || has_location_changed || (has_new_value && self.has_departed(board));
+        // A slot that names no other board has nobody to inform.
+        self.is_due = is_due && !is_stated && self.names_other_board(board);
     }
 
-    pub(super) fn names_other_board(&self, board: BoardId) -> bool {
+    fn names_other_board(&self, board: BoardId) -> bool {
         self.locations.iter().any(|location| location.is_open_elsewhere(board))
     }
 
-    /// Merges the map of a repair, and settles its losing keys. Returns whether the stamp of another key changed:
-    /// no repair passes a settled key on, so one that a duplicate repair brings back is no change.
-    fn merge_repaired_locations(&mut self, locations: &[Location]) -> bool {
+    /// Whether a move wins among `repaired`, although this slot is deleted and may hold values that the repair's boards
+    /// no longer lead to, or although it has a lower open key that `repaired` lacks, whose board may still show the task.
+    fn has_unrepaired_key(&self, board: BoardId, repaired: &[Location]) -> bool {
+        let winner = repaired.iter().map(Location::rank).max().filter(|(_, board)| board.is_some());
+        let mut open_keys = self.locations.iter().filter(|key| key.is_open_elsewhere(board));
+        (winner.is_some() && self.location().is_some_and(|key| key.board.is_none()))
+            || open_keys.any(|key| Some(key.rank()) < winner && find_key(repaired, key).is_none())
+    }
+
+    /// Merges the map of a repair, and settles its losing keys. `own_key` is the winner so far, if it names `board`.
+    /// Returns whether the stamp of another key changed: no repair passes a settled key on, so one that a duplicate
+    /// repair brings back is no change.
+    fn merge_repaired_locations(
+        &mut self,
+        board: BoardId,
+        locations: &[Location],
+        own_key: Option<Location>,
+    ) -> bool {
         let settled: SmallVec<[Location; 4]> = Location::list_settled(locations).collect();
         let mut has_changed = false;
         for key in locations {
-            has_changed |= self.merge_locations(&[*key]) && find_key(&settled, key).is_none();
+            match find_key(&settled, key) {
+                Some(index) => _ = self.merge_locations(&settled[index..=index]),
+                None => has_changed |= self.merge_locations(&[*key]),
+            }
         }
-        self.settle_locations(settled.into_iter());
+        if let Some(key) = own_key.filter(|_| !self.is_located(board)) {
+            self.merge_locations(&[Location { is_superseded: true, ..key }]);
+        }
+        self.settle_locations(board, settled.into_iter());
         has_changed
     }
 
-    /// Removes `keys` from the location map. Those that the conflict report reads are only marked.
-    fn settle_locations(&mut self, keys: impl Iterator<Item = Location>) {
+    /// Removes `keys` from the location map. Those that the conflict report reads are only marked. A repair knows
+    /// better than this slot whether the move to another board lost, or led on to the winner.
+    fn settle_locations(&mut self, board: BoardId, keys: impl Iterator<Item = Location>) {
         for key in keys {
-            match find_key(&self.locations, &key) {
-                Some(index) if self.locations[index].is_superseded => self.locations[index].is_settled = true,
-                Some(index) => _ = self.locations.remove(index),
-                None => {}
+            let Some(index) = find_key(&self.locations, &key) else { continue };
+            let current = &mut self.locations[index];
+            if key.is_superseded
+                || (current.is_superseded && (current.is_settled || key.board == Some(board)))
+            {
+                current.is_settled = true;
+            } else {
+                self.locations.remove(index);
             }
         }
     }
 
-    /// Merges keys into the location map. Returns whether a stamp changed.
+    /// Merges keys into the location map. Returns whether a stamp changed, or a settled key is open again.
     pub(super) fn merge_locations(&mut self, locations: &[Location]) -> bool {
         let mut has_changed = false;
         for &location in locations {
@@ -114,6 +141,11 @@ impl<'a> SlotData<'a> {
             has_changed |= is_new || location.stamp > current.stamp;
             if (location.stamp, location.is_superseded) > (current.stamp, current.is_superseded) {
                 *current = location;
+            } else if current.is_settled
+                && !location.is_settled
+                && [current.stamp, Stamp(0)].contains(&location.stamp)
+            {
+                (current.is_settled, has_changed) = (false, true);
             }
         }
         has_changed
@@ -139,27 +171,25 @@ impl<'a> SlotData<'a> {
         self.locations.iter_mut().for_each(|location| location.is_superseded = false);
     }
 
-    /// Merges the fields and counters of `operation`. Returns whether the content changed.
-    fn merge_values<'b: 'a>(&mut self, stamp: Stamp, operation: &SliceOperation<'b>) -> bool {
-        let incarnation = operation.incarnation;
-        if !self.admit_incarnation(incarnation) {
+    /// Merges the fields and counters of `operation`. Returns whether a field got a new value.
+    fn merge_values<'b: 'a>(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'b>) -> bool {
+        if !self.admit_incarnation(operation.incarnation) {
             return false;
         }
-        let add_stamp = |field: &Field<'b>| StampedField { name: field.name, stamp, value: field.value };
-        match &operation.effect {
-            Effect::Create { fields, counters } => {
-                for &Amount { name, value } in counters {
-                    self.merge_counter(Counter {
-                        name,
-                        initial_stamp: stamp,
-                        initial: value,
-                        changed: stamp,
-                        sum: 0,
-                    });
-                }
-                self.content.merge(incarnation, stamp, fields.iter().map(add_stamp))
+        if let Effect::Create { counters, .. } = &operation.effect {
+            self.content.created = self.content.created.max(stamp);
+            for &Amount { name, value } in counters {
+                self.merge_counter(Counter {
+                    name,
+                    initial_stamp: stamp,
+                    initial: value,
+                    changed: stamp,
+                    sum: 0,
+                });
             }
-            Effect::Update { fields, deltas } => {
+        }
+        match &operation.effect {
+            Effect::Create { fields, deltas, .. } | Effect::Update { fields, deltas } => {
                 for &Amount { name, value } in deltas {
                     self.merge_counter(Counter {
                         name,
@@ -168,24 +198,21 @@ impl<'a> SlotData<'a> {
                         ..Counter::default()
                     });
                 }
-                self.content.merge(incarnation, Stamp(0), fields.iter().map(add_stamp))
+                let add_stamp = |field: &Field<'b>| StampedField::new(field.name, stamp, field.value);
+                self.content.merge_fields(board, fields.iter().map(add_stamp))
             }
-            Effect::MoveIn { created, fields } | Effect::Repair { created, fields, .. } => {
-                self.content.merge(incarnation, *created, fields.iter().copied())
-            }
-            Effect::MoveOut { .. } | Effect::Delete { .. } => {
-                self.content.merge(incarnation, Stamp(0), std::iter::empty())
-            }
+            effect => effect.content().is_some_and(|content| self.content.merge(board, content)),
         }
     }
 
-    /// Returns whether the values of `incarnation` count, and drops the counters if it is a later one.
+    /// Returns whether the values of `incarnation` count, and drops all values if it is a later one.
     #[inline]
     fn admit_incarnation(&mut self, incarnation: Stamp) -> bool {
-        if incarnation > self.content.incarnation {
+        if incarnation > self.incarnation {
+            (self.incarnation, self.content) = (incarnation, Content::default());
             self.counters.clear();
         }
-        incarnation >= self.content.incarnation
+        incarnation == self.incarnation
     }
 
     #[inline]
@@ -205,40 +232,12 @@ impl Location {
     pub(super) fn list_settled(locations: &[Self]) -> impl Iterator<Item = Self> {
         let link = locations.iter().map(Self::rank).max().filter(|(_, board)| board.is_some());
         let losers = locations.iter().filter(move |key| Some(key.rank()) < link);
-        losers.map(|key| Self { is_settled: true, ..Self::new(key.board, key.stamp) })
+        losers.map(|key| Self { is_settled: true, ..*key })
     }
 
     /// Whether a repair of the slot on `board` must reach another board for this key.
-    fn is_open_elsewhere(&self, board: BoardId) -> bool {
+    pub(super) fn is_open_elsewhere(&self, board: BoardId) -> bool {
         !self.is_settled && self.board.is_some_and(|id| id != board)
-    }
-}
-
-impl<'a> Content<'a> {
-    /// Merges the values of `incarnation`. Returns whether anything changed.
-    #[inline]
-    pub(super) fn merge<'b: 'a>(
-        &mut self,
-        incarnation: Stamp,
-        created: Stamp,
-        fields: impl IntoIterator<Item = StampedField<'b>>,
-    ) -> bool {
-        if incarnation < self.incarnation {
-            return false;
-        }
-        let mut has_changed = (incarnation, created) > (self.incarnation, self.created);
-        if incarnation > self.incarnation {
-            *self = Self { incarnation, ..Self::default() };
-        }
-        self.created = self.created.max(created);
-        for field in fields {
-            let (current, is_new) = find_or_insert(&mut self.fields, field);
-            if is_new || (field.stamp, field.value) > (current.stamp, current.value) {
-                *current = field;
-                has_changed = true;
-            }
-        }
-        has_changed
     }
 }
 

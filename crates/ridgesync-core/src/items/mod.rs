@@ -6,10 +6,12 @@
 
 mod board;
 mod coalesce;
+mod content;
 mod difference;
 mod draft;
 mod encoding;
 mod item;
+mod key;
 pub mod limits;
 mod merge;
 mod operation;
@@ -17,18 +19,22 @@ mod repair;
 mod slice;
 mod slot;
 mod slot_list;
+mod task_index;
 mod transaction;
 mod value;
 
 pub use board::{BoardMap, BoardState, apply_entry};
 pub use coalesce::coalesce_entries;
+pub use content::{AbsentField, Address, Content, Register};
 pub use difference::{Difference, SlotDifference};
 pub use encoding::{Field, Location, StampedField};
-pub use item::{Conflict, Item, ItemKind};
+pub use item::{Conflict, Item, ItemKind, PendingTask};
+pub use key::{Birth, ItemKey};
 pub use operation::{Operation, OperationError};
-pub use repair::build_repair;
+pub use repair::{RepairScope, build_repair};
 pub use slice::{Amount, Effect, SliceOperation, parse_slice, slice_item_ids, validate_slice};
-pub use slot::{Content, Counter, Slot, SlotData, Tallies};
+pub use slot::{Counter, Slot, SlotData, Tallies};
 pub(crate) use slot_list::extract_prefix;
+pub use task_index::TaskIndex;
 pub use transaction::build_slices;
 pub use value::{Value, ValueRef};

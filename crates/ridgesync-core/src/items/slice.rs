@@ -1,4 +1,4 @@
-//! Slices: an entry's net effect on each item of one board, ascending by item id.
+//! Slices: an entry's net effect on each item of one board, ascending by item key.
 
 use smallvec::SmallVec;
 
@@ -6,21 +6,25 @@ use super::encoding::{
     Element, is_valid_id, is_valid_list, is_valid_name, read_list, read_stamp, write_list, write_stamp,
 };
 use super::value::to_str;
-use super::{Field, Location, StampedField};
+use super::{Address, Birth, Content, Field, ItemKey, Location};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
 const KIND_MASK: u8 = 7;
 const HAS_INCARNATION: u8 = 8;
 const HAS_STATED_COUNT: u8 = 16;
+const HAS_BIRTH: u8 = 32;
+/// The deltas of a create, or the addresses of a payload, follow.
+const HAS_EXTENSION: u8 = 64;
 
 /// The effect of one entry on one slot. Any combination of the members has an encoding.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SliceOperation<'a> {
     /// The item id, UTF-8.
     pub item: &'a [u8],
-    /// The incarnation that the values belong to. It is 0 unless the id was created anew, and for effects
-    /// without values.
+    /// Distinguishes the items with this id.
+    pub birth: Birth,
+    /// See [`SlotData::incarnation`](super::SlotData::incarnation). It is 0 for a delete.
     pub incarnation: Stamp,
     /// How many slices the author's slot had applied. A slot with the same count is not due afterwards.
     /// `None` for updates and repairs, and if the author's slot was due.
@@ -38,6 +42,8 @@ pub enum Effect<'a> {
         fields: SmallVec<[Field<'a>; 6]>,
         /// The initial counts.
         counters: SmallVec<[Amount<'a>; 2]>,
+        /// The sum of the same transaction's additions to each counter. They count even if a concurrent create wins.
+        deltas: SmallVec<[Amount<'a>; 2]>,
     },
     /// The `set` and `add` operations on an item that stays where it is.
     Update {
@@ -50,25 +56,23 @@ pub enum Effect<'a> {
     MoveOut {
         /// The destination.
         to: BoardId,
+        /// The fields that leave, without values. Releases before 0.4 list none, so their values stay.
+        content: Content<'a>,
     },
     /// The destination half of a move.
     MoveIn {
-        /// The stamp of the task's latest create.
-        created: Stamp,
-        /// All fields, tombstones included. Those that the same transaction wrote have the entry's stamp.
-        fields: SmallVec<[StampedField<'a>; 6]>,
+        /// All fields. Those that the same transaction wrote have the entry's stamp.
+        content: Content<'a>,
     },
     /// Removes the item.
     Delete {
         /// The kind that the author showed. Only [`Tallies`](super::Tallies) read it.
         is_supply: bool,
     },
-    /// Merges a due slot. Every slice of a repair holds the same payload.
+    /// Joins the slots of a task on several boards. Only the slice on the winning board has values.
     Repair {
-        /// The stamp of the item's latest create.
-        created: Stamp,
-        /// All fields, tombstones included.
-        fields: SmallVec<[StampedField<'a>; 6]>,
+        /// The latest version of each field.
+        content: Content<'a>,
         /// The location map.
         locations: SmallVec<[Location; 2]>,
     },
@@ -84,6 +88,12 @@ pub struct Amount<'a> {
 }
 
 impl<'a> SliceOperation<'a> {
+    /// The key of the slot.
+    #[inline]
+    pub fn key(&self) -> ItemKey<'a> {
+        ItemKey { id: self.item, birth: self.birth }
+    }
+
     /// Appends the encoding. A slice is the concatenation of its operations.
     pub fn write(&self, output: &mut Vec<u8>) {
         let kind = match self.effect {
@@ -95,28 +105,43 @@ impl<'a> SliceOperation<'a> {
             Effect::Repair { .. } => 6,
         };
         let incarnation = (self.incarnation.0 != 0).then_some(self.incarnation.0);
+        let has_extension = match &self.effect {
+            Effect::Create { deltas, .. } => !deltas.is_empty(),
+            effect => effect.content().is_some_and(Content::has_addresses),
+        };
+        let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
         output.push(
-            kind | incarnation.map_or(0, |_| HAS_INCARNATION)
-                | self.stated_count.map_or(0, |_| HAS_STATED_COUNT),
+            kind | get_flag(incarnation.is_some(), HAS_INCARNATION)
+                | get_flag(self.stated_count.is_some(), HAS_STATED_COUNT)
+                | get_flag(self.birth != Birth::Unknown, HAS_BIRTH)
+                | get_flag(has_extension, HAS_EXTENSION),
         );
         write_prefixed(output, self.item);
+        self.birth.write(output);
         for value in [incarnation, self.stated_count].into_iter().flatten() {
             write_varint(output, value);
         }
         match &self.effect {
-            Effect::Create { fields, counters: amounts } | Effect::Update { fields, deltas: amounts } => {
+            Effect::Create { fields, counters: amounts, .. } | Effect::Update { fields, deltas: amounts } => {
                 write_list(output, fields, Stamp(0));
                 write_list(output, amounts, Stamp(0));
             }
-            Effect::MoveOut { to } => output.extend_from_slice(&to.0.to_le_bytes()),
-            Effect::MoveIn { created, fields } | Effect::Repair { created, fields, .. } => {
-                write_stamp(output, *created, Stamp(0));
-                write_list(output, fields, *created);
+            Effect::MoveOut { to, .. } => output.extend_from_slice(&to.0.to_le_bytes()),
+            Effect::MoveIn { content } | Effect::Repair { content, .. } => {
+                write_stamp(output, content.created, Stamp(0));
+                write_list(output, &content.fields, content.created);
                 if let Effect::Repair { locations, .. } = &self.effect {
-                    write_list(output, locations, *created);
+                    write_list(output, locations, content.created);
                 }
             }
             Effect::Delete { .. } => {}
+        }
+        if has_extension {
+            if let Effect::Create { deltas, .. } = &self.effect {
+                write_list(output, deltas, Stamp(0));
+            } else if let Some(content) = self.effect.content() {
+                content.write_addresses(self.effect.get_base_address(), output);
+            }
         }
     }
 
@@ -125,37 +150,56 @@ impl<'a> SliceOperation<'a> {
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let head = reader.read_byte()?;
         let item = reader.read_prefixed()?;
+        let birth = Birth::read(reader, head & HAS_BIRTH != 0)?;
         let incarnation = Stamp(if head & HAS_INCARNATION == 0 { 0 } else { reader.read_varint()? });
         let stated_count = if head & HAS_STATED_COUNT == 0 { None } else { Some(reader.read_varint()?) };
         let zero = Stamp(0);
-        let effect = match head & KIND_MASK {
-            0 => Effect::Create { fields: read_list(reader, zero)?, counters: read_list(reader, zero)? },
+        let read_content = |reader: &mut Reader<'a>| {
+            let created = read_stamp(reader, zero)?;
+            Ok(Content { created, fields: read_list(reader, created)?, absent: SmallVec::new() })
+        };
+        let mut effect = match head & KIND_MASK {
+            0 => Effect::Create {
+                fields: read_list(reader, zero)?,
+                counters: read_list(reader, zero)?,
+                deltas: SmallVec::new(),
+            },
             1 => Effect::Update { fields: read_list(reader, zero)?, deltas: read_list(reader, zero)? },
-            2 => Effect::MoveOut { to: BoardId(reader.read_u64()?) },
-            3 => {
-                let created = read_stamp(reader, zero)?;
-                Effect::MoveIn { created, fields: read_list(reader, created)? }
-            }
+            2 => Effect::MoveOut { to: BoardId(reader.read_u64()?), content: Content::default() },
+            3 => Effect::MoveIn { content: read_content(reader)? },
             kind @ (4 | 5) => Effect::Delete { is_supply: kind == 5 },
             6 => {
-                let created = read_stamp(reader, zero)?;
-                let fields = read_list(reader, created)?;
-                Effect::Repair { created, fields, locations: read_list(reader, created)? }
+                let content = read_content(reader)?;
+                Effect::Repair { locations: read_list(reader, content.created)?, content }
             }
             _ => return Err(DecodeError("unknown operation kind")),
         };
-        Ok(Self { item, incarnation, stated_count, effect })
+        if head & HAS_EXTENSION != 0 {
+            let base = effect.get_base_address();
+            match &mut effect {
+                Effect::Create { deltas, .. } => *deltas = read_list(reader, zero)?,
+                Effect::MoveOut { content, .. }
+                | Effect::MoveIn { content }
+                | Effect::Repair { content, .. } => {
+                    content.read_addresses(base, reader)?;
+                }
+                Effect::Update { .. } | Effect::Delete { .. } => {}
+            }
+        }
+        Ok(Self { item, birth, incarnation, stated_count, effect })
     }
 
-    fn is_valid(&self) -> bool {
+    /// Checks text, limits and order.
+    pub fn is_valid(&self) -> bool {
         is_valid_id(self.item)
+            && self.effect.content().is_none_or(Content::is_valid)
             && match &self.effect {
-                Effect::Create { fields, counters: amounts } | Effect::Update { fields, deltas: amounts } => {
-                    is_valid_list(fields) && is_valid_list(amounts)
+                Effect::Create { fields, counters, deltas } => {
+                    is_valid_list(fields) && is_valid_list(counters) && is_valid_list(deltas)
                 }
-                Effect::MoveIn { fields, .. } => is_valid_list(fields),
-                Effect::Repair { fields, locations, .. } => is_valid_list(fields) && is_valid_list(locations),
-                Effect::MoveOut { .. } | Effect::Delete { .. } => true,
+                Effect::Update { fields, deltas } => is_valid_list(fields) && is_valid_list(deltas),
+                Effect::Repair { locations, .. } => is_valid_list(locations),
+                Effect::MoveOut { .. } | Effect::MoveIn { .. } | Effect::Delete { .. } => true,
             }
     }
 }
@@ -200,10 +244,10 @@ pub fn validate_slice(slice: &[u8]) -> Result<(), DecodeError> {
     let mut reader = Reader::new(slice);
     let mut canonical = Vec::with_capacity(slice.len());
     // Not an empty slice: memcmp on its dangling pointer takes a slow masked load with AVX-512.
-    let mut previous_item = None;
+    let mut previous_key = None;
     while !reader.is_empty() {
         let operation = SliceOperation::read(&mut reader)?;
-        if !operation.is_valid() || previous_item.replace(operation.item) >= Some(operation.item) {
+        if !operation.is_valid() || previous_key.replace(operation.key()) >= Some(operation.key()) {
             return Err(DecodeError("slice has an invalid id, name or value, or is not ascending"));
         }
         operation.write(&mut canonical);
@@ -211,7 +255,28 @@ pub fn validate_slice(slice: &[u8]) -> Result<(), DecodeError> {
     if canonical == slice { Ok(()) } else { Err(DecodeError("slice is not in canonical form")) }
 }
 
-impl Effect<'_> {
+impl<'a> Effect<'a> {
+    /// The payload of a move or a repair.
+    #[inline]
+    pub fn content(&self) -> Option<&Content<'a>> {
+        match self {
+            Self::MoveOut { content, .. } | Self::MoveIn { content } | Self::Repair { content, .. } => {
+                Some(content)
+            }
+            Self::Create { .. } | Self::Update { .. } | Self::Delete { .. } => None,
+        }
+    }
+
+    /// The address that the encoding of the payload's addresses starts from.
+    #[inline]
+    fn get_base_address(&self) -> Address {
+        match self {
+            Self::MoveOut { to, .. } => Address { stamp: Stamp(0), board: *to },
+            Self::Repair { locations, .. } => Location::find_winning_address(locations),
+            _ => Address::default(),
+        }
+    }
+
     /// Whether it only adds to counters.
     #[inline]
     pub fn is_addition(&self) -> bool {

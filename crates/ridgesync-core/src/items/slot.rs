@@ -1,4 +1,4 @@
-//! Slots: everything that one board knows about one item id, encoded and parsed.
+//! Slots: everything that one board knows about one item, encoded and parsed.
 
 use std::fmt;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use super::encoding::{
     Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, write_list, write_stamp,
 };
 use super::value::to_str;
-use super::{Effect, ItemKind, Location, StampedField};
+use super::{Birth, Content, Effect, ItemKey, ItemKind, Location};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -17,6 +17,14 @@ const IS_SHOWN: u8 = 1;
 const IS_SUPPLY: u8 = 2;
 const IS_DUE: u8 = 4;
 const MAY_HAVE_CONFLICT: u8 = 8;
+const HAS_BIRTH: u8 = 16;
+const HAS_ADDRESSES: u8 = 32;
+const IS_PENDING: u8 = 64;
+/// The id in the encoding ends with a suffix that is not part of the key.
+const HAS_SUFFIX: u8 = 128;
+
+/// The bytes of `~` and 8 hexadecimal digits.
+pub(super) const SUFFIX_LENGTH: usize = 9;
 
 /// An encoded slot in one shared allocation. It always parses.
 #[derive(Clone, PartialEq, Eq)]
@@ -27,6 +35,10 @@ pub struct Slot(Arc<[u8]>);
 pub struct SlotData<'a> {
     /// The item id, UTF-8.
     pub id: &'a [u8],
+    /// Distinguishes the items with this id.
+    pub birth: Birth,
+    /// 0 unless a release before 0.4 created the id anew. The values of a greater incarnation replace all others.
+    pub incarnation: Stamp,
     /// Whether other boards may lack what this slot knows. It can depend on the order of application.
     pub is_due: bool,
     /// Sums over the applied slices.
@@ -37,17 +49,6 @@ pub struct SlotData<'a> {
     pub locations: SmallVec<[Location; 2]>,
     /// Not empty exactly if the item is a supply. Counters never leave their board.
     pub counters: SmallVec<[Counter<'a>; 1]>,
-}
-
-/// The fields of one incarnation of an item.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Content<'a> {
-    /// 0 unless the id was created anew. Values of a greater incarnation replace all values of a smaller one.
-    pub incarnation: Stamp,
-    /// The stamp of the incarnation's latest create.
-    pub created: Stamp,
-    /// All fields, tombstones included.
-    pub fields: SmallVec<[StampedField<'a>; 6]>,
 }
 
 /// One counter of a supply.
@@ -116,12 +117,19 @@ impl Slot {
     /// Checks `bytes`, which [`Slot::as_bytes`] gave, and copies them.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         SlotData::read(&mut Reader::new(bytes))?.validate()?;
+        str::from_utf8(Reader::new(&bytes[1..]).read_prefixed()?)
+            .map_err(|_| DecodeError("the suffix of a slot's id is not UTF-8"))?;
         Ok(Self(bytes.into()))
     }
 
     /// The encoding.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
+    }
+
+    #[inline]
+    pub(super) fn is_same_allocation(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
     }
 
     /// Parses the slot.
@@ -138,16 +146,52 @@ impl Slot {
             .expect("a Slot is written by SlotData or checked by from_bytes");
     }
 
-    /// The item id.
+    /// The id that clients see. It has a suffix while the board has an earlier item with the same id.
     #[inline]
     pub fn id(&self) -> &str {
-        to_str(self.id_bytes())
+        to_str(Reader::new(&self.0[1..]).read_prefixed().unwrap_or_default())
     }
 
-    /// The item id, without the cost of a UTF-8 check.
+    /// The id in the key, which never has a suffix.
     #[inline]
     pub fn id_bytes(&self) -> &[u8] {
-        Reader::new(&self.0[1..]).read_prefixed().unwrap_or_default()
+        read_id(self.0[0], &mut Reader::new(&self.0[1..])).unwrap_or_default()
+    }
+
+    /// The identity of the item.
+    #[inline]
+    pub fn key(&self) -> ItemKey<'_> {
+        read_key(self.0[0], &mut Reader::new(&self.0[1..])).unwrap_or_default()
+    }
+
+    /// Whether the task is on this board, but withheld because one of its values is still on another.
+    #[inline]
+    pub fn is_pending(&self) -> bool {
+        self.0[0] & IS_PENDING != 0
+    }
+
+    /// Whether the item is on this board: shown or pending.
+    #[inline]
+    pub fn is_located(&self) -> bool {
+        self.0[0] & (IS_SHOWN | IS_PENDING) != 0
+    }
+
+    pub(super) fn has_suffix(&self) -> bool {
+        self.0[0] & HAS_SUFFIX != 0
+    }
+
+    /// The same slot with or without the suffix of its id.
+    pub(super) fn with_suffix(&self, has_suffix: bool) -> Self {
+        let mut reader = Reader::new(&self.0[1..]);
+        let mut id = read_id(self.0[0], &mut reader).unwrap_or_default().to_vec();
+        let mut bytes = vec![self.0[0] & !HAS_SUFFIX];
+        if has_suffix {
+            bytes[0] |= HAS_SUFFIX;
+            id.extend_from_slice(format!("~{:08x}", self.key().birth.compute_hash()).as_bytes());
+        }
+        write_prefixed(&mut bytes, &id);
+        bytes.extend_from_slice(reader.remaining);
+        Self(bytes.into())
     }
 
     /// The kind of the item, if the board shows it.
@@ -163,9 +207,9 @@ impl Slot {
         self.0[0] & IS_DUE != 0
     }
 
-    /// Whether a location is superseded or a count is below zero, without parsing the slot.
+    /// Whether a location is superseded, a count is below zero or the id has a suffix, without parsing the slot.
     pub(super) fn may_have_conflict(&self) -> bool {
-        self.0[0] & MAY_HAVE_CONFLICT != 0
+        self.0[0] & (MAY_HAVE_CONFLICT | HAS_SUFFIX) != 0
     }
 
     /// The tallies, without parsing the rest.
@@ -188,16 +232,28 @@ impl<'a> SlotData<'a> {
         self.locations.iter().copied().max_by_key(Location::rank)
     }
 
-    /// Whether `board`, which holds this slot, shows the item.
+    /// The identity of the item.
     #[inline]
-    pub fn is_shown(&self, board: BoardId) -> bool {
+    pub fn key(&self) -> ItemKey<'a> {
+        ItemKey { id: self.id, birth: self.birth }
+    }
+
+    /// Whether the winning key names `board`, which holds this slot. It shows the item unless a field is absent.
+    #[inline]
+    pub fn is_located(&self, board: BoardId) -> bool {
         self.location().is_some_and(|location| location.board == Some(board))
+    }
+
+    /// Whether the winning key names another board than `board`, which holds this slot.
+    #[inline]
+    pub fn has_departed(&self, board: BoardId) -> bool {
+        self.location().and_then(|location| location.board).is_some_and(|winner| winner != board)
     }
 
     /// Checks text, limits and order. Call it before [`SlotData::to_slot`] on data from a peer.
     pub fn validate(&self) -> Result<(), DecodeError> {
         let is_valid = is_valid_id(self.id)
-            && is_valid_list(&self.content.fields)
+            && self.content.is_valid()
             && is_valid_list(&self.locations)
             && is_valid_list(&self.counters);
         if is_valid { Ok(()) } else { Err(DecodeError("slot has an invalid or unordered id, name or value")) }
@@ -214,22 +270,32 @@ impl<'a> SlotData<'a> {
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
         let may_have_conflict = self.locations.iter().any(|location| location.is_superseded)
             || self.counters.iter().any(|counter| counter.exact_value() < 0);
+        let address = Location::find_winning_address(&self.locations);
+        let has_addresses = self.content.has_addresses();
         buffer.push(
-            get_flag(self.is_shown(board), IS_SHOWN)
+            get_flag(
+                self.is_located(board),
+                if self.content.absent.is_empty() { IS_SHOWN } else { IS_PENDING },
+            ) | get_flag(self.birth != Birth::Unknown, HAS_BIRTH)
+                | get_flag(has_addresses, HAS_ADDRESSES)
                 | get_flag(!self.counters.is_empty(), IS_SUPPLY)
                 | get_flag(self.is_due, IS_DUE)
                 | get_flag(may_have_conflict, MAY_HAVE_CONFLICT),
         );
         write_prefixed(buffer, self.id);
+        self.birth.write(buffer);
         write_varint(buffer, self.tallies.slice_count);
         write_signed(buffer, self.tallies.task_balance);
         write_signed(buffer, self.tallies.supply_balance);
         let created = self.content.created;
-        write_varint(buffer, self.content.incarnation.0);
+        write_varint(buffer, self.incarnation.0);
         write_stamp(buffer, created, Stamp(0));
         write_list(buffer, &self.content.fields, created);
         write_list(buffer, &self.locations, created);
         write_list(buffer, &self.counters, created);
+        if has_addresses {
+            self.content.write_addresses(address, buffer);
+        }
     }
 
     #[inline]
@@ -242,24 +308,41 @@ impl<'a> SlotData<'a> {
     /// Overwrites every member. A loop saves the moves of this large value.
     #[inline]
     pub(super) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
-        let (flags, id, tallies) = read_head(reader)?;
-        (self.id, self.is_due, self.tallies) = (id, flags & IS_DUE != 0, tallies);
-        self.content.incarnation = Stamp(reader.read_varint()?);
+        let (flags, key, tallies) = read_head(reader)?;
+        (self.id, self.birth, self.is_due, self.tallies) = (key.id, key.birth, flags & IS_DUE != 0, tallies);
+        self.incarnation = Stamp(reader.read_varint()?);
         let created = read_stamp(reader, Stamp(0))?;
         self.content.created = created;
         read_list_into(reader, created, &mut self.content.fields)?;
         read_list_into(reader, created, &mut self.locations)?;
-        read_list_into(reader, created, &mut self.counters)
+        read_list_into(reader, created, &mut self.counters)?;
+        self.content.absent.clear();
+        if flags & HAS_ADDRESSES != 0 {
+            self.content.read_addresses(Location::find_winning_address(&self.locations), reader)?;
+        }
+        Ok(())
     }
 }
 
 #[inline]
-fn read_head<'a>(reader: &mut Reader<'a>) -> Result<(u8, &'a [u8], Tallies), DecodeError> {
-    let (flags, id) = (reader.read_byte()?, reader.read_prefixed()?);
+fn read_id<'a>(flags: u8, reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
+    let id = reader.read_prefixed()?;
+    Ok(if flags & HAS_SUFFIX == 0 { id } else { &id[..id.len().saturating_sub(SUFFIX_LENGTH)] })
+}
+
+#[inline]
+fn read_key<'a>(flags: u8, reader: &mut Reader<'a>) -> Result<ItemKey<'a>, DecodeError> {
+    Ok(ItemKey { id: read_id(flags, reader)?, birth: Birth::read(reader, flags & HAS_BIRTH != 0)? })
+}
+
+#[inline]
+fn read_head<'a>(reader: &mut Reader<'a>) -> Result<(u8, ItemKey<'a>, Tallies), DecodeError> {
+    let flags = reader.read_byte()?;
+    let key = read_key(flags, reader)?;
     let slice_count = reader.read_varint()?;
     let tallies =
         Tallies { slice_count, task_balance: reader.read_signed()?, supply_balance: reader.read_signed()? };
-    Ok((flags, id, tallies))
+    Ok((flags, key, tallies))
 }
 
 impl Counter<'_> {

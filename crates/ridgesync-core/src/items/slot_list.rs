@@ -1,8 +1,11 @@
-//! A copy-on-write list of slots, sorted by item id.
+//! A copy-on-write list of slots, sorted by item key.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
-use super::Slot;
+use foldhash::HashSet;
+
+use super::{ItemKey, Slot};
 
 /// A write after a clone copies one chunk of at most this many pointers, and the list of chunks.
 const MAX_CHUNK_LENGTH: usize = 128;
@@ -24,6 +27,13 @@ struct KeyedSlot {
 }
 
 impl KeyedSlot {
+    /// Compares this slot's key with `key`, whose id has `prefix`.
+    #[inline]
+    fn compare_key(&self, prefix: u64, key: ItemKey<'_>) -> Ordering {
+        let compare_ids = || self.slot.id_bytes().cmp(key.id);
+        self.prefix.cmp(&prefix).then_with(compare_ids).then_with(|| self.slot.key().birth.cmp(&key.birth))
+    }
+
     fn new(slot: Slot) -> Self {
         Self { prefix: extract_prefix(slot.id_bytes()), slot }
     }
@@ -38,7 +48,7 @@ pub(crate) fn extract_prefix(id: &[u8]) -> u64 {
     }
 }
 
-/// Where an id is in a [`SlotList`], or where it would be inserted.
+/// Where a key is in a [`SlotList`], or where it would be inserted.
 #[derive(Clone, Copy)]
 pub(super) struct Position {
     chunk_index: usize,
@@ -52,10 +62,9 @@ impl SlotList {
     }
 
     #[inline]
-    pub fn find(&self, id: &[u8]) -> Position {
-        let prefix = extract_prefix(id);
-        let compare =
-            |other: &KeyedSlot| other.prefix.cmp(&prefix).then_with(|| other.slot.id_bytes().cmp(id));
+    pub fn find(&self, key: ItemKey<'_>) -> Position {
+        let prefix = extract_prefix(key.id);
+        let compare = |other: &KeyedSlot| other.compare_key(prefix, key);
         let later_chunks = self.chunks.get(1..).unwrap_or_default();
         let chunk_index = later_chunks.partition_point(|chunk| compare(&chunk[0]).is_le());
         let chunk = self.chunks.get(chunk_index).map_or(&[][..], |chunk| chunk);
@@ -72,7 +81,19 @@ impl SlotList {
         position.is_occupied.then(|| &self.chunks[position.chunk_index][position.slot_index].slot)
     }
 
-    /// Replaces or inserts `slot`. `position` must come from [`SlotList::find`] for its id.
+    /// Whether a slot beside `position`, which [`SlotList::find`] returned for a key with `id`, has the same id.
+    #[inline]
+    pub fn has_neighbor_with_id(&self, position: Position, id: &[u8]) -> bool {
+        let Position { chunk_index, slot_index, is_occupied } = position;
+        let Some(chunk) = self.chunks.get(chunk_index) else { return false };
+        let previous = chunk[..slot_index].last().or_else(|| self.chunks[..chunk_index].last()?.last());
+        let next = chunk.get(slot_index + usize::from(is_occupied));
+        let next = next.or_else(|| self.chunks.get(chunk_index + 1)?.first());
+        let prefix = extract_prefix(id);
+        previous.into_iter().chain(next).any(|other| other.prefix == prefix && other.slot.id_bytes() == id)
+    }
+
+    /// Replaces or inserts `slot`. `position` must come from [`SlotList::find`] for its key.
     #[inline]
     pub fn put(&mut self, position: Position, slot: Slot) {
         if self.chunks.is_empty() {
@@ -96,7 +117,7 @@ impl SlotList {
         }
     }
 
-    /// Appends `slot`, whose id must exceed all others.
+    /// Appends `slot`, whose key must exceed all others.
     pub fn push(&mut self, slot: Slot) {
         let chunks = Arc::make_mut(&mut self.chunks);
         match chunks.last_mut().filter(|chunk| chunk.len() < MAX_CHUNK_LENGTH) {
@@ -116,7 +137,7 @@ impl SlotList {
 
     /// The slots whose id is at least `start`.
     pub fn iter_from(&self, start: &[u8]) -> impl Iterator<Item = &Slot> + use<'_> {
-        let position = self.find(start);
+        let position = self.find(ItemKey { id: start, ..ItemKey::default() });
         self.chunks[position.chunk_index..]
             .iter()
             .flat_map(|chunk| chunk.iter())
@@ -133,10 +154,8 @@ impl SlotList {
         let mut others = other.chunks.iter().flat_map(|chunk| chunk.iter()).peekable();
         for (chunk_index, chunk) in self.chunks.iter().enumerate() {
             for (slot_index, KeyedSlot { prefix, slot }) in chunk.iter().enumerate() {
-                let is_same = |other: &&KeyedSlot| std::ptr::eq(other.slot.as_bytes(), slot.as_bytes());
-                let is_lower = |other: &KeyedSlot| {
-                    other.prefix.cmp(prefix).then_with(|| other.slot.id_bytes().cmp(slot.id_bytes())).is_lt()
-                };
+                let is_same = |other: &&KeyedSlot| other.slot.is_same_allocation(slot);
+                let is_lower = |other: &KeyedSlot| other.compare_key(*prefix, slot.key()).is_lt();
                 while others.next_if(|other| !is_same(other) && is_lower(other)).is_some() {}
                 if others.next_if(is_same).is_some() {
                     equal_count += 1;
@@ -147,6 +166,25 @@ impl SlotList {
             }
         }
         if equal_count == self.length.max(other.length) { other.clone() } else { shared }
+    }
+
+    /// Calls `visit` with each slot that `earlier` lacks or has in another allocation.
+    pub fn visit_changed_slots<'a>(&'a self, earlier: &Self, mut visit: impl FnMut(&'a Slot)) {
+        let shared: HashSet<_> = earlier.chunks.iter().map(Arc::as_ptr).collect();
+        for chunk in self.chunks.iter().filter(|chunk| !shared.contains(&Arc::as_ptr(chunk))) {
+            let position = earlier.find(chunk[0].slot.key());
+            let others = earlier.chunks[position.chunk_index..].iter().flat_map(|chunk| chunk.iter());
+            let mut others = others.skip(position.slot_index).peekable();
+            for KeyedSlot { prefix, slot } in chunk.iter() {
+                let is_same = |other: &&KeyedSlot| other.slot.is_same_allocation(slot);
+                let is_replaced =
+                    |other: &&KeyedSlot| !is_same(other) && other.compare_key(*prefix, slot.key()).is_le();
+                while others.next_if(is_replaced).is_some() {}
+                if others.next_if(is_same).is_none() {
+                    visit(slot);
+                }
+            }
+        }
     }
 
     pub fn is_same_allocation(&self, other: &Self) -> bool {

@@ -5,11 +5,13 @@
 
 use std::collections::BTreeMap;
 
-use smallvec::SmallVec;
-
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
-use super::{BoardMap, Effect, ItemKind, Operation, OperationError, SliceOperation, Slot, Value, ValueRef};
+use super::value::to_str;
+use super::{
+    Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, SliceOperation, Slot, Value,
+    ValueRef,
+};
 use crate::{BoardId, Stamp};
 
 /// The slices of a transaction with `stamp`, ascending by board. `stamp` must exceed every stamp in `boards`.
@@ -25,117 +27,132 @@ pub fn build_slices(
     }
     check_limit(operations.len(), MAX_OPERATION_COUNT, || "operation count".into())?;
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
-    let mut items: BTreeMap<&str, ItemTransaction<'_>> = BTreeMap::new();
+    let mut transaction = Transaction { boards, stamp, items: Vec::new(), indices: BTreeMap::new() };
     for (index, operation) in operations.iter().enumerate() {
-        let id = operation.target().1;
+        let (board, id) = operation.target();
         if id.is_empty() {
             let message = format!("ops[{index}].item is \"\": expected an id of at least 1 byte");
             return Err(OperationError::InvalidRequest(message));
         }
-        check_limit(id.len(), MAX_ID_LENGTH, || format!("ops[{index}].item length"))?;
+        // A suffix can take the id of an existing item above the limit.
+        if matches!(operation, Operation::Create { .. }) || transaction.find_item(board, id).is_none() {
+            check_limit(id.len(), MAX_ID_LENGTH, || format!("ops[{index}].item length"))?;
+        }
         slices.extend(operation.boards().map(|board| (board, Vec::new())));
-        let create_transaction = || ItemTransaction { boards, id, stamp, copies: SmallVec::new() };
-        items.entry(id).or_insert_with(create_transaction).run_operation(operation)?;
+        transaction.run_operation(operation)?;
     }
     check_limit(slices.len(), MAX_BOARD_COUNT, || "board count".into())?;
-    for item in items.values() {
-        for copy in &item.copies {
-            if let Some(operation) = item.fold_copy(copy)? {
-                operation.write(slices.entry(copy.board).or_default());
-            }
-        }
+    let mut effects = Vec::with_capacity(transaction.items.len());
+    for item in &transaction.items {
+        transaction.fold_item(item, &mut effects)?;
+    }
+    let mut effects: Vec<_> = effects.iter().collect();
+    effects.sort_unstable_by_key(|(board, operation)| (*board, operation.key()));
+    for (board, operation) in effects {
+        operation.write(slices.entry(*board).or_default());
     }
     let length = slices.values().map(Vec::len).sum();
     check_limit(length, MAX_TRANSACTION_LENGTH, || "encoded transaction length".into())?;
     Ok(slices.into_iter().collect())
 }
 
-/// The operations of a transaction on one item id.
-struct ItemTransaction<'a> {
+/// The state after the operations so far.
+struct Transaction<'a> {
     boards: &'a BoardMap,
-    id: &'a str,
     stamp: Stamp,
-    copies: SmallVec<[BoardCopy<'a>; 1]>,
+    items: Vec<OpenItem<'a>>,
+    /// For each board and id that an operation has named, the index in `items` of the item that is there.
+    indices: BTreeMap<(BoardId, &'a str), Option<usize>>,
 }
 
-/// The item on one board that the transaction has named.
-struct BoardCopy<'a> {
-    board: BoardId,
-    /// The slot before the transaction.
-    slot: Option<&'a Slot>,
-    /// What the board shows after the operations so far.
-    draft: Option<Box<Draft<'a>>>,
+/// An item that an operation has named.
+struct OpenItem<'a> {
+    /// The id without a suffix.
+    id: &'a str,
+    /// Its board and its slot before the transaction. `None` if the transaction created it.
+    source: Option<(BoardId, &'a Slot)>,
+    /// `None` if the transaction deleted it.
+    board: Option<BoardId>,
+    draft: Box<Draft<'a>>,
 }
 
-impl<'a> ItemTransaction<'a> {
+impl<'a> Transaction<'a> {
     fn run_operation(&mut self, operation: &'a Operation) -> Result<(), OperationError> {
         let (board, id) = operation.target();
         match operation {
             Operation::Create { fields, counters, .. } => {
-                if let Some(board) = self.follow_moves(board) {
+                if let Some(board) =
+                    self.find_item(board, id).map(|_| board).or_else(|| self.follow_moves(board, id))
+                {
                     return Err(OperationError::ItemExists { board, item: id.into() });
                 }
-                let mut draft = Draft::new(id, self.stamp);
+                let mut draft = Box::new(Draft::new(id, self.stamp));
                 for (name, value) in fields {
                     draft.set_field(name, value.as_ref())?;
                 }
                 for (name, value) in counters {
-                    draft.add_to_counter(name, *value)?;
+                    draft.create_counter(name, *value)?;
                 }
-                self.open_copy(board).draft = Some(Box::new(draft));
+                self.indices.insert((board, id), Some(self.items.len()));
+                self.items.push(OpenItem { id, source: None, board: Some(board), draft });
             }
             Operation::Set { fields, .. } => {
-                let draft = self.get_draft(board, None)?;
+                let index = self.get_item(board, id, None)?;
                 for (name, value) in fields {
-                    draft.set_field(name, value.as_ref().map_or(ValueRef::Null, Value::as_ref))?;
+                    self.items[index]
+                        .draft
+                        .set_field(name, value.as_ref().map_or(ValueRef::Null, Value::as_ref))?;
                 }
             }
             Operation::Add { counter, delta, .. } => {
-                self.get_draft(board, Some(ItemKind::Supply))?.add_to_counter(counter, *delta)?;
+                let index = self.get_item(board, id, Some(ItemKind::Supply))?;
+                self.items[index].draft.add_to_counter(counter, *delta)?;
             }
             Operation::Move { to, .. } => {
-                self.get_draft(board, Some(ItemKind::Task))?;
-                let mut draft = self.open_copy(board).draft.take().expect("get_draft found the draft");
-                let destination = self.open_copy(*to);
-                if destination.draft.take().is_some_and(|duplicate| !draft.merge_duplicate(*duplicate)) {
-                    return Err(OperationError::ItemExists { board: *to, item: id.into() });
+                let index = self.get_item(board, id, Some(ItemKind::Task))?;
+                if *to == board {
+                    return Ok(());
                 }
-                destination.draft = Some(draft);
+                // The destination shows a task without its suffix. Later operations may name it either way.
+                let names = [id, self.items[index].id];
+                if let Some(name) = names.into_iter().find(|name| self.find_item(*to, name).is_some()) {
+                    return Err(OperationError::ItemExists { board: *to, item: name.into() });
+                }
+                self.remove_item(index, board, id);
+                self.indices.extend(names.map(|name| ((*to, name), Some(index))));
+                self.items[index].board = Some(*to);
             }
             Operation::Delete { .. } => {
-                self.get_draft(board, None)?;
-                self.open_copy(board).draft = None;
+                let index = self.get_item(board, id, None)?;
+                self.remove_item(index, board, id);
             }
         }
         Ok(())
     }
 
-    fn get_slot(&self, board: BoardId) -> Option<&'a Slot> {
-        self.boards.get(&board)?.get_slot(self.id.as_bytes())
-    }
-
-    fn open_copy(&mut self, board: BoardId) -> &mut BoardCopy<'a> {
-        let index = self.copies.iter().position(|copy| copy.board == board).unwrap_or_else(|| {
-            let slot = self.get_slot(board);
-            let draft = (slot.filter(|slot| slot.shown_kind().is_some()))
-                .map(|slot| Box::new(Draft::from_slot(self.id, self.stamp, board, slot)));
-            self.copies.push(BoardCopy { board, slot, draft });
-            self.copies.len() - 1
+    /// The index of the shown or pending item `id` on `board`.
+    fn find_item(&mut self, board: BoardId, id: &'a str) -> Option<usize> {
+        let index = *self.indices.entry((board, id)).or_insert_with(|| {
+            let slot = self.boards.get(&board)?.get_slot(id.as_bytes())?;
+            let draft = Box::new(Draft::from_slot(id, self.stamp, slot));
+            let source = Some((board, slot));
+            self.items.push(OpenItem { id: to_str(slot.id_bytes()), source, board: Some(board), draft });
+            Some(self.items.len() - 1)
         });
-        &mut self.copies[index]
+        index.filter(|&index| self.items[index].board == Some(board))
     }
 
-    fn get_draft(
+    fn get_item(
         &mut self,
         board: BoardId,
+        id: &'a str,
         kind: Option<ItemKind>,
-    ) -> Result<&mut Draft<'a>, OperationError> {
-        let id = self.id;
-        let Some(draft) = &mut self.open_copy(board).draft else {
+    ) -> Result<usize, OperationError> {
+        let Some(index) = self.find_item(board, id) else {
             return Err(OperationError::ItemNotFound { board, item: id.into() });
         };
-        match kind.filter(|&kind| kind != draft.kind()) {
-            None => Ok(draft),
+        match kind.filter(|&kind| kind != self.items[index].draft.kind()) {
+            None => Ok(index),
             Some(kind) => {
                 let expected = if kind == ItemKind::Task { "task" } else { "supply" };
                 Err(OperationError::WrongItemKind { board, item: id.into(), expected })
@@ -143,74 +160,96 @@ impl<'a> ItemTransaction<'a> {
         }
     }
 
-    /// Follows the item's moves from `board`, through the boards stored here, to one that shows it.
-    fn follow_moves(&self, mut board: BoardId) -> Option<BoardId> {
-        let mut previous_stamp = None;
-        loop {
-            let copy = self.copies.iter().find(|copy| copy.board == board);
-            if copy.is_some_and(|copy| copy.draft.is_some()) {
-                return Some(board);
-            }
-            let location = self.get_slot(board)?.parse().location()?;
-            if location.board? == board {
-                return if copy.is_some() { self.find_destination(board) } else { Some(board) };
-            }
-            if previous_stamp.replace(location.stamp) >= Some(location.stamp) {
-                return None;
-            }
-            board = location.board?;
-        }
+    fn remove_item(&mut self, index: usize, board: BoardId, id: &'a str) {
+        self.indices.insert((board, id), None);
+        self.items[index].board = None;
     }
 
-    /// The board that now shows what `origin` showed before the transaction, or else a new item with its id.
-    fn find_destination(&self, origin: BoardId) -> Option<BoardId> {
-        let find_board = |predicate: &dyn Fn(&Draft<'_>) -> bool| {
-            self.copies
-                .iter()
-                .find(|copy| copy.draft.as_deref().is_some_and(predicate))
-                .map(|copy| copy.board)
-        };
-        find_board(&|draft| draft.origins.contains(&origin))
-            .or_else(|| find_board(&|draft| draft.origins.is_empty()))
-    }
-
-    fn fold_copy(&self, copy: &BoardCopy<'a>) -> Result<Option<SliceOperation<'a>>, OperationError> {
-        let slice_count = copy.slot.map_or(0, |slot| slot.tallies().slice_count);
-        let mut stated_count = Some(slice_count).filter(|_| !copy.slot.is_some_and(Slot::is_due));
-        let (incarnation, effect) = match (&copy.draft, copy.slot.and_then(Slot::shown_kind)) {
-            (None, None) => return Ok(None),
-            (None, Some(kind)) => match self.find_destination(copy.board) {
-                Some(to) => (Stamp(0), Effect::MoveOut { to }),
-                None => (Stamp(0), Effect::Delete { is_supply: kind == ItemKind::Supply }),
-            },
-            (Some(draft), _) => {
-                draft.check_size()?;
-                if draft.origins.is_empty() {
-                    let (incarnation, is_stated) = self.choose_incarnation(copy);
-                    stated_count = stated_count.filter(|_| is_stated);
-                    (incarnation, draft.to_create())
-                } else if draft.origins[..] == [copy.board] {
-                    stated_count = None;
-                    let Some(update) = draft.to_update()? else { return Ok(None) };
-                    update
-                } else {
-                    draft.to_move_in(copy.board, copy.slot)
+    /// Follows each task with `id` that was on `start`, through the boards stored here, to a board that has it.
+    fn follow_moves(&mut self, start: BoardId, id: &'a str) -> Option<BoardId> {
+        let boards = self.boards;
+        boards.get(&start)?.slots_with_id(id.as_bytes()).find_map(|mut slot| {
+            let (mut board, mut previous_stamp) = (start, None);
+            while !slot.is_located() {
+                let address = slot.parse().location()?.to_address()?;
+                if previous_stamp.replace(address.stamp) >= Some(address.stamp) {
+                    return None;
                 }
+                (board, slot) = (address.board, boards.get(&address.board)?.get_slot_by_key(slot.key())?);
             }
-        };
-        Ok(Some(SliceOperation { item: self.id.as_bytes(), incarnation, stated_count, effect }))
+            self.find_item(board, slot.id());
+            let is_source =
+                |item: &&OpenItem<'_>| item.source.is_some_and(|(_, other)| std::ptr::eq(other, slot));
+            self.items.iter().rev().find(is_source)?.board.filter(|&board| board != start)
+        })
     }
 
-    /// The incarnation of a create on `copy`, and whether no other board needs to learn of it.
-    fn choose_incarnation(&self, copy: &BoardCopy<'_>) -> (Stamp, bool) {
-        let previous = copy.slot.map(Slot::parse).unwrap_or_default();
-        let is_replacement = self.copies.iter().any(|copy| copy.slot.and_then(Slot::shown_kind).is_some());
-        // On another board that held the id, it may live on, or have been created anew since.
-        let is_shared = previous.names_other_board(copy.board);
-        if is_shared || is_replacement {
-            return (self.stamp, !is_shared);
+    /// Appends the effects of the transaction on the slots of `item`.
+    fn fold_item(
+        &self,
+        item: &OpenItem<'a>,
+        effects: &mut Vec<(BoardId, SliceOperation<'a>)>,
+    ) -> Result<(), OperationError> {
+        let draft = &item.draft;
+        draft.check_size()?;
+        let mut add_effect = |board: BoardId, key: ItemKey<'a>, effect: Effect<'a>| {
+            let stated_count = match (&effect, self.get_slot(board, key)) {
+                (Effect::Update { .. }, _) => None,
+                (_, slot) => {
+                    slot.map_or(Some(0), |slot| (!slot.is_due()).then(|| slot.tallies().slice_count))
+                }
+            };
+            let has_incarnation = key.birth == Birth::Unknown && !matches!(effect, Effect::Delete { .. });
+            let incarnation = if has_incarnation { draft.incarnation } else { Stamp(0) };
+            effects.push((
+                board,
+                SliceOperation { item: key.id, birth: key.birth, incarnation, stated_count, effect },
+            ));
+        };
+        if let Some((source, slot)) = item.source {
+            let key = slot.key();
+            let is_taken = |board| {
+                key.birth == Birth::Unknown
+                    && self.get_slot(board, key).is_some_and(|slot| draft.is_other_item(slot))
+            };
+            match item.board {
+                Some(board) if board == source => {
+                    draft.to_update()?.into_iter().for_each(|effect| add_effect(board, key, effect));
+                    return Ok(());
+                }
+                Some(board) if !is_taken(board) => {
+                    let [departure, arrival] = draft.to_move(board);
+                    add_effect(source, key, departure);
+                    add_effect(board, key, arrival);
+                    return Ok(());
+                }
+                Some(board) if draft.is_pending() => {
+                    return Err(OperationError::ItemExists { board, item: item.id.into() });
+                }
+                // Two items of unknown birth cannot share the destination's slot, so this one is created anew there.
+                Some(_) | None => {}
+            }
+            add_effect(source, key, Effect::Delete { is_supply: draft.kind() == ItemKind::Supply });
         }
-        // Concurrent creates after the same delete choose the same incarnation, so they merge.
-        (previous.location().map_or(Stamp(0), |deletion| deletion.stamp), true)
+        if let Some(board) = item.board {
+            add_effect(board, self.choose_key(board, item.id, draft.kind()), draft.to_create()?);
+        }
+        Ok(())
+    }
+
+    fn get_slot(&self, board: BoardId, key: ItemKey<'_>) -> Option<&'a Slot> {
+        self.boards.get(&board)?.get_slot_by_key(key)
+    }
+
+    /// The key of a new item. Every device that has seen the same earlier creates on `board` chooses the same one.
+    fn choose_key(&self, board: BoardId, id: &'a str, kind: ItemKind) -> ItemKey<'a> {
+        let first = match kind {
+            ItemKind::Task => Birth::Task { board, generation: 0 },
+            ItemKind::Supply => Birth::Supply { generation: 0 },
+        };
+        let slots = self.boards.get(&board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes()));
+        let earlier = slots.map(|slot| slot.key().birth).filter(|birth| birth.with_generation(0) == first);
+        let generation = earlier.last().map_or(0, |birth| birth.generation().wrapping_add(1));
+        ItemKey { id: id.as_bytes(), birth: first.with_generation(generation) }
     }
 }

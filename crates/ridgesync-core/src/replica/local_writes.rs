@@ -83,7 +83,10 @@ impl<S: Store> Replica<S> {
         }
         let replica_set = self.state.active.union(&self.state.joining).union(&join).difference(&leave);
         check_limit("board count", replica_set.len(), MAX_REPLICA_SET_SIZE)?;
-        Ok(self.run_staged(|replica| replica.record(Event::ReplicaSetChanged { join, leave }))?)
+        Ok(self.run_staged(|replica| {
+            replica.repair_boards(&leave)?;
+            replica.record(Event::ReplicaSetChanged { join, leave })
+        })?)
     }
 
     /// Stages a transaction and returns its id. A repeated `request_id` returns the first id and writes nothing.
@@ -111,6 +114,7 @@ impl<S: Store> Replica<S> {
                 None => {}
             }
         }
+        self.run_staged(Self::repair_inconsistent_tasks)?;
         check_limit("precondition count", preconditions.len(), MAX_OPERATION_COUNT)?;
         preconditions.iter().try_for_each(|precondition| precondition.check(&self.state))?;
         for board in operations.iter().flat_map(Operation::boards) {

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use self::advance::Frontier;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
-use crate::items::OperationError;
+use crate::items::{OperationError, TaskIndex};
 use crate::state::{Event, State, compute_hash};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, View, WriterId};
@@ -140,6 +140,9 @@ pub struct Replica<S> {
     frontier: Frontier,
     /// The boards that may have slots that became due, or stopped being due.
     unchecked_boards: BoardSet,
+    task_index: TaskIndex,
+    /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
+    has_unchecked_changes: bool,
     is_streaming: bool,
     /// Until this monotonic time, more of a catch-up is expected.
     catch_up_deadline_ms: u64,
@@ -170,6 +173,8 @@ impl<S: Store> Replica<S> {
             draw_count: 0,
             next_board_counter: 0,
             frontier: Frontier::default(),
+            task_index: TaskIndex::new(config.is_archive),
+            has_unchecked_changes: true,
             is_streaming: false,
             catch_up_deadline_ms: 0,
             cache_cutoff_s: 0,
@@ -198,6 +203,8 @@ impl<S: Store> Replica<S> {
     /// Makes the staged mutations durable, and returns the steps that users may now see.
     pub fn flush(&mut self) -> Result<Vec<Change>, StoreError> {
         self.run_staged(|replica| {
+            replica.has_unchecked_changes = true;
+            replica.repair_inconsistent_tasks()?;
             replica.write_journal_record()?;
             replica.store.commit()
         })?;
@@ -224,6 +231,7 @@ impl<S: Store> Replica<S> {
             self.changes.clear();
             self.frontier = Frontier::default();
             self.unchecked_boards = self.state.active.clone();
+            self.has_unchecked_changes = true;
             if let StoreError::DamagedEntries(range) = error {
                 self.damaged.push(*range);
             }
@@ -241,7 +249,9 @@ impl<S: Store> Replica<S> {
         if self.store.is_persistent() {
             self.journal_record = self.state.append_event(&event, std::mem::take(&mut self.journal_record));
         }
+        let is_local = matches!(event, Event::Committed(_));
         if let Some(mut change) = self.state.apply_event(event, &self.store)? {
+            self.has_unchecked_changes |= !is_local;
             change.cursor = self.state.counters.cursor.advance(&change, &self.state);
             change.cut = self.state.visible.clone();
             self.state.counters.cursor = change.cursor;

@@ -1,13 +1,14 @@
-//! Decides when this device repairs the slots that conflicting moves and edits left due.
+//! Decides when this device repairs conflicting moves and edits: in the same atomic step if that changes what it shows,
+//! and otherwise when the deadline of a due slot has passed.
 
 use std::collections::BTreeSet;
 
 use super::Replica;
 use crate::entry::MAX_ENTRY_LENGTH;
-use crate::items::{build_repair, slice_item_ids};
+use crate::items::{Slot, build_repair, slice_item_ids};
 use crate::state::Event;
 use crate::store::{Store, StoreError};
-use crate::{BoardId, DotRange, DotSet, Time};
+use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
 
 /// A holder that is neither an archive nor an author of the conflict waits 48 to 72 hours, so that the
 /// holders of a board do not all write the same repair.
@@ -16,6 +17,10 @@ const REPAIR_DELAY_SPREAD_S: u64 = 24 * 3_600;
 
 /// The deadline of an archive or an author.
 const IMMEDIATE_DEADLINE_S: u64 = 0;
+
+/// A round repairs one of the items of unknown birth that share an id. The limit matters for slices from a faulty peer,
+/// which can leave slots that no repair makes consistent.
+const MAX_ROUND_COUNT: usize = 4;
 
 /// The most slots that one entry repairs.
 const MAX_SLOT_COUNT: usize = 64;
@@ -26,11 +31,36 @@ const MAX_REPAIR_LENGTH: usize = 16 << 10;
 /// How many of each own writer's latest unarchived entries make this device an author.
 const AUTHOR_HISTORY_COUNT: u32 = 4_096;
 
-type Slot = (BoardId, String);
+/// A board and an item id.
+type SlotName = (BoardId, String);
 
 impl<S: Store> Replica<S> {
-    /// Writes one entry that repairs slots whose deadline has passed. Returns whether there were any.
+    /// Repairs each task that the boards show twice, or without a value that another of them has applied. Call it
+    /// before the boards are read or published.
+    pub(super) fn repair_inconsistent_tasks(&mut self) -> Result<(), StoreError> {
+        for _ in 0..MAX_ROUND_COUNT {
+            if !std::mem::take(&mut self.has_unchecked_changes) {
+                break;
+            }
+            let slots = self.task_index.update(&self.state.boards);
+            self.write_repairs(&slots)?;
+        }
+        Ok(())
+    }
+
+    /// Repairs the due slots on `boards`, which this device is about to leave.
+    pub(super) fn repair_boards(&mut self, boards: &BoardSet) -> Result<(), StoreError> {
+        self.repair_inconsistent_tasks()?;
+        let states = boards.iter().filter_map(|board| Some((board, self.state.boards.get(&board)?)));
+        let names: Vec<SlotName> = states
+            .flat_map(|(board, state)| state.due_items().map(move |id| (board, id.to_owned())))
+            .collect();
+        names.chunks(MAX_SLOT_COUNT).try_for_each(|names| self.repair_due_slots(names))
+    }
+
+    /// Repairs some of the slots whose deadline has passed. Returns whether there were any.
     pub(super) fn repair_slots(&mut self, now: Time) -> Result<bool, StoreError> {
+        self.repair_inconsistent_tasks()?;
         if self.is_streaming || now.monotonic_ms < self.catch_up_deadline_ms {
             return Ok(false);
         }
@@ -39,31 +69,59 @@ impl<S: Store> Replica<S> {
         let archive_met_s = archive_meetings.map(|(met_s, _)| *met_s).max();
         let has_passed = |deadline_s| has_deadline_passed(deadline_s, archive_met_s, now.wall_s);
         let deadlines = self.state.repair_deadlines.iter().filter(|(_, deadline)| has_passed(**deadline));
-        let mut slots: Vec<Slot> = deadlines.map(|(slot, _)| slot.clone()).take(MAX_SLOT_COUNT).collect();
-        if slots.is_empty() {
+        let names: Vec<SlotName> = deadlines.map(|(name, _)| name.clone()).take(MAX_SLOT_COUNT).collect();
+        if names.is_empty() {
             return Ok(false);
         }
-        let slices = loop {
-            let slices = build_repair(&self.state.boards, &slots);
-            match slices.iter().map(|(_, slice)| slice.len()).sum() {
-                ..=MAX_REPAIR_LENGTH => break slices,
-                _ if slots.len() > 1 => slots.truncate(slots.len() / 2),
-                // No peer would accept the entry, and every later one would wait for it.
-                length => break if length > MAX_ENTRY_LENGTH / 2 { Vec::new() } else { slices },
-            }
-        };
-        self.state.counters.repair_count += slots.len() as u64;
-        self.record(Event::RepairsScheduled(slots.into_iter().map(|slot| (slot, None)).collect()))?;
-        if !slices.is_empty() {
-            let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
-            self.append_entry(stamp, None, &slices)?;
+        self.record(Event::RepairsScheduled(names.iter().map(|name| (name.clone(), None)).collect()))?;
+        self.repair_due_slots(&names).map(|()| true)
+    }
+
+    fn repair_due_slots(&mut self, names: &[SlotName]) -> Result<(), StoreError> {
+        let mut slots = Vec::new();
+        for (board, id) in names {
+            let named =
+                self.state.boards.get(board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes()));
+            slots.extend(named.filter(|slot| slot.is_due()).map(|slot| (*board, slot.clone())));
         }
-        Ok(true)
+        // The index must know the local commits too.
+        self.has_unchecked_changes = true;
+        self.repair_inconsistent_tasks()?;
+        slots.retain(|(board, slot)| {
+            self.state.boards[board].get_slot_by_key(slot.key()).is_some_and(Slot::is_due)
+        });
+        self.write_repairs(&slots)
+    }
+
+    /// Appends entries that repair the tasks of `slots`.
+    fn write_repairs(&mut self, mut slots: &[(BoardId, Slot)]) -> Result<(), StoreError> {
+        while !slots.is_empty() {
+            let mut count = slots.len().min(MAX_SLOT_COUNT);
+            let slices = loop {
+                let keys = slots[..count].iter().map(|(board, slot)| (*board, slot.key()));
+                let slices = build_repair(&self.state.boards, &self.task_index, keys);
+                match slices.iter().map(|(_, slice)| slice.len()).sum() {
+                    ..=MAX_REPAIR_LENGTH => break slices,
+                    _ if count > 1 => count /= 2,
+                    // No peer would accept the entry, and every later one would wait for it.
+                    length => break if length > MAX_ENTRY_LENGTH / 2 { Vec::new() } else { slices },
+                }
+            };
+            slots = &slots[count..];
+            if !slices.is_empty() {
+                self.state.counters.repair_count += count as u64;
+                // A repair writes no stamp of its own into a slot, so it needs no wall time.
+                let stamp = self.state.counters.clock.issue_successor();
+                self.append_entry(stamp, None, &slices)?;
+                self.has_unchecked_changes = true;
+            }
+        }
+        Ok(())
     }
 
     /// Makes `repair_deadlines` name exactly the due slots.
     fn schedule_repairs(&mut self, now: Time) -> Result<(), StoreError> {
-        let (mut newly_due, mut updates) = (BTreeSet::<Slot>::new(), Vec::new());
+        let (mut newly_due, mut updates) = (BTreeSet::<SlotName>::new(), Vec::new());
         for board in std::mem::take(&mut self.unchecked_boards).iter() {
             let due_items = self.state.boards.get(&board).into_iter().flat_map(|slots| slots.due_items());
             newly_due.extend(due_items.map(|item| (board, item.to_owned())));
@@ -87,7 +145,7 @@ impl<S: Store> Replica<S> {
 
     /// The members of `slots` that this device changed in an unarchived entry. The archive that has the
     /// other entries repairs their conflicts itself.
-    fn select_authored(&self, slots: &BTreeSet<Slot>) -> Result<BTreeSet<Slot>, StoreError> {
+    fn select_authored(&self, slots: &BTreeSet<SlotName>) -> Result<BTreeSet<SlotName>, StoreError> {
         let mut authored = BTreeSet::new();
         if slots.is_empty() {
             return Ok(authored);

@@ -11,7 +11,7 @@ impl<S: Store> Replica<S> {
     pub fn fork(&self, store: S, seed: u64) -> Self {
         let fork =
             Self::from_state(ReplicaConfig { seed, ..self.config }, store, State::clone(&self.flushed.0));
-        Self { unchecked_boards: self.unchecked_boards.clone(), ..fork }
+        Self { unchecked_boards: self.unchecked_boards.clone(), task_index: self.task_index.clone(), ..fork }
     }
 
     /// Replaces parts of the state by equal parts of `other`. Their memory is freed after the next flush.

@@ -1,6 +1,8 @@
 //! The outcome of each pair of concurrent operations, and of creating an id anew.
 
-use ridgesync_core::items::Conflict;
+use ridgesync_core::BoardId;
+use ridgesync_core::items::{Conflict, PendingTask};
+
 use serde_json::json;
 
 use crate::network::*;
@@ -66,31 +68,124 @@ fn edits_during_a_round_trip_show_without_a_repair() {
     network.assert_task("t", X, json!({"a": 2, "b": 3}));
 }
 
-#[test]
-fn a_copy_that_comes_back_after_a_coalesced_step_shows_the_edits_of_the_hidden_slot() {
+/// Asserts that `device` withholds the task `id` on `board` with the known `fields`, until `a` arrives from `source`.
+#[track_caller]
+fn assert_pending(
+    network: &Network,
+    device: usize,
+    (board, id): (BoardId, &str),
+    fields: &[(&str, i64)],
+    source: BoardId,
+) {
+    let fields = fields.iter().map(|&(name, value)| (name.into(), value.into())).collect();
+    let expected = PendingTask { fields, missing_fields: vec!["a".into()], waiting_for: vec![source] };
+    let state = &network.devices[device].boards[&board];
+    assert_eq!(state.pending_tasks().collect::<Vec<_>>(), [(id, expected)]);
+    assert_eq!(state.get_item(board, id), None);
+}
+
+/// Device 2 stores only X. `a` was edited and has left for Y, and an older copy has come back through Z.
+fn create_pending_task() -> Network {
     let mut network = create_network();
     network.commit(0, &[set_field(X, "t", "a", Some(2))]);
     network.commit(0, &[move_task(X, "t", Y)]);
     network.deliver_coalesced(2, 0, 0, 2);
-    network.commit(1, &[move_task(X, "t", Z)]);
+    network.commit(1, &[move_task(X, "t", Z), set_field(Z, "t", "b", Some(3))]);
     network.commit(1, &[move_task(Z, "t", X)]);
-    network.deliver_all();
-    assert_eq!(json!(network.find_copies("t")[&X].fields), json!({"a": 2}));
+    network.deliver(2, network.log.len() - 1);
+    assert_pending(&network, 2, (X, "t"), &[("b", 3)], Y);
+    network
 }
 
 #[test]
-fn a_copy_that_arrives_after_a_coalesced_step_shows_the_values_that_an_earlier_move_carried_in() {
+fn an_older_copy_is_pending_until_the_departed_edit_returns() {
+    let mut network = create_pending_task();
+    network.converge();
+    network.assert_task("t", X, json!({"a": 2, "b": 3}));
+}
+
+#[test]
+fn a_pending_task_can_be_set_moved_and_deleted() {
+    let mut network = create_pending_task();
+    assert_eq!(network.try_commit(2, &[create_task(X, "t", &[])]).unwrap_err().code(), "item_exists");
+    network.commit(2, &[set_field(X, "t", "a", Some(4))]);
+    assert_eq!(
+        json!(network.devices[2].boards[&X].get_item(X, "t").unwrap().fields),
+        json!({"a": 4, "b": 3})
+    );
+
+    let mut network = create_pending_task();
+    network.deliver(1, 2);
+    network.commit(1, &[move_task(X, "t", Z)]);
+    assert_pending(&network, 1, (Z, "t"), &[("b", 3)], Y);
+    network.converge();
+    network.assert_task("t", Z, json!({"a": 2, "b": 3}));
+
+    let mut network = create_pending_task();
+    network.commit(2, &[delete_item(X, "t")]);
+    network.converge();
+    assert_eq!(network.find_copies("t").len(), 0);
+}
+
+#[test]
+fn an_older_copy_is_pending_on_a_board_that_an_edit_only_passed_through() {
     let mut network = Network::new(&[&[X, Y][..], &[X, Y], &[Y]]);
     network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
     network.converge();
     network.commit(0, &[set_field(X, "t", "a", Some(2))]);
     network.commit(0, &[move_task(X, "t", Y)]);
-    network.commit(0, &[set_field(Y, "t", "b", Some(3))]);
     network.commit(0, &[move_task(Y, "t", X)]);
     network.deliver_coalesced(2, 0, 0, 4);
     network.commit(1, &[move_task(X, "t", Y)]);
-    network.deliver_all();
-    assert_eq!(json!(network.find_copies("t")[&Y].fields), json!({"a": 2, "b": 3}));
+    network.deliver(2, network.log.len() - 1);
+    assert_pending(&network, 2, (Y, "t"), &[], X);
+    network.converge();
+    network.assert_task("t", Y, json!({"a": 2}));
+}
+
+#[test]
+fn a_device_without_the_source_board_shows_one_copy_with_both_edits() {
+    let mut network = Network::new(&[&[X, Y][..], &[X, Z], &[Y, Z]]);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.converge();
+    network.commit(0, &[move_task(X, "t", Y), set_field(Y, "t", "a", Some(1))]);
+    network.commit(1, &[move_task(X, "t", Z), set_field(Z, "t", "b", Some(2))]);
+    (1..3).for_each(|index| network.deliver(2, index));
+    network.devices.drain(..2);
+    network.assert_task("t", Z, json!({"a": 1, "b": 2}));
+}
+
+#[test]
+fn a_departed_task_leaves_no_value_behind() {
+    let mut network = create_network();
+    network.commit(0, &[set_field(X, "t", "note", Some("culvert washed out"))]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(2, &[set_field(X, "t", "other", Some("culvert is clear"))]);
+    network.converge();
+    let bytes = network.devices[2].boards[&X].to_bytes();
+    assert!(!bytes.windows(7).any(|window| window == b"culvert"));
+    assert_eq!(network.devices[2].boards[&X].find_departure(X, "t"), Some(Y));
+}
+
+#[test]
+fn the_report_names_the_move_whose_branch_lost() {
+    const W: BoardId = BoardId(4);
+    let mut network = Network::new(&[[X, Y, Z, W]; 3]);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.converge();
+    network.commit(0, &[move_task(X, "t", Y)]);
+    let stamp = network.commit(1, &[move_task(X, "t", Z)]);
+    network.commit(0, &[move_task(Y, "t", W)]);
+    network.deliver(2, 3);
+    network.deliver(2, 2);
+    let expected = Conflict::SupersededMove { item: "t".into(), to: Z, stamp, winner: Some(W) };
+    for device in 0..3 {
+        network.deliver(device, 4);
+        let boards = network.devices[device].boards.iter();
+        let mut conflicts: Vec<_> = boards.flat_map(|(&board, state)| state.list_conflicts(board)).collect();
+        conflicts.dedup();
+        assert_eq!(conflicts, std::slice::from_ref(&expected));
+    }
 }
 
 #[test]
@@ -106,14 +201,25 @@ fn a_move_that_beats_a_coalesced_delete_shows_the_edits_of_the_deleted_task() {
 }
 
 #[test]
-fn a_concurrent_create_after_a_coalesced_step_shows_the_created_values_of_the_hidden_slot() {
+fn a_create_merges_with_a_concurrent_one_whose_task_has_moved() {
     let mut network = create_network();
     network.commit(0, &[create_task(X, "u", &[("a", 1)])]);
     network.commit(0, &[move_task(X, "u", Y)]);
     network.deliver_coalesced(2, 0, 0, 2);
     network.commit(1, &[create_task(X, "u", &[("b", 2)])]);
-    network.deliver_all();
-    assert_eq!(json!(network.find_copies("u")[&X].fields), json!({"a": 1, "b": 2}));
+    network.deliver(2, network.log.len() - 1);
+    assert_pending(&network, 2, (X, "u"), &[("b", 2)], Y);
+    network.converge();
+    network.assert_task("u", X, json!({"a": 1, "b": 2}));
+}
+
+#[test]
+fn additions_in_the_transactions_of_concurrent_creates_all_count() {
+    let mut network = create_network();
+    network.commit(0, &[create_supply(X, "pump", 50), add_to_count(X, "pump", 5)]);
+    network.commit(1, &[create_supply(X, "pump", 20), add_to_count(X, "pump", 3)]);
+    network.converge();
+    network.assert_item("pump", X, json!({"fields": {}, "counters": {"count": 28}}));
 }
 
 #[test]
@@ -122,7 +228,7 @@ fn a_coalesced_move_leaves_the_receivers_concurrent_edit_due() {
     network.commit(2, &[set_field(X, "t", "a", Some(2))]);
     network.commit(0, &[move_task(X, "t", Y)]);
     network.deliver_coalesced(2, 0, 0, 1);
-    assert_eq!(list_due_slots(&network.devices[2].boards), [(X, "t".into())]);
+    assert!(network.devices[2].boards[&X].due_items().eq(["t"]));
 }
 
 #[test]
@@ -136,13 +242,13 @@ fn delete_beats_later_set_and_add_without_a_repair() {
 }
 
 #[test]
-fn equal_stamps_are_ordered_by_value_and_board() {
+fn equal_stamps_are_ordered_by_board() {
     let mut network = create_network();
     let first = network.try_commit(0, &[set_field(X, "t", "a", Some(9)), move_task(X, "t", Y)]);
     let second = network.try_commit(1, &[set_field(X, "t", "a", Some(5)), move_task(X, "t", Z)]);
     assert_eq!(first, second);
     network.converge();
-    network.assert_task("t", Z, json!({"a": 9}));
+    network.assert_task("t", Z, json!({"a": 5}));
 }
 
 #[test]
@@ -162,7 +268,7 @@ fn concurrent_creates_merge_also_after_a_delete() {
 }
 
 #[test]
-fn new_incarnation_ignores_later_writes_to_the_old_one() {
+fn an_item_that_is_created_anew_ignores_later_writes_to_the_old_one() {
     let mut network = create_network();
     network.commit(0, &[delete_item(X, "t"), delete_item(X, "s"), create_supply(X, "s", 5)]);
     network.commit(0, &[create_task(X, "t", &[("b", 2)])]);
@@ -186,36 +292,62 @@ fn id_created_anew_on_another_board_moves_back_without_old_values() {
 }
 
 #[test]
-fn create_of_a_moved_id_is_refused_or_replaces_the_task() {
+fn create_of_a_moved_id_is_refused_or_keeps_both_tasks() {
     let mut network = create_network();
     network.commit(0, &[move_task(X, "t", Y)]);
     network.converge();
     assert_eq!(network.try_commit(0, &[create_task(X, "t", &[])]).unwrap_err().code(), "item_exists");
     network.commit(2, &[create_task(X, "t", &[("b", 2)])]);
     network.converge();
-    network.assert_task("t", X, json!({"b": 2}));
+    let copies = network.find_copies("t");
+    assert_eq!(json!([copies[&X].fields, copies[&Y].fields]), json!([{"b": 2}, {"a": 1}]));
 }
 
 #[test]
-fn creates_on_two_boards_that_held_the_id_leave_the_later_one() {
-    let mut network = create_network();
-    network.commit(0, &[move_task(X, "t", Y)]);
-    network.commit(2, &[delete_item(X, "t")]);
-    network.converge();
-    network.commit(2, &[create_task(X, "t", &[("b", 2)])]);
-    network.commit(3, &[create_task(Y, "t", &[("c", 3)])]);
-    network.converge();
-    network.assert_task("t", Y, json!({"c": 3}));
-}
-
-#[test]
-fn move_onto_a_copy_of_the_same_id_merges_both() {
+fn a_move_onto_another_task_with_the_same_id_is_refused() {
     let mut network = create_network();
     network.commit(3, &[create_task(Y, "t", &[("b", 2)])]);
     network.converge();
+    assert_eq!(network.try_commit(0, &[move_task(X, "t", Y)]).unwrap_err().code(), "item_exists");
+}
+
+#[test]
+fn two_items_with_one_id_on_one_board_both_stay() {
+    let mut network = create_network();
+    network.commit(3, &[create_supply(Y, "t", 12)]);
     network.commit(0, &[move_task(X, "t", Y)]);
     network.converge();
-    network.assert_task("t", Y, json!({"a": 1, "b": 2}));
+    let state = network.devices[3].boards[&Y].clone();
+    let [Conflict::DuplicateId { item, original }] = &state.list_conflicts(Y)[..] else {
+        panic!("{state:?}")
+    };
+    assert_eq!((&item[..2], item.len(), &original[..]), ("t~", 10, "t"));
+    network.assert_item("t", Y, json!({"fields": {}, "counters": {"count": 12}}));
+    let ids: Vec<_> = state.items(Y).map(|(id, _)| id).collect();
+    assert!(state.slots_after(ids[0]).map(|slot| slot.id()).eq([ids[1]]));
+    assert_eq!(state.slots_after(ids[1]).count(), 0);
+
+    network.commit(3, &[set_field(Y, item, "b", Some(2))]);
+    network.converge();
+    network.assert_task(item, Y, json!({"a": 1, "b": 2}));
+    network.commit(0, &[move_task(Y, item, X)]);
+    network.converge();
+    assert_eq!(json!(network.find_copies("t")[&X].fields), json!({"a": 1, "b": 2}));
+    assert_eq!(network.devices[3].boards[&Y].list_conflicts(Y), []);
+}
+
+#[test]
+fn a_task_of_an_earlier_release_does_not_merge_with_another_that_had_its_id() {
+    let mut network = Network::new(&[&[X, Y, Z][..], &[Y]]);
+    network.devices[0].is_released = true;
+    network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+    network.commit(0, &[create_task(Y, "t", &[("b", 2)])]);
+    network.upgrade(0);
+    network.commit(0, &[move_task(Y, "t", Z)]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.converge();
+    let copies = network.find_copies("t");
+    assert_eq!(json!([copies[&Y].fields, copies[&Z].fields]), json!([{"a": 1}, {"b": 2}]));
 }
 
 #[test]
@@ -239,8 +371,9 @@ fn a_repair_that_lacks_an_edit_makes_no_slot_due_after_a_complete_one() {
     network.commit(1, &[set_field(X, "t", "a", Some(1))]);
     network.deliver(1, 1);
     network.commit(2, &[set_field(X, "t", "b", Some(2))]);
-    (1..4).for_each(|index| network.deliver(0, index));
-    (0..2).for_each(|device| network.repair(device, repair_due_slots));
+    network.apply_entries(0, 2);
+    network.deliver(0, 3);
+    network.repair(1);
     network.converge();
     assert_eq!(network.repair_count, 2);
     network.assert_task("t", Y, json!({"a": 1, "b": 2}));

@@ -3,25 +3,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Item, Operation, OperationError, Value, build_repair, build_slices,
-    coalesce_entries, validate_slice,
+    BoardMap, BoardState, Item, ItemKey, Operation, OperationError, TaskIndex, Value, build_repair,
+    build_slices, coalesce_entries, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
-use crate::released_rules::apply_released_slice;
+use crate::released_rules::{build_released_repair, downgrade_slices};
 
 pub const X: BoardId = BoardId(1);
 pub const Y: BoardId = BoardId(2);
 pub const Z: BoardId = BoardId(3);
 
 pub type Slices = Vec<(BoardId, Vec<u8>)>;
-pub type RepairRule = fn(&BoardMap) -> Slices;
 
 #[derive(Debug)]
 pub struct LoggedEntry {
     pub stamp: Stamp,
     pub slices: Slices,
     past: BTreeSet<usize>,
+    is_released: bool,
 }
 
 #[derive(Debug)]
@@ -29,7 +29,10 @@ pub struct Device {
     pub boards: BoardMap,
     /// The wall clock, in seconds.
     pub time_s: u64,
-    applied: BTreeSet<usize>,
+    /// Whether it runs release 0.3, which receives only entries of that release and repairs nothing at once.
+    pub is_released: bool,
+    pub applied: BTreeSet<usize>,
+    task_index: TaskIndex,
     last_stamp: Stamp,
 }
 
@@ -38,8 +41,6 @@ pub struct Network {
     pub devices: Vec<Device>,
     pub log: Vec<LoggedEntry>,
     pub repair_count: usize,
-    /// Whether the devices apply slices as release 0.1 does.
-    pub is_released: bool,
 }
 
 impl Network {
@@ -47,16 +48,31 @@ impl Network {
         let devices = replica_sets.iter().map(|boards| Device {
             boards: boards.as_ref().iter().map(|&board| (board, BoardState::default())).collect(),
             time_s: 1_800_000_000,
+            is_released: false,
             applied: BTreeSet::new(),
+            task_index: TaskIndex::new(false),
             last_stamp: Stamp(0),
         });
-        Self { devices: devices.collect(), log: Vec::new(), repair_count: 0, is_released: false }
+        Self { devices: devices.collect(), log: Vec::new(), repair_count: 0 }
+    }
+
+    /// Makes `device`, which stores every board, find conflicts as an archive does.
+    pub fn make_archive(&mut self, device: usize) {
+        self.devices[device].task_index = TaskIndex::new(true);
+    }
+
+    pub fn upgrade(&mut self, device: usize) {
+        self.devices[device].is_released = false;
+        self.repair_inconsistent_tasks(device);
     }
 
     pub fn try_commit(&mut self, device: usize, operations: &[Operation]) -> Result<Stamp, OperationError> {
         let stamp = self.next_stamp(device);
         let slices = build_slices(&self.devices[device].boards, operations, stamp)?;
-        self.append_entry(device, slices);
+        self.append_entry(
+            device,
+            if self.devices[device].is_released { downgrade_slices(slices) } else { slices },
+        );
         Ok(stamp)
     }
 
@@ -67,9 +83,16 @@ impl Network {
         self.try_commit(device, operations).unwrap()
     }
 
-    /// Applies the entry at `index` and its causal past.
+    /// Applies the entry at `index` and its causal past, and the repairs that belong to the same atomic step.
     pub fn deliver(&mut self, device: usize, index: usize) {
-        let apply_slice = if self.is_released { apply_released_slice } else { BoardState::apply_slice };
+        if self.log[index].is_released || !self.devices[device].is_released {
+            self.apply_entries(device, index);
+            self.repair_inconsistent_tasks(device);
+        }
+    }
+
+    /// Starts an atomic step, which the next [`Network::deliver`] completes.
+    pub fn apply_entries(&mut self, device: usize, index: usize) {
         let device = &mut self.devices[device];
         for &index in self.log[index].past.iter().chain([&index]) {
             if device.applied.insert(index) {
@@ -77,7 +100,7 @@ impl Network {
                 device.last_stamp = device.last_stamp.max(entry.stamp);
                 for (board, slice) in &entry.slices {
                     if let Some(state) = device.boards.get_mut(board) {
-                        apply_slice(state, *board, entry.stamp, slice);
+                        state.apply_slice(*board, entry.stamp, slice);
                     }
                 }
             }
@@ -94,8 +117,10 @@ impl Network {
         step_length: usize,
     ) {
         for index in self.devices[device].applied.clone().range(..upload_end) {
-            self.deliver(archive, *index);
+            self.apply_entries(archive, *index);
         }
+        self.repair_inconsistent_tasks(archive);
+        let receiver = device;
         let [device, archive] = self.devices.get_disjoint_mut([device, archive]).unwrap();
         let to_entry = |&index: &usize| {
             let LoggedEntry { stamp, slices, .. } = &self.log[index];
@@ -114,18 +139,15 @@ impl Network {
         }
         device.applied.extend(&archive.applied);
         device.last_stamp = device.last_stamp.max(archive.last_stamp);
+        self.repair_inconsistent_tasks(receiver);
     }
 
     /// Whether `device` shows what its entries give when they are applied one by one, in the order of the log.
     pub fn is_deterministic(&self, device: usize) -> bool {
         let Device { boards, applied, .. } = &self.devices[device];
         boards.iter().all(|(&board, state)| {
-            let mut expected = BoardState::default();
-            for entry in applied.iter().map(|&index| &self.log[index]) {
-                let slices = entry.slices.iter().filter(|(other, _)| *other == board);
-                slices.for_each(|(_, slice)| expected.apply_slice(board, entry.stamp, slice));
-            }
-            state.items(board).eq(expected.items(board))
+            let expected = replay_entries(applied.iter().map(|&index| &self.log[index]), board);
+            state.items(board).eq(expected.items(board)) && state.pending_tasks().eq(expected.pending_tasks())
         })
     }
 
@@ -139,27 +161,43 @@ impl Network {
         }
     }
 
-    pub fn repair(&mut self, device: usize, rule: RepairRule) {
-        let slices = rule(&self.devices[device].boards);
-        if !slices.is_empty() {
-            self.repair_count += 1;
-            self.append_entry(device, slices);
-        }
+    /// Repairs the due slots of `device`.
+    pub fn repair(&mut self, device: usize) {
+        let Device { boards, task_index, is_released, .. } = &self.devices[device];
+        let slices = match is_released {
+            true => build_released_repair(boards),
+            false => build_repair(boards, task_index, list_due_slots(boards)),
+        };
+        self.append_repair(device, slices);
     }
 
     /// Delivers and repairs until nobody writes. Returns false if that takes more than 20 rounds.
-    pub fn converge_with(&mut self, rule: RepairRule) -> bool {
+    pub fn try_converge(&mut self) -> bool {
         (0..20).any(|_| {
-            self.deliver_all();
             let length = self.log.len();
-            (0..self.devices.len()).for_each(|device| self.repair(device, rule));
+            self.deliver_all();
+            (0..self.devices.len()).for_each(|device| self.repair(device));
             self.log.len() == length
         })
     }
 
     #[track_caller]
     pub fn converge(&mut self) {
-        assert!(self.converge_with(repair_due_slots), "repair does not terminate");
+        assert!(self.try_converge(), "repair does not terminate");
+    }
+
+    fn repair_inconsistent_tasks(&mut self, device: usize) {
+        let Device { boards, task_index, is_released: false, .. } = &mut self.devices[device] else { return };
+        let slots = task_index.update(boards);
+        let slices = build_repair(boards, task_index, slots.iter().map(|(board, slot)| (*board, slot.key())));
+        self.append_repair(device, slices);
+    }
+
+    fn append_repair(&mut self, device: usize, slices: Slices) {
+        if !slices.is_empty() {
+            self.repair_count += 1;
+            self.append_entry(device, slices);
+        }
     }
 
     /// The boards that show `id`. Panics if two holders of a board show different items.
@@ -193,18 +231,25 @@ impl Network {
 
     fn append_entry(&mut self, device: usize, slices: Slices) {
         slices.iter().for_each(|(_, slice)| validate_slice(slice).unwrap());
-        let past = self.devices[device].applied.clone();
-        self.log.push(LoggedEntry { stamp: self.next_stamp(device), slices, past });
+        let (past, is_released) = (self.devices[device].applied.clone(), self.devices[device].is_released);
+        self.log.push(LoggedEntry { stamp: self.next_stamp(device), slices, past, is_released });
         self.deliver(device, self.log.len() - 1);
     }
 }
 
-pub fn list_due_slots(boards: &BoardMap) -> Vec<(BoardId, String)> {
-    boards.iter().flat_map(|(&board, state)| state.due_items().map(move |id| (board, id.into()))).collect()
+/// The state of `board` after `entries`.
+pub fn replay_entries<'a>(entries: impl IntoIterator<Item = &'a LoggedEntry>, board: BoardId) -> BoardState {
+    let mut state = BoardState::default();
+    for entry in entries {
+        let slices = entry.slices.iter().filter(|(other, _)| *other == board);
+        slices.for_each(|(_, slice)| state.apply_slice(board, entry.stamp, slice));
+    }
+    state
 }
 
-pub fn repair_due_slots(boards: &BoardMap) -> Slices {
-    build_repair(boards, &list_due_slots(boards))
+pub fn list_due_slots(boards: &BoardMap) -> Vec<(BoardId, ItemKey<'_>)> {
+    let slots = boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
+    slots.filter(|(_, slot)| slot.is_due()).map(|(board, slot)| (board, slot.key())).collect()
 }
 
 pub fn create_task(board: BoardId, id: &str, fields: &[(&str, i64)]) -> Operation {

@@ -1,30 +1,53 @@
-//! The slots of release 0.1, for boards with one task.
+//! The slices that release 0.3 writes, for boards with one task.
 
-use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
-use ridgesync_core::items::{BoardState, Effect, Location, parse_slice};
+use ridgesync_core::items::{Birth, BoardMap, Content, Effect, SliceOperation, SlotData, parse_slice};
 use ridgesync_core::{BoardId, Stamp};
 
-/// Applies `slice`. A repair removes no location key, and states only a map that equals its own.
-pub fn apply_released_slice(state: &mut BoardState, board: BoardId, stamp: Stamp, slice: &[u8]) {
-    let (previous_state, Some(operation)) = (state.clone(), parse_slice(slice).next()) else { return };
-    let mut before = previous_state.get_slot(operation.item).map(|slot| slot.parse()).unwrap_or_default();
-    before.id = operation.item;
-    let mut after = before.clone();
-    after.apply(board, stamp, &operation);
-    if let Effect::Repair { locations, fields, .. } = &operation.effect {
-        after.locations = before.locations.iter().chain(locations).copied().collect();
-        after.locations.sort_by_key(|key| (key.board, Reverse((key.stamp, key.is_superseded))));
-        after.locations.dedup_by_key(|key| key.board);
-        let has_keys = |keys: &[Location]| {
-            let get_rank = |key: &Location| (key.stamp, key.board);
-            after.locations.iter().map(get_rank).eq(keys.iter().map(get_rank))
-        };
-        let is_shown = after.is_shown(board);
-        let is_stated = has_keys(locations) && (is_shown || after.content.fields[..] == fields[..]);
-        let has_changed = !has_keys(&before.locations) || (!is_shown && after.content != before.content);
-        after.is_due = !is_stated && (has_changed || before.is_due);
+use crate::network::{Slices, list_due_slots};
+
+/// Removes births and addresses from the slices of a transaction.
+pub fn downgrade_slices(slices: Slices) -> Slices {
+    let downgrade_slice = |(board, slice): (BoardId, Vec<u8>)| {
+        let mut output = Vec::new();
+        for mut operation in parse_slice(&slice) {
+            operation.birth = Birth::Unknown;
+            match &mut operation.effect {
+                Effect::MoveOut { content, .. } => *content = Content::default(),
+                Effect::MoveIn { content } => {
+                    content.fields.iter_mut().for_each(|field| field.arrival = Stamp(0))
+                }
+                _ => {}
+            }
+            operation.write(&mut output);
+        }
+        (board, output)
+    };
+    slices.into_iter().map(downgrade_slice).collect()
+}
+
+/// Follows the open keys from a due slot, and sends all values and keys to every board on the way.
+pub fn build_released_repair(boards: &BoardMap) -> Slices {
+    let Some((board, key)) = list_due_slots(boards).pop() else { return Vec::new() };
+    let (mut unvisited, mut targets, mut joined) = (vec![board], BTreeSet::new(), SlotData::default());
+    while let Some(board) = unvisited.pop() {
+        let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
+        let (true, Some(slot)) = (targets.insert(board), slot) else { continue };
+        let SlotData { content, mut locations, .. } = slot.parse();
+        locations.retain(|key| !key.is_settled);
+        unvisited.extend(locations.iter().filter_map(|key| key.board));
+        joined.content.created = joined.content.created.max(content.created);
+        joined.content.fields.extend(content.fields);
+        joined.locations.extend(locations);
     }
-    *state = BoardState::default();
-    state.push_slot(after.to_slot(board, &mut Vec::new())).unwrap();
+    let SlotData { mut content, mut locations, .. } = joined;
+    content.fields.sort_by_key(|field| (field.name, std::cmp::Reverse((field.stamp, field.value))));
+    content.fields.dedup_by_key(|field| field.name);
+    locations.sort_by_key(|key| (key.board, std::cmp::Reverse(key.stamp)));
+    locations.dedup_by_key(|key| key.board);
+    let (effect, mut slice) = (Effect::Repair { content, locations }, Vec::new());
+    SliceOperation { item: key.id, birth: key.birth, incarnation: Stamp(0), stated_count: None, effect }
+        .write(&mut slice);
+    targets.into_iter().map(|board| (board, slice.clone())).collect()
 }

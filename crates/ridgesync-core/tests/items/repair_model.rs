@@ -1,10 +1,11 @@
-//! Random executions on one task and several partial replicas, judged against the clients' operations.
+//! Random executions on one id and several partial replicas. Every device is judged after every step, against the
+//! clients' operations.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::items::{BoardMap, Effect, Operation, SliceOperation, SlotData, Value, parse_slice};
+use ridgesync_core::items::{Birth, BoardMap, BoardState, ItemKey, Operation, Slot, ValueRef, parse_slice};
 use ridgesync_core::{BoardId, Stamp};
 
 use crate::network::*;
@@ -18,8 +19,9 @@ const FIRST_LARGE_SEED: u64 = 1 << 32;
 enum Workload {
     Sequential,
     Concurrent,
+    /// Also creates the id on any board that does not show it.
     ConcurrentWithCreates,
-    /// Starts with the slots and repairs of release 0.1.
+    /// The devices start with release 0.3, and upgrade one by one.
     ConcurrentAcrossUpgrade,
 }
 
@@ -37,28 +39,46 @@ enum Failure {
     Nondeterministic,
     Duplicate,
     WrongBoard,
-    LostEdit,
+    /// A field is older than in a transaction that the device has applied.
+    OverwrittenValue,
+    /// A value that no operation wrote to this task.
+    ForeignValue,
+    NeedlessPending,
+    DepartedValue,
     NeedlessRepair,
 }
 
-/// The latest location, and the latest write to each field, over all operations.
-#[derive(Default)]
-struct Oracle {
-    location: (Stamp, Option<BoardId>),
-    /// Each write has the stamp of the latest create that its author showed.
-    writes: Vec<(Stamp, String, Stamp, Option<i64>)>,
-    create_count: usize,
+/// The stamp of each field.
+type Versions = BTreeMap<Vec<u8>, Stamp>;
+
+/// One client operation.
+struct Record {
+    entry: usize,
+    birth: Birth,
+    boards: Vec<BoardId>,
+    location: Option<(Stamp, Option<BoardId>)>,
+    /// The fields that its author showed afterwards, or before a delete.
+    versions: Versions,
+    write: Option<(String, Stamp, Option<i64>)>,
 }
 
 struct Execution {
     network: Network,
-    oracle: Oracle,
+    workload: Workload,
+    records: Vec<Record>,
     rng: ChaCha8Rng,
-    is_deterministic: bool,
+}
+
+fn check(condition: bool, failure: Failure) -> Result<(), Failure> {
+    if condition { Ok(()) } else { Err(failure) }
+}
+
+fn list_versions(slot: &Slot, board: BoardId) -> Versions {
+    slot.parse().content.registers(board).map(|field| (field.name.to_vec(), field.stamp)).collect()
 }
 
 impl Execution {
-    fn run(seed: u64, (workload, transport): (Workload, Transport), rule: RepairRule) -> Self {
+    fn run(seed: u64, (workload, transport): (Workload, Transport)) -> Result<Self, Failure> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let scale: i32 = if seed >= FIRST_LARGE_SEED { 2 } else { 1 };
         let boards: Vec<BoardId> = (1..=scale as u64 * BOARDS.len() as u64).map(BoardId).collect();
@@ -70,171 +90,251 @@ impl Execution {
         }
         let archive = (transport == Transport::CoalescedSteps).then_some(replica_sets.len());
         replica_sets.extend(archive.map(|_| boards));
-        let network = Network::new(&replica_sets);
-        let mut execution = Self { network, oracle: Oracle::default(), rng, is_deterministic: true };
+        let mut network = Network::new(&replica_sets);
+        network
+            .devices
+            .iter_mut()
+            .for_each(|device| device.is_released = workload == Workload::ConcurrentAcrossUpgrade);
+        archive.into_iter().for_each(|archive| network.make_archive(archive));
+        let mut execution = Self { network, workload, records: Vec::new(), rng };
         execution.commit(0, create_task(X, ID, &[("a", 0)]));
         execution.network.deliver_all();
         let step_count = execution.rng.random_range(5..80) * scale.pow(3);
-        for index in 0..step_count {
-            let is_released = workload == Workload::ConcurrentAcrossUpgrade && index < step_count * 2 / 3;
-            execution.network.is_released = is_released;
-            execution.run_step(workload, rule);
-            if let Some(archive) = archive.filter(|_| !is_released) {
-                execution.run_coalesced_step(archive);
+        for _ in 0..step_count {
+            let device = execution.rng.random_range(0..replica_sets.len());
+            if execution.rng.random_range(0..step_count) < replica_sets.len() as i32 {
+                execution.network.upgrade(device);
+            }
+            execution.run_step(device);
+            execution.judge_device(device)?;
+            if let Some(archive) = archive {
+                let device = execution.run_coalesced_step(archive);
+                check(execution.network.is_deterministic(device), Failure::Nondeterministic)?;
+                execution.judge_device(device)?;
             }
         }
         execution.network.devices.truncate(archive.unwrap_or(usize::MAX));
-        execution
+        (0..execution.network.devices.len()).for_each(|device| execution.network.upgrade(device));
+        Ok(execution)
     }
 
-    fn run_step(&mut self, workload: Workload, rule: RepairRule) {
+    fn run_step(&mut self, device: usize) {
         let (rng, network) = (&mut self.rng, &mut self.network);
-        let device = rng.random_range(0..network.devices.len());
         network.devices[device].time_s += rng.random_range(0..3);
-        if workload == Workload::Sequential {
+        if self.workload == Workload::Sequential {
             network.deliver_all();
         }
         let boards = &network.devices[device].boards;
         let (&board, state) = boards.iter().choose(rng).unwrap();
         let name = *["a", "b", "c"].choose(rng).unwrap();
-        let operation = match (rng.random_range(0..20), state.get_item(board, ID)) {
-            (0..6, _) => return network.deliver(device, rng.random_range(0..network.log.len())),
-            (6..8, _) => return network.repair(device, rule),
-            (8..14, Some(_)) if boards.len() > 1 => {
-                move_task(board, ID, *boards.keys().filter(|&&to| to != board).choose(rng).unwrap())
+        let id = state.slots().filter(|slot| slot.is_located()).choose(rng).map(Slot::id);
+        let operation = match (rng.random_range(0..20), id) {
+            (0..6, _) => {
+                let log_length = network.log.len();
+                let first_index = *[0, log_length.saturating_sub(4)].choose(rng).unwrap();
+                return network.deliver(device, rng.random_range(first_index..log_length));
             }
-            (14, Some(_)) => delete_item(board, ID),
-            (_, Some(_)) => {
-                set_field(board, ID, name, Some(rng.random_range(0..9)).filter(|&value| value > 1))
+            (6..8, _) => return network.repair(device),
+            (8..14, Some(id)) if boards.len() > 1 => {
+                move_task(board, id, *boards.keys().filter(|&&to| to != board).choose(rng).unwrap())
             }
-            (8..11, None) if workload == Workload::ConcurrentWithCreates && state.slot_count() > 0 => {
-                create_task(board, ID, &[(name, rng.random_range(0..9))])
+            (14, Some(id)) => delete_item(board, id),
+            (_, Some(id)) => {
+                set_field(board, id, name, Some(rng.random_range(0..999)).filter(|&value| value > 200))
+            }
+            (8, None) if self.workload == Workload::ConcurrentWithCreates => {
+                create_task(board, ID, &[(name, rng.random_range(0..999))])
             }
             _ => return,
         };
         self.commit(device, operation);
     }
 
-    fn run_coalesced_step(&mut self, archive: usize) {
+    /// Returns the receiver.
+    fn run_coalesced_step(&mut self, archive: usize) -> usize {
         let (rng, network) = (&mut self.rng, &mut self.network);
         let (device, log_length) = (rng.random_range(0..archive), network.log.len());
-        if rng.random_bool(0.4) {
+        if rng.random_bool(0.4) && network.devices[device].is_released == network.devices[archive].is_released
+        {
             network.deliver(archive, rng.random_range(log_length * 3 / 4..log_length));
             let step_length = *[2, 5, log_length].choose(rng).unwrap();
             network.deliver_coalesced(device, archive, rng.random_range(0..2 * log_length), step_length);
         }
-        self.is_deterministic &= network.is_deterministic(device);
+        device
     }
 
     fn commit(&mut self, device: usize, operation: Operation) {
+        let (entry, (board, id)) = (self.network.log.len(), operation.target());
+        let previous = self.network.devices[device].boards[&board].get_slot(id.as_bytes()).cloned();
         let stamp = match self.network.try_commit(device, std::slice::from_ref(&operation)) {
             Ok(stamp) => stamp,
             Err(error) => return assert_eq!(error.code(), "item_exists"),
         };
-        let board = operation.target().0;
-        let slot = self.network.devices[device].boards[&board].get_slot(ID.as_bytes()).unwrap();
-        let created = slot.parse().content.created;
-        let oracle = &mut self.oracle;
-        let (target, writes): (_, Vec<_>) = match operation {
+        let birth = parse_slice(&self.network.log[entry].slices[0].1).next().unwrap().birth;
+        let mut versions = previous.map(|slot| list_versions(&slot, board)).unwrap_or_default();
+        let to_integer = |value: &_| serde_json::to_value(value).unwrap().as_i64();
+        let (location, write) = match &operation {
             Operation::Create { fields, .. } => {
-                oracle.create_count += 1;
-                (Some(Some(board)), fields.into_iter().map(|(name, value)| (name, Some(value))).collect())
+                (Some(Some(board)), fields.iter().map(|(name, value)| (name, to_integer(value))).next())
             }
-            Operation::Set { fields, .. } => (None, fields.into_iter().collect()),
-            Operation::Move { to, .. } => (Some(Some(to)), Vec::new()),
-            _ => (Some(None), Vec::new()),
+            Operation::Set { fields, .. } => {
+                (None, fields.iter().map(|(name, value)| (name, value.as_ref().and_then(to_integer))).next())
+            }
+            Operation::Move { to, .. } => (Some(Some(*to)), None),
+            _ => (Some(None), None),
         };
-        oracle.location = target.map_or(oracle.location, |target| oracle.location.max((stamp, target)));
-        for (name, value) in writes {
-            let value = value.map(|value| if let Value::Int(value) = value { value } else { unreachable!() });
-            oracle.writes.push((created, name, stamp, value));
-        }
+        versions.extend(write.map(|(name, _)| (name.clone().into_bytes(), stamp)));
+        self.records.push(Record {
+            entry,
+            birth,
+            boards: operation.boards().collect(),
+            location: location.map(|location| (stamp, location)),
+            versions,
+            write: write.map(|(name, value)| (name.clone(), stamp, value)),
+        });
     }
 
-    fn judge(mut self, workload: Workload, rule: RepairRule) -> Result<(), Failure> {
-        let is_terminated = self.network.converge_with(rule);
-        let copies = self.network.find_copies(ID);
-        let mut latest_writes = BTreeMap::new();
-        for (_, name, stamp, value) in &self.oracle.writes {
-            let latest = latest_writes.entry(name.clone()).or_insert((*stamp, *value));
-            *latest = (*stamp, *value).max(*latest);
+    /// Judges what `device` shows of each task against the operations that it has applied to its boards.
+    fn judge_device(&self, device: usize) -> Result<(), Failure> {
+        let Device { boards, applied, is_released, .. } = &self.network.devices[device];
+        let is_stored = |board: &BoardId| boards.contains_key(board);
+        for birth in self.list_births().into_iter().filter(|_| !is_released) {
+            let records =
+                self.records.iter().filter(|record| record.birth == birth && applied.contains(&record.entry));
+            let is_complete = records.clone().all(|record| record.boards.iter().all(is_stored));
+            // Only location keys link the slots of an item of unknown birth.
+            if is_complete || birth != Birth::Unknown {
+                let records: Vec<_> = records.filter(|record| record.boards.iter().any(is_stored)).collect();
+                self.judge_task(boards, birth, &records, is_complete)
+                    .inspect_err(|_| self.print_history(boards, applied.iter().copied()))?;
+            }
         }
-        let expected: BTreeMap<_, _> = latest_writes
-            .into_iter()
-            .filter_map(|(name, (_, value))| Some((name, Value::Int(value?))))
-            .collect();
-        let has_old_value = |fields: &BTreeMap<String, Value>| {
-            let is_written = |name: &String, value: &Value| {
-                let mut writes = self.oracle.writes.iter();
-                writes.any(|write| {
-                    write.0 > self.oracle.writes[0].0
-                        && (&write.1, write.3.map(Value::Int).as_ref()) == (name, Some(value))
-                })
-            };
-            !fields.iter().all(|(name, value)| is_written(name, value))
-        };
-        let is_wrong = |fields: &BTreeMap<String, Value>| match self.oracle.create_count {
-            1 => *fields != expected,
-            _ => has_old_value(fields),
-        };
-        let checks = [
-            (!is_terminated, Failure::Unterminated),
-            (!self.is_deterministic, Failure::Nondeterministic),
-            (copies.len() > 1, Failure::Duplicate),
-            (copies.keys().next().copied() != self.oracle.location.1, Failure::WrongBoard),
-            (copies.values().any(|item| is_wrong(&item.fields)), Failure::LostEdit),
-            (workload == Workload::Sequential && self.network.repair_count > 0, Failure::NeedlessRepair),
-        ];
-        checks.into_iter().find(|(has_failed, _)| *has_failed).map_or(Ok(()), |(_, failure)| Err(failure))
+        Ok(())
     }
-}
 
-fn find_failures(
-    seed_count: u64,
-    mode @ (workload, _): (Workload, Transport),
-    rule: RepairRule,
-) -> Vec<(u64, Failure)> {
-    let find_failure = |seed| Some((seed, Execution::run(seed, mode, rule).judge(workload, rule).err()?));
-    (0..seed_count)
-        .chain(FIRST_LARGE_SEED..FIRST_LARGE_SEED + seed_count / 10)
-        .filter_map(find_failure)
-        .collect()
-}
+    /// `is_complete` says that `boards` has every board of the task's operations.
+    fn judge_task(
+        &self,
+        boards: &BoardMap,
+        birth: Birth,
+        records: &[&Record],
+        is_complete: bool,
+    ) -> Result<(), Failure> {
+        let get_slot = |(board, state): (_, _)| {
+            Some((
+                BoardId::clone(board),
+                BoardState::get_slot_by_key(state, ItemKey { id: ID.as_bytes(), birth })?,
+            ))
+        };
+        let copies: Vec<_> =
+            boards.iter().filter_map(get_slot).filter(|(_, slot)| slot.is_located()).collect();
+        check(copies.len() <= 1, Failure::Duplicate)?;
+        let location = records.iter().filter_map(|record| record.location).max().and_then(|(_, board)| board);
+        check(!is_complete || copies.first().map(|(board, _)| *board) == location, Failure::WrongBoard)?;
+        let Some(&(board, slot)) = copies.first() else { return Ok(()) };
+        check(!is_complete || !slot.is_pending(), Failure::NeedlessPending)?;
+        let versions = list_versions(slot, board);
+        let mut seen = records.iter().flat_map(|record| &record.versions);
+        check(seen.all(|(name, stamp)| versions.get(name) >= Some(stamp)), Failure::OverwrittenValue)?;
+        let writes =
+            self.records.iter().filter(|record| record.birth == birth).flat_map(|record| &record.write);
+        let are_written = slot.parse().content.fields.iter().all(|field| {
+            writes.clone().any(|(name, stamp, value)| {
+                (name.as_bytes(), *stamp, value.map_or(ValueRef::Null, ValueRef::Int))
+                    == (field.name, field.stamp, field.value)
+            })
+        });
+        check(are_written, Failure::ForeignValue)
+    }
 
-fn count_failures(failures: &[(u64, Failure)], kind: Failure) -> usize {
-    let count = failures.iter().filter(|(_, failure)| *failure == kind).count();
-    println!("{kind:?}: {count}");
-    count
+    fn print_history(&self, boards: &BoardMap, entries: impl Iterator<Item = usize>) {
+        for index in entries {
+            for (board, slice) in &self.network.log[index].slices {
+                parse_slice(slice)
+                    .for_each(|operation| println!("entry {index} on {}: {operation:?}", board.0));
+            }
+        }
+        boards.iter().for_each(|(board, state)| println!("slots on {}: {state:?}", board.0));
+    }
+
+    fn list_births(&self) -> BTreeSet<Birth> {
+        self.records.iter().map(|record| record.birth).collect()
+    }
+
+    /// Lets every device repair until none does, and judges the result.
+    fn judge_outcome(mut self) -> Result<(), Failure> {
+        check(self.network.try_converge(), Failure::Unterminated)?;
+        let mut boards = BoardMap::new();
+        for (&board, state) in self.network.devices.iter().flat_map(|device| &device.boards) {
+            let mut snapshot = BoardState::default();
+            snapshot.apply_difference(board, &state.to_difference(board));
+            check(snapshot == *state, Failure::Nondeterministic)?;
+            check(
+                boards.entry(board).or_insert(snapshot).items(board).eq(state.items(board)),
+                Failure::Nondeterministic,
+            )?;
+            for slot in state.slots().map(Slot::parse).filter(|slot| slot.birth != Birth::Unknown) {
+                check(!slot.has_departed(board) || slot.content.fields.is_empty(), Failure::DepartedValue)?;
+            }
+        }
+        for birth in self.list_births() {
+            let records: Vec<_> = self.records.iter().filter(|record| record.birth == birth).collect();
+            self.judge_task(&boards, birth, &records, true)
+                .inspect_err(|_| self.print_history(&boards, 0..self.network.log.len()))?;
+        }
+        check(
+            self.workload != Workload::Sequential || self.network.repair_count == 0,
+            Failure::NeedlessRepair,
+        )
+    }
 }
 
 fn assert_no_failures(seed_count: u64) {
+    let workloads = [
+        Workload::Sequential,
+        Workload::Concurrent,
+        Workload::ConcurrentWithCreates,
+        Workload::ConcurrentAcrossUpgrade,
+    ];
     std::thread::scope(|scope| {
-        for workload in [
-            Workload::Sequential,
-            Workload::Concurrent,
-            Workload::ConcurrentWithCreates,
-            Workload::ConcurrentAcrossUpgrade,
-        ] {
+        for workload in workloads {
             for transport in [Transport::Entries, Transport::CoalescedSteps] {
                 scope.spawn(move || {
-                    assert_eq!(
-                        find_failures(seed_count, (workload, transport), repair_due_slots),
-                        [],
-                        "{workload:?}, {transport:?}"
-                    )
+                    let find_failure = |seed| {
+                        Some((
+                            seed,
+                            Execution::run(seed, (workload, transport))
+                                .and_then(Execution::judge_outcome)
+                                .err()?,
+                        ))
+                    };
+                    let seeds = (0..seed_count).chain(FIRST_LARGE_SEED..FIRST_LARGE_SEED + seed_count / 10);
+                    let failures: Vec<_> = seeds.filter_map(find_failure).take(10).collect();
+                    assert_eq!(failures, [], "{workload:?}, {transport:?}");
                 });
             }
         }
     });
 }
 
-/// The bytes of the repairs in the second and in the last of four periods of conflicting moves over 60 boards.
-fn measure_repair_growth(is_released: bool) -> [usize; 2] {
+#[test]
+fn devices_show_one_copy_with_every_edit() {
+    assert_no_failures(2_000);
+}
+
+#[test]
+#[ignore = "2,640,000 executions, or 8.8 times RIDGESYNC_SEED_COUNT"]
+fn devices_show_one_copy_with_every_edit_on_many_seeds() {
+    assert_no_failures(std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap()));
+}
+
+#[test]
+fn repairs_do_not_grow_with_the_age_of_a_task() {
     let boards: Vec<BoardId> = (1..=60).map(BoardId).collect();
-    let mut network = Network { is_released, ..Network::new(&[&boards, &boards]) };
+    let mut network = Network::new(&[&boards, &boards]);
     let mut rng = ChaCha8Rng::seed_from_u64(0);
     network.commit(0, &[create_task(X, ID, &[("a", 0)])]);
-    let mut run_period = || {
+    let mut run_period = || -> usize {
         let start = network.log.len();
         for _ in 0..50 {
             network.converge();
@@ -246,86 +346,29 @@ fn measure_repair_growth(is_released: bool) -> [usize; 2] {
         network.log[start..].iter().flat_map(|entry| &entry.slices).map(|(_, slice)| slice.len()).sum()
     };
     let [_, early_length, _, late_length] = [(); 4].map(|()| run_period());
-    [early_length, late_length]
-}
-
-/// A due slot goes only to its own board and to the board that its location names.
-fn forward_along_location(boards: &BoardMap) -> Slices {
-    let Some((board, _)) = list_due_slots(boards).pop() else { return Vec::new() };
-    let data = boards[&board].get_slot(ID.as_bytes()).unwrap().parse();
-    let targets = [Some(board), data.location().unwrap().board.filter(|&target| target != board)];
-    let slice = encode_repair(data);
-    targets.into_iter().flatten().map(|target| (target, slice.clone())).collect()
-}
-
-/// A device that stores two slots that differ sends each to the other's board.
-fn merge_differing_slots(boards: &BoardMap) -> Slices {
-    let get_slice = |board| Some((board, encode_repair(boards[&board].get_slot(ID.as_bytes())?.parse())));
-    let slices: Slices = boards.keys().copied().filter_map(get_slice).collect();
-    let pair = slices.windows(2).find(|pair| pair[0].1 != pair[1].1);
-    pair.map_or(Vec::new(), |pair| vec![(pair[0].0, pair[1].1.clone()), (pair[1].0, pair[0].1.clone())])
-}
-
-fn encode_repair(SlotData { id, content, locations, .. }: SlotData<'_>) -> Vec<u8> {
-    let effect = Effect::Repair { created: content.created, fields: content.fields, locations };
-    let mut slice = Vec::new();
-    SliceOperation { item: id, incarnation: content.incarnation, stated_count: None, effect }
-        .write(&mut slice);
-    slice
-}
-
-#[test]
-fn repair_leaves_one_copy_with_every_edit() {
-    assert_no_failures(2_000);
-}
-
-#[test]
-#[ignore = "2,640,000 executions, or 8.8 times RIDGESYNC_SEED_COUNT"]
-fn repair_leaves_one_copy_with_every_edit_on_many_seeds() {
-    assert_no_failures(std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap()));
-}
-
-#[test]
-fn repairs_do_not_grow_with_the_age_of_a_task() {
-    let [early_length, late_length] = measure_repair_growth(false);
     assert!(late_length < early_length * 3 / 2, "{early_length} B, then {late_length} B");
-    let [_, released_length] = measure_repair_growth(true);
-    assert!(released_length > 5 * late_length, "{released_length} B against {late_length} B");
-}
-
-#[test]
-fn forwarding_along_the_location_leaves_duplicates_and_loses_edits() {
-    let failures = find_failures(2_000, (Workload::Concurrent, Transport::Entries), forward_along_location);
-    assert!(count_failures(&failures, Failure::Duplicate) > 0);
-    assert!(count_failures(&failures, Failure::LostEdit) > 0);
-}
-
-#[test]
-fn merging_differing_slots_writes_without_a_conflict() {
-    let failures = find_failures(200, (Workload::Sequential, Transport::Entries), merge_differing_slots);
-    assert!(count_failures(&failures, Failure::NeedlessRepair) > 0);
 }
 
 #[test]
 fn undoing_later_slices_gives_the_tallies_of_any_earlier_cut() {
     for seed in 0..500 {
         let Execution { mut network, .. } =
-            Execution::run(seed, (Workload::ConcurrentWithCreates, Transport::Entries), repair_due_slots);
-        network.deliver_all();
-        let cut_length = network.log.len() / 2;
-        let mut receiver = Network::new(&[BOARDS]);
-        receiver.log = network.log;
-        (0..cut_length).for_each(|index| receiver.deliver(0, index));
+            Execution::run(seed, (Workload::ConcurrentWithCreates, Transport::Entries)).unwrap();
+        network.converge();
+        let (earlier, later) = network.log.split_at(network.log.len() / 2);
         for (device, board) in BOARDS.into_iter().enumerate() {
-            let get_tallies =
-                |boards: &BoardMap| boards[&board].get_slot(ID.as_bytes()).map(|slot| slot.tallies());
-            let mut tallies = get_tallies(&network.devices[device].boards).unwrap_or_default();
-            let later_slices = receiver.log[cut_length..].iter().flat_map(|entry| &entry.slices);
-            for (_, slice) in later_slices.filter(|(slice_board, _)| *slice_board == board) {
-                parse_slice(slice).for_each(|operation| tallies.undo(&operation.effect));
+            let receiver = replay_entries(earlier, board);
+            for slot in network.devices[device].boards[&board].slots() {
+                let mut tallies = slot.tallies();
+                let slices =
+                    later.iter().flat_map(|entry| &entry.slices).filter(|(other, _)| *other == board);
+                let operations = slices.flat_map(|(_, slice)| parse_slice(slice));
+                operations
+                    .filter(|later| later.key() == slot.key())
+                    .for_each(|later| tallies.undo(&later.effect));
+                let expected = receiver.get_slot_by_key(slot.key()).map(Slot::tallies);
+                assert_eq!((tallies.slice_count > 0).then_some(tallies), expected, "seed {seed}");
             }
-            let expected = get_tallies(&receiver.devices[0].boards);
-            assert_eq!((tallies.slice_count > 0).then_some(tallies), expected, "seed {seed}");
         }
     }
 }

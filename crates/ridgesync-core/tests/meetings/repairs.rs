@@ -8,16 +8,24 @@ use crate::fleet::Fleet;
 
 const HOUR_S: u64 = 3_600;
 
-/// Devices 1 and 2 have concurrently moved and edited a task, and only device 3 has both entries.
+/// Devices 1 and 2 have concurrently moved and edited a task, and only device 3 has both entries. The edit lost
+/// to a later one on the destination, so the repair changes no item.
 fn create_conflict() -> Fleet {
     let mut fleet = Fleet::new(&["*", "AB", "A", "A"]);
     let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
     fleet.commit(1, json!([{"op": "create", "board": source, "item": "task"}]));
     fleet.meet_all();
-    let moved = fleet.commit(1, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
     let edited = fleet.commit(2, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
-    fleet.copy_entry(moved, 1, 3);
+    fleet.now.wall_s += 10;
+    let moved = fleet.commit(
+        1,
+        json!([
+            {"op": "move", "board": source, "item": "task", "to": destination},
+            {"op": "set", "board": destination, "item": "task", "fields": {"a": 2}},
+        ]),
+    );
     fleet.copy_entry(edited, 2, 3);
+    fleet.copy_entry(moved, 1, 3);
     fleet
 }
 

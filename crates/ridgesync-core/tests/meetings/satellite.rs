@@ -38,8 +38,9 @@ fn create_repairs(fleet: &mut Fleet, count: usize) {
     }
     fleet.run_meeting(AUTHOR, ARCHIVE, false);
     for item in &items {
+        let fields = &fleet.describe_large_item('X', item, 1, 500)["fields"];
         let dot =
-            fleet.commit(editor, json!([{"op": "set", "board": source, "item": item, "fields": {"a": 1}}]));
+            fleet.commit(editor, json!([{"op": "set", "board": source, "item": item, "fields": fields}]));
         fleet.copy_entry(dot, editor, ARCHIVE);
     }
     assert_eq!(count_unarchived(fleet), count as u64);

@@ -106,17 +106,17 @@ fn a_burst_of_repairs_is_deferred_and_still_arrives() {
     fleet
         .commit(0, items.iter().map(|item| json!({"op": "create", "board": source, "item": item})).collect());
     fleet.meet_all();
-    for (device, to) in [(0, first), (1, second)] {
+    let [_, conflicting] = [(0, first), (1, second)].map(|(device, to)| {
         fleet.now.wall_s += 10;
         fleet.commit(
             device,
             items.iter().map(|item| json!({"op": "move", "board": source, "item": item, "to": to})).collect(),
-        );
-    }
+        )
+    });
     (0..2_100).for_each(|_| _ = fleet.add(0, "C"));
-    for device in [0, 1, 2] {
-        fleet.run_meeting(device, 3, false);
-    }
+    fleet.run_meeting(0, 3, false);
+    fleet.copy_entry(conflicting, 1, 3);
+    fleet.run_meeting(2, 3, false);
     assert_ne!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
     fleet.run_meeting(2, 3, false);
     assert_eq!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));

@@ -63,7 +63,7 @@ fn remove_hidden_fields(difference: &Difference) -> Difference {
     for (board, bytes) in difference {
         let (mut reader, mut output) = (Reader::new(bytes), Vec::new());
         while let Ok(mut slot) = SlotDifference::read(&mut reader) {
-            if slot.change.location().is_some() && !slot.change.is_shown(*board) {
+            if slot.change.location().is_some() && !slot.change.is_located(*board) {
                 slot.change.content.fields.clear();
             }
             slot.write(*board, &mut output);

@@ -28,6 +28,7 @@ pub(super) struct Reach {
     certain: FixedBitSet,
     possible: FixedBitSet,
     is_initial_location_certain: bool,
+    is_final: bool,
 }
 
 /// A write by the operation with an index, or by the set-up.
@@ -46,6 +47,12 @@ impl<'a> ItemModel<'a> {
     /// Whether repairs can change what a board shows of the item.
     pub fn needs_repair(&self) -> bool {
         !self.is_sequential && self.log.iter().any(LoggedOperation::is_move)
+    }
+
+    /// Whether a board may withhold the task, because a write that need not have reached it may be known there.
+    pub fn may_be_pending(&self, reach: &Reach) -> bool {
+        let is_write = |index: usize| self.log[index].get_fields().is_some();
+        !reach.is_final && self.needs_repair() && reach.possible.ones().any(is_write)
     }
 
     /// Whether the id was created on two boards independently. No device needs to learn of both.
@@ -68,13 +75,18 @@ impl<'a> ItemModel<'a> {
         let possible = if self.needs_repair() { self.select_operations(|_| true) } else { certain.clone() };
         let is_initial_location_certain =
             self.initial.is_some_and(|(initial_board, _)| initial_board == board);
-        Reach { certain, possible, is_initial_location_certain }
+        Reach { certain, possible, is_initial_location_certain, is_final: false }
     }
 
     /// The reach on every board once the `surviving` entries and all their repairs have spread.
     pub fn compute_final_reach(&self, surviving: &FixedBitSet) -> Reach {
         let certain = self.select_operations(|logged| surviving.contains(logged.entry as usize));
-        Reach { possible: certain.clone(), certain, is_initial_location_certain: self.initial.is_some() }
+        Reach {
+            possible: certain.clone(),
+            certain,
+            is_initial_location_certain: self.initial.is_some(),
+            is_final: true,
+        }
     }
 
     /// The boards that the item may be on, with `None` if it may be deleted or not there yet.

@@ -155,6 +155,7 @@ impl<'a> ValueChecker<'a> {
                 Promise::Convergent
             };
             let result = match hashes {
+                None if model.may_be_pending(&reach) => Ok(()),
                 None if locations.iter().all(|&location| location == Some(board)) => {
                     Err((location_promise, "it is missing".to_owned()))
                 }

@@ -21,8 +21,8 @@ pub(super) fn list_edits<'a>(
     operations.filter(|(_, operation)| !matches!(operation.effect, Effect::Repair { .. }))
 }
 
-pub(super) fn hash_birth(_: &SliceOperation<'_>) -> u16 {
-    0
+pub(super) fn hash_birth(operation: &SliceOperation<'_>) -> u16 {
+    operation.birth.compute_hash() as u16
 }
 
 /// The time that users see, in Unix seconds.
@@ -32,7 +32,7 @@ pub(super) fn get_time_s(entry: EntryRef<'_>) -> u64 {
 
 /// The fields that the author of a move showed, with the stamps of their writes.
 pub(super) fn list_moved_fields<'a, 'b>(operation: &'b SliceOperation<'a>) -> &'b [StampedField<'a>] {
-    if let Effect::MoveIn { fields, .. } = &operation.effect { fields } else { &[] }
+    if let Effect::MoveIn { content } = &operation.effect { &content.fields } else { &[] }
 }
 
 /// The other board, if `operation` on `board` is half of a move. A trimmed entry can lack the source. `sources`
@@ -121,8 +121,11 @@ fn push_operations(
 ) {
     let item = || copy_text(operation.item);
     let (mut written_fields, mut additions): (Vec<Field<'_>>, &[Amount<'_>]) = (Vec::new(), &[]);
+    if let Effect::Create { deltas, .. } = &operation.effect {
+        additions = deltas;
+    }
     match &operation.effect {
-        Effect::Create { fields, counters } => output.push_with(|| {
+        Effect::Create { fields, counters, .. } => output.push_with(|| {
             let fields =
                 fields.iter().filter_map(|field| Some((copy_text(field.name), field.value.to_value()?)));
             let counters = counters.iter().map(|counter| (copy_text(counter.name), counter.value)).collect();

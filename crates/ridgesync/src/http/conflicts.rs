@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
-use ridgesync_core::BoardId;
-use ridgesync_core::items::{self, BoardState, ValueRef};
+use ridgesync_core::items::{self, ValueRef};
+use ridgesync_core::{BoardId, View};
 
 use super::blocking::run_blocking;
 use super::error::ApiResult;
@@ -14,7 +14,7 @@ use super::extract::QueryString;
 use super::types::{Conflict, ConflictKind, ConflictList, ConflictsQuery};
 use crate::Node;
 
-/// Lists superseded moves and counts below zero.
+/// Lists superseded moves, duplicate ids and counts below zero.
 #[utoipa::path(get, path = "/v1/conflicts", params(ConflictsQuery), responses((status = OK, body = ConflictList)))]
 pub(super) async fn list_conflicts(
     State(node): State<Node>,
@@ -26,7 +26,7 @@ pub(super) async fn list_conflicts(
         let mut listed_moves = HashSet::new();
         query.board.map(|board| view.get_board(board)).transpose()?;
         let boards = query.board.map_or(BoardId(0)..=BoardId(u64::MAX), |board| board..=board);
-        for (&board, state) in view.boards().range(boards) {
+        for (&board, _) in view.boards().range(boards) {
             for conflict in view.list_conflicts(board)? {
                 // Each board that was involved records a superseded move.
                 if let items::Conflict::SupersededMove { item, to, stamp, .. } = &conflict
@@ -36,7 +36,7 @@ pub(super) async fn list_conflicts(
                 }
                 list.total_count += 1;
                 if query.limit.is_none_or(|limit| list.total_count <= limit) {
-                    list.conflicts.push(describe_conflict(board, state, conflict));
+                    list.conflicts.push(describe_conflict(&view, board, conflict));
                 }
             }
         }
@@ -45,17 +45,21 @@ pub(super) async fn list_conflicts(
     .await
 }
 
-fn describe_conflict(board: BoardId, state: &BoardState, conflict: items::Conflict) -> Conflict {
+fn describe_conflict(view: &View, board: BoardId, conflict: items::Conflict) -> Conflict {
     let (item, kind) = match conflict {
         items::Conflict::SupersededMove { item, to, winner, .. } => {
             (item, ConflictKind::SupersededMove { superseded_to: to, winner })
         }
+        items::Conflict::DuplicateId { item, original } => (item, ConflictKind::DuplicateId { original }),
         items::Conflict::NegativeCount { item, counter, value } => {
             (item, ConflictKind::NegativeCount { counter, value })
         }
     };
-    // The slot of a task that has left the board still holds its fields.
-    let title = state.get_slot(item.as_bytes()).and_then(|slot| {
+    // A task that has moved on has its values on the winning board. A deleted one keeps them in its slot.
+    let winner = if let ConflictKind::SupersededMove { winner, .. } = kind { winner } else { None };
+    let title = winner.into_iter().chain([board]).find_map(|board| {
+        let state = view.boards().get(&board)?;
+        let slot = state.get_slot(item.as_bytes()).or_else(|| state.slots_with_id(item.as_bytes()).last())?;
         slot.parse().content.fields.iter().rev().find_map(|field| match (field.name, field.value) {
             (b"title" | b"name", ValueRef::Text(text)) => Some(String::from_utf8_lossy(text).into_owned()),
             _ => None,

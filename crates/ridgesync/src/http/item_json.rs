@@ -1,11 +1,12 @@
 //! Writes an item's JSON straight from its stored form, without the allocations of an `Item`.
 
-use ridgesync_core::items::{SlotData, ValueRef};
+use ridgesync_core::items::{Slot, ValueRef};
 use serde::Serialize;
 
 /// Appends `"ID":{"fields":{..},"counters":{..}}`.
-pub(super) fn write_item(output: &mut Vec<u8>, slot: &SlotData<'_>) {
-    write_key(output, slot.id);
+pub(super) fn write_item(output: &mut Vec<u8>, slot: &Slot) {
+    write_key(output, slot.id().as_bytes());
+    let slot = slot.parse();
     output.extend_from_slice(br#"{"fields":{"#);
     for field in slot.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
         write_key(output, field.name);

@@ -3,7 +3,7 @@
 //! The snapshot is an immutable view, so a slow client blocks nobody. Each chunk is serialized on a blocking
 //! thread when the socket can take it, so a stalled client holds one chunk and no thread.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use axum::body::Body;
 use axum::extract::State;
@@ -85,6 +85,11 @@ impl SnapshotWriter {
                     return (output, Some(self));
                 }
                 output.push(b'}');
+                let pending: BTreeMap<_, _> = state.pending_tasks().collect();
+                if !pending.is_empty() {
+                    write_key(&mut output, b"pending");
+                    write_json(&mut output, &pending);
+                }
             }
             output.push(b'}');
             self.boards.pop_front();
@@ -102,12 +107,15 @@ impl SnapshotWriter {
 
 /// Appends the items from `start` on, and returns the id of the first one that does not fit in the chunk.
 fn write_items(output: &mut Vec<u8>, state: &BoardState, start: &str) -> Option<String> {
+    let mut previous_id = None;
     for slot in state.slots_from(start).filter(|slot| slot.shown_kind().is_some()) {
-        // A chunk never ends on an opening brace, because the next chunk starts with a comma.
-        if output.len() >= CHUNK_LENGTH && output.last() != Some(&b'{') {
-            return Some(slot.id().to_owned());
+        // A chunk never ends on an opening brace, because the next chunk starts with a comma, nor between two items
+        // whose ids differ only by a suffix.
+        let is_new_id = previous_id.replace(slot.id_bytes()) != Some(slot.id_bytes());
+        if output.len() >= CHUNK_LENGTH && output.last() != Some(&b'{') && is_new_id {
+            return Some(String::from_utf8_lossy(slot.id_bytes()).into_owned());
         }
-        write_item(output, &slot.parse());
+        write_item(output, slot);
     }
     None
 }

@@ -60,6 +60,17 @@ pub enum RequestOutcome {
     Cancelled,
 }
 
+/// A task that is on the board, but withheld until the latest value of each field has arrived.
+#[derive(ToSchema)]
+pub struct PendingTask {
+    /// The fields whose latest values are here.
+    fields: BTreeMap<String, Value>,
+    /// The names of the other fields.
+    missing_fields: Vec<String>,
+    /// The boards that concurrent moves took those values to.
+    waiting_for: Vec<String>,
+}
+
 /// A task, or a supply if it has counters.
 #[derive(ToSchema)]
 pub struct Item {

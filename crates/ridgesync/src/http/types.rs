@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-pub use ridgesync_core::items::{Item, ItemKind, Operation, Value};
+pub use ridgesync_core::items::{Item, ItemKind, Operation, PendingTask, Value};
 use ridgesync_core::{BoardId, DeviceId, Dot};
 pub use ridgesync_core::{BoardInfo, BoardStatus, Precondition, RequestOutcome, TransactionState};
 use serde::{Deserialize, Serialize};
@@ -161,6 +161,10 @@ pub struct BoardContent {
     #[serde(default)]
     #[schema(value_type = BTreeMap<String, schemas::Item>)]
     pub items: BTreeMap<String, Item>,
+    /// By item id, the tasks that are withheld from `items` until a value arrives. Absent if there are none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, schemas::PendingTask>)]
+    pub pending: BTreeMap<String, PendingTask>,
     /// With `hashes_only`: 16 hexadecimal digits that depend only on the items.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hash: Option<String>,
@@ -268,6 +272,12 @@ pub enum ConflictKind {
         /// The board that shows the task, or `null` if it is deleted.
         #[schema(value_type = Option<String>)]
         winner: Option<BoardId>,
+    },
+    /// Two items that were created independently with one id are on this board. `item` is the later one's id, which
+    /// has a suffix.
+    DuplicateId {
+        /// The id that both were created with.
+        original: String,
     },
     /// A count is below zero.
     NegativeCount {

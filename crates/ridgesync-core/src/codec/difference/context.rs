@@ -1,9 +1,10 @@
 //! What both sides know when they code the difference of a slot.
 
 use crate::codec::entropy::numbers::BitModel;
-use crate::codec::knowledge::slots::{KnownFields, SlotClass};
+use crate::codec::knowledge::slots::SlotClass;
 use crate::codec::models::boards::BoardIndex;
-use crate::items::{Location, Slot, Tallies};
+use crate::codec::models::values::{NameSymbol, ValueSymbol};
+use crate::items::{Birth, ItemKey, Location, Slot, Tallies};
 use crate::{BoardId, Stamp};
 
 /// The classes of the receiver's slots, and one for a slot that it lacks.
@@ -20,10 +21,22 @@ pub struct Anchor {
     pub change_class: usize,
 }
 
+/// The latest version of one field of the current item.
+#[derive(Clone, Copy)]
+pub struct FieldHistory {
+    pub name: NameSymbol,
+    pub stamp: Stamp,
+    /// `None` if no slot has had the value.
+    pub value: Option<ValueSymbol>,
+    /// Whether `stamp` is that of the anchor's field.
+    pub is_in_base: bool,
+}
+
 /// What the earlier slots of the current item have told.
 #[derive(Default)]
 pub struct ItemHistory {
     pub id: Vec<u8>,
+    pub birth: Birth,
     pub anchor: Option<Anchor>,
     pub change_class: usize,
     /// Boards of the scope on which the item has probably changed too.
@@ -31,13 +44,17 @@ pub struct ItemHistory {
     pub incarnation: Stamp,
     pub created: Stamp,
     /// The latest version of each field.
-    pub fields: KnownFields,
+    pub fields: Vec<FieldHistory>,
     /// The winning key of the previous slot.
     pub location: Option<Location>,
 }
 
 impl ItemHistory {
-    /// Starts the next item. `id` stays.
+    pub fn key(&self) -> ItemKey<'_> {
+        ItemKey { id: &self.id, birth: self.birth }
+    }
+
+    /// Starts the next item. `id` and `birth` stay.
     pub fn reset(&mut self, anchor: Option<Anchor>) {
         self.change_class = anchor.as_ref().map_or(0, |anchor| anchor.change_class);
         (self.incarnation, self.created, self.location) = Default::default();

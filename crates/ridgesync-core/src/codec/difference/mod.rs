@@ -6,6 +6,7 @@
 mod context;
 mod fields;
 mod keys;
+mod piece;
 mod slots;
 mod source;
 mod span;
@@ -16,6 +17,7 @@ use std::collections::VecDeque;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::context::{Anchor, ItemHistory};
+pub use self::piece::PieceModel;
 use self::slots::SlotDifferenceModel;
 pub use self::source::DifferenceSource;
 use crate::DecodeError;
@@ -25,9 +27,10 @@ use crate::codec::entropy::range_coder::Coder;
 use crate::codec::knowledge::Knowledge;
 use crate::codec::knowledge::slots::SlotClass;
 use crate::codec::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, exceeds_limits};
+use crate::codec::models::births::BirthModel;
 use crate::codec::models::boards::{BoardIndex, BoardRole, Member};
 use crate::codec::models::item_ids::ItemIdModel;
-use crate::items::{Difference, SlotDifference};
+use crate::items::{Difference, ItemKey, SlotDifference};
 use crate::varint::Reader;
 
 /// A board's share of anchors is coded in this many bits.
@@ -67,7 +70,8 @@ pub struct DifferenceModel {
     /// By whether the item has had a slot.
     is_board_expected: [BitModel; 2],
     previous_board: BoardIndex,
-    is_raw: BitModel,
+    /// Whether the current item has no anchor, and its key is still to come.
+    needs_key: bool,
     /// On a decoder, the differences by board.
     output: Vec<Vec<u8>>,
 }
@@ -76,10 +80,51 @@ pub struct DifferenceModel {
 struct ContentModel {
     ids: ItemIdModel,
     previous_id: Vec<u8>,
+    births: BirthModel,
+    is_raw: BitModel,
     slots: SlotDifferenceModel,
 }
 
 impl ContentModel {
+    /// Codes `key`, whose first slot is on `board`, into `item`.
+    fn code_key<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (key, board): (ItemKey<'_>, BoardIndex),
+        item: &mut ItemHistory,
+        knowledge: &mut Knowledge,
+    ) -> Result<(), DecodeError> {
+        coder.set_column(Column::NewIds);
+        self.ids.code(coder, key.id, &[&self.previous_id], |_, hash| hash, &mut item.id)?;
+        self.previous_id.clone_from(&item.id);
+        item.birth =
+            self.births.code(coder, ItemKey { id: &item.id, ..key }, board, &mut knowledge.boards)?;
+        Ok(())
+    }
+
+    /// Codes the encoded difference `bytes` of `item` on `board`. A decoder appends it to `output`.
+    fn code_slot<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (bytes, board): (&[u8], BoardIndex),
+        item: &mut ItemHistory,
+        knowledge: &mut Knowledge,
+        output: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        let source = if C::IS_ENCODER { parse_difference(bytes) } else { SlotDifference::default() };
+        if !self.is_raw.code(coder, exceeds_limits(&source.change, bytes.len())) {
+            return self.slots.code(coder, (&source, board), item, knowledge, output);
+        }
+        let mut raw = Vec::new();
+        coder.code_raw_bytes(bytes, &mut raw)?;
+        if !C::IS_ENCODER {
+            let difference = SlotDifference::read(&mut Reader::new(&raw))?;
+            difference.change.validate()?;
+            difference.write(knowledge.boards.get_id(board), output);
+        }
+        Ok(())
+    }
+
     fn exceeds_memory(&self, knowledge: &Knowledge) -> bool {
         let usage =
             self.ids.get_memory_usage() + self.slots.get_memory_usage() + knowledge.boards.get_memory_usage();
@@ -105,14 +150,19 @@ impl DifferenceModel {
         self.last_item_numbers.resize(self.output.len(), 0);
         loop {
             coder.check_input()?;
-            if self.item_slot_count == 0 && !self.code_item(coder, source, &mut content, knowledge)? {
+            if self.item_slot_count == 0 && !self.code_item(coder, source, knowledge)? {
                 self.is_complete = true;
                 break;
             }
             let slot = source.slots.pop_front().unwrap_or_default();
             let board = self.code_board(coder, slot.board, knowledge)?;
             let start = self.output[board as usize].len();
-            self.code_slot(coder, (&slot.bytes, board), &mut content.slots, knowledge)?;
+            if std::mem::take(&mut self.needs_key) {
+                let key = parse_difference(&slot.bytes).change.key();
+                content.code_key(coder, (key, board), &mut self.item, knowledge)?;
+            }
+            let output = &mut self.output[board as usize];
+            content.code_slot(coder, (&slot.bytes, board), &mut self.item, knowledge, output)?;
             let bytes = if C::IS_ENCODER { &slot.bytes } else { &self.output[board as usize][start..] };
             checksum = xxh3_64_with_seed(bytes, checksum ^ u64::from(board));
             content_length += bytes.len() + ELEMENT_OVERHEAD;
@@ -165,7 +215,6 @@ impl DifferenceModel {
         &mut self,
         coder: &mut C,
         source: &mut DifferenceSource,
-        content: &mut ContentModel,
         knowledge: &Knowledge,
     ) -> Result<bool, DecodeError> {
         self.item_number += 1;
@@ -174,6 +223,7 @@ impl DifferenceModel {
         }
         if let Some(anchor) = self.anchors.pop_front() {
             anchor.slot.id_bytes().clone_into(&mut self.item.id);
+            self.item.birth = anchor.slot.key().birth;
             self.item.reset(Some(anchor));
             return Ok(true);
         }
@@ -182,9 +232,7 @@ impl DifferenceModel {
             return Ok(false);
         }
         self.item.reset(None);
-        let id = source.slots.front().map_or(&[][..], |slot| parse_difference(&slot.bytes).change.id);
-        content.ids.code(coder, id, &[&content.previous_id], |_, hash| hash, &mut self.item.id)?;
-        content.previous_id.clone_from(&self.item.id);
+        self.needs_key = true;
         Ok(true)
     }
 
@@ -260,28 +308,6 @@ impl DifferenceModel {
         self.item_slot_count += 1;
         self.previous_board = board;
         Ok(board)
-    }
-
-    fn code_slot<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        (bytes, board): (&[u8], BoardIndex),
-        model: &mut SlotDifferenceModel,
-        knowledge: &mut Knowledge,
-    ) -> Result<(), DecodeError> {
-        let source = if C::IS_ENCODER { parse_difference(bytes) } else { SlotDifference::default() };
-        let output = &mut self.output[board as usize];
-        if !self.is_raw.code(coder, exceeds_limits(&source.change, bytes.len())) {
-            return model.code(coder, (&source, board), &mut self.item, knowledge, output);
-        }
-        let mut raw = Vec::new();
-        coder.code_raw_bytes(bytes, &mut raw)?;
-        if !C::IS_ENCODER {
-            let difference = SlotDifference::read(&mut Reader::new(&raw))?;
-            difference.change.validate()?;
-            difference.write(knowledge.boards.get_id(board), output);
-        }
-        Ok(())
     }
 }
 

@@ -1,5 +1,7 @@
 //! The difference of one slot, predicted from the item's previous slot and from the receiver's copy of the item.
 
+use smallvec::SmallVec;
+
 use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, ItemHistory, SlotContext};
 use super::fields::FieldModel;
 use super::keys::KeyModel;
@@ -15,7 +17,7 @@ use crate::codec::models::counters::CounterModel;
 use crate::codec::models::shapes::SignatureModel;
 use crate::codec::models::stamps::{AgeModel, StoredStampModel};
 use crate::codec::models::values::AmountKind;
-use crate::items::{Content, Location, SlotDifference, Tallies};
+use crate::items::{Location, Register, SlotData, SlotDifference, StampedField, Tallies, ValueRef};
 use crate::{BoardId, DecodeError, Stamp};
 
 /// A slot that has no location key, that ends shown, or that ends hidden; without and with a create stamp.
@@ -64,7 +66,7 @@ impl SlotDifferenceModel {
                 return Some(anchor.tallies);
             }
             // The search misses the cache several times, so a decoder is told whether it would succeed.
-            let find_tallies = || dictionary.as_ref()?.get_tallies(board_id, &item.id);
+            let find_tallies = || dictionary.as_ref()?.get_tallies(board_id, item.key());
             let has_slot = &mut self.has_slot[anchor.tallies.slice_count.min(2) as usize][item.change_class];
             has_slot.code(coder, C::IS_ENCODER && find_tallies().is_some()).then(find_tallies)?
         });
@@ -73,14 +75,13 @@ impl SlotDifferenceModel {
         coder.set_column(Column::Shapes);
         let model = &mut self.has_created[class][usize::from(item.location.is_some())][item.change_class];
         let has_created = model.code(coder, change.content.created.0 != 0);
-        let anchor = item.anchor.as_ref().filter(|_| has_created);
+        let anchor = item.anchor.as_ref().filter(|_| class != SlotClass::Supply as usize || has_created);
         let anchor = anchor.map(|anchor| (boards.get_id(anchor.board), anchor.slot.clone()));
         let base = match (&dictionary, &anchor) {
             (Some(dictionary), Some((board, slot))) => dictionary.parse_base(*board, slot),
             _ => Base::default(),
         };
-        let created =
-            self.code_origin(coder, (&change.content, has_created), (board, &base), item, boards)?;
+        let created = self.code_origin(coder, (change, has_created), (board, &base), item, boards)?;
         let slot = SlotContext { board, tallies: tallies.unwrap_or_default(), class, created };
         let mut result = SlotDifference::default();
         let data = &mut result.change;
@@ -92,10 +93,14 @@ impl SlotDifferenceModel {
         coder.set_column(Column::Shapes);
         let signatures =
             &mut self.signatures[if class == SlotClass::Supply as usize { OUTCOME_COUNT } else { outcome }];
-        let names = signatures.code_names(coder, &change.content.fields, &change.counters, values)?;
-        let context = (predict_writes(slot, board_id, [item.location, winner]), created, &base);
-        let fields = (&change.content.fields[..], &names.fields[..]);
-        let write_count = self.fields.code_fields(coder, fields, context, item, values, &mut self.stamps)?;
+        let registers: SmallVec<[Register<'_>; 6]> = change.content.registers(board_id).collect();
+        let named = registers.iter().map(|field| StampedField::new(field.name, field.stamp, ValueRef::Null));
+        let names =
+            signatures.code_names(coder, &named.collect::<SmallVec<[_; 6]>>(), &change.counters, values)?;
+        let context = (predict_writes(slot, board_id, [item.location, winner]), created, winner, &base);
+        let fields = (&registers[..], &names.fields[..]);
+        let write_count =
+            self.fields.code_fields(coder, fields, context, item, (values, boards), &mut self.stamps)?;
         item.location = winner.or(item.location);
         coder.set_column(Column::Amounts);
         for (index, &name) in names.counters.iter().enumerate() {
@@ -118,8 +123,12 @@ impl SlotDifferenceModel {
         let model = &mut self.slice_counts[outcome][item.change_class / 3][trace_count.min(5)];
         data.tallies.slice_count = model.code(coder, change.tallies.slice_count);
         if !C::IS_ENCODER {
-            (data.id, data.content.incarnation, data.content.created) = (&item.id, item.incarnation, created);
-            self.fields.coded.iter().for_each(|&field| data.content.fields.push(field.resolve(values)));
+            (data.id, data.birth, data.incarnation) = (&item.id, item.birth, item.incarnation);
+            data.content.created = created;
+            for &(name, stamp, address, value) in &self.fields.coded {
+                let value = value.map(|value| values.get_value(name, value));
+                data.content.push(Register { name: values.get_name(name), stamp, address, value });
+            }
             for (counter, &name) in data.counters.iter_mut().zip(&names.counters) {
                 counter.name = values.get_name(name);
             }
@@ -144,7 +153,7 @@ impl SlotDifferenceModel {
     fn code_origin<C: Coder>(
         &mut self,
         coder: &mut C,
-        (source, has_created): (&Content<'_>, bool),
+        (source, has_created): (&SlotData<'_>, bool),
         (board, base): (BoardIndex, &Base<'_>),
         item: &mut ItemHistory,
         boards: &mut BoardModel,
@@ -153,7 +162,7 @@ impl SlotDifferenceModel {
         if has_created {
             created = self.fields.code_created(
                 coder,
-                source.created,
+                source.content.created,
                 (board, base.created),
                 item,
                 boards,

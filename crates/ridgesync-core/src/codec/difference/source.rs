@@ -10,7 +10,7 @@ use crate::Stamp;
 use crate::codec::knowledge::Knowledge;
 use crate::codec::knowledge::slots::SlotClass;
 use crate::codec::models::boards::BoardIndex;
-use crate::items::{Difference, SlotDifference};
+use crate::items::{Difference, ItemKey, SlotDifference};
 use crate::varint::Reader;
 
 /// A board of the scope, and an index among the receiver's slots on it.
@@ -44,13 +44,13 @@ impl DifferenceSource {
     /// Orders `difference`, whose boards must be in the scope.
     pub fn new(difference: &Difference, entry_count: usize, knowledge: &Knowledge) -> Self {
         let scope = knowledge.boards.scope();
-        let (mut slots, mut item_indices) = (Vec::new(), HashMap::<&[u8], usize>::default());
+        let (mut slots, mut item_indices) = (Vec::new(), HashMap::<ItemKey<'_>, usize>::default());
         for (board, bytes) in difference {
             let board = scope.binary_search(board).expect("a difference is on the scope") as BoardIndex;
             let (mut reader, mut start) = (Reader::new(bytes), 0);
             while let Ok(SlotDifference { change, .. }) = SlotDifference::read(&mut reader) {
                 let (end, item_count) = (bytes.len() - reader.remaining.len(), item_indices.len());
-                let item_index = *item_indices.entry(change.id).or_insert(item_count);
+                let item_index = *item_indices.entry(change.key()).or_insert(item_count);
                 let stamps = change.content.fields.iter().map(|field| field.stamp);
                 let latest = stamps.chain(change.location().map(|key| key.stamp)).max().unwrap_or_default();
                 slots.push(SourceSlot {
@@ -58,7 +58,7 @@ impl DifferenceSource {
                     bytes: bytes.slice(start..end),
                     item_index,
                     latest,
-                    is_shown: change.is_shown(scope[board as usize]),
+                    is_shown: change.is_located(scope[board as usize]),
                 });
                 start = end;
             }
@@ -68,14 +68,15 @@ impl DifferenceSource {
         for (&id, board) in scope.iter().zip(0..) {
             let known_slots = knowledge.dictionary.iter().flat_map(|dictionary| dictionary.get_slots(id));
             for ((slot, tallies, _), index) in known_slots.zip(0..) {
-                if let Some(&item_index) = item_indices.get(slot.id_bytes()) {
+                if let Some(&item_index) = item_indices.get(&slot.key()) {
                     let is_shown = SlotClass::from_tallies(tallies) != SlotClass::Hidden;
                     anchors[item_index] = anchors[item_index].max(Some((is_shown, (board, index))));
                 }
             }
         }
-        let get_key = |(id, index): (_, usize)| {
-            (anchors[index].map(|(_, anchor)| anchor).ok_or((<[u8]>::len(id), id)), index)
+        let get_key = |(key, index): (_, usize)| {
+            let ItemKey { id, .. } = key;
+            (anchors[index].map(|(_, anchor)| anchor).ok_or((id.len(), key)), index)
         };
         let mut items: Vec<_> = item_indices.into_iter().map(get_key).collect();
         items.sort_unstable();

@@ -4,13 +4,12 @@ use std::ops::Range;
 
 use smallvec::SmallVec;
 
-use crate::codec::knowledge::dictionary::Dictionary;
 use crate::codec::limits::{MAX_ELEMENT_COUNT, MAX_MODELLED_LENGTH, check_length};
 use crate::codec::models::shapes::{OperationKind, write_signature_key};
 use crate::items::limits::MAX_ID_LENGTH;
-use crate::items::{Effect, SliceOperation, parse_slice};
+use crate::items::{Birth, Content, Effect, ItemKey, Location, SliceOperation, parse_slice};
 use crate::varint::{write_prefixed, write_varint};
-use crate::{BoardId, DecodeError, Dot, EntryRef};
+use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
 
 /// An operation of the entry being encoded.
 pub struct SourceOperation<'a> {
@@ -19,7 +18,7 @@ pub struct SourceOperation<'a> {
     /// The operation.
     pub operation: SliceOperation<'a>,
     /// The operation that is coded for it, which may be itself: the source half of its move, or the copy of its
-    /// repair whose slot has the most of the payload.
+    /// repair on the winning board.
     primary: Option<usize>,
     key: Range<usize>,
 }
@@ -49,10 +48,10 @@ pub struct SourceEntry<'a> {
 
 impl<'a> SourceEntry<'a> {
     /// Takes `entry` apart. Returns false if the models cannot reproduce its bytes.
-    pub fn parse(&mut self, entry: EntryRef<'a>, dictionary: Option<&Dictionary>) -> bool {
+    pub fn parse(&mut self, entry: EntryRef<'a>) -> bool {
         let is_modelled = entry.body.len() <= MAX_MODELLED_LENGTH && self.read_operations(entry);
         if is_modelled {
-            self.find_implied_operations(dictionary);
+            self.find_implied_operations();
             self.sort_by_shape();
         }
         is_modelled
@@ -61,7 +60,7 @@ impl<'a> SourceEntry<'a> {
     /// The operation on `board` that the one at `index` implies.
     #[inline]
     pub fn find_implied(&self, index: usize, board: BoardId) -> Option<&SliceOperation<'a>> {
-        let other = self.find_operation(board, self.operations.get(index)?.operation.item)?;
+        let other = self.find_operation(board, self.operations.get(index)?.operation.key())?;
         let SourceOperation { operation, primary, .. } = &self.operations[other];
         (other != index && *primary == Some(index)).then_some(operation)
     }
@@ -83,9 +82,10 @@ impl<'a> SourceEntry<'a> {
             let start = self.operations.len();
             self.buffer.clear();
             for operation in parse_slice(slice) {
-                let follows = |previous: &SourceOperation<'_>| previous.operation.item < operation.item;
+                let follows = |previous: &SourceOperation<'_>| previous.operation.key() < operation.key();
                 if !self.operations[start..].last().is_none_or(follows)
                     || operation.item.len() > MAX_ID_LENGTH
+                    || !operation.effect.content().is_none_or(has_one_arrival)
                 {
                     return false;
                 }
@@ -105,37 +105,37 @@ impl<'a> SourceEntry<'a> {
             && element_count + self.slices.len() <= MAX_ELEMENT_COUNT
     }
 
-    fn find_implied_operations(&mut self, dictionary: Option<&Dictionary>) {
+    fn find_implied_operations(&mut self) {
         for index in 0..self.operations.len() {
-            let SourceOperation { board, operation, primary: None, .. } = &self.operations[index] else {
+            let SourceOperation { operation, primary: None, .. } = &self.operations[index] else {
                 continue;
             };
             let is_free = |&other: &usize| self.operations[other].primary.is_none();
-            let find_free = |board| self.find_operation(board, operation.item).filter(is_free);
+            let find_free = |board| self.find_operation(board, operation.key()).filter(is_free);
             let (mut group, mut primary) = (SmallVec::<[usize; 4]>::from_slice(&[index]), index);
             match &operation.effect {
-                Effect::MoveOut { to } => group.extend(find_free(*to).filter(|&other| {
+                Effect::MoveOut { to, .. } => group.extend(find_free(*to).filter(|&other| {
                     matches!(self.operations[other].operation.effect, Effect::MoveIn { .. })
                 })),
-                Effect::Repair { fields, locations, .. }
-                    if locations.is_sorted_by(|a, b| a.board < b.board) =>
-                {
-                    let is_copy =
-                        |&other: &usize| other > index && self.operations[other].operation == *operation;
-                    group.extend(locations.iter().filter_map(|key| find_free(key.board?).filter(is_copy)));
-                    // Only a copy on a board of the location map can be implied.
-                    if let Some(dictionary) = dictionary
-                        && locations.iter().any(|key| key.board == Some(*board))
-                    {
-                        let count_unshared = |&copy: &usize| {
-                            let base = dictionary.get_base(self.operations[copy].board, operation.item);
-                            fields
-                                .iter()
-                                .filter(|&&field| base.find_shared_field(field.name) != Some(field))
-                                .count()
+                Effect::Repair { locations, .. } if locations.is_sorted_by(|a, b| a.board < b.board) => {
+                    let is_implied = |copy: usize, primary: usize| {
+                        let [copy, primary] = [copy, primary].map(|index| &self.operations[index]);
+                        let Effect::Repair { content, locations } = &primary.operation.effect else {
+                            return false;
                         };
-                        primary = group.iter().copied().min_by_key(count_unshared).unwrap_or(index);
-                    }
+                        let content = derive_repair_content(content, locations);
+                        let effect = Effect::Repair { content, locations: locations.clone() };
+                        copy.operation == SliceOperation { effect, ..primary.operation }
+                    };
+                    // Only a copy on a board of the location map can be implied.
+                    let copies = locations.iter().filter_map(|key| find_free(key.board?));
+                    primary = find_free(Location::find_winning_address(locations).board)
+                        .filter(|&winner| {
+                            copies.clone().any(|copy| copy == index) && is_implied(index, winner)
+                        })
+                        .unwrap_or(index);
+                    group.push(primary);
+                    group.extend(copies.filter(|&copy| is_implied(copy, primary)));
                 }
                 _ => continue,
             }
@@ -174,28 +174,40 @@ impl<'a> SourceEntry<'a> {
     }
 
     #[inline]
-    fn find_operation(&self, board: BoardId, item: &[u8]) -> Option<usize> {
+    fn find_operation(&self, board: BoardId, item: ItemKey<'_>) -> Option<usize> {
         self.operations
-            .binary_search_by_key(&(board, item), |source| (source.board, source.operation.item))
+            .binary_search_by_key(&(board, item), |source| (source.board, source.operation.key()))
             .ok()
     }
 }
 
-fn count_elements(effect: &Effect<'_>) -> usize {
-    1 + match effect {
-        Effect::Create { fields, counters: amounts } | Effect::Update { fields, deltas: amounts } => {
-            fields.len() + amounts.len()
-        }
-        Effect::MoveIn { fields, .. } => fields.len(),
-        Effect::Repair { fields, locations, .. } => fields.len() + locations.len(),
-        Effect::MoveOut { .. } | Effect::Delete { .. } => 0,
+/// The payload of a repair on the losing boards, given `content` on any board. Releases before 0.4, whose arrivals
+/// are 0, send the values to every board.
+pub fn derive_repair_content<'a>(content: &Content<'a>, locations: &[Location]) -> Content<'a> {
+    match content.fields.iter().all(|field| field.arrival == Stamp(0)) {
+        true => content.clone(),
+        false => content.without_values(Location::find_winning_address(locations).board),
     }
+}
+
+fn has_one_arrival(content: &Content<'_>) -> bool {
+    content.fields.windows(2).all(|pair| pair[0].arrival == pair[1].arrival)
+}
+
+fn count_elements(effect: &Effect<'_>) -> usize {
+    1 + effect.content().map_or(0, |content| content.fields.len() + content.absent.len())
+        + match effect {
+            Effect::Create { fields, counters, deltas } => fields.len() + counters.len() + deltas.len(),
+            Effect::Update { fields, deltas } => fields.len() + deltas.len(),
+            Effect::Repair { locations, .. } => locations.len(),
+            Effect::MoveOut { .. } | Effect::MoveIn { .. } | Effect::Delete { .. } => 0,
+        }
 }
 
 #[inline]
 fn write_operation_key(key: &mut Vec<u8>, effect: &Effect<'_>) {
     let (kind, fields, amounts) = match effect {
-        Effect::Create { fields, counters } => (OperationKind::Create, &fields[..], &counters[..]),
+        Effect::Create { fields, counters, .. } => (OperationKind::Create, &fields[..], &counters[..]),
         Effect::Update { fields, deltas } => (OperationKind::Update, &fields[..], &deltas[..]),
         Effect::MoveOut { .. } => (OperationKind::MoveOut, &[][..], &[][..]),
         Effect::MoveIn { .. } => (OperationKind::MoveIn, &[][..], &[][..]),
@@ -211,11 +223,14 @@ fn write_operation_key(key: &mut Vec<u8>, effect: &Effect<'_>) {
     );
 }
 
+/// An item key whose id is a range of a buffer.
+type KeyRange = (Range<usize>, Birth);
+
 /// The slices of the entry being decoded, in any order.
 #[derive(Default)]
 pub struct EntryBuilder {
-    /// A board, an item id and an encoded operation, both in `bytes`. An empty slice has an empty part.
-    parts: Vec<(BoardId, Range<usize>, Range<usize>)>,
+    /// A board, an item key and an encoded operation, with the ranges in `bytes`. An empty slice has an empty part.
+    parts: Vec<(BoardId, KeyRange, Range<usize>)>,
     bytes: Vec<u8>,
     operation_length: usize,
 }
@@ -223,7 +238,7 @@ pub struct EntryBuilder {
 impl EntryBuilder {
     /// Gives `board` a slice even if it gets no operation.
     pub fn add_board(&mut self, board: BoardId) {
-        self.parts.push((board, 0..0, 0..0));
+        self.parts.push((board, Default::default(), 0..0));
     }
 
     /// Adds `operation` to the slice on `board`.
@@ -237,7 +252,7 @@ impl EntryBuilder {
         self.bytes.extend_from_slice(operation.item);
         let start = self.bytes.len();
         operation.write(&mut self.bytes);
-        self.parts.push((board, id_start..start, start..self.bytes.len()));
+        self.parts.push((board, (id_start..start, operation.birth), start..self.bytes.len()));
         self.operation_length += self.bytes.len() - start;
         check_length(self.operation_length)
     }
@@ -245,7 +260,7 @@ impl EntryBuilder {
     /// Appends the body to `output`, and starts the next entry.
     pub fn write_body(&mut self, dependencies: Option<&[Dot]>, output: &mut Vec<u8>) {
         let bytes = &self.bytes;
-        self.parts.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| bytes[a.1.clone()].cmp(&bytes[b.1.clone()])));
+        self.parts.sort_by_key(|(board, (id, birth), _)| (*board, &bytes[id.clone()], *birth));
         write_dependencies(output, dependencies.map(|dots| (dots.len(), dots.iter().copied())));
         for parts in self.parts.chunk_by(|a, b| a.0 == b.0) {
             output.extend_from_slice(&parts[0].0.0.to_le_bytes());

@@ -1,5 +1,6 @@
 //! One entry of a stream: its header, its shape, its boards, then its operations.
 
+mod absent_fields;
 mod layout;
 mod operations;
 mod payloads;
@@ -88,8 +89,7 @@ impl EntryModel {
         coder.set_column(Column::Stamps);
         let stamp = self.stamps.code(coder, entry.stamp, is_same_writer);
         coder.set_column(Column::Framing);
-        if self.is_raw.code(coder, C::IS_ENCODER && !source.parse(entry, self.knowledge.dictionary.as_ref()))
-        {
+        if self.is_raw.code(coder, C::IS_ENCODER && !source.parse(entry)) {
             coder.code_raw_bytes(entry.body, output)?;
             return Ok((dot, stamp));
         }

@@ -3,23 +3,26 @@
 use smallvec::SmallVec;
 
 use super::EntryContext;
-use super::layout::EntryBuilder;
+use super::absent_fields::{AbsentFieldModel, KnownAbsentField, KnownAbsentFields};
+use super::layout::{EntryBuilder, derive_repair_content};
 use super::payloads::{Payload, PayloadContext, PayloadModel, PayloadUsage};
 use super::targets::Target;
 use super::versions::{Version, VersionModel};
 use crate::codec::columns::Column;
-use crate::codec::entropy::numbers::BitModel;
+use crate::codec::entropy::numbers::{BitModel, NumberModel};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::knowledge::Knowledge;
 use crate::codec::knowledge::slots::{KnownField, KnownFields, SlotClass, SlotIndex};
-use crate::codec::limits::check_length;
+use crate::codec::limits::{check_count, check_length};
 use crate::codec::models::boards::{BoardIndex, BoardRole};
 use crate::codec::models::locations::LocationModel;
 use crate::codec::models::shapes::{OperationKind, Signature};
-use crate::codec::models::stamps::Timeline;
-use crate::codec::models::values::AmountKind;
-use crate::items::{Amount, Effect, Field, SliceOperation, ValueRef};
-use crate::{BoardId, DecodeError, Stamp};
+use crate::codec::models::stamps::{AgeModel, StoredStampModel, Timeline};
+use crate::codec::models::values::{AmountKind, NameSymbol, ValueModel};
+use crate::items::{
+    Address, Amount, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, ValueRef,
+};
+use crate::{DecodeError, Stamp};
 
 /// A destination can be named by its position among this many slices.
 const MAX_LISTED_COUNT: usize = 8;
@@ -33,12 +36,38 @@ struct Operation<'a, 'source> {
     version: Version,
 }
 
+/// The payload of a move or a repair, as the value models have it.
+#[derive(Default)]
+struct KnownContent {
+    created: Stamp,
+    /// The arrival of each of `fields`.
+    arrival: Stamp,
+    fields: KnownFields,
+    absent: KnownAbsentFields,
+}
+
+impl KnownContent {
+    fn resolve<'a>(&self, values: &'a ValueModel) -> Content<'a> {
+        let fields =
+            self.fields.iter().map(|field| StampedField { arrival: self.arrival, ..field.resolve(values) });
+        let absent = self.absent.iter().map(|field| field.resolve(values));
+        Content { created: self.created, fields: fields.collect(), absent: absent.collect() }
+    }
+}
+
 /// The models of operations.
 #[derive(Default)]
 pub struct OperationModel {
     /// On a decoder, collects the operations.
     pub builder: EntryBuilder,
     payloads: PayloadModel,
+    /// For moves out, moves in and repairs.
+    absent_fields: [AbsentFieldModel; 3],
+    arrivals: StoredStampModel,
+    ages: AgeModel,
+    is_departure_implied: BitModel,
+    /// By whether the create has counters.
+    delta_counts: [NumberModel; 2],
     locations: LocationModel,
     versions: VersionModel,
     is_destination_listed: BitModel,
@@ -67,7 +96,7 @@ impl OperationModel {
             }
             OperationKind::MoveOut => self.code_move_out(coder, operation, context, knowledge),
             OperationKind::MoveIn => {
-                self.code_move_in(coder, operation, PayloadUsage::UnpairedMove, context, knowledge)
+                self.code_move_in(coder, operation, PayloadUsage::UnpairedMove, context, knowledge).map(drop)
             }
             OperationKind::Repair => self.code_repair(coder, operation, context, knowledge),
             OperationKind::DeleteTask | OperationKind::DeleteSupply => {
@@ -80,7 +109,9 @@ impl OperationModel {
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.payloads.get_memory_usage() + self.versions.get_memory_usage()
+        self.absent_fields.iter().map(AbsentFieldModel::get_memory_usage).sum::<usize>()
+            + self.payloads.get_memory_usage()
+            + self.versions.get_memory_usage()
     }
 
     #[inline]
@@ -97,27 +128,50 @@ impl OperationModel {
         Operation { source, target, version }
     }
 
-    /// Returns the create stamp and the fields.
+    /// Codes the payload of a move in or a repair, whose values are expected at `address`.
     fn code_payload<C: Coder>(
         &mut self,
         coder: &mut C,
         Operation { source, target: Target { slot, payload_slot, .. }, .. }: Operation<'_, '_>,
-        usage: PayloadUsage,
+        (usage, address): (PayloadUsage, Address),
         &EntryContext { stamp, group, .. }: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
-    ) -> Result<(Stamp, KnownFields), DecodeError> {
-        let payload = match source.map(|source| &source.effect) {
-            Some(Effect::MoveIn { created, fields } | Effect::Repair { created, fields, .. }) => {
-                Payload { created: *created, fields }
-            }
-            _ => Payload::default(),
+    ) -> Result<KnownContent, DecodeError> {
+        let mut source = source.and_then(|source| source.effect.content()).cloned().unwrap_or_default();
+        let mut arrival = Stamp(0);
+        source.fields.iter_mut().for_each(|field| arrival = std::mem::take(&mut field.arrival));
+        let context = PayloadContext { slot, payload_slot, usage, stamp, group };
+        let payload = Payload { created: source.created, fields: &source.fields };
+        let (created, fields) = self.payloads.code(coder, payload, context, knowledge)?;
+        if !fields.is_empty() {
+            let timeline = Timeline { latest: stamp, likely_stamps: &[] };
+            arrival =
+                self.arrivals.code(coder, arrival, &[address.stamp, Stamp(0)], (&mut self.ages, timeline));
+        }
+        let model = &mut self.absent_fields[1 + usize::from(matches!(usage, PayloadUsage::Repair))];
+        let absent = model.code(coder, &source.absent, (address, Some(created)), context, knowledge)?;
+        Ok(KnownContent { created, arrival, fields, absent })
+    }
+
+    /// Codes the additions of a create.
+    fn code_deltas<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (sources, has_counters): (&[Amount<'_>], bool),
+        values: &mut ValueModel,
+    ) -> Result<SmallVec<[(NameSymbol, i64); 2]>, DecodeError> {
+        let count =
+            check_count(self.delta_counts[usize::from(has_counters)].code_count(coder, sources.len()))?;
+        let mut length = 0;
+        let code_delta = |index| {
+            coder.check_input()?;
+            let source = sources.get(index).copied().unwrap_or(Amount { name: &[], value: 0 });
+            let name = values.code_name(coder, source.name)?;
+            length += values.get_name(name).len();
+            check_length(length)?;
+            Ok((name, values.code_amount(coder, name, AmountKind::Delta, source.value)))
         };
-        self.payloads.code(
-            coder,
-            payload,
-            PayloadContext { slot, payload_slot, usage, stamp, group },
-            knowledge,
-        )
+        (0..count).map(code_delta).collect()
     }
 
     #[inline]
@@ -129,10 +183,9 @@ impl OperationModel {
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
-        let (source_fields, source_amounts) = match source.map(|source| &source.effect) {
-            Some(
-                Effect::Create { fields, counters: amounts } | Effect::Update { fields, deltas: amounts },
-            ) => (&fields[..], &amounts[..]),
+        let (source_fields, source_amounts, source_deltas) = match source.map(|source| &source.effect) {
+            Some(Effect::Create { fields, counters, deltas }) => (&fields[..], &counters[..], &deltas[..]),
+            Some(Effect::Update { fields, deltas }) => (&fields[..], &deltas[..], &[][..]),
             _ => Default::default(),
         };
         let is_create = signature.kind == OperationKind::Create;
@@ -152,6 +205,10 @@ impl OperationModel {
             let amount = source_amounts.get(index).map_or(0, |amount| amount.value);
             amounts.push(knowledge.values.code_amount(coder, name, kind, amount));
         }
+        let deltas = match is_create {
+            true => self.code_deltas(coder, (source_deltas, !amounts.is_empty()), &mut knowledge.values)?,
+            false => SmallVec::new(),
+        };
 
         knowledge.slots.merge_fields(slot, &fields);
         if is_create {
@@ -170,7 +227,9 @@ impl OperationModel {
             let amounts =
                 amounts.map(|(&name, value)| Amount { name: values.get_name(name), value }).collect();
             if is_create {
-                Effect::Create { fields, counters: amounts }
+                let deltas =
+                    deltas.iter().map(|&(name, value)| Amount { name: values.get_name(name), value });
+                Effect::Create { fields, counters: amounts, deltas: deltas.collect() }
             } else {
                 Effect::Update { fields, deltas: amounts }
             }
@@ -185,10 +244,9 @@ impl OperationModel {
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
         let Target { source: index, slot, .. } = target;
-        let to = if let Some(Effect::MoveOut { to }) = source.map(|source| &source.effect) {
-            *to
-        } else {
-            BoardId(0)
+        let (to, listed_fields) = match source.map(|source| &source.effect) {
+            Some(Effect::MoveOut { to, content }) => (*to, &content.absent[..]),
+            _ => Default::default(),
         };
         coder.set_column(Column::Destinations);
         let listed = context.source.slices.iter().take(MAX_LISTED_COUNT).position(|slice| slice.board == to);
@@ -200,7 +258,7 @@ impl OperationModel {
         };
         let to = knowledge.boards.get_id(board);
         knowledge.slots.set_class(slot, SlotClass::Hidden)?;
-        self.emit::<C>(slot, version, knowledge, || Effect::MoveOut { to })?;
+        let (address, mut absent) = (Address { stamp: context.stamp, board: to }, None);
 
         let move_in = context.source.find_implied(index, to);
         if self.has_move_in[usize::from(context.may_have_slice(board, knowledge))]
@@ -210,16 +268,36 @@ impl OperationModel {
             let target = Target { slot: destination, payload_slot: Some(slot), ..target };
             let move_in =
                 self.code_version(coder, move_in, (target, OperationKind::MoveIn), context, knowledge);
-            self.code_move_in(coder, move_in, PayloadUsage::PairedMove, context, knowledge)?;
+            let fields = self.code_move_in(coder, move_in, PayloadUsage::PairedMove, context, knowledge)?;
             knowledge.slots.share_fields(destination, slot);
-            return Ok(());
-        }
-        if C::IS_ENCODER {
+            let implied: KnownAbsentFields = fields
+                .iter()
+                .map(|field| KnownAbsentField { name: field.name, stamp: field.stamp, address })
+                .collect();
+            let is_implied = implied
+                .iter()
+                .map(|field| field.resolve(&knowledge.values))
+                .eq(listed_fields.iter().copied());
+            absent = self.is_departure_implied.code(coder, is_implied).then_some(implied);
+        } else if C::IS_ENCODER {
             knowledge.record_departure(slot);
         }
-        Ok(())
+        let absent = match absent {
+            Some(absent) => absent,
+            None => {
+                let (usage, stamp, group) = (PayloadUsage::UnpairedMove, context.stamp, context.group);
+                let context = PayloadContext { slot, payload_slot: target.payload_slot, usage, stamp, group };
+                self.absent_fields[0].code(coder, listed_fields, (address, None), context, knowledge)?
+            }
+        };
+        let content = KnownContent { absent, ..KnownContent::default() };
+        self.emit::<C>(slot, version, knowledge, || Effect::MoveOut {
+            to,
+            content: content.resolve(&knowledge.values),
+        })
     }
 
+    /// Returns the fields with values.
     fn code_move_in<C: Coder>(
         &mut self,
         coder: &mut C,
@@ -227,14 +305,18 @@ impl OperationModel {
         usage: PayloadUsage,
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
-    ) -> Result<(), DecodeError> {
+    ) -> Result<KnownFields, DecodeError> {
         let Operation { target: Target { slot, .. }, version, .. } = operation;
-        let (created, fields) = self.code_payload(coder, operation, usage, context, knowledge)?;
-        knowledge.slots.merge_fields(slot, &fields);
-        knowledge.slots.get_mut(slot).created = created;
+        let address =
+            Address { stamp: context.stamp, board: knowledge.boards.get_id(knowledge.slots.get(slot).board) };
+        let content = self.code_payload(coder, operation, (usage, address), context, knowledge)?;
+        knowledge.slots.merge_fields(slot, &content.fields);
+        knowledge.slots.get_mut(slot).created = content.created;
         knowledge.slots.set_class(slot, SlotClass::Task)?;
-        let fields = fields.iter().map(|&field| field.resolve(&knowledge.values));
-        self.emit::<C>(slot, version, knowledge, || Effect::MoveIn { created, fields: fields.collect() })
+        self.emit::<C>(slot, version, knowledge, || Effect::MoveIn {
+            content: content.resolve(&knowledge.values),
+        })?;
+        Ok(content.fields)
     }
 
     fn code_repair<C: Coder>(
@@ -245,8 +327,6 @@ impl OperationModel {
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
         let Operation { source, target: Target { source: index, slot, .. }, version } = operation;
-        let (created, fields) =
-            self.code_payload(coder, operation, PayloadUsage::Repair, context, knowledge)?;
         coder.set_column(Column::Destinations);
         let locations = match source.map(|source| &source.effect) {
             Some(Effect::Repair { locations, .. }) => &locations[..],
@@ -257,8 +337,8 @@ impl OperationModel {
         let own_id = knowledge.boards.get_id(own_board);
         let locations = self.locations.code(
             coder,
-            (locations, &[]),
-            (own_id, created, Timeline { latest: context.stamp, likely_stamps: &[] }),
+            locations,
+            (own_id, Timeline { latest: context.stamp, likely_stamps: &[] }),
             |coder, id| {
                 let board = knowledge.boards.code(coder, id, context.group, BoardRole::Destination)?;
                 boards.push(board);
@@ -267,6 +347,8 @@ impl OperationModel {
         )?;
         let winner = locations.iter().max_by_key(|location| location.rank());
         let winner = winner.and_then(|location| location.board);
+        let usage = (PayloadUsage::Repair, Location::find_winning_address(&locations));
+        let content = self.code_payload(coder, operation, usage, context, knowledge)?;
 
         for (position, board) in std::iter::once(own_board).chain(boards).enumerate() {
             let id = knowledge.boards.get_id(board);
@@ -280,16 +362,18 @@ impl OperationModel {
                 slot = self.find_slot_on_board::<C>(slot, board, knowledge);
                 knowledge.slots.count_slice(slot);
             }
-            knowledge.slots.merge_fields(slot, &fields);
-            knowledge.slots.get_mut(slot).created = created;
+            knowledge.slots.merge_fields(slot, &content.fields);
             if knowledge.slots.get(slot).class != Some(SlotClass::Supply) {
                 knowledge
                     .slots
                     .set_class(slot, if winner == Some(id) { SlotClass::Task } else { SlotClass::Hidden })?;
             }
-            let fields = fields.iter().map(|&field| field.resolve(&knowledge.values));
-            let build_effect =
-                || Effect::Repair { created, fields: fields.collect(), locations: locations.clone() };
+            let build_effect = || {
+                let content = content.resolve(&knowledge.values);
+                let content =
+                    if position == 0 { content } else { derive_repair_content(&content, &locations) };
+                Effect::Repair { content, locations: locations.clone() }
+            };
             self.emit::<C>(slot, version, knowledge, build_effect)?;
         }
         Ok(())
@@ -304,8 +388,9 @@ impl OperationModel {
     ) -> SlotIndex {
         knowledge.open_board::<C>(board);
         self.id.clear();
-        self.id.extend_from_slice(knowledge.slots.get_id(slot));
-        knowledge.find_or_add_slot(board, &self.id)
+        let ItemKey { id, birth } = knowledge.slots.get_key(slot);
+        self.id.extend_from_slice(id);
+        knowledge.find_or_add_slot(board, ItemKey { id: &self.id, birth })
     }
 
     #[inline]
@@ -319,12 +404,8 @@ impl OperationModel {
         if C::IS_ENCODER {
             return Ok(());
         }
-        let operation = SliceOperation {
-            item: knowledge.slots.get_id(slot),
-            incarnation,
-            stated_count,
-            effect: build_effect(),
-        };
+        let ItemKey { id, birth } = knowledge.slots.get_key(slot);
+        let operation = SliceOperation { item: id, birth, incarnation, stated_count, effect: build_effect() };
         self.builder.add_operation(knowledge.boards.get_id(knowledge.slots.get(slot).board), &operation)
     }
 }

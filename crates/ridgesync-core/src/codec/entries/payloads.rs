@@ -17,14 +17,14 @@ use crate::codec::models::values::{NAME_CLASS_COUNT, ValueModel};
 use crate::items::{StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
 
-const MISSING_REFERENCE: DecodeError = DecodeError("a payload refers to data that the dictionary lacks");
+pub const MISSING_REFERENCE: DecodeError = DecodeError("a payload refers to data that the dictionary lacks");
 
 /// A payload as an encoder has it. A decoder passes the default.
 #[derive(Clone, Copy, Default)]
 pub struct Payload<'a> {
     /// The stamp of the item's create.
     pub created: Stamp,
-    /// The fields.
+    /// The fields with values. Their arrivals are 0.
     pub fields: &'a [StampedField<'a>],
 }
 
@@ -86,10 +86,10 @@ impl PayloadModel {
             .filter(|_| known_created.is_none())
             .map(|payload_slot| knowledge.slots.get(payload_slot).board);
         let base_board = base_board.filter(|&board| knowledge.is_in_dictionary(board));
-        let id = knowledge.slots.get_id(context.slot);
+        let key = knowledge.slots.get_key(context.slot);
         let base = knowledge.dictionary.as_ref().zip(base_board);
         let base = base
-            .map(|(dictionary, board)| dictionary.get_base(knowledge.boards.get_id(board), id))
+            .map(|(dictionary, board)| dictionary.get_base(knowledge.boards.get_id(board), key))
             .unwrap_or_default();
         let (has_base, values) = (base_board.is_some(), &mut knowledge.values);
 
@@ -111,7 +111,7 @@ impl PayloadModel {
         coder.set_column(Column::PayloadStamps);
         let timeline = Timeline { latest: stamp, likely_stamps: knowledge.boards.get_stamps(context.group) };
         let created = created.unwrap_or_else(|| {
-            self.created_stamps.code(coder, payload.created, (id, context.group), timeline)
+            self.created_stamps.code(coder, payload.created, (key.id, context.group), timeline)
         });
 
         let (payload, base) = (Payload { created, ..payload }, has_base.then_some(&base));
@@ -187,7 +187,7 @@ fn merge_fields(
     values: &mut ValueModel,
 ) -> Result<KnownFields, DecodeError> {
     let known_count = known.len();
-    for (field, _) in &base.fields {
+    for (field, _) in base.fields.iter().filter(|(_, has_value)| *has_value) {
         let name = values.observe_name(field.name);
         if !known[..known_count].iter().any(|known| known.name == name) {
             known.push(KnownField {

@@ -10,9 +10,11 @@ use crate::codec::entropy::tables::get_or_grow;
 use crate::codec::knowledge::Knowledge;
 use crate::codec::knowledge::slots::{SlotClass, SlotIndex};
 use crate::codec::limits::check_length;
+use crate::codec::models::births::BirthModel;
 use crate::codec::models::boards::{BoardIndex, BoardRole};
 use crate::codec::models::item_ids::ItemIdModel;
 use crate::codec::models::shapes::{OperationKind, Signature};
+use crate::items::{Birth, ItemKey};
 use crate::{BoardId, DecodeError};
 
 /// An operation with its slot.
@@ -40,9 +42,12 @@ pub struct TargetModel {
     has_payload_slot: [BitModel; 2],
     /// For creates, and for other operations.
     ids: [ItemIdModel; 2],
+    /// For creates of tasks, for other operations on tasks, and for supplies.
+    births: [BirthModel; 3],
     last_created: Option<SlotIndex>,
     last_created_by_group: Vec<Option<SlotIndex>>,
     id: Vec<u8>,
+    birth: Birth,
 }
 
 impl TargetModel {
@@ -67,7 +72,7 @@ impl TargetModel {
             _ => [SlotClass::Task, SlotClass::Hidden, SlotClass::Supply],
         };
         let get_item = |source: usize| {
-            context.source.operations.get(source).map_or(&[][..], |source| source.operation.item)
+            context.source.operations.get(source).map(|source| source.operation.key()).unwrap_or_default()
         };
         let find_target = |&source: &usize| Target {
             source,
@@ -114,11 +119,17 @@ impl TargetModel {
                     (target.slot, target.payload_slot, min_rank) = (slot, Some(slot), rank + 1);
                 } else {
                     coder.set_column(Column::NewIds);
-                    target.payload_slot =
-                        self.code_id(coder, get_item(target.source), signature.kind, context, knowledge)?;
+                    let key = get_item(target.source);
+                    target.payload_slot = self.code_id(coder, key, signature.kind, context, knowledge)?;
+                    if target.payload_slot.is_none() {
+                        let model =
+                            if is_supply { 2 } else { usize::from(signature.kind != OperationKind::Create) };
+                        let key = ItemKey { id: &self.id, ..key };
+                        self.birth = self.births[model].code(coder, key, board, &mut knowledge.boards)?;
+                    }
                     id_length += self.id.len();
                     check_length(id_length)?;
-                    target.slot = knowledge.add_slot(board, &self.id);
+                    target.slot = knowledge.add_slot(board, ItemKey { id: &self.id, birth: self.birth });
                     if signature.kind == OperationKind::Create {
                         self.last_created = Some(target.slot);
                         self.last_created_by_group[context.group as usize] = self.last_created;
@@ -134,17 +145,17 @@ impl TargetModel {
         self.ids.iter().map(ItemIdModel::get_memory_usage).sum()
     }
 
-    /// Codes `id` and leaves it in `self.id`. Returns the hidden slot on another board that it was taken from.
+    /// Codes the id of `key` into `self.id`. Returns the hidden slot on another board that the whole key was taken from.
     fn code_id<C: Coder>(
         &mut self,
         coder: &mut C,
-        id: &[u8],
+        key: ItemKey<'_>,
         kind: OperationKind,
         context: &EntryContext<'_, '_>,
         knowledge: &mut Knowledge,
     ) -> Result<Option<SlotIndex>, DecodeError> {
         if matches!(kind, OperationKind::MoveIn | OperationKind::Repair) {
-            let departure = if C::IS_ENCODER { knowledge.find_departure(id) } else { None };
+            let departure = if C::IS_ENCODER { knowledge.find_departure(key) } else { None };
             if self.has_payload_slot[usize::from(kind == OperationKind::Repair)]
                 .code(coder, departure.is_some())
             {
@@ -155,7 +166,9 @@ impl TargetModel {
                 let (payload_slot, _) =
                     knowledge.slots.code_rank(coder, (board, SlotClass::Hidden), rank, 0, 1)?;
                 self.id.clear();
-                self.id.extend_from_slice(knowledge.slots.get_id(payload_slot));
+                let key = knowledge.slots.get_key(payload_slot);
+                self.id.extend_from_slice(key.id);
+                self.birth = key.birth;
                 return Ok(Some(payload_slot));
             }
         }
@@ -165,9 +178,10 @@ impl TargetModel {
         } else {
             [None; 2]
         };
-        let predecessors = predecessors.map(|slot| slot.map_or(&[][..], |slot| knowledge.slots.get_id(slot)));
+        let predecessors =
+            predecessors.map(|slot| slot.map_or(&[][..], |slot| knowledge.slots.get_key(slot).id));
         let ids = &mut self.ids[usize::from(kind != OperationKind::Create)];
-        ids.code_in_group(coder, id, &predecessors, group, &mut self.id)?;
+        ids.code_in_group(coder, key.id, &predecessors, group, &mut self.id)?;
         Ok(None)
     }
 }

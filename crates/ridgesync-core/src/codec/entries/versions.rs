@@ -47,7 +47,7 @@ impl VersionModel {
         let known_incarnation =
             self.incarnations.get(&payload_slot.unwrap_or(slot)).copied().unwrap_or_default();
         let expected = (
-            if is_delete || kind == OperationKind::MoveOut { Stamp(0) } else { known_incarnation },
+            if is_delete { Stamp(0) } else { known_incarnation },
             Some(known_count.unwrap_or(0))
                 .filter(|_| !matches!(kind, OperationKind::Update | OperationKind::Repair)),
         );
@@ -71,10 +71,8 @@ impl VersionModel {
         } else {
             version = expected;
         }
-        // A create after a delete takes the delete's stamp as its incarnation.
-        let next_incarnation = if is_delete { stamp } else { version.0 };
-        if next_incarnation.0 != 0 {
-            self.incarnations.insert(slot, next_incarnation);
+        if version.0 != Stamp(0) {
+            self.incarnations.insert(slot, version.0);
         }
         slots.get_mut(slot).slice_count =
             known_count.or(version.1).map(|count| (count as u32).wrapping_add(1));

@@ -6,14 +6,14 @@ mod ranks;
 pub mod slots;
 
 use foldhash::HashMap;
-use xxhash_rust::xxh3::xxh3_64;
 
-use self::dictionary::Dictionary;
+use self::dictionary::{Dictionary, hash_key};
 use self::priming::{UnchangedSlots, code_priming};
 use self::slots::{BOARD_MEMORY, SlotClass, SlotIndex, SlotTable};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::models::boards::{BoardIndex, BoardModel};
 use crate::codec::models::values::ValueModel;
+use crate::items::ItemKey;
 use crate::{BoardId, DecodeError};
 
 /// What both sides know about boards, slots and values.
@@ -29,7 +29,7 @@ pub struct Knowledge {
     pub dictionary: Option<Dictionary>,
     /// What priming has told of them.
     pub unchanged_slots: UnchangedSlots,
-    /// Only an encoder fills it: by the hash of an item id, the last board that the item is known to have left.
+    /// Only an encoder fills it: by the hash of an item key, the last board that the item is known to have left.
     departures: HashMap<u64, BoardIndex>,
     /// The part of the slot table that came from the dictionary. An encoder loads more boards than a decoder.
     loaded_memory: usize,
@@ -56,40 +56,40 @@ impl Knowledge {
         {
             let memory_before = self.slots.get_memory_usage() - BOARD_MEMORY;
             for (slot, tallies, _) in dictionary.get_slots(id) {
-                self.slots.append_slot(board, slot.id_bytes(), tallies);
+                self.slots.append_slot(board, slot.key(), tallies);
                 if C::IS_ENCODER && SlotClass::from_tallies(tallies) == SlotClass::Hidden {
-                    self.departures.entry(xxh3_64(slot.id_bytes())).or_insert(board);
+                    self.departures.entry(hash_key(slot.key())).or_insert(board);
                 }
             }
             self.loaded_memory += self.slots.get_memory_usage() - memory_before;
         }
     }
 
-    /// The slot of `id` on the open `board`, added if there is none.
+    /// The slot of `key` on the open `board`, added if there is none.
     #[inline]
-    pub fn find_or_add_slot(&mut self, board: BoardIndex, id: &[u8]) -> SlotIndex {
-        match self.slots.find_slot(board, id, SlotClass::Hidden) {
+    pub fn find_or_add_slot(&mut self, board: BoardIndex, key: ItemKey<'_>) -> SlotIndex {
+        match self.slots.find_slot(board, key, SlotClass::Hidden) {
             Some((class, rank)) => self.slots.get_slot_at(board, class, rank),
-            None => self.add_slot(board, id),
+            None => self.add_slot(board, key),
         }
     }
 
     /// Adds a slot that `board` is not known to have.
     #[inline]
-    pub fn add_slot(&mut self, board: BoardIndex, id: &[u8]) -> SlotIndex {
-        self.slots.add_slot(board, id, self.is_in_dictionary(board).then_some(0))
+    pub fn add_slot(&mut self, board: BoardIndex, key: ItemKey<'_>) -> SlotIndex {
+        self.slots.add_slot(board, key, self.is_in_dictionary(board).then_some(0))
     }
 
     /// Notes, on an encoder, that the item of `slot` has left its board.
     #[inline]
     pub fn record_departure(&mut self, slot: SlotIndex) {
-        self.departures.insert(xxh3_64(self.slots.get_id(slot)), self.slots.get(slot).board);
+        self.departures.insert(hash_key(self.slots.get_key(slot)), self.slots.get(slot).board);
     }
 
-    /// On an encoder, the board and the rank of a hidden slot of the item `id`.
-    pub fn find_departure(&self, id: &[u8]) -> Option<(BoardIndex, usize)> {
-        let board = *self.departures.get(&xxh3_64(id))?;
-        let (class, rank) = self.slots.find_slot(board, id, SlotClass::Hidden)?;
+    /// On an encoder, the board and the rank of a hidden slot of the item `key`.
+    pub fn find_departure(&self, key: ItemKey<'_>) -> Option<(BoardIndex, usize)> {
+        let board = *self.departures.get(&hash_key(key))?;
+        let (class, rank) = self.slots.find_slot(board, key, SlotClass::Hidden)?;
         (class == SlotClass::Hidden).then_some((board, rank))
     }
 

@@ -76,12 +76,7 @@ pub fn code_priming<C: Coder>(
                     values.observe_value(name, field.value);
                 }
             } else {
-                code_shared_texts(
-                    coder,
-                    &dictionary.get_base(board, slot.id_bytes()),
-                    &mut name_lists,
-                    values,
-                )?;
+                code_shared_texts(coder, &dictionary.parse_base(board, slot), &mut name_lists, values)?;
             }
         }
     }

@@ -7,7 +7,7 @@ use crate::codec::entropy::range_coder::Coder;
 use crate::codec::entropy::tables::get_or_grow;
 use crate::codec::models::boards::BoardIndex;
 use crate::codec::models::values::{NameSymbol, ValueModel, ValueSymbol};
-use crate::items::{StampedField, Tallies, extract_prefix};
+use crate::items::{Birth, ItemKey, StampedField, Tallies, extract_prefix};
 use crate::{DecodeError, Stamp};
 
 /// The index of a slot in the order of first appearance.
@@ -54,7 +54,7 @@ impl KnownField {
     #[inline]
     pub fn resolve(self, values: &ValueModel) -> StampedField<'_> {
         let Self { name, value, stamp } = self;
-        StampedField { name: values.get_name(name), stamp, value: values.get_value(name, value) }
+        StampedField::new(values.get_name(name), stamp, values.get_value(name, value))
     }
 }
 
@@ -64,6 +64,7 @@ pub type KnownFields = SmallVec<[KnownField; 6]>;
 /// One slot.
 pub struct SlotRecord {
     id: SmallVec<[u8; 16]>,
+    birth: Birth,
     /// The board that has the slot.
     pub board: BoardIndex,
     /// `None` until [`SlotTable::set_class`].
@@ -126,23 +127,28 @@ impl SlotTable {
         is_new
     }
 
-    /// Adds a slot of the dictionary to `board`, in ascending order of `id`.
+    /// Adds a slot of the dictionary to `board`, in ascending order of `key`.
     #[inline]
-    pub fn append_slot(&mut self, board: BoardIndex, id: &[u8], tallies: Tallies) {
-        let slot = self.add_slot(board, id, Some(tallies.slice_count as u32));
+    pub fn append_slot(&mut self, board: BoardIndex, key: ItemKey<'_>, tallies: Tallies) {
+        let slot = self.add_slot(board, key, Some(tallies.slice_count as u32));
         let class = SlotClass::from_tallies(tallies);
         self.records[slot as usize].class = Some(class);
         let list = self.get_list_mut(board, class);
-        list.insert(list.slots.len(), (get_sort_key(id), slot), tallies.slice_count.clamp(1, 1 << 12) as u16);
+        list.insert(
+            list.slots.len(),
+            (get_sort_key(key.id), slot),
+            tallies.slice_count.clamp(1, 1 << 12) as u16,
+        );
     }
 
     /// Adds a slot that is in no list yet.
     #[inline]
-    pub fn add_slot(&mut self, board: BoardIndex, id: &[u8], slice_count: Option<u32>) -> SlotIndex {
-        self.id_length += id.len();
+    pub fn add_slot(&mut self, board: BoardIndex, key: ItemKey<'_>, slice_count: Option<u32>) -> SlotIndex {
+        self.id_length += key.id.len();
         let (class, created, field_start, field_count) = Default::default();
         self.records.push(SlotRecord {
-            id: SmallVec::from_slice(id),
+            id: SmallVec::from_slice(key.id),
+            birth: key.birth,
             board,
             class,
             slice_count,
@@ -165,10 +171,11 @@ impl SlotTable {
         &mut self.records[slot as usize]
     }
 
-    /// The item id of `slot`.
+    /// The item key of `slot`.
     #[inline]
-    pub fn get_id(&self, slot: SlotIndex) -> &[u8] {
-        &self.get(slot).id
+    pub fn get_key(&self, slot: SlotIndex) -> ItemKey<'_> {
+        let record = self.get(slot);
+        ItemKey { id: &record.id, birth: record.birth }
     }
 
     /// The number of slots of `class` on the open `board`.
@@ -183,18 +190,18 @@ impl SlotTable {
         self.get_list(board, class).slots[rank].1
     }
 
-    /// The class and the rank of `id` on the open `board`. The search starts with `likely_class`.
+    /// The class and the rank of `key` on the open `board`. The search starts with `likely_class`.
     #[inline]
     pub fn find_slot(
         &self,
         board: BoardIndex,
-        id: &[u8],
+        key: ItemKey<'_>,
         likely_class: SlotClass,
     ) -> Option<(SlotClass, usize)> {
         let others = SlotClass::ALL.into_iter().filter(|&class| class != likely_class);
         std::iter::once(likely_class)
             .chain(others)
-            .find_map(|class| Some((class, self.find_rank(board, class, id).ok()?)))
+            .find_map(|class| Some((class, self.find_rank(board, class, key).ok()?)))
     }
 
     /// Codes the slot at `rank` in a list of the open `board`, as [`RankModel::code`] does. Also returns the rank.
@@ -241,17 +248,17 @@ impl SlotTable {
         if old_class == Some(class) {
             return Ok(());
         }
-        let duplicate = DecodeError("a board has two slots with one id");
+        let duplicate = DecodeError("a board has two slots with one key");
         if let Some(old_class) = old_class {
             let list = self.get_list(board, old_class);
             let rank = match list.slots.get(list.last_rank) {
                 Some(&(_, last)) if last == slot => list.last_rank,
-                _ => self.find_rank(board, old_class, self.get_id(slot)).map_err(|_| duplicate.clone())?,
+                _ => self.find_rank(board, old_class, self.get_key(slot)).map_err(|_| duplicate.clone())?,
             };
             self.get_list_mut(board, old_class).remove(rank);
         }
-        let rank = self.find_rank(board, class, self.get_id(slot)).err().ok_or(duplicate)?;
-        let key = get_sort_key(self.get_id(slot));
+        let rank = self.find_rank(board, class, self.get_key(slot)).err().ok_or(duplicate)?;
+        let key = get_sort_key(self.get_key(slot).id);
         self.get_list_mut(board, class).insert(rank, (key, slot), 1);
         self.get_mut(slot).class = Some(class);
         Ok(())
@@ -313,8 +320,8 @@ impl SlotTable {
     }
 
     #[inline]
-    fn find_rank(&self, board: BoardIndex, class: SlotClass, id: &[u8]) -> Result<usize, usize> {
-        let (slots, key) = (&self.get_list(board, class).slots, get_sort_key(id));
+    fn find_rank(&self, board: BoardIndex, class: SlotClass, item: ItemKey<'_>) -> Result<usize, usize> {
+        let (slots, key) = (&self.get_list(board, class).slots, get_sort_key(item.id));
         let is_lower = |&(other, _): &(SortKey, SlotIndex)| other.to_integer() < key.to_integer();
         // The list is seldom in the cache. Unlike the probes of a binary search, these loads overlap.
         let stride = slots.len().div_ceil(16).max(1);
@@ -327,10 +334,10 @@ impl SlotTable {
         }
         let tie_count = match slots.get(start + 1) {
             Some(&(other, _)) if other == key => slots[start..].partition_point(|&(other, _)| other == key),
-            _ if id.len() <= SORT_KEY_LENGTH => return Ok(start),
             _ => 1,
         };
-        let result = slots[start..start + tie_count].binary_search_by(|&(_, slot)| self.get_id(slot).cmp(id));
+        let result =
+            slots[start..start + tie_count].binary_search_by(|&(_, slot)| self.get_key(slot).cmp(&item));
         result.map(|index| start + index).map_err(|index| start + index)
     }
 

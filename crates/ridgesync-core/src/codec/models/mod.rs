@@ -1,5 +1,7 @@
 //! Models of one column each, which entries, differences and snapshots share.
 
+pub mod addresses;
+pub mod births;
 pub mod boards;
 pub mod counters;
 pub mod item_ids;

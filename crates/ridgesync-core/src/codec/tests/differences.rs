@@ -55,7 +55,7 @@ fn parse_slots(difference: &Difference) -> Vec<(BoardId, SlotDifference<'_>)> {
             slots.push((*board, SlotDifference::read(&mut reader).unwrap()));
         }
     }
-    slots.sort_by_key(|(board, slot)| (*board, slot.change.id));
+    slots.sort_by_key(|(board, slot)| (*board, slot.change.key()));
     slots
 }
 
@@ -106,7 +106,7 @@ fn slots_beyond_the_limits_of_the_models_round_trip() {
     let mut bytes = Vec::new();
     for names in names[..40_000].chunks(1_000).chain([&names[40_000..]]) {
         let mut change = SlotData { id: names[0].as_bytes(), ..SlotData::default() };
-        let create_field = |name| StampedField { name, stamp: Stamp(7), value: ValueRef::Bool(true) };
+        let create_field = |name| StampedField::new(name, Stamp(7), ValueRef::Bool(true));
         change.content.fields = names.iter().map(String::as_bytes).map(create_field).collect();
         SlotDifference { change, ..SlotDifference::default() }.write(board, &mut bytes);
     }

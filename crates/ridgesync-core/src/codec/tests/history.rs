@@ -121,12 +121,12 @@ impl History {
 
     fn commit(&mut self, device: &mut Device, writer: WriterId, now_s: u64, item_count: usize) {
         let stamp = Stamp::from_seconds(now_s).max(Stamp(device.stamp.0 + 1));
-        let list_due = |(&board, state): (&BoardId, &crate::items::BoardState)| {
-            state.due_items().map(|item| (board, item.to_owned())).collect::<Vec<_>>()
-        };
-        let due: Vec<_> = device.boards.iter().flat_map(list_due).collect();
+        let slots =
+            device.boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
+        let due = slots.filter(|(_, slot)| slot.is_due()).map(|(board, slot)| (board, slot.key()));
+        let index = crate::items::TaskIndex::new(true);
         let mut slices =
-            if self.rng.random_bool(0.3) { build_repair(&device.boards, &due) } else { Vec::new() };
+            build_repair(&device.boards, &index, due.take(if self.rng.random_bool(0.3) { 99 } else { 0 }));
         if slices.is_empty() {
             let mut operations = Vec::new();
             for _ in 0..self.rng.random_range(1..16) {

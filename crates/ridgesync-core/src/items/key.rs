@@ -1,0 +1,92 @@
+//! The identity of an item: the id that its client chose, and the create that it comes from.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::varint::{Reader, write_varint};
+use crate::{BoardId, DecodeError};
+
+/// Names one item on every board. Slots and the operations of a slice are ascending by key.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ItemKey<'a> {
+    /// The item id, UTF-8.
+    pub id: &'a [u8],
+    /// Distinguishes the items with this id.
+    pub birth: Birth,
+}
+
+/// Where an item was created. Concurrent creates of one id and kind on one board have equal births, so they merge.
+///
+/// `generation` is the number of earlier items of the kind that the board had created with the id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Birth {
+    /// Created by a release before 0.4, which recorded neither board nor generation.
+    #[default]
+    Unknown,
+    /// A supply. It never leaves the board of its create.
+    Supply {
+        /// See [`Birth`].
+        generation: u32,
+    },
+    /// A task.
+    Task {
+        /// The board of the create.
+        board: BoardId,
+        /// See [`Birth`].
+        generation: u32,
+    },
+}
+
+impl Birth {
+    /// The board that created a task.
+    #[inline]
+    pub fn board(self) -> Option<BoardId> {
+        if let Self::Task { board, .. } = self { Some(board) } else { None }
+    }
+
+    /// The generation, or 0 if the birth is unknown.
+    #[inline]
+    pub fn generation(self) -> u32 {
+        if let Self::Supply { generation } | Self::Task { generation, .. } = self { generation } else { 0 }
+    }
+
+    /// The same kind and board with another `generation`.
+    #[inline]
+    pub fn with_generation(self, generation: u32) -> Self {
+        match self {
+            Self::Unknown => self,
+            Self::Supply { .. } => Self::Supply { generation },
+            Self::Task { board, .. } => Self::Task { board, generation },
+        }
+    }
+
+    /// A hash that is equal on every device.
+    pub fn compute_hash(self) -> u32 {
+        let mut bytes = Vec::new();
+        self.write(&mut bytes);
+        xxh3_64(&bytes) as u32
+    }
+
+    /// Appends nothing for [`Birth::Unknown`], so the container needs a flag.
+    #[inline]
+    pub(super) fn write(self, output: &mut Vec<u8>) {
+        if self != Self::Unknown {
+            write_varint(output, u64::from(self.generation()) << 1 | u64::from(self.board().is_some()));
+        }
+        if let Some(board) = self.board() {
+            output.extend_from_slice(&board.0.to_le_bytes());
+        }
+    }
+
+    #[inline]
+    pub(super) fn read(reader: &mut Reader<'_>, is_known: bool) -> Result<Self, DecodeError> {
+        if !is_known {
+            return Ok(Self::Unknown);
+        }
+        let head = reader.read_varint()?;
+        let generation = (head >> 1) as u32;
+        Ok(match head & 1 {
+            0 => Self::Supply { generation },
+            _ => Self::Task { board: BoardId(reader.read_u64()?), generation },
+        })
+    }
+}
