@@ -28,6 +28,16 @@ pub enum Column {
     Ranks,
     /// Item ids that the board does not have.
     NewIds,
+    /// The boards and generations of new items' creates.
+    Births,
+    /// The create stamps of slots.
+    CreateStamps,
+    /// The stamps of the fields of slots.
+    FieldStamps,
+    /// The stamps of counters.
+    CounterStamps,
+    /// The addresses of the fields of slots.
+    Addresses,
     /// Stated slice counts and incarnations.
     SlotVersions,
     /// Destinations of moves that are not slices of the entry, and the locations in repairs.

@@ -4,42 +4,60 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use ridgesync_core::codec::{decode_bulk, encode_bulk};
-use ridgesync_core::items::{BoardMap, BoardState};
-use ridgesync_core::{BoardId, DeviceId, DotSet, Entry};
+use ridgesync_core::items::{BoardMap, BoardState, TaskIndex, apply_entry, build_repair, build_slices};
+use ridgesync_core::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
+use ridgesync_fleet::benchmark::select_tablets;
 use ridgesync_fleet::prepare::{ConnectedFleet, InitialBoards};
-use ridgesync_fleet::scenario::Scenario;
+use ridgesync_fleet::scenario::{EventKind, Scenario, resolve_picks_on_boards};
 use serde::{Deserialize, Serialize};
 
 const START_WALL_S: u64 = 1_800_000_000;
+const RELAYED_COUNT: usize = 50_000;
+const SLOTS_PER_REPAIR: usize = 64;
 
-/// A fleet that is always connected, between two hours.
+/// A fleet that is always connected between two hours, except for some tablets.
+#[derive(Serialize, Deserialize)]
 pub struct History {
-    /// The cut at the first hour.
-    pub from: DotSet,
-    /// The whole entries after it, ascending by stamp and dot.
-    pub entries: Vec<Entry>,
+    /// The cut at the first hour, and at the last.
+    pub cuts: [DotSet; 2],
+    /// The first whole entries after the first hour.
+    pub relayed: Entries,
     pub tablets: Vec<Tablet>,
 }
 
+/// A tablet that is offline between the two hours.
+#[derive(Serialize, Deserialize)]
 pub struct Tablet {
     pub name: String,
-    pub device: DeviceId,
     /// Its boards at the first hour.
-    pub boards: BoardMap,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Cache {
-    from: DotSet,
-    batches: Vec<Vec<u8>>,
-    tablets: Vec<CachedTablet>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct CachedTablet {
-    name: String,
-    device: DeviceId,
     boards: Vec<(BoardId, Vec<u8>)>,
+    /// The fleet's entries on those boards, trimmed to them.
+    pub missed: Entries,
+    /// Its own whole entries.
+    pub uploaded: Entries,
+    /// The archive's repairs of the conflicts between both, trimmed.
+    pub repairs: Entries,
+}
+
+/// Entries in causal order, as bulk frames.
+#[derive(Serialize, Deserialize)]
+pub struct Entries(Vec<Vec<u8>>);
+
+impl Entries {
+    fn new(entries: &[Entry]) -> Self {
+        Self(entries.chunks(10_000).map(encode_bulk).collect())
+    }
+
+    pub fn decode(&self) -> Result<Vec<Entry>> {
+        Ok(self.0.iter().map(|frame| decode_bulk(frame)).collect::<Result<Vec<_>, _>>()?.concat())
+    }
+}
+
+impl Tablet {
+    /// Its boards at the first hour.
+    pub fn decode_boards(&self) -> Result<BoardMap> {
+        self.boards.iter().map(|(id, bytes)| Ok((*id, BoardState::from_bytes(bytes)?))).collect()
+    }
 }
 
 impl History {
@@ -50,43 +68,117 @@ impl History {
         tablets: &[String],
         hours: [f64; 2],
     ) -> Result<Self> {
-        let cache = match cache_path.filter(|path| path.exists()) {
-            Some(path) => postcard::from_bytes(&std::fs::read(path)?)?,
-            None => {
-                let cache = play_scenario(&Scenario::read(scenario_path)?, tablets, hours)?;
-                cache_path
-                    .map(|path| anyhow::Ok(std::fs::write(path, postcard::to_stdvec(&cache)?)?))
-                    .transpose()?;
-                cache
-            }
-        };
-        let mut history = Self { from: cache.from, entries: Vec::new(), tablets: Vec::new() };
-        for batch in &cache.batches {
-            history.entries.extend(decode_bulk(batch)?);
+        if let Some(path) = cache_path.filter(|path| path.exists()) {
+            return Ok(postcard::from_bytes(&std::fs::read(path)?)?);
         }
-        for CachedTablet { name, device, boards } in cache.tablets {
-            let boards = boards.iter().map(|(id, bytes)| Ok((*id, BoardState::from_bytes(bytes)?)));
-            history.tablets.push(Tablet { name, device, boards: boards.collect::<Result<_>>()? });
+        let history =
+            play_scenario(&Scenario::read(scenario_path)?, tablets, hours.map(|hour| hour * 3600.0))?;
+        if let Some(path) = cache_path {
+            std::fs::write(path, postcard::to_stdvec(&history)?)?;
         }
         Ok(history)
     }
 }
 
-fn play_scenario(scenario: &Scenario, tablets: &[String], [from_hour, to_hour]: [f64; 2]) -> Result<Cache> {
+fn play_scenario(scenario: &Scenario, names: &[String], [from_s, to_s]: [f64; 2]) -> Result<History> {
+    let names = select_tablets(scenario, names)?;
+    let find_device = |name: &String| {
+        scenario.find_device(name).with_context(|| format!("--tablet {name} is not in the scenario"))
+    };
+    let devices = names.iter().map(find_device).collect::<Result<Vec<_>>>()?;
     let initial = InitialBoards::new(scenario, START_WALL_S)?;
     let mut fleet = ConnectedFleet::new(scenario, &initial);
-    let earlier = fleet.commit_until(&scenario.events, from_hour * 3600.0, &[]);
+    let earlier = fleet.commit_until(&scenario.events, from_s, &[]);
     let from = DotSet::from_prefixes(initial.entries.iter().chain(&earlier).map(|entry| entry.dot));
-    let replica_sets = scenario.list_initial_boards();
-    let cache_tablet = |name: &String| {
-        let device =
-            scenario.find_device(name).with_context(|| format!("--tablet {name} is not in the scenario"))?;
-        let ids = replica_sets[device].iter().map(|&index| initial.board_ids[index]);
-        let boards = ids.map(|id| (id, fleet.boards[&id].to_bytes())).collect();
-        Ok(CachedTablet { name: name.clone(), device: DeviceId(device as u32), boards })
-    };
-    let tablets = tablets.iter().map(cache_tablet).collect::<Result<_>>()?;
-    let mut entries = fleet.commit_until(&scenario.events, to_hour * 3600.0, &[]);
+    let earlier_boards = fleet.boards.clone();
+    let mut entries = fleet.commit_until(&scenario.events, to_s, &devices);
     entries.sort_by_key(|entry| (entry.stamp, entry.dot));
-    Ok(Cache { from, batches: entries.chunks(10_000).map(encode_bulk).collect(), tablets })
+    let cut = from.union(&DotSet::from_prefixes(entries.iter().map(|entry| entry.dot)));
+
+    let replica_sets = scenario.list_initial_boards();
+    let create_tablet = |(name, device): (String, usize)| {
+        let ids = replica_sets[device].iter().map(|&index| initial.board_ids[index]);
+        let boards: BoardMap = ids.map(|id| (id, earlier_boards[&id].clone())).collect();
+        let trim_entries = |entries: &[Entry]| {
+            let is_in_scope = |board| boards.contains_key(&board);
+            let entries =
+                entries.iter().filter(|entry| entry.as_ref().slices().any(|(board, _)| is_in_scope(board)));
+            Entries::new(&entries.map(|entry| entry.as_ref().trim(is_in_scope)).collect::<Vec<_>>())
+        };
+        let uploaded = commit_alone(scenario, &initial, device, boards.clone(), from_s..to_s);
+        let repairs = repair_conflicts(fleet.boards.clone(), &uploaded, START_WALL_S + to_s as u64);
+        Tablet {
+            name,
+            boards: boards.iter().map(|(id, state)| (*id, state.to_bytes())).collect(),
+            missed: trim_entries(&entries),
+            uploaded: Entries::new(&uploaded),
+            repairs: trim_entries(&repairs),
+        }
+    };
+    let tablets = names.into_iter().zip(devices).map(create_tablet).collect();
+    Ok(History {
+        cuts: [from, cut],
+        relayed: Entries::new(&entries[..entries.len().min(RELAYED_COUNT)]),
+        tablets,
+    })
+}
+
+/// Commits the transactions of `device` within `period_s` on `boards`.
+fn commit_alone(
+    scenario: &Scenario,
+    initial: &InitialBoards,
+    device: usize,
+    mut boards: BoardMap,
+    period_s: std::ops::Range<f64>,
+) -> Vec<Entry> {
+    let (mut entries, mut stamp) = (Vec::new(), Stamp(0));
+    for event in scenario.events.iter().filter(|event| period_s.contains(&event.at)) {
+        if let EventKind::Transaction { device: author, operations } = &event.kind
+            && *author == device
+            && (operations.iter().flat_map(|operation| operation.boards()))
+                .all(|board| boards.contains_key(&initial.board_ids[board]))
+        {
+            let resolved = resolve_picks_on_boards(operations, &boards, &initial.board_ids);
+            let operations: Vec<_> =
+                resolved.iter().map(|resolved| resolved.to_core(&initial.board_ids)).collect();
+            stamp = Stamp::from_seconds(START_WALL_S + event.at as u64).max(Stamp(stamp.0 + 1));
+            if let Ok(slices) = build_slices(&boards, &operations, stamp) {
+                append_entry(&mut entries, &mut boards, (DeviceId(device as u32), stamp), &slices);
+            }
+        }
+    }
+    entries
+}
+
+/// The repairs that an archive with `boards` writes at `now_s` after it has received `uploaded`.
+fn repair_conflicts(mut boards: BoardMap, uploaded: &[Entry], now_s: u64) -> Vec<Entry> {
+    let (mut index, mut repairs) = (TaskIndex::new(true), Vec::new());
+    index.update(&boards);
+    uploaded.iter().for_each(|entry| apply_entry(&mut boards, entry));
+    loop {
+        index.update(&boards);
+        let snapshot = boards.clone();
+        let due_boards = snapshot.iter().filter(|(_, state)| state.due_items().next().is_some());
+        let due_slots = due_boards.flat_map(|(&board, state)| {
+            state.slots().filter(|slot| slot.is_due()).map(move |slot| (board, slot.key()))
+        });
+        let slices = build_repair(&snapshot, &index, due_slots.take(SLOTS_PER_REPAIR));
+        if slices.is_empty() {
+            return repairs;
+        }
+        let stamp = Stamp::new(now_s, repairs.len() as u64);
+        append_entry(&mut repairs, &mut boards, (DeviceId::MAX, stamp), &slices);
+    }
+}
+
+fn append_entry(
+    entries: &mut Vec<Entry>,
+    boards: &mut BoardMap,
+    (device, stamp): (DeviceId, Stamp),
+    slices: &[(BoardId, Vec<u8>)],
+) {
+    let dot = Dot::new(WriterId::new(device, 1), entries.len() as u32 + 1);
+    let entry = Entry::new(dot, stamp, Some(&[]), slices.iter().map(|(board, slice)| (*board, &slice[..])));
+    apply_entry(boards, &entry);
+    entries.push(entry);
 }

@@ -4,15 +4,15 @@
 //!
 //! - **Which slots existed, and their tallies**, exactly, by undoing the later slices. Tallies commute.
 //! - **Some fields.** A slot only grows, so the receiver's field is at most the sender's. If no later slice
-//!   carries the sender's field to that slot, a slice in `from` did, so the receiver's field is at least that.
-//!
-//! - **The values of a task that has since moved,** if the move states the count that the slot had then. Its author had
-//!   the same slot, and the destination half of the move has the values.
+//!   carries the sender's field to that slot, or a move out lists it before one does, a slice in `from` did. So the
+//!   receiver's field is at least that.
+//! - **That the receiver has the values of a task that has since moved,** if the first move states the count that the slot
+//!   had then. Its author had the same slot. The destination half of the move has those values.
 //!
 //! No argument depends on the entry being encoded, or on what was concurrent with what.
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -27,23 +27,34 @@ pub struct Dictionary {
     boards: BoardMap,
     /// The slices after `from`. Empty on the receiver.
     later: HashMap<BoardId, LaterBoard>,
+    /// By the hash of the item key, the board of its first later move out.
+    first_departures: HashMap<u64, BoardId>,
 }
 
 #[derive(Default)]
 struct LaterBoard {
     /// By the hash of the item key. A collision could only make a frame fail its checksum.
     slots: HashMap<u64, LaterSlices>,
-    /// The [`hash_write`] of every field and create stamp. A collision only makes a field explicit.
-    writes: HashSet<u64>,
-    /// By the hash of the item key, the first departure whose destination half is among the later slices.
+    /// By the [`hash_write`] of each field and create stamp that a later slice has.
+    writes: HashMap<u64, LaterWrite>,
+    /// By the hash of the item key, the slot's first move out.
     departures: HashMap<u64, Departure>,
+}
+
+/// What the later slices do with one field or create stamp.
+#[derive(Clone, Copy, Default)]
+struct LaterWrite {
+    /// A slice carries it to the slot.
+    is_carried: bool,
+    /// A move out lists it before any slice carries it there.
+    is_listed_first: bool,
 }
 
 struct Departure {
     /// The slice count that the slot had at `from`, if the author of the move had all slices of `from`.
-    base_count: u64,
-    /// The encoded destination half.
-    arrival: Bytes,
+    base_count: Option<u64>,
+    /// The encoded destination half, if it is among the later slices.
+    arrival: Option<Bytes>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -59,11 +70,21 @@ struct LaterSlices {
 pub struct Base<'a> {
     /// `None` if this side cannot tell that the receiver has it.
     pub created: Option<Stamp>,
-    /// Every field of this side's copy, with whether the receiver has its value. If `created` is known, the receiver
-    /// has no field with another name. Arrivals are 0.
+    /// Every field of this side's copy, with whether both sides have its value. Arrivals are 0.
     pub fields: SmallVec<[(StampedField<'a>, bool); 6]>,
-    /// For each of `fields`, whether the receiver has its stamp.
-    has_stamps: SmallVec<[bool; 8]>,
+    /// Whether the receiver has no field with another name than those of `fields`.
+    pub has_all_names: bool,
+    /// For each of `fields`, what the receiver has of it.
+    shares: SmallVec<[Share; 8]>,
+}
+
+/// What the receiver is known to have of a field.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Share {
+    Nothing,
+    Stamp,
+    /// The sender may lack that value.
+    StampAndValue,
 }
 
 impl<'a> Base<'a> {
@@ -79,7 +100,22 @@ impl<'a> Base<'a> {
     #[inline]
     pub fn find_shared_stamp(&self, name: &[u8]) -> Option<Stamp> {
         let index = self.fields.binary_search_by_key(&name, |(field, _)| field.name).ok()?;
-        self.has_stamps[index].then_some(self.fields[index].0.stamp)
+        (self.shares[index] >= Share::Stamp).then_some(self.fields[index].0.stamp)
+    }
+
+    /// Whether the receiver has `value`, which is that of the field called `name` with its shared stamp.
+    #[inline]
+    pub fn has_value(&self, name: &[u8], value: ValueRef<'_>) -> bool {
+        self.fields.binary_search_by_key(&name, |(field, _)| field.name).is_ok_and(|index| {
+            let (field, is_known) = self.fields[index];
+            self.shares[index] == Share::StampAndValue && (!is_known || field.value == value)
+        })
+    }
+
+    /// The names of `fields`.
+    #[inline]
+    pub fn names(&self) -> impl Iterator<Item = &'a [u8]> {
+        self.fields.iter().map(|(field, _)| field.name)
     }
 }
 
@@ -93,15 +129,27 @@ impl Dictionary {
     /// `boards` is the state at `from` with the slices of `later_entries` applied.
     pub fn new(boards: BoardMap, later_entries: [&[Entry]; 2]) -> Self {
         let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
+        let mut first_departures = HashMap::default();
         let mut entries: Vec<&Entry> = later_entries.into_iter().flatten().collect();
         entries.sort_by_key(|entry| entry.stamp);
         for entry in entries {
             for (board, slice) in entry.as_ref().slices() {
                 let later = later.entry(board).or_default();
-                parse_slice(slice).for_each(|operation| later.record_operation(entry, &operation));
+                for operation in parse_slice(slice) {
+                    let key_hash = hash_key(operation.key());
+                    later.record_operation(entry, &operation, key_hash);
+                    if matches!(operation.effect, Effect::MoveOut { .. }) {
+                        first_departures.entry(key_hash).or_insert(board);
+                    }
+                }
             }
         }
-        Self { boards, later }
+        Self { boards, later, first_departures }
+    }
+
+    /// On the sender, the board that the task `key` has left first after `from`.
+    pub fn find_first_departure(&self, key: ItemKey<'_>) -> Option<BoardId> {
+        self.first_departures.get(&hash_key(key)).copied()
     }
 
     /// The receiver's slots on `board`, ascending by id. Each is this side's copy, with the receiver's tallies,
@@ -127,31 +175,40 @@ impl Dictionary {
     /// Like [`Dictionary::get_base`], for a `slot` that [`Dictionary::get_slots`] has returned.
     pub fn parse_base<'a>(&'a self, board: BoardId, slot: &'a Slot) -> Base<'a> {
         let later = self.later.get(&board).map(|later| (later, hash_key(slot.key())));
-        let is_shared = |name, stamp| {
-            later.is_none_or(|(later, key_hash)| !later.writes.contains(&hash_write(key_hash, name, stamp)))
+        let find_write = |name, stamp| {
+            let write =
+                later.and_then(|(later, key_hash)| later.writes.get(&hash_write(key_hash, name, stamp)));
+            write.copied().unwrap_or_default()
         };
-        let content = slot.parse().content;
+        let data = slot.parse();
+        let departure = later.and_then(|(later, key_hash)| {
+            let departure = later.departures.get(&key_hash)?;
+            (undo_later_slices(slot, Some(later))?.0.slice_count == departure.base_count?)
+                .then_some(departure)
+        });
+        let arrival = departure
+            .and_then(|departure| SliceOperation::read(&mut Reader::new(departure.arrival.as_ref()?)).ok());
+        let moved = arrival.as_ref().and_then(|arrival| arrival.effect.content());
         // A new incarnation resets `created` to 0 without writing it. Any other shared value proves that both
         // sides have the same incarnation, within which fields are never removed.
-        let created = Some(content.created).filter(|&created| created.0 != 0 && is_shared(CREATED, created));
-        let arrival = later.filter(|_| !content.absent.is_empty()).and_then(|(later, key_hash)| {
-            let Departure { base_count, arrival } = later.departures.get(&key_hash)?;
-            let is_stated = undo_later_slices(slot, Some(later))?.0.slice_count == *base_count;
-            is_stated.then(|| SliceOperation::read(&mut Reader::new(arrival)).ok())?
-        });
-        let moved = arrival
-            .as_ref()
-            .and_then(|arrival| arrival.effect.content())
-            .map_or(&[][..], |moved| &moved.fields);
-        let mut base = Base { created, ..Base::default() };
-        for register in content.registers(board) {
+        let created = Some(data.content.created)
+            .filter(|&created| created.0 != 0 && !find_write(CREATED, created).is_carried);
+        let has_all_names = created.is_some() || data.incarnation.0 == 0;
+        let mut base = Base { created, has_all_names, ..Base::default() };
+        for register in data.content.registers(board) {
             let (name, stamp) = (register.name, register.stamp);
-            let find_moved = || moved.iter().find(|field| (field.name, field.stamp) == (name, stamp));
-            let value = register.value.or_else(|| Some(find_moved()?.value));
-            let has_stamp = is_shared(name, stamp);
-            base.has_stamps.push(has_stamp);
-            let field = StampedField::new(name, stamp, value.unwrap_or(ValueRef::Null));
-            base.fields.push((field, has_stamp && value.is_some()));
+            let LaterWrite { is_carried, is_listed_first } = find_write(name, stamp);
+            let find_moved = || moved?.fields.iter().find(|field| (field.name, field.stamp) == (name, stamp));
+            let (share, value) = if register.value.is_some() && !is_carried {
+                (Share::StampAndValue, register.value)
+            } else if is_listed_first && departure.is_some() {
+                (Share::StampAndValue, find_moved().map(|field| field.value))
+            } else {
+                (if is_listed_first || !is_carried { Share::Stamp } else { Share::Nothing }, None)
+            };
+            base.shares.push(share);
+            base.fields
+                .push((StampedField::new(name, stamp, value.unwrap_or(ValueRef::Null)), value.is_some()));
         }
         base
     }
@@ -159,17 +216,16 @@ impl Dictionary {
 
 impl LaterBoard {
     #[inline]
-    fn record_operation(&mut self, entry: &Entry, operation: &SliceOperation<'_>) {
-        let (key_hash, effect, stamp) = (hash_key(operation.key()), &operation.effect, entry.stamp);
+    fn record_operation(&mut self, entry: &Entry, operation: &SliceOperation<'_>, key_hash: u64) {
+        let (effect, stamp) = (&operation.effect, entry.stamp);
         let mut tallies = Tallies::default();
         tallies.apply(effect);
         let later = self.slots.entry(key_hash).or_default();
-        if let (Effect::MoveOut { to, .. }, Some(stated_count)) = (effect, operation.stated_count)
-            && !self.departures.contains_key(&key_hash)
-            && let Some(arrival) = find_operation(entry, *to, operation.key())
-        {
-            let base_count = stated_count.wrapping_sub(later.slice_count.into());
-            self.departures.insert(key_hash, Departure { base_count, arrival });
+        if let Effect::MoveOut { to, .. } = effect {
+            self.departures.entry(key_hash).or_insert_with(|| Departure {
+                base_count: operation.stated_count.map(|count| count.wrapping_sub(later.slice_count.into())),
+                arrival: find_operation(entry, *to, operation.key()),
+            });
         }
         later.slice_count += tallies.slice_count as u32;
         later.task_balance += tallies.task_balance as i32;
@@ -178,7 +234,7 @@ impl LaterBoard {
         later.has_content |= operation.incarnation.0 != 0 || matches!(effect, Effect::MoveOut { .. });
         let mut record_write = |name: &[u8], stamp: Stamp| {
             later.has_content = true;
-            self.writes.insert(hash_write(key_hash, name, stamp));
+            self.writes.entry(hash_write(key_hash, name, stamp)).or_default().is_carried = true;
         };
         match effect {
             Effect::Create { fields, .. } | Effect::Update { fields, .. } => {
@@ -193,8 +249,11 @@ impl LaterBoard {
             }
             // The author's slot had every listed field that the same transaction did not write.
             Effect::MoveOut { content, .. } => {
-                let written = content.absent.iter().filter(|field| field.stamp >= field.address.stamp);
-                written.for_each(|field| record_write(field.name, field.stamp));
+                for field in &content.absent {
+                    let write = self.writes.entry(hash_write(key_hash, field.name, field.stamp)).or_default();
+                    write.is_carried |= field.stamp >= field.address.stamp;
+                    write.is_listed_first |= !write.is_carried;
+                }
             }
             Effect::Delete { .. } => {}
         }

@@ -1,7 +1,7 @@
 //! The state that the models of operations and payloads share.
 
 pub mod dictionary;
-mod priming;
+pub mod priming;
 mod ranks;
 pub mod slots;
 

@@ -55,6 +55,8 @@ pub enum BoardRole {
     Destination,
     /// It holds an earlier copy of an item. This is not counted as a use of the board.
     Source,
+    /// It has created an item.
+    Origin,
 }
 
 /// The boards of a stream.
@@ -73,8 +75,8 @@ pub struct BoardModel {
     board_groups: Vec<Option<GroupIndex>>,
     /// The last group that started at each position.
     positions: BTreeMap<u64, GroupIndex>,
-    is_outside: [[BitModel; BitModel::CLASS_COUNT]; 4],
-    is_new: [BitModel; 4],
+    is_outside: [[BitModel; BitModel::CLASS_COUNT]; 5],
+    is_new: [BitModel; 5],
     is_near_last: BitModel,
     is_near_anchor: BitModel,
     offsets: [SignedModel; 2],
@@ -182,7 +184,8 @@ impl BoardModel {
         let group_index = self.find_root(group);
         let scope_index = if C::IS_ENCODER { self.scope().binary_search(&id).ok() } else { None };
         let group = &mut self.groups[group_index as usize];
-        let is_unfiltered = matches!(role, BoardRole::WholeSlice | BoardRole::Destination);
+        let is_unfiltered =
+            matches!(role, BoardRole::WholeSlice | BoardRole::Destination | BoardRole::Origin);
         let model =
             &mut self.is_outside[role as usize][if is_unfiltered { group.is_outside.get_class() } else { 0 }];
         let is_outside = self.scope_length == 0 || model.code(coder, scope_index.is_none());

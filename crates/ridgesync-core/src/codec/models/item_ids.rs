@@ -101,18 +101,15 @@ impl ItemIdModel {
             let is_successor =
                 stem == known_stem && id.len() == predecessor.len() && increment < MAX_INCREMENT;
             if self.is_successor[index].code(coder, is_successor) {
-                let mut number =
-                    (known_number + 1).wrapping_add(self.increments[index].code(coder, increment));
+                let number = (known_number + 1).wrapping_add(self.increments[index].code(coder, increment));
                 output.extend_from_slice(predecessor);
-                for digit in output.iter_mut().rev().take(digit_count) {
-                    (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
-                }
+                write_digits(&mut output[known_stem.len()..], number);
                 return Ok(true);
             }
         }
         let is_hex = self.is_hex.code(coder, HexModel::is_suitable(id));
         if is_hex {
-            self.hex.code(coder, id, output)?;
+            self.hex.code(coder, id, 0, output)?;
         }
         Ok(is_hex)
     }
@@ -166,8 +163,15 @@ fn spell_id<C: Coder>(
     })
 }
 
+/// Overwrites `digits` with the last decimal digits of `number`.
+pub fn write_digits(digits: &mut [u8], mut number: u64) {
+    for digit in digits.iter_mut().rev() {
+        (*digit, number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+}
+
 /// Splits off the decimal number that `id` ends with.
-fn split_number(id: &[u8]) -> (&[u8], u64) {
+pub fn split_number(id: &[u8]) -> (&[u8], u64) {
     let digit_count = id.iter().rev().take(MAX_DIGIT_COUNT).take_while(|byte| byte.is_ascii_digit()).count();
     let (stem, digits) = id.split_at(id.len() - digit_count);
     (stem, digits.iter().fold(0, |number, digit| number * 10 + u64::from(digit - b'0')))

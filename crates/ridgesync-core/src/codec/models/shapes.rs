@@ -170,16 +170,24 @@ impl SignatureModel {
         counters: &[Counter<'_>],
         values: &mut ValueModel,
     ) -> Result<&Signature, DecodeError> {
+        let (fields, counters) =
+            (fields.iter().map(|field| field.name), counters.iter().map(|counter| counter.name));
+        self.code_name_lists(coder, fields, counters, values)
+    }
+
+    /// Codes the names `fields` and `counters`.
+    #[inline]
+    pub fn code_name_lists<'a, C: Coder>(
+        &mut self,
+        coder: &mut C,
+        fields: impl ExactSizeIterator<Item = &'a [u8]>,
+        counters: impl Iterator<Item = &'a [u8]>,
+        values: &mut ValueModel,
+    ) -> Result<&Signature, DecodeError> {
         let mut key = std::mem::take(&mut self.key);
         if C::IS_ENCODER {
             key.clear();
-            let names = fields.iter().map(|field| field.name);
-            write_signature_key(
-                &mut key,
-                OperationKind::Update,
-                names,
-                counters.iter().map(|counter| counter.name),
-            );
+            write_signature_key(&mut key, OperationKind::Update, fields, counters);
         }
         let symbol = self.code(coder, &key, values)?;
         self.key = key;

@@ -121,7 +121,7 @@ impl ValueModel {
                     self.styles[name as usize % STYLE_COUNT].get_or_insert_with(|| self.text.create_style());
                 self.text.code(coder, style, text, serialized)?;
             }
-            HEX_TEXT => self.hex.code(coder, text, serialized)?,
+            HEX_TEXT => self.hex.code(coder, text, 0, serialized)?,
             _ => {}
         }
         self.memory_usage += 32 + serialized.len();

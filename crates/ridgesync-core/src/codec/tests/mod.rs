@@ -7,3 +7,4 @@ mod models;
 mod snapshots;
 mod stateless;
 mod streams;
+mod transfers;

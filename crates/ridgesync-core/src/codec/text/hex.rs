@@ -2,7 +2,7 @@
 
 use super::spelling::SpellingModel;
 use crate::DecodeError;
-use crate::codec::entropy::numbers::{BitModel, NumberModel};
+use crate::codec::entropy::numbers::{BitModel, NumberModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::entropy::vocabulary::{Interner, Vocabulary};
 
@@ -22,7 +22,10 @@ pub struct HexModel {
 struct PatternModel {
     /// The last string's first digits, modulo [`PREFIX_COUNT`].
     prefix: u64,
-    prefix_increments: NumberModel,
+    /// A moving average of the increments of `prefix`, times 16.
+    mean_increment: u64,
+    /// By the width of the expected increment.
+    prefix_increments: [NumberModel; 4 * PREFIX_DIGIT_COUNT + 1],
     /// Each later digit's last value, and the models of its bits by whether an earlier digit has differed.
     digits: Vec<(u8, [[BitModel; 4]; 2])>,
 }
@@ -48,11 +51,13 @@ impl HexModel {
         digit_count >= MIN_DIGIT_COUNT.max(string.len() * 2 / 3) && decimal_count + 2 < digit_count
     }
 
-    /// Codes a suitable `string` and appends it to `output`.
+    /// Codes a suitable `string` and appends it to `output`. Unless `sorted_count` is 0, it is one of that many
+    /// ascending strings.
     pub fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         string: &[u8],
+        sorted_count: usize,
         output: &mut Vec<u8>,
     ) -> Result<(), DecodeError> {
         self.pattern.clear();
@@ -68,14 +73,19 @@ impl HexModel {
                 }
                 let digits = vec![Default::default(); pattern.len()];
                 self.models.push(PatternModel { digits, ..PatternModel::default() });
-                self.memory_usage += 64 + pattern.len() * 40;
+                self.memory_usage += 200 + pattern.len() * 40;
                 self.patterns.push(&pattern)
             }
         };
-        let PatternModel { prefix, prefix_increments, digits } = &mut self.models[symbol as usize];
+        let PatternModel { prefix, mean_increment, prefix_increments, digits } =
+            &mut self.models[symbol as usize];
         let source_digits = string.iter().filter_map(|&byte| parse_digit(byte)).take(PREFIX_DIGIT_COUNT);
         let source_prefix = source_digits.fold(0, |prefix: u64, digit| prefix << 4 | u64::from(digit));
-        let increment = prefix_increments.code(coder, source_prefix.wrapping_sub(*prefix) % PREFIX_COUNT);
+        let expected = PREFIX_COUNT.checked_div(sorted_count as u64).unwrap_or(*mean_increment / 16);
+        let increments = &mut prefix_increments[get_width(expected, 4 * PREFIX_DIGIT_COUNT)];
+        let increment =
+            increments.code(coder, source_prefix.wrapping_sub(*prefix) % PREFIX_COUNT) % PREFIX_COUNT;
+        *mean_increment = *mean_increment - *mean_increment / 16 + increment;
         *prefix = prefix.wrapping_add(increment);
         let mut prefix_digits = (0..PREFIX_DIGIT_COUNT).rev().map(|index| (*prefix >> (4 * index)) % 16);
         let mut has_differed = increment != 0;

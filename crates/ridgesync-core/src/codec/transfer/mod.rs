@@ -1,12 +1,36 @@
-//! A state transfer: a difference in frames, ascending by board and item id.
+//! A state transfer: a difference in frames, ascending by board and item id. The models persist from frame to frame.
+//!
+//! `frames` divides it into segments. `keys` names the slots of a segment, with `ids` and `origins` for new items.
+//! `slots` codes each of them with `locations`, `fields` and `counters`, from the receiver's copy of the item (`base`)
+//! and its slots on earlier boards (`items`).
 
+mod base;
+mod context;
+mod counters;
+mod fields;
+mod frames;
+mod ids;
+mod items;
+mod keys;
+mod locations;
+mod origins;
 mod pieces;
+mod slots;
+mod stamps;
+mod times;
 
 use bytes::Bytes;
 
+use self::frames::{Source, TransferModel};
 pub use self::pieces::{DifferencePiece, PieceSplitter, SlotPosition, decode_bulk_piece, encode_bulk_piece};
+use super::columns::{ColumnBits, MeteredEncoder};
+use super::entropy::range_coder::{Coder, Decoder, Encoder};
+use super::knowledge::dictionary::Dictionary;
 use crate::items::BoardMap;
 use crate::{BoardId, DecodeError, Entry};
+
+/// The bytes of slots that a board outside the dictionary is assumed to have. It bounds only the effort of priming.
+const ASSUMED_BOARD_LENGTH: usize = 8 << 10;
 
 /// What both sides know before the first frame.
 #[derive(Clone, Debug, Default)]
@@ -19,43 +43,87 @@ pub struct TransferContext {
     pub start: SlotPosition,
 }
 
+impl TransferContext {
+    fn create_model(&self, boards: &BoardMap, later_entries: &[Entry]) -> Box<TransferModel> {
+        let select_board = |board: &BoardId| Some((*board, boards.get(board)?.clone()));
+        let boards = self.dictionary_boards.iter().filter_map(select_board).collect();
+        Box::new(TransferModel::new(&self.boards, &self.start, Dictionary::new(boards, [later_entries, &[]])))
+    }
+}
+
 /// Writes the frames of one transfer.
-pub struct DifferenceEncoder(PieceSplitter);
+pub struct DifferenceEncoder {
+    model: Box<TransferModel>,
+    source: Source,
+}
 
 impl DifferenceEncoder {
-    /// Starts to encode `source`, as [`PieceSplitter::new`] takes it. `boards` is the sender's state, and
-    /// `later_entries` are the entries in it that the dictionary's cut lacks.
+    /// Starts to encode `source`, as [`PieceSplitter::new`] takes it, whose boards must be in the scope. `boards` is
+    /// the sender's state, and `later_entries` are the entries in it that the dictionary's cut lacks.
     pub fn new(
         context: &TransferContext,
         source: impl Iterator<Item = (BoardId, Bytes)> + Send + Sync + 'static,
-        _boards: BoardMap,
-        _later_entries: &[Entry],
+        boards: BoardMap,
+        later_entries: &[Entry],
     ) -> Self {
-        Self(PieceSplitter::new(source, &context.start))
+        let joined_count = context.boards.len().saturating_sub(context.dictionary_boards.len());
+        let entry_length: usize = later_entries.iter().map(|entry| entry.body.len()).sum();
+        let board_length = (entry_length + joined_count * ASSUMED_BOARD_LENGTH) / context.boards.len().max(1);
+        let remaining_count = context.boards.iter().filter(|&&board| board >= context.start.board).count();
+        // A wrong clock can put a few stamps far ahead.
+        let mut stamps: Vec<_> = later_entries.iter().map(|entry| entry.stamp).collect();
+        let origin = stamps.len().checked_sub(1).map(|last| *stamps.select_nth_unstable(last - last / 4).1);
+        let splitter = PieceSplitter::new(source, &context.start);
+        let source = Source { splitter, expected_length: board_length * remaining_count, origin };
+        Self { model: context.create_model(&boards, later_entries), source }
     }
 
     /// Encodes the next piece in about `target_length` bytes. Returns `None` after the last; there is at least one.
     pub fn encode_frame(&mut self, target_length: usize) -> Option<Vec<u8>> {
-        self.0.take_piece(target_length.saturating_mul(3)).as_ref().map(encode_bulk_piece)
+        let mut encoder = Encoder::new();
+        self.encode_with(&mut encoder, target_length).map(|()| encoder.finish())
+    }
+
+    /// Like [`DifferenceEncoder::encode_frame`], and adds to `bits` what each column took.
+    pub fn encode_frame_with_accounts(
+        &mut self,
+        target_length: usize,
+        bits: &mut ColumnBits,
+    ) -> Option<Vec<u8>> {
+        let mut encoder = Encoder::new();
+        self.encode_with(&mut MeteredEncoder::new(&mut encoder, bits), target_length)
+            .map(|()| encoder.finish())
     }
 
     /// Where the next frame starts. `None` after the last frame.
     pub fn position(&self) -> Option<&SlotPosition> {
-        self.0.position()
+        self.model.position()
+    }
+
+    fn encode_with(&mut self, coder: &mut impl Coder, target_length: usize) -> Option<()> {
+        self.position()?;
+        let result = self.model.code_frame(coder, Some(&mut self.source), target_length);
+        result.expect("the slots of a difference are valid and ascending by key");
+        Some(())
     }
 }
 
 /// Reads the frames of one transfer, in order.
-pub struct DifferenceDecoder(());
+pub struct DifferenceDecoder(Option<Box<TransferModel>>);
 
 impl DifferenceDecoder {
     /// Starts a transfer. `boards` holds the receiver's `context.dictionary_boards` exactly at the dictionary's cut.
-    pub fn new(_context: &TransferContext, _boards: BoardMap) -> Self {
-        Self(())
+    pub fn new(context: &TransferContext, boards: BoardMap) -> Self {
+        Self(Some(context.create_model(&boards, &[])))
     }
 
-    /// Decodes and validates the next piece.
+    /// Decodes and validates the next piece. After an error, every later call fails.
     pub fn decode_frame(&mut self, bytes: &[u8]) -> Result<DifferencePiece, DecodeError> {
-        decode_bulk_piece(bytes)
+        let mut model = self.0.take().ok_or(DecodeError("an earlier frame of the transfer was malformed"))?;
+        let mut decoder = Decoder::new(bytes);
+        let piece = model.code_frame(&mut decoder, None, 0)?;
+        decoder.finish()?;
+        self.0 = Some(model);
+        Ok(piece)
     }
 }

@@ -85,6 +85,11 @@ impl PieceSplitter {
         Some(DifferencePiece { difference, next: self.next.clone() })
     }
 
+    /// The board of the next slot.
+    pub(super) fn peek_board(&mut self) -> Option<BoardId> {
+        self.source.peek().map(|(board, _)| *board)
+    }
+
     /// Takes the slots of one board up to the first change of id beyond `target_length` bytes.
     pub(super) fn take_segment(&mut self, target_length: usize) -> Option<(BoardId, Bytes)> {
         if let Some((board, slots)) = self.source.peek_mut()
@@ -100,7 +105,7 @@ impl PieceSplitter {
             }
         }
         let segment = self.source.next();
-        self.next = self.source.peek().map(|&(board, _)| SlotPosition { board, item: Vec::new() });
+        self.next = self.peek_board().map(|board| SlotPosition { board, item: Vec::new() });
         segment
     }
 }
@@ -146,13 +151,13 @@ pub fn decode_bulk_piece(bytes: &[u8]) -> Result<DifferencePiece, DecodeError> {
 
 /// Checks the slots of one board and their order, and returns the last id.
 fn validate_slots(slots: &[u8]) -> Result<&[u8], DecodeError> {
-    let (mut reader, mut last_id) = (Reader::new(slots), None);
+    let (mut reader, mut last_key) = (Reader::new(slots), None);
     while !reader.is_empty() {
         let change = SlotDifference::read(&mut reader)?.change;
         change.validate()?;
-        if last_id.replace(change.id) > Some(change.id) {
+        if last_key.replace(change.key()) >= Some(change.key()) {
             return Err(DecodeError("the slots of a piece are not ascending"));
         }
     }
-    Ok(last_id.unwrap_or_default())
+    Ok(last_key.unwrap_or_default().id)
 }

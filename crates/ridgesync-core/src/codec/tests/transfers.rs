@@ -1,0 +1,273 @@
+//! State transfers: frames, positions, partial dictionaries, and malformed input.
+
+use rand::seq::{IndexedMutRandom, IndexedRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::history::{History, get_case_count};
+use super::malformed::mutate_bytes;
+use crate::codec::{
+    DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
+    decode_bulk_piece, encode_bulk_piece,
+};
+use crate::items::{
+    Birth, BoardMap, Difference, Location, SlotData, SlotDifference, StampedField, ValueRef, coalesce_entries,
+};
+use crate::varint::Reader;
+use crate::{BoardId, DecodeError, DotSet, Entry, Stamp};
+
+/// What the two sides of a transfer have.
+#[derive(Default)]
+struct Transfer {
+    context: TransferContext,
+    receiver_boards: BoardMap,
+    sender_boards: BoardMap,
+    later_entries: Vec<Entry>,
+    difference: Difference,
+}
+
+impl Transfer {
+    /// A catch-up between two cuts, in which some boards are joined and others are outside the dictionary. The
+    /// dictionary's cut and the sender's may be later than those of the difference.
+    fn draw(history: &mut History) -> Self {
+        let extend_cut = |history: &mut History, cut: &DotSet| {
+            cut.union([DotSet::new(), DotSet::new(), history.draw_cut()].choose(&mut history.rng).unwrap())
+        };
+        let from = history.draw_cut();
+        let cut = from.union(&history.draw_cut());
+        let dictionary_cut = extend_cut(history, &from);
+        let sender_cut = extend_cut(history, &cut.union(&dictionary_cut));
+        let [sent, unsent, later_entries] =
+            [cut.difference(&from), sender_cut.difference(&cut), sender_cut.difference(&dictionary_cut)]
+                .map(|dots| history.select_entries(&dots).cloned().collect::<Vec<_>>());
+        let (receiver_boards, sender_boards) =
+            (history.build_coalesced_boards(&dictionary_cut), history.build_boards(&sender_cut));
+        let mut difference = coalesce_entries(&sent, &unsent, &sender_boards);
+        let mut context = TransferContext { boards: history.boards.clone(), ..Default::default() };
+        for &board in &history.boards {
+            match history.rng.random_range(0..8) {
+                0 => {}
+                1 => {
+                    difference.retain(|(other, _)| *other != board);
+                    difference.push((board, sender_boards[&board].to_difference(board).into()));
+                }
+                _ => context.dictionary_boards.push(board),
+            }
+        }
+        difference.sort_by_key(|(board, _)| *board);
+        Self { context, receiver_boards, sender_boards, later_entries, difference }
+    }
+
+    /// A join of `slots`, which are ascending by key, on each of `boards`.
+    fn from_slots(boards: &[BoardId], slots: &[SlotData<'_>]) -> Self {
+        let write_board = |&board: &BoardId| {
+            let mut bytes = Vec::new();
+            for change in slots.iter().cloned() {
+                SlotDifference { change, ..SlotDifference::default() }.write(board, &mut bytes);
+            }
+            (board, bytes.into())
+        };
+        let context = TransferContext { boards: boards.to_vec(), ..Default::default() };
+        Self { context, difference: boards.iter().map(write_board).collect(), ..Self::default() }
+    }
+
+    fn create_encoder(&self) -> DifferenceEncoder {
+        let source = self.difference.clone().into_iter();
+        DifferenceEncoder::new(&self.context, source, self.sender_boards.clone(), &self.later_entries)
+    }
+
+    fn encode_frames(&self, target_length: usize) -> Vec<Vec<u8>> {
+        let mut encoder = self.create_encoder();
+        std::iter::from_fn(|| encoder.encode_frame(target_length)).collect()
+    }
+
+    fn decode_frames(&self, frames: &[Vec<u8>]) -> Result<Vec<DifferencePiece>, DecodeError> {
+        let mut decoder = DifferenceDecoder::new(&self.context, self.receiver_boards.clone());
+        frames.iter().map(|frame| decoder.decode_frame(frame)).collect()
+    }
+
+    /// Asserts that `pieces` are the difference, and that each has exactly the slots between its positions.
+    #[track_caller]
+    fn assert_pieces(&self, pieces: &[DifferencePiece]) {
+        let (expected, mut start) = (parse_slots(&self.difference), Some(SlotPosition::default()));
+        for piece in pieces {
+            let range = (start.expect("a piece follows the last one"), piece.next.as_ref());
+            let is_in_range = |(position, _): &&(SlotPosition, SlotDifference<'_>)| {
+                *position >= range.0 && range.1.is_none_or(|next| position < next)
+            };
+            assert_eq!(
+                parse_slots(&piece.difference),
+                Vec::from_iter(expected.iter().filter(is_in_range).cloned())
+            );
+            start = piece.next.clone();
+        }
+        assert_eq!(start, None);
+    }
+
+    /// Asserts that the difference round-trips, and returns its bytes.
+    #[track_caller]
+    fn assert_round_trip(&self, target_length: usize) -> usize {
+        let frames = self.encode_frames(target_length);
+        self.assert_pieces(&self.decode_frames(&frames).unwrap());
+        frames.concat().len()
+    }
+}
+
+fn parse_slots(difference: &Difference) -> Vec<(SlotPosition, SlotDifference<'_>)> {
+    let mut slots = Vec::new();
+    for (board, bytes) in difference {
+        let mut reader = Reader::new(bytes);
+        while !reader.is_empty() {
+            let slot = SlotDifference::read(&mut reader).unwrap();
+            slots.push((SlotPosition { board: *board, item: slot.change.id.to_vec() }, slot));
+        }
+    }
+    slots
+}
+
+/// The slot of a task that was created on `board` with `stamp`.
+fn create_task(id: &[u8], board: BoardId, stamp: Stamp) -> SlotData<'_> {
+    let mut slot = SlotData { id, birth: Birth::Task { board, generation: 0 }, ..SlotData::default() };
+    slot.content.created = stamp;
+    slot.locations.push(Location::new(Some(board), stamp));
+    (slot.tallies.slice_count, slot.tallies.task_balance) = (1, 1);
+    slot
+}
+
+#[test]
+fn differences_of_concurrent_histories_round_trip() {
+    for seed in 0..get_case_count(200) {
+        println!("seed {seed}");
+        let mut history = History::generate(seed, 150);
+        for target_length in [0, 100, 8192, 8192] {
+            Transfer::draw(&mut history).assert_round_trip(target_length);
+        }
+    }
+}
+
+#[test]
+fn a_new_encoder_and_decoder_continue_after_any_frame() {
+    for seed in 0..get_case_count(100) {
+        println!("seed {seed}");
+        let mut history = History::generate(seed, 150);
+        let (mut transfer, mut pieces) = (Transfer::draw(&mut history), Vec::new());
+        loop {
+            let mut encoder = transfer.create_encoder();
+            let frames =
+                Vec::from_iter((0..history.rng.random_range(1..3)).filter_map(|_| encoder.encode_frame(50)));
+            pieces.extend(transfer.decode_frames(&frames).unwrap());
+            assert_eq!(encoder.position(), pieces.last().unwrap().next.as_ref());
+            let Some(next) = encoder.position() else { break };
+            transfer.context.start = next.clone();
+        }
+        transfer.assert_pieces(&pieces);
+    }
+}
+
+#[test]
+fn bulk_pieces_round_trip_from_any_position() {
+    for seed in 0..get_case_count(50) {
+        let mut history = History::generate(seed, 150);
+        let (transfer, mut pieces) = (Transfer::draw(&mut history), Vec::new());
+        let mut start = Some(SlotPosition::default());
+        while let Some(position) = start {
+            let mut splitter = PieceSplitter::new(transfer.difference.clone().into_iter(), &position);
+            let piece = splitter.take_piece(history.rng.random_range(0..2000)).unwrap();
+            start = splitter.position().cloned();
+            pieces.push(decode_bulk_piece(&encode_bulk_piece(&piece)).unwrap());
+        }
+        transfer.assert_pieces(&pieces);
+    }
+}
+
+#[test]
+fn changed_frames_give_an_error_or_the_same_pieces() {
+    for seed in 0..get_case_count(60) {
+        println!("seed {seed}");
+        let mut history = History::generate(seed, 150);
+        let transfer = Transfer::draw(&mut history);
+        let frames = transfer.encode_frames(400);
+        let expected = transfer.decode_frames(&frames).unwrap();
+        for _ in 0..40 {
+            let mut frames = frames.clone();
+            let frame = frames.choose_mut(&mut history.rng).unwrap();
+            *frame = mutate_bytes(frame, &mut history.rng);
+            assert!(transfer.decode_frames(&frames).ok().is_none_or(|pieces| pieces == expected));
+        }
+    }
+}
+
+#[test]
+fn a_bulk_piece_with_unordered_slots_or_a_low_position_is_refused() {
+    let board = BoardId(1);
+    let create_piece = |ids: [&'static [u8]; 2], next: &[u8]| DifferencePiece {
+        difference: Transfer::from_slots(&[board], &ids.map(|id| create_task(id, board, Stamp(1))))
+            .difference,
+        next: Some(SlotPosition { board, item: next.to_vec() }),
+    };
+    let is_accepted = |piece| decode_bulk_piece(&encode_bulk_piece(&piece)).is_ok();
+    assert!(is_accepted(create_piece([b"a", b"b"], b"c")));
+    assert!(!is_accepted(create_piece([b"b", b"a"], b"c")));
+    assert!(!is_accepted(create_piece([b"a", b"a"], b"c")));
+    assert!(!is_accepted(create_piece([b"a", b"b"], b"b")));
+}
+
+#[test]
+fn ids_of_every_form_round_trip_and_cost_about_their_entropy() {
+    type FormatId = fn(&mut ChaCha8Rng, usize) -> String;
+    const COUNT: usize = 2_000;
+    const BASE64: &[u8] = b"ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_";
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    // Sorting saves log2(COUNT / e), which is 9.5 bits.
+    let forms: [(FormatId, f64); 5] = [
+        (|_, index| format!("task-{index}"), 2.0),
+        (|rng, _| format!("DIV-{:09}", rng.random_range(0..1 << 29)), 22.0),
+        (|rng, _| format!("{:032x}", rng.random::<u128>()), 121.0),
+        (|rng, _| (0..21).map(|_| char::from(*BASE64.choose(rng).unwrap())).collect(), 126.0),
+        (|rng, index| ["", "é", "99999999999999999999999"][index % 3].repeat(rng.random_range(0..10)), 2.0),
+    ];
+    for (format_id, max_bit_count) in forms {
+        let ids: std::collections::BTreeSet<String> =
+            (0..COUNT).map(|index| format_id(&mut rng, index)).collect();
+        let slots: Vec<_> = ids.iter().map(|id| create_task(id.as_bytes(), BoardId(1), Stamp(1))).collect();
+        let bit_count =
+            Transfer::from_slots(&[BoardId(1)], &slots).assert_round_trip(8192) as f64 * 8.0 / COUNT as f64;
+        assert!(bit_count < max_bit_count, "ids such as {:?} take {bit_count} bits", ids.last());
+    }
+}
+
+#[test]
+fn stamps_of_any_time_round_trip() {
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let ids: Vec<String> = (0..3_000).map(|index| format!("{index:04}")).collect();
+    let boards = [BoardId(0), BoardId(u64::MAX)];
+    let mut draw_stamp = || match rng.random_range(0..3) {
+        0 => Stamp(*[0, 1, u64::MAX].choose(&mut rng).unwrap()),
+        1 => Stamp(rng.random::<u64>() >> rng.random_range(0..64)),
+        _ => Stamp::from_seconds(1_800_000_000 + (rng.random::<u64>() >> rng.random_range(34..64))),
+    };
+    let create_slot = |id| {
+        let mut slot = create_task(id, boards[0], draw_stamp());
+        slot.locations.push(Location::new(Some(boards[1]), draw_stamp()));
+        slot.content
+            .fields
+            .extend([b"a", b"b"].map(|name| StampedField::new(name, draw_stamp(), ValueRef::Null)));
+        slot
+    };
+    Transfer::from_slots(&boards, &Vec::from_iter(ids.iter().map(String::as_bytes).map(create_slot)))
+        .assert_round_trip(8192);
+}
+
+#[test]
+fn slots_beyond_the_limits_of_the_models_round_trip() {
+    // Each name takes about 2 kB of the models' memory, and the last slot has too many to be modelled.
+    let names: Vec<String> = (0..60_000).map(|index| format!("{index:05}")).collect();
+    let mut slots = Vec::new();
+    for names in names[..40_000].chunks(1_000).chain([&names[40_000..]]) {
+        let mut slot = create_task(names[0].as_bytes(), BoardId(1), Stamp(7));
+        let create_field = |name| StampedField::new(name, Stamp(7), ValueRef::Bool(true));
+        slot.content.fields = names.iter().map(String::as_bytes).map(create_field).collect();
+        slots.push(slot);
+    }
+    Transfer::from_slots(&[BoardId(1), BoardId(2)], &slots).assert_round_trip(8192);
+}

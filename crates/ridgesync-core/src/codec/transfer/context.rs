@@ -1,0 +1,89 @@
+//! What both sides know when they code a slot.
+
+use super::base::BaseBoards;
+use super::items::{ItemIndex, ItemTable};
+use super::origins::OriginModel;
+use super::stamps::StampModel;
+use crate::codec::entropy::numbers::BitModel;
+use crate::codec::knowledge::slots::SlotClass;
+use crate::codec::models::boards::{BoardIndex, BoardModel};
+use crate::codec::models::values::ValueModel;
+use crate::items::{ItemKey, Slot, Tallies};
+use crate::{BoardId, Stamp};
+
+/// The classes of the receiver's slots, and one for a slot that it lacks.
+pub const CLASS_COUNT: usize = SlotClass::ALL.len() + 1;
+pub const CHANGE_CLASS_COUNT: usize = BitModel::CLASS_COUNT;
+
+/// The state that the models of a transfer share.
+pub struct SharedState {
+    pub base: BaseBoards,
+    pub boards: BoardModel,
+    pub values: ValueModel,
+    pub stamps: StampModel,
+    pub origins: OriginModel,
+    pub items: ItemTable,
+}
+
+impl SharedState {
+    /// Starts a transfer on `scope`.
+    pub fn new(scope: &[BoardId], base: BaseBoards) -> Self {
+        let (values, stamps, origins, items) = Default::default();
+        Self { base, boards: BoardModel::new(scope), values, stamps, origins, items }
+    }
+
+    /// An estimate of the bytes allocated, other than for the dictionary.
+    pub fn get_memory_usage(&self) -> usize {
+        self.boards.get_memory_usage()
+            + self.values.get_memory_usage()
+            + self.origins.get_memory_usage()
+            + self.items.get_memory_usage()
+    }
+}
+
+/// What the list of a segment's keys has told about one slot.
+#[derive(Clone, Default)]
+pub struct SlotHead {
+    /// The receiver's slot and its tallies.
+    pub base: Option<(Slot, Tallies)>,
+    /// How likely that slot was to change, as a class of [`BitModel`].
+    pub change_class: usize,
+    /// The item, if it has had a slot on an earlier board.
+    pub item: Option<ItemIndex>,
+    /// The stamp of a key on an earlier board that names this one, or 0.
+    pub arrival: Stamp,
+    /// The receiver's slot on another board by which the key was named.
+    pub foreign_base: Option<(BoardIndex, Slot)>,
+    /// The create stamp, if it was coded with the key.
+    pub created: Option<Stamp>,
+}
+
+/// The slot being coded.
+#[derive(Clone, Copy)]
+pub struct SlotContext<'a> {
+    pub key: ItemKey<'a>,
+    pub board: BoardIndex,
+    pub board_id: BoardId,
+    /// Below [`CLASS_COUNT`].
+    pub class: usize,
+    /// Below [`CHANGE_CLASS_COUNT`].
+    pub change_class: usize,
+    /// See [`SlotHead::arrival`].
+    pub arrival: Stamp,
+    /// The create stamp in the slot, or 0.
+    pub created: Stamp,
+}
+
+impl SlotContext<'_> {
+    /// Whether the receiver shows the item on this board.
+    #[inline]
+    pub fn is_shown_in_base(&self) -> bool {
+        self.class < SlotClass::Hidden as usize
+    }
+
+    /// Whether the slot has the create of its item, and that was on this board.
+    #[inline]
+    pub fn is_created_here(&self) -> bool {
+        self.created.0 != 0 && self.key.birth.board().is_none_or(|board| board == self.board_id)
+    }
+}

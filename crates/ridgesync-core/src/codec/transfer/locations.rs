@@ -1,0 +1,190 @@
+//! The location keys of a slot.
+
+use smallvec::SmallVec;
+
+use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, SharedState, SlotContext};
+use super::items::{ItemHistory, OpenArrival};
+use super::stamps::{Bounds, StampRole};
+use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::{BitModel, UnaryModel};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::limits::check_count;
+use crate::codec::models::boards::{BoardIndex, BoardRole, Member};
+use crate::items::Location;
+use crate::{DecodeError, Stamp};
+
+/// The results of [`classify_link`].
+pub const LINK_COUNT: usize = 7;
+
+/// The models of location keys.
+#[derive(Default)]
+pub struct LocationModel {
+    /// By whether the slot has a create stamp.
+    key_counts: [[[[UnaryModel<3>; CHANGE_CLASS_COUNT]; 2]; LINK_COUNT]; CLASS_COUNT],
+    /// For losing keys, and for winners without and with a create stamp.
+    keys: [[KeyModel; LINK_COUNT]; 3],
+    /// Whether the items that have arrived on the current board have stayed.
+    retention: BitModel,
+    /// By whether the key wins, whether it names its own board, and whether an earlier key has had a flag.
+    flags: [[[[BitModel; 2]; 2]; 2]; 2],
+    /// The boards of the scope that the keys of the last slot name, with their stamps.
+    pub destinations: SmallVec<[(BoardIndex, Stamp); 2]>,
+}
+
+#[derive(Default)]
+struct KeyModel {
+    /// By whether the item was created on the board.
+    is_own: [[BitModel; BitModel::CLASS_COUNT]; 2],
+    /// Whether an own key has the stamp of the expected arrival, and else that of the create.
+    is_known_arrival: [BitModel; 2],
+    is_delete: BitModel,
+    /// These three are by whether the receiver shows the item on the board.
+    is_open_arrival: [BitModel; 2],
+    is_exact: [BitModel; 2],
+    is_latest: [BitModel; 2],
+}
+
+/// How the earlier slots of `item` relate to `slot`. Below [`LINK_COUNT`].
+#[inline]
+pub fn classify_link(slot: &SlotContext<'_>, item: &ItemHistory) -> usize {
+    match (slot.arrival.0 != 0, item.open_arrival, item.key_stamps) {
+        (true, None, _) => 0,
+        (true, Some(_), _) => 1,
+        (false, Some(arrival), _) => 2 + usize::from(arrival.is_exact),
+        (false, None, Some(_)) => 4,
+        (false, None, None) => 5 + usize::from(item.base.is_some()),
+    }
+}
+
+impl LocationModel {
+    /// Starts a board.
+    pub fn start_board(&mut self) {
+        self.retention = BitModel::default();
+    }
+
+    /// Codes the keys from the winner down, and returns them in that order. A key that leads to the open arrival of
+    /// `item` closes it.
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        source: &[Location],
+        (slot, item): (&SlotContext<'_>, &mut ItemHistory),
+        state: &mut SharedState,
+    ) -> Result<SmallVec<[Location; 2]>, DecodeError> {
+        coder.set_column(Column::Shapes);
+        self.destinations.clear();
+        let (link, has_created) = (classify_link(slot, item), usize::from(slot.created.0 != 0));
+        let count = self.key_counts[slot.class][link][has_created][slot.change_class]
+            .code(coder, source.len() as u64);
+        let mut keys = SmallVec::<[Location; 2]>::new();
+        if C::IS_ENCODER {
+            keys.extend_from_slice(source);
+            keys.sort_unstable_by_key(|key| std::cmp::Reverse(key.rank()));
+        } else {
+            (0..check_count(count.try_into().unwrap_or(usize::MAX))?)
+                .for_each(|_| keys.push(Location::new(None, Stamp(0))));
+        }
+        let (mut upper, mut has_flags) = (None, false);
+        for key in &mut keys {
+            coder.check_input()?;
+            coder.set_column(Column::Shapes);
+            let position = upper.map_or(1 + has_created, |_| 0);
+            let link = classify_link(slot, item);
+            let model = &mut self.keys[position][link];
+            let is_own = &mut model.is_own[usize::from(slot.is_created_here())][self.retention.get_class()];
+            let is_own = is_own.code(coder, key.board == Some(slot.board_id));
+            if position == 2 {
+                self.retention.update(is_own);
+            }
+            let [is_superseded, is_settled] =
+                &mut self.flags[position.min(1)][usize::from(is_own)][usize::from(has_flags)];
+            key.is_settled = is_settled.code(coder, key.is_settled);
+            key.is_superseded = is_superseded.code(coder, key.is_superseded);
+            has_flags |= key.is_settled;
+            if is_own {
+                key.board = Some(slot.board_id);
+                key.stamp = model.code_arrival(coder, key.stamp, (slot, item, upper), state)?;
+            } else if let Some(board) = model.code_departure(coder, key, (slot, item, upper), state)? {
+                self.destinations.push((board, key.stamp));
+            }
+            upper = Some(key.stamp);
+        }
+        Ok(keys)
+    }
+}
+
+impl KeyModel {
+    /// Codes the stamp of a key that names the slot's own board. `upper` is that of the previous key.
+    #[inline]
+    fn code_arrival<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        stamp: Stamp,
+        (slot, item, upper): (&SlotContext<'_>, &ItemHistory, Option<Stamp>),
+        state: &mut SharedState,
+    ) -> Result<Stamp, DecodeError> {
+        let candidates = [slot.arrival, if slot.is_created_here() { slot.created } else { Stamp(0) }];
+        for (candidate, model) in candidates.into_iter().zip(&mut self.is_known_arrival) {
+            if candidate.0 != 0 && model.code(coder, stamp == candidate) {
+                return Ok(candidate);
+            }
+        }
+        coder.set_column(Column::Stamps);
+        let latest = item.key_stamps.filter(|_| upper.is_none()).map_or(Stamp(0), |[_, latest]| latest);
+        state.stamps.code(coder, stamp, StampRole::Arrival, Bounds { lower: latest.max(slot.created), upper })
+    }
+
+    /// Codes the board and the stamp of a `key` that names another board or none. Returns that board if it is in the scope.
+    #[inline]
+    fn code_departure<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        key: &mut Location,
+        (slot, item, upper): (&SlotContext<'_>, &mut ItemHistory, Option<Stamp>),
+        SharedState { boards, stamps, .. }: &mut SharedState,
+    ) -> Result<Option<BoardIndex>, DecodeError> {
+        coder.set_column(Column::Destinations);
+        let is_shown = usize::from(slot.is_shown_in_base());
+        let role = if upper.is_none() { StampRole::Departure } else { StampRole::LosingKey };
+        let mut bounds = Bounds {
+            lower: if upper.is_none() { slot.arrival.max(slot.created) } else { slot.created },
+            upper,
+        };
+        let is_open_arrival = |arrival: &mut OpenArrival| {
+            self.is_open_arrival[is_shown].code(coder, key.board == Some(boards.get_id(arrival.board)))
+        };
+        let mut destination = None;
+        if let Some(OpenArrival { board, stamp, is_exact }) = item.open_arrival.take_if(is_open_arrival) {
+            key.board = Some(boards.get_id(board));
+            if is_exact && self.is_exact[is_shown].code(coder, key.stamp == stamp) {
+                key.stamp = stamp;
+                return Ok(None);
+            }
+            bounds.upper = Some(upper.unwrap_or(stamp).min(stamp));
+        } else {
+            if self.is_delete.code(coder, key.board.is_none()) {
+                key.board = None;
+            } else {
+                let group = boards.find_group(Member::Board(slot.board));
+                let board =
+                    boards.code(coder, key.board.unwrap_or_default(), group, BoardRole::Destination)?;
+                key.board = Some(boards.get_id(board));
+                destination = Some(board).filter(|&board| (board as usize) < boards.scope().len());
+            }
+            coder.set_column(Column::Stamps);
+            if let Some([earliest, latest]) = item.key_stamps.filter(|&[_, latest]| latest > slot.arrival)
+                && upper.is_none()
+            {
+                if self.is_latest[is_shown].code(coder, key.stamp > latest) {
+                    bounds.lower = latest;
+                } else {
+                    bounds.upper =
+                        Some(if slot.is_shown_in_base() && slot.created.0 == 0 { earliest } else { latest });
+                }
+            }
+        }
+        coder.set_column(Column::Stamps);
+        key.stamp = stamps.code(coder, key.stamp, role, bounds)?;
+        Ok(destination)
+    }
+}

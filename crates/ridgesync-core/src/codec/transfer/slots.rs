@@ -1,0 +1,259 @@
+//! The difference of one slot whose key both sides have.
+
+use smallvec::SmallVec;
+
+use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, SharedState, SlotContext, SlotHead};
+use super::counters::CounterModel;
+use super::fields::{FieldModel, OUTCOME_COUNT, Outcome};
+use super::items::{Expectation, ItemHistory, OpenArrival};
+use super::locations::{LINK_COUNT, LocationModel, classify_link};
+use crate::codec::columns::Column;
+use crate::codec::entropy::numbers::{BitModel, SignedModel, UnaryModel, code_tree};
+use crate::codec::entropy::range_coder::Coder;
+use crate::codec::knowledge::dictionary::Base;
+use crate::codec::knowledge::slots::SlotClass;
+use crate::codec::limits::exceeds_limits;
+use crate::codec::models::boards::BoardIndex;
+use crate::items::{ItemKey, Location, SlotDifference, Tallies};
+use crate::varint::Reader;
+use crate::{DecodeError, Stamp};
+
+/// The models of slots.
+#[derive(Default)]
+pub struct SlotModel {
+    is_raw: BitModel,
+    has_created: [[[BitModel; CHANGE_CLASS_COUNT]; LINK_COUNT]; CLASS_COUNT],
+    /// Whether the create stamp is that of an earlier slot, and else that of the receiver's copy.
+    is_created_known: [BitModel; 2],
+    /// Whether the incarnation is 0, and else whether it is the create stamp.
+    is_incarnation_known: [BitModel; 2],
+    locations: LocationModel,
+    fields: FieldModel,
+    counters: CounterModel,
+    /// By whether the slot has a create stamp, by the pace of the item, and by the slices that the slot shows traces of.
+    slice_counts: [[[[UnaryModel<4>; 6]; 3]; 2]; OUTCOME_COUNT],
+    has_errors: [[BitModel; 2]; CLASS_COUNT],
+    errors: [SignedModel; 3],
+    /// By whether the slot has a create stamp, and whether it has a settled key.
+    flags: [[[[[BitModel; 8]; 2]; 2]; OUTCOME_COUNT]; CLASS_COUNT],
+}
+
+impl SlotModel {
+    /// Starts a board.
+    pub fn start_board(&mut self) {
+        self.locations.start_board();
+    }
+
+    /// Codes `source`, whose encoding is `bytes`, the slot of `key` on `board`. A decoder appends it to `output`.
+    pub fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (source, bytes): (&SlotDifference<'_>, &[u8]),
+        (key, head, board): (ItemKey<'_>, SlotHead, BoardIndex),
+        state: &mut SharedState,
+        output: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        coder.set_column(Column::Shapes);
+        let (board_id, change) = (state.boards.get_id(board), &source.change);
+        if self.is_raw.code(coder, C::IS_ENCODER && exceeds_limits(change, bytes.len())) {
+            let mut raw = Vec::new();
+            coder.code_raw_bytes(bytes, &mut raw)?;
+            if !C::IS_ENCODER {
+                let mut difference = SlotDifference::read(&mut Reader::new(&raw))?;
+                (difference.change.id, difference.change.birth) = (key.id, key.birth);
+                difference.change.validate()?;
+                difference.write(board_id, output);
+            }
+            return Ok(());
+        }
+        let tallies = head.base.as_ref().map(|(_, tallies)| *tallies);
+        let class = tallies.map_or(CLASS_COUNT - 1, |tallies| SlotClass::from_tallies(tallies) as usize);
+        let SlotHead { change_class, arrival, .. } = head;
+        let mut slot = SlotContext { key, board, board_id, class, change_class, arrival, created: Stamp(0) };
+        let mut item =
+            head.item.map(|item| std::mem::take(state.items.get_history(item))).unwrap_or_default();
+        let foreign_board = head.foreign_base.as_ref().map(|(board, _)| *board);
+        if let Some((board, base)) = head.foreign_base {
+            item.base = Some((state.boards.get_id(board), base));
+        } else if let Some((base, _)) = head.base.filter(|_| item.base.is_none() && slot.is_shown_in_base()) {
+            item.base = Some((board_id, base));
+        }
+
+        let has_created = &mut self.has_created[class][classify_link(&slot, &item)][change_class];
+        let has_created = head.created.is_none() && has_created.code(coder, change.content.created.0 != 0);
+        let (dictionary, base_slot) = (state.base.dictionary.clone(), item.base.clone());
+        let parse_base = || base_slot.as_ref().map(|(board, base)| dictionary.parse_base(*board, base));
+        let mut base = if has_created { parse_base() } else { None };
+        slot.created = match head.created {
+            Some(created) => created,
+            None if has_created => {
+                self.code_created(coder, change.content.created, (&slot, &item, base.as_ref()), state)?
+            }
+            None => Stamp(0),
+        };
+        let incarnation = self.code_incarnation(coder, change.incarnation, slot.created);
+        let mut keys = self.locations.code(coder, &change.locations, (&slot, &mut item), state)?;
+        if !has_created && !keys.is_empty() {
+            base = parse_base();
+        }
+        let outcome = self.fields.code(coder, (change, &keys), (&slot, &item, base.as_ref()), state)?;
+        let mut result = SlotDifference::default();
+        for (index, &name) in self.fields.counter_names.iter().enumerate() {
+            coder.check_input()?;
+            let source = change.counters.get(index).copied().unwrap_or_default();
+            result.change.counters.push(self.counters.code(coder, (source, name), &slot, state)?);
+        }
+        let pace_class = state.stamps.get_pace_class();
+        self.code_tallies(
+            coder,
+            source,
+            (&slot, tallies.unwrap_or_default(), pace_class),
+            (&keys, outcome),
+            &mut result,
+        );
+        self.record_item((&slot, item, keys.first().copied()), (head.item, foreign_board), state);
+        if !C::IS_ENCODER {
+            let data = &mut result.change;
+            keys.sort_unstable_by_key(|key| key.board);
+            (data.id, data.birth, data.incarnation, data.locations) = (key.id, key.birth, incarnation, keys);
+            data.content.created = slot.created;
+            self.fields
+                .list_registers(base.as_ref(), &state.values)
+                .for_each(|register| data.content.push(register));
+            for (counter, &name) in data.counters.iter_mut().zip(&self.fields.counter_names) {
+                counter.name = state.values.get_name(name);
+            }
+            data.validate()?;
+            result.write(board_id, output);
+        }
+        Ok(())
+    }
+
+    /// An estimate of the bytes allocated.
+    pub fn get_memory_usage(&self) -> usize {
+        self.fields.get_memory_usage()
+    }
+
+    #[inline]
+    fn code_created<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        created: Stamp,
+        (slot, item, base): (&SlotContext<'_>, &ItemHistory, Option<&Base<'_>>),
+        SharedState { origins, stamps, .. }: &mut SharedState,
+    ) -> Result<Stamp, DecodeError> {
+        coder.set_column(Column::CreateStamps);
+        let [is_in_item, is_in_base] = &mut self.is_created_known;
+        if item.created.0 != 0 && is_in_item.code(coder, created == item.created) {
+            return Ok(item.created);
+        }
+        if let Some(base) = base.filter(|base| is_in_base.code(coder, base.created == Some(created))) {
+            return base
+                .created
+                .ok_or(DecodeError("a slot refers to a create stamp that the dictionary lacks"));
+        }
+        let context = (slot.key.birth, slot.board_id, &Default::default());
+        Ok(origins.code_created(coder, created, context, stamps)?.created)
+    }
+
+    #[inline]
+    fn code_incarnation<C: Coder>(&mut self, coder: &mut C, incarnation: Stamp, created: Stamp) -> Stamp {
+        coder.set_column(Column::SlotVersions);
+        let mut candidates = [Stamp(0), created].into_iter().zip(&mut self.is_incarnation_known);
+        let known =
+            candidates.find_map(|(other, model)| model.code(coder, incarnation == other).then_some(other));
+        known.unwrap_or_else(|| Stamp(coder.code_raw_bits(incarnation.0, 64)))
+    }
+
+    /// Codes the counts, the balances and the flags into `result`, which has its counters. Without conflicts the base
+    /// count and the balances follow from the receiver's `tallies` and the `outcome`.
+    #[inline]
+    fn code_tallies<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        source: &SlotDifference<'_>,
+        (slot, tallies, pace_class): (&SlotContext<'_>, Tallies, usize),
+        (keys, outcome): (&[Location], Outcome),
+        result: &mut SlotDifference<'_>,
+    ) {
+        coder.set_column(Column::SlotVersions);
+        let has_created = usize::from(slot.created.0 != 0);
+        let has_settled_key = usize::from(keys.iter().any(|key| key.is_settled));
+        let trace_count = self.fields.write_count + keys.len().saturating_sub(1) * 2;
+        let pace_class = slot.change_class.max(pace_class).saturating_sub(2).div_ceil(2);
+        let counts = &mut self.slice_counts[outcome as usize][has_created][pace_class][trace_count.min(5)];
+        let slice_count = match outcome {
+            Outcome::Updated if trace_count == 0 => counts.code(coder, source.change.tallies.slice_count),
+            _ => counts.code(coder, source.change.tallies.slice_count.wrapping_sub(1)).wrapping_add(1),
+        };
+
+        let is_supply = !result.change.counters.is_empty() || slot.class == SlotClass::Supply as usize;
+        let predict_balance = |is_kind: bool, before: i64| match outcome {
+            Outcome::Updated => 0,
+            _ => i64::from(outcome == Outcome::Located && is_kind).wrapping_sub(before),
+        };
+        let mut numbers = [
+            tallies.slice_count as i64,
+            predict_balance(!is_supply, tallies.task_balance),
+            predict_balance(is_supply, tallies.supply_balance),
+        ];
+        let Tallies { task_balance, supply_balance, .. } = source.change.tallies;
+        let source_numbers = [source.base_count as i64, task_balance, supply_balance];
+        if self.has_errors[slot.class][has_settled_key].code(coder, numbers != source_numbers) {
+            for ((number, source), model) in numbers.iter_mut().zip(source_numbers).zip(&mut self.errors) {
+                *number = model.code_relative(coder, source as u64, *number as u64) as i64;
+            }
+        }
+        let [base_count, task_balance, supply_balance] = numbers;
+        (result.base_count, result.change.tallies) =
+            (base_count as u64, Tallies { slice_count, task_balance, supply_balance });
+
+        let flags = [source.change.is_due, source.has_stated_move, source.starts_with_departure];
+        let flags = flags.into_iter().fold(0, |bits, flag| bits << 1 | u32::from(flag));
+        let flags = code_tree(
+            coder,
+            &mut self.flags[slot.class][outcome as usize][has_created][has_settled_key],
+            flags,
+            3,
+        );
+        [result.change.is_due, result.has_stated_move, result.starts_with_departure] =
+            [4, 2, 1].map(|bit| flags & bit != 0);
+    }
+
+    /// Stores what the slot, whose winning key is `winner`, has told about `item`, if that may have further slots.
+    #[inline]
+    fn record_item(
+        &mut self,
+        (slot, mut item, winner): (&SlotContext<'_>, ItemHistory, Option<Location>),
+        (index, foreign_board): (Option<u32>, Option<BoardIndex>),
+        SharedState { items, .. }: &mut SharedState,
+    ) {
+        let is_located = winner.is_some_and(|winner| winner.board == Some(slot.board_id));
+        let Some(winner) = winner.filter(|winner| !is_located || winner.stamp != slot.created) else {
+            index.into_iter().for_each(|index| *items.get_history(index) = std::mem::take(&mut item));
+            return;
+        };
+        let destinations = self.locations.destinations.iter().copied();
+        let later_boards: SmallVec<[_; 4]> = destinations
+            .chain(foreign_board.map(|board| (board, Stamp(0))))
+            .filter(|&(board, _)| board > slot.board)
+            .collect();
+        let list_index =
+            if is_located { 0 } else { 1 + usize::from(later_boards.iter().any(|(_, stamp)| stamp.0 != 0)) };
+        let index = index.unwrap_or_else(|| items.add(slot.key, (slot.board, list_index)));
+        for (board, arrival) in later_boards {
+            items.add_expectation(board, Expectation { item: index, arrival });
+        }
+        let has_arrived = slot.created.0 != 0 && (is_located || !slot.is_created_here());
+        if has_arrived && (slot.arrival.0 == 0 || (is_located && slot.arrival != winner.stamp)) {
+            item.open_arrival =
+                Some(OpenArrival { board: slot.board, stamp: winner.stamp, is_exact: is_located });
+        }
+        let [earliest, latest] = item.key_stamps.unwrap_or([winner.stamp; 2]);
+        item.key_stamps = Some([earliest.min(winner.stamp), latest.max(winner.stamp)]);
+        item.created = item.created.max(slot.created);
+        let registers = self.fields.merge_registers(items.get_registers(&item.registers));
+        item.registers = items.add_registers(registers.into_iter());
+        *items.get_history(index) = item;
+    }
+}

@@ -1,0 +1,108 @@
+//! Catch-ups and joins as state transfers.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use ridgesync_core::Entry;
+use ridgesync_core::codec::{
+    ColumnBits, DifferenceDecoder, DifferenceEncoder, SlotPosition, TransferContext,
+};
+use ridgesync_core::items::{BoardMap, BoardState, Difference, coalesce_entries};
+
+use crate::table::Table;
+
+const FRAME_LENGTH: usize = 8192;
+
+/// What the two sides of a transfer have.
+struct Transfer<'a> {
+    context: TransferContext,
+    receiver_boards: &'a BoardMap,
+    sender_boards: &'a BoardMap,
+    later_entries: &'a [Entry],
+    difference: Difference,
+}
+
+/// Measures the difference between the two `boards`, which `entries` lead to, and returns its bytes.
+pub fn measure_catch_up(
+    boards: [&BoardMap; 2],
+    entries: &[Entry],
+    resumes: bool,
+    table: &mut Table,
+) -> Result<f64> {
+    let ([receiver_boards, sender_boards], scope) = (boards, Vec::from_iter(boards[0].keys().copied()));
+    let difference = table.add_time("coalesce", || coalesce_entries(entries, [], sender_boards));
+    let context = TransferContext { boards: scope.clone(), dictionary_boards: scope, ..Default::default() };
+    let mut transfer =
+        Transfer { context, receiver_boards, sender_boards, later_entries: entries, difference };
+    let frames = transfer.measure("difference", table)?;
+    if resumes {
+        let mut encoder = transfer.create_encoder();
+        let sent_length: usize =
+            (0..frames.len() / 2).filter_map(|_| Some(encoder.encode_frame(FRAME_LENGTH)?.len())).sum();
+        transfer.context.start = encoder.position().cloned().unwrap_or_else(SlotPosition::default);
+        let length = sent_length + transfer.encode_frames().concat().len();
+        table.add_cell("  more if resumed halfway", length as f64 - frames.concat().len() as f64);
+    }
+    Ok(frames.concat().len() as f64)
+}
+
+/// Measures `boards` as a difference from the empty cut.
+pub fn measure_join(boards: &BoardMap, table: &mut Table) -> Result<()> {
+    let transfer = Transfer {
+        context: TransferContext { boards: boards.keys().copied().collect(), ..Default::default() },
+        receiver_boards: &boards.keys().map(|&board| (board, BoardState::default())).collect(),
+        sender_boards: boards,
+        later_entries: &[],
+        difference: boards.iter().map(|(&board, state)| (board, state.to_difference(board).into())).collect(),
+    };
+    transfer.measure("join", table)?;
+    let (mut json, mut departure_count) = (Vec::new(), 0);
+    for (&board, state) in boards {
+        let items: BTreeMap<_, _> =
+            state.items(board).map(|(id, item)| (id, (item.fields, item.counters))).collect();
+        serde_json::to_writer(&mut json, &items)?;
+        departure_count += state.slot_count() - items.len();
+    }
+    table.add_cell("  shown items as JSON, zstd -19", zstd::bulk::compress(&json, 19)?.len() as f64);
+    table.add_cell("  departures, count", departure_count as f64);
+    Ok(())
+}
+
+impl Transfer<'_> {
+    /// Encodes, decodes and applies the difference, checks the result, and returns the frames.
+    fn measure(&self, name: &str, table: &mut Table) -> Result<Vec<Vec<u8>>> {
+        table
+            .add_time(&format!("first frame of {name}"), || self.create_encoder().encode_frame(FRAME_LENGTH));
+        let frames = table.add_time(&format!("encode {name}"), || self.encode_frames());
+        let pieces = table.add_time(&format!("decode {name}"), || decode_frames(self, &frames))?;
+        let mut boards = self.receiver_boards.clone();
+        table.add_time(&format!("apply {name}"), || {
+            pieces.iter().flatten().for_each(|(board, slots)| boards[board].apply_difference(*board, slots));
+        });
+        for (board, state) in &boards {
+            let is_equal = state.content_hash() == self.sender_boards[board].content_hash();
+            ensure!(is_equal, "board {board} differs after the {name}");
+        }
+        let (mut encoder, mut bits) = (self.create_encoder(), ColumnBits::new());
+        while encoder.encode_frame_with_accounts(FRAME_LENGTH, &mut bits).is_some() {}
+        table.add_accounts(name, frames.concat().len(), &bits);
+        Ok(frames)
+    }
+
+    fn create_encoder(&self) -> DifferenceEncoder {
+        let source = self.difference.clone().into_iter();
+        DifferenceEncoder::new(&self.context, source, self.sender_boards.clone(), self.later_entries)
+    }
+
+    #[inline(never)]
+    fn encode_frames(&self) -> Vec<Vec<u8>> {
+        let mut encoder = self.create_encoder();
+        std::iter::from_fn(|| encoder.encode_frame(FRAME_LENGTH)).collect()
+    }
+}
+
+#[inline(never)]
+fn decode_frames(transfer: &Transfer<'_>, frames: &[Vec<u8>]) -> Result<Vec<Difference>> {
+    let mut decoder = DifferenceDecoder::new(&transfer.context, transfer.receiver_boards.clone());
+    frames.iter().map(|frame| Ok(decoder.decode_frame(frame)?.difference)).collect()
+}
