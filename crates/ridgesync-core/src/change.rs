@@ -6,7 +6,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use crate::state::{State, compute_hash};
-use crate::{BoardId, DecodeError, Dot, DotSet};
+use crate::{BoardId, BoardSet, DecodeError, Dot, DotSet};
 
 /// One atomic step of the visible state.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,6 +32,19 @@ pub struct Cursor {
     pub change_count: u64,
     /// A hash chain over those changes.
     pub digest: u32,
+}
+
+impl Change {
+    /// The part that clients see, if any. `was_hidden` and `is_hidden` are the hidden boards before and after the change.
+    pub(crate) fn hide_boards(mut self, was_hidden: &BoardSet, is_hidden: &BoardSet) -> Option<Self> {
+        let count_boards =
+            |change: &Self| change.boards.len() + change.replaced_boards.len() + change.removed_boards.len();
+        let board_count = count_boards(&self);
+        self.boards.retain(|&board| !is_hidden.contains(board));
+        self.replaced_boards.retain(|&board| !is_hidden.contains(board));
+        self.removed_boards.retain(|&board| !was_hidden.contains(board));
+        (board_count == 0 || count_boards(&self) > 0).then_some(self)
+    }
 }
 
 impl Cursor {

@@ -89,8 +89,8 @@ impl View {
         let describe_range =
             |range: DotRange| MissingTransactions { first: range.first_dot(), last: range.last_dot() };
         Ok(ReplicaStatus {
-            active_board_count: state.active.len() as u64,
-            joining_board_count: state.joining.len() as u64,
+            active_board_count: state.active.difference(&state.hidden).len() as u64,
+            joining_board_count: state.joining.difference(&state.hidden).len() as u64,
             joining_boards: state.joining.iter().collect(),
             held_back_count: held_back.count,
             partial_step_count,

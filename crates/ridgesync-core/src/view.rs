@@ -48,9 +48,9 @@ pub enum TransactionState {
 }
 
 impl View {
-    /// The active boards.
+    /// The active boards that clients see.
     pub fn boards(&self) -> &BoardMap {
-        &self.0.boards
+        &self.0.volatile.client_boards
     }
 
     /// The items of `board`, or the reason why it cannot be read.
@@ -73,7 +73,7 @@ impl View {
 
     /// Every board that this device knows of, ascending by id.
     pub fn list_boards(&self) -> Vec<BoardInfo> {
-        let known = self.0.directory.union(&self.0.active).union(&self.0.joining);
+        let known = self.0.directory.union(&self.0.active.union(&self.0.joining).difference(&self.0.hidden));
         known.iter().map(|id| self.get_board_info(id)).collect()
     }
 
@@ -182,6 +182,9 @@ impl View {
 
 impl State {
     pub fn get_board(&self, board: BoardId) -> Result<&BoardState, ReplicaError> {
+        if self.hidden.contains(board) {
+            return Err(ReplicaError::BoardNotReplicated(board));
+        }
         self.boards.get(&board).ok_or_else(|| match self.is_archive || self.joining.contains(board) {
             true => ReplicaError::BoardJoining(board),
             false => ReplicaError::BoardNotReplicated(board),

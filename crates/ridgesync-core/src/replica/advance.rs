@@ -64,7 +64,8 @@ impl<S: Store> Replica<S> {
             let has_worked = replica.apply_write_offs()?
                 || replica.install_snapshots(now)?
                 || replica.extend_visible_cut()?
-                || replica.repair_slots(now)?;
+                || replica.repair_slots(now)?
+                || replica.leave_kept_boards()?;
             replica.state.counters.clock.synchronize(now.wall_s);
             if !has_worked {
                 replica.publish_join_request(now)?;

@@ -85,7 +85,11 @@ impl<S: Store> Replica<S> {
         check_limit("board count", replica_set.len(), MAX_REPLICA_SET_SIZE)?;
         Ok(self.run_staged(|replica| {
             replica.repair_boards(&leave)?;
-            replica.record(Event::ReplicaSetChanged { join, leave })
+            let kept = replica.select_boards_to_keep(&leave)?;
+            if !kept.is_empty() {
+                replica.record(Event::BoardsHidden(kept.clone()))?;
+            }
+            replica.record(Event::ReplicaSetChanged { join, leave: leave.difference(&kept) })
         })?)
     }
 

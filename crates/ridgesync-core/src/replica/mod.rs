@@ -2,6 +2,7 @@
 
 mod advance;
 mod eviction;
+mod hidden_boards;
 mod ingest;
 mod local_writes;
 mod persistence;
@@ -159,7 +160,8 @@ impl<S: Store> Replica<S> {
         Ok(Self::from_state(config, store, state))
     }
 
-    fn from_state(config: ReplicaConfig, store: S, state: State) -> Self {
+    fn from_state(config: ReplicaConfig, store: S, mut state: State) -> Self {
+        state.update_client_boards();
         let mut replica = Self {
             config,
             store,
@@ -241,6 +243,7 @@ impl<S: Store> Replica<S> {
 
     fn publish_state(&mut self) {
         self.state.volatile.removal_count = self.store.get_removal_count();
+        self.state.update_client_boards();
         self.flushed = View(Arc::new(self.state.clone()));
     }
 
@@ -250,17 +253,19 @@ impl<S: Store> Replica<S> {
             self.journal_record = self.state.append_event(&event, std::mem::take(&mut self.journal_record));
         }
         let is_local = matches!(event, Event::Committed(_));
-        if let Some(mut change) = self.state.apply_event(event, &self.store)? {
+        let was_hidden = self.state.hidden.clone();
+        if let Some(change) = self.state.apply_event(event, &self.store)? {
             self.has_unchecked_changes |= !is_local;
-            change.cursor = self.state.counters.cursor.advance(&change, &self.state);
-            change.cut = self.state.visible.clone();
-            self.state.counters.cursor = change.cursor;
             let changed_boards =
                 change.boards.iter().chain(&change.replaced_boards).chain(&change.removed_boards);
             self.unchecked_boards = self.unchecked_boards.union(&changed_boards.copied().collect());
             if !change.replaced_boards.is_empty() || !change.removed_boards.is_empty() {
                 self.frontier = Frontier::default();
             }
+            let Some(mut change) = change.hide_boards(&was_hidden, &self.state.hidden) else { return Ok(()) };
+            change.cursor = self.state.counters.cursor.advance(&change, &self.state);
+            change.cut = self.state.visible.clone();
+            self.state.counters.cursor = change.cursor;
             self.changes.push(change);
         }
         Ok(())

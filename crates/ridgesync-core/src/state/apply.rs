@@ -126,6 +126,7 @@ impl State {
         }
         self.add_dependencies(&batch.entries, &DotSet::new(), graph);
         self.shorten_board_heads(&boards);
+        batch.remove_entries_within(&self.hidden);
         batch.entries.sort_unstable();
         let transactions = batch.entries.iter().map(|(_, dot)| *dot).collect();
         Some(Change { transactions, boards, ..change })

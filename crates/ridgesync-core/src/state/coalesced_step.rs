@@ -29,7 +29,7 @@ impl CoalescedStep {
     /// Applies a further part of the content to copies of the boards of `view`, and returns whether more
     /// remain. Ingesting the step then applies it only to the boards that have changed since.
     pub fn prepare_boards(&mut self, view: &View) -> bool {
-        self.prepared.extend(view.boards(), self.content.iter().map(|(board, _)| *board), |index, slots| {
+        self.prepared.extend(&view.0.boards, self.content.iter().map(|(board, _)| *board), |index, slots| {
             let (board, bytes) = &self.content[index];
             slots.apply_difference(*board, bytes);
             bytes.len()

@@ -72,6 +72,8 @@ pub(crate) enum Event {
     BoardsRebuilt,
     /// The sets of later events refer to the extended table.
     TableExtended(TableExtension),
+    /// Clients no longer see these boards. Joining or leaving one ends that.
+    BoardsHidden(BoardSet),
 }
 
 impl State {
@@ -137,6 +139,11 @@ impl State {
             }
             MilestoneSet { wall_s } => self.milestones.push((wall_s, self.find_evictable())),
             NoticeLearned(signed) => drop(self.notices.insert(signed.notice, signed)),
+            BoardsHidden(boards) => {
+                self.hidden = self.hidden.union(&boards);
+                let removed_boards = boards.intersection(&self.active).iter().collect();
+                return Ok(Some(Change { removed_boards, ..Change::default() }));
+            }
             BoardsRebuilt => return self.rebuild_boards(store).map(Some),
             NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
             JoinRequested { request, wall_s } => self.neighborhood.insert_request(request, wall_s),
@@ -205,9 +212,12 @@ impl State {
 
     fn change_replica_set(&mut self, join: &BoardSet, leave: &BoardSet) -> Option<Change> {
         self.joining = self.joining.union(join).difference(leave).difference(&self.active);
+        let replaced_boards: Vec<BoardId> =
+            join.intersection(&self.hidden).intersection(&self.active).iter().collect();
+        self.hidden = self.hidden.difference(join).difference(leave);
         let removed = self.active.intersection(leave);
         if removed.is_empty() {
-            return None;
+            return (!replaced_boards.is_empty()).then(|| Change { replaced_boards, ..Change::default() });
         }
         let origin = self.create_origin();
         let origin_id = origin.compute_id();
@@ -225,7 +235,7 @@ impl State {
         if self.active.is_empty() {
             self.written_off = DotSet::new();
         }
-        Some(Change { removed_boards: removed.iter().collect(), ..Change::default() })
+        Some(Change { removed_boards: removed.iter().collect(), replaced_boards, ..Change::default() })
     }
 
     pub(super) fn drop_snapshots(&mut self, staged: &BoardSet, retained: &BoardSet) {

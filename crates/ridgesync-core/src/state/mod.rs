@@ -60,6 +60,8 @@ pub(crate) struct State {
 
     pub active: BoardSet,
     pub joining: BoardSet,
+    /// The active and joining boards that clients neither see nor write. Sessions treat them like the others.
+    pub hidden: BoardSet,
     #[serde(skip)]
     pub boards: BoardMap,
     /// For each active board, a vector whose causal past includes every entry applied to it.
@@ -114,6 +116,8 @@ pub(crate) struct Counters {
 pub(crate) struct Volatile {
     /// `active`, or every board on an archive.
     pub active_filter: Arc<BoardFilter>,
+    /// `boards` without the hidden ones, as of the last flush.
+    pub client_boards: BoardMap,
     pub relay_budget_bytes: u64,
     pub min_coalesced_count: Option<u32>,
     /// The store's removal count when this state was flushed.
@@ -150,6 +154,14 @@ impl State {
             self.volatile.active_filter = Arc::new(filter);
         }
         self.active = active;
+    }
+
+    /// Sets [`Volatile::client_boards`].
+    pub fn update_client_boards(&mut self) {
+        let mut boards =
+            if self.active.is_subset(&self.hidden) { BoardMap::new() } else { self.boards.clone() };
+        self.hidden.iter().for_each(|board| _ = boards.remove(&board));
+        self.volatile.client_boards = boards;
     }
 
     pub fn collect_unforwarded(&self) -> DotSet {

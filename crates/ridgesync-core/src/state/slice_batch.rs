@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::board_set::BoardFilter;
 use crate::items::BoardState;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, Dot, DotSet, EntryRef, Stamp};
+use crate::{BoardId, BoardSet, Dot, DotSet, EntryRef, Stamp};
 
 /// Slices copied out of a log scan, to be applied board by board in stamp order, which is a causal order.
 #[derive(Debug, Default)]
@@ -55,6 +55,15 @@ impl SliceBatch {
             });
         }
         self.slices.len() > slice_count
+    }
+
+    /// Removes from `entries` those whose slices are all on `boards`.
+    pub fn remove_entries_within(&mut self, boards: &BoardSet) {
+        if !boards.is_empty() {
+            let outside = self.slices.iter().filter(|slice| !boards.contains(slice.board));
+            let kept: foldhash::HashSet<Dot> = outside.map(|slice| slice.dot).collect();
+            self.entries.retain(|(_, dot)| kept.contains(dot));
+        }
     }
 
     pub fn sort(&mut self) {

@@ -43,6 +43,46 @@ fn a_holder_repairs_only_48_to_72_hours_after_it_last_met_an_archive() {
 }
 
 #[test]
+fn without_an_archive_the_authors_repair_a_board_that_they_have_left() {
+    let mut fleet = Fleet::new(&["AB", "AB"]);
+    let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
+    fleet.commit(0, json!([{"op": "create", "board": source, "item": "task"}]));
+    fleet.meet_all();
+    fleet.commit(0, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
+    fleet.commit(1, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
+    for device in 0..2 {
+        fleet.replicas[device].change_replica_set(&[], &[source], fleet.now).unwrap();
+        fleet.flush(device);
+    }
+    fleet.meet_all();
+    for device in 0..2 {
+        let view = fleet.replicas[device].view();
+        assert!(view.boards().keys().eq([&destination]));
+        assert_eq!(view.get_board(source).unwrap_err().code(), "board_not_replicated");
+        assert_eq!(fleet.get_status(device).active_board_count, 1);
+        let task = view.get_board(destination).unwrap().get_item(destination, "task").unwrap();
+        assert_eq!(json!(task.fields), json!({"a": 1}));
+    }
+    fleet.replicas[0].change_replica_set(&[source], &[], fleet.now).unwrap();
+    assert_eq!(fleet.replicas[0].flush().unwrap()[0].replaced_boards, [source]);
+}
+
+#[test]
+fn a_holder_of_both_boards_publishes_the_edit_with_the_move() {
+    let mut fleet = Fleet::new(&["AB", "A", "AB"]);
+    let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
+    fleet.commit(0, json!([{"op": "create", "board": source, "item": "task"}]));
+    fleet.meet_all();
+    let moved = fleet.commit(0, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
+    let edited = fleet.commit(1, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
+    fleet.copy_entry(edited, 1, 2);
+    fleet.copy_entry(moved, 0, 2);
+    let task =
+        fleet.replicas[2].view().get_board(destination).unwrap().get_item(destination, "task").unwrap();
+    assert_eq!(json!(task.fields), json!({"a": 1}));
+}
+
+#[test]
 fn a_refilling_archive_does_not_repeat_the_repairs_that_are_still_to_arrive() {
     let mut fleet = create_conflict();
     (0..100).for_each(|index| fleet.create_large_item(3, 'A', &index.to_string(), 1, 2_000));
