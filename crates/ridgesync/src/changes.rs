@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgesync_core::{Change, Cursor, DotRange, DotSet, View};
+use ridgesync_core::{Change, Cursor, DotSet, View};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -36,7 +36,7 @@ pub(crate) struct Publisher {
 }
 
 struct ChangeHistory {
-    /// In each, `cut` holds only the dots that the change added. A whole cut can take 64 KB.
+    /// In each, `cut` holds only the dots that the change added. A whole cut can take 200 kB.
     changes: VecDeque<Arc<Change>>,
     /// The cursor before the first of `changes`.
     first_cursor: Cursor,
@@ -88,13 +88,12 @@ impl Publisher {
                 history.changes.iter().rposition(|change| change.cursor == cursor).ok_or(CursorExpired)? + 1
             }
         };
-        let later_dots = history.changes.range(offset..).flat_map(|change| change.cut.ranges());
         Ok(Subscription {
             publisher: self.clone(),
             published_states: self.watch_states(),
             shutdown,
             next_index: history.first_index + offset as u64,
-            cut: history.latest_cut.difference(&later_dots.collect()),
+            previous_cut: None,
         })
     }
 }
@@ -118,7 +117,8 @@ impl ChangeHistory {
             self.first_index += 1;
         }
         for mut change in changes {
-            let added_dots = change.cut.difference(&self.latest_cut);
+            // A difference of two cuts would keep their writer table alive.
+            let added_dots = change.cut.difference(&self.latest_cut).ranges().collect();
             self.latest_cut = std::mem::replace(&mut change.cut, added_dots);
             self.length += measure_change(&change);
             self.changes.push_back(Arc::new(change));
@@ -132,7 +132,7 @@ fn measure_change(change: &Change) -> usize {
         + size_of_val(&*change.boards)
         + size_of_val(&*change.replaced_boards)
         + size_of_val(&*change.removed_boards)
-        + (change.cut.count_ranges() + 4) * size_of::<DotRange>()
+        + change.cut.get_memory_usage()
 }
 
 /// A position in the sequence of atomic steps of the visible state. It buffers nothing, so a subscriber
@@ -142,7 +142,8 @@ pub struct Subscription {
     published_states: watch::Receiver<PublishedState>,
     shutdown: CancellationToken,
     next_index: u64,
-    cut: DotSet,
+    /// The cut of the last change returned, while later changes are waiting.
+    previous_cut: Option<DotSet>,
 }
 
 impl Subscription {
@@ -164,9 +165,17 @@ impl Subscription {
         let history = self.publisher.history.lock();
         let offset = self.next_index.checked_sub(history.first_index).ok_or(CursorExpired)?;
         let Some(change) = history.changes.get(offset as usize).cloned() else { return Ok(None) };
+        let later_changes = history.changes.range(offset as usize + 1..);
+        let is_latest = later_changes.len() == 0;
+        let cut = match self.previous_cut.take().filter(|_| !is_latest) {
+            Some(previous_cut) => previous_cut.union(&change.cut),
+            None => {
+                history.latest_cut.difference(&later_changes.flat_map(|later| later.cut.ranges()).collect())
+            }
+        };
         drop(history);
         self.next_index += 1;
-        self.cut.insert_all(&change.cut);
-        Ok(Some(Arc::new(Change { cut: self.cut.clone(), ..Change::clone(&change) })))
+        self.previous_cut = (!is_latest).then(|| cut.clone());
+        Ok(Some(Arc::new(Change { cut, ..Change::clone(&change) })))
     }
 }

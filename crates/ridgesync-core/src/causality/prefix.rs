@@ -75,3 +75,44 @@ fn select_oldest(
     }
     selected.into_iter().collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::store::Store;
+    use crate::{DeviceId, Dot, Entry, MemoryStore, Stamp, WriterId};
+
+    #[test]
+    fn every_prefix_of_an_upgraded_history_is_found_from_its_counts() {
+        let list_dots = |device| {
+            let released = [9, 2, 7, 4].map(|run| WriterId::new(device, run));
+            let upgraded =
+                [0, 1].map(|index| WriterId::from_ordinal(device, WriterId::FIRST_ORDINAL + index, 5));
+            released
+                .into_iter()
+                .chain(upgraded)
+                .flat_map(|writer| [1, 2].map(|sequence| Dot::new(writer, sequence)))
+        };
+        let select_oldest = |counts: [usize; 2]| -> DotSet {
+            (0..)
+                .map(DeviceId)
+                .zip(counts)
+                .flat_map(|(device, count)| list_dots(device).take(count))
+                .collect()
+        };
+        let mut store = MemoryStore::new();
+        for (dot, time_s) in [0, 1].map(DeviceId).into_iter().flat_map(list_dots).zip(1..) {
+            store.put_entries(&[Entry::new(dot, Stamp::from_seconds(time_s), Some(&[]), [])]).unwrap();
+        }
+        let (cut, base) = (select_oldest([12, 12]), select_oldest([3, 5]));
+        for count in 0..=12 {
+            let expected = select_oldest([count, 12 - count]);
+            for bases in [&[][..], &[&base]] {
+                assert_eq!(
+                    select_prefix_by_stamp(&cut, &expected.count_by_device(), bases, &store),
+                    expected
+                );
+            }
+        }
+    }
+}

@@ -153,3 +153,84 @@ fn decode_with<T: Clone>(
     let value = code(&mut decoder)?;
     decoder.finish().map(|()| value)
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::{Dot, WriterId};
+
+    /// Two cuts of 1,000 devices with `old_run_count` finished runs each, between which each device commits about 150
+    /// entries and restarts `restart_count` times.
+    fn create_cuts(old_run_count: u32, restart_count: u32) -> [DotSet; 2] {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let (mut earlier, mut later) = (Vec::new(), Vec::new());
+        for device in (0..1_000).map(DeviceId) {
+            let mut dot = Dot::default();
+            for index in 0..=old_run_count {
+                let writer = WriterId::from_ordinal(device, WriterId::FIRST_ORDINAL + index, random.random());
+                dot = Dot::new(writer, random.random_range(1..100));
+                earlier.push(dot);
+            }
+            let entry_count = random.random_range(130..170);
+            for index in 0..entry_count {
+                if random.random_ratio(restart_count, entry_count) && index > 0 {
+                    later.push(dot);
+                    dot = Dot::new(WriterId::create_successor(device, Some(dot.writer), random.random()), 0);
+                }
+                dot.sequence += 1;
+            }
+            later.push(dot);
+        }
+        [
+            DotSet::from_prefixes(earlier.iter().copied()),
+            DotSet::from_prefixes(earlier.into_iter().chain(later)),
+        ]
+    }
+
+    #[test]
+    fn a_restart_adds_about_four_bytes_and_earlier_ones_add_none() {
+        let measure = |old_run_count, restart_count| {
+            let [earlier, later] = create_cuts(old_run_count, restart_count);
+            let bytes = encode_dot_set(&later, &earlier);
+            assert_eq!(decode_dot_set(&bytes, &earlier), Ok(later.clone()));
+            (bytes.len() as f64, (later.count_ranges() - earlier.count_ranges()) as f64)
+        };
+        let ((base_length, _), (old_length, _), (length, restart_count)) =
+            (measure(4, 0), measure(180, 0), measure(180, 3));
+        println!(
+            "{base_length} B, {old_length} B after a season, {} B per restart",
+            (length - old_length) / restart_count
+        );
+        assert!(old_length <= base_length, "{old_length} B exceed {base_length} B");
+        // A nonce has 26 bits, and one of 3 random positions among 150 entries has 7.
+        assert!(length - old_length <= 4.25 * restart_count, "{length} B for {restart_count} restarts");
+    }
+
+    proptest! {
+        #[test]
+        fn device_counts_round_trip(rows in prop::collection::vec((0..300u32, 0..4u64, any::<u64>(), 8..64u32), 0..200)) {
+            let reference: DeviceCounts = rows.iter().map(|&(device, count, ..)| (DeviceId(device), count)).collect();
+            let counts: DeviceCounts =
+                rows.iter().map(|&(device, _, count, shift)| (DeviceId(device), count >> shift >> 8)).collect();
+            prop_assert_eq!(decode_device_counts(&encode_device_counts(&counts, &reference), &reference), Ok(counts));
+        }
+
+        #[test]
+        fn a_changed_byte_causes_no_panic(index in 0..200usize, byte: u8) {
+            let [reference, set] = [(3, 1), (1, 2)].map(|(old_run_count, restart_count)| {
+                let [_, later] = create_cuts(old_run_count, restart_count);
+                later.filter_devices(|device| device.0 < 40)
+            });
+            let mut bytes = encode_dot_set(&set, &reference);
+            bytes[index] = byte;
+            let decoded = decode_dot_set(&bytes, &reference).unwrap_or_default();
+            prop_assert!(decoded.ranges().all(|range| range.is_valid()));
+            let counts = decode_device_counts(&bytes, &reference.count_by_device()).unwrap_or_default();
+            prop_assert!(reference.select_prefix(&counts).is_subset(&reference));
+        }
+    }
+}
