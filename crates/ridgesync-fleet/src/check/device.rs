@@ -1,8 +1,9 @@
 //! The main pass over one device: checks each record, and collects what later checks compare.
 
+use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::iter::Peekable;
 use std::ops::Range;
-use std::sync::Arc;
 
 use fixedbitset::FixedBitSet;
 use foldhash::{HashMap, HashSet};
@@ -14,11 +15,12 @@ use super::entries::Frontier;
 use super::findings::Findings;
 use super::holdings::HoldingsEvent;
 use super::item_logs::{ItemLogs, OperationPast};
+use super::observation::{DetailedRead, Observation};
 use super::run::Run;
 use super::step::Step;
 use super::timeline::Timeline;
 use super::visibility::Visibility;
-use crate::history::{BoardRead, Commit, CommitResult, Disk, ItemChanges, Record, RecordKind};
+use crate::history::{BoardRead, Commit, CommitResult, Disk, Record, RecordKind};
 use crate::report::Measurements;
 use crate::report::Promise;
 use crate::scenario::{Action, ItemSelector};
@@ -26,18 +28,6 @@ use crate::scenario::{Action, ItemSelector};
 /// Above this many devices, only archives have [`HoldingsEvent::Shown`], which takes memory for each pair of
 /// a transaction and a holder.
 const MAX_TRACED_DEVICE_COUNT: usize = 512;
-
-/// One board in one read.
-#[derive(Clone)]
-pub(super) struct Observation {
-    pub board: u32,
-    pub set_hash: u64,
-    pub content_hash: u32,
-    pub device: usize,
-    pub at: f64,
-    /// The items, if the read was recorded with them.
-    pub changes: Option<Arc<ItemChanges>>,
-}
 
 /// A device that was alive at the end.
 pub(super) struct FinalState {
@@ -55,8 +45,7 @@ pub(super) struct DeviceResult {
     pub findings: Findings,
     pub pasts: Vec<OperationPast>,
     pub observations: Vec<Observation>,
-    /// The observations that have items, each with the transactions that its board showed, ascending.
-    pub detailed_observations: Vec<(Observation, Vec<u32>)>,
+    pub detailed_reads: Vec<DetailedRead>,
     /// The other devices' transactions that reached a board while it was active here. Delay is over these.
     pub delivered: FixedBitSet,
     /// In the order of the records.
@@ -87,6 +76,8 @@ pub(super) fn check_device(
         join_times: HashMap::default(),
         last_loss_at: None,
         observed: HashSet::default(),
+        detailed_read_hashes: HashSet::default(),
+        pending_times: BTreeMap::new(),
         result: DeviceResult { delivered: run.entries.create_empty_set(), ..DeviceResult::default() },
     };
     checker.trace_active_boards(0.0);
@@ -98,6 +89,12 @@ pub(super) fn check_device(
             RecordKind::CatchUp(catch_up) => checker.measurements.add_catch_up(run.scenario, catch_up),
             _ => checker.check_record(position, &record),
         }
+    }
+    for since in checker.pending_times.values() {
+        checker.measurements.pending_durations.add(run.scenario.duration_s - since);
+    }
+    if checker.result.final_state.is_some() {
+        checker.measurements.open_pending_count += checker.pending_times.len();
     }
     checker.measurements.add_held_back(run.scenario, device, &held_back);
     checker.result
@@ -115,8 +112,12 @@ struct DeviceChecker<'a> {
     own_entries: Peekable<Range<u32>>,
     join_times: HashMap<usize, f64>,
     last_loss_at: Option<f64>,
-    /// The board, set hash and content hash of each observation, and whether it was detailed.
-    observed: HashSet<(u32, u64, u32, bool)>,
+    /// The board, set hash and content hash of each observation.
+    observed: HashSet<(u32, u64, u32)>,
+    /// Identifies each of `result.detailed_reads`, so that a repeated one is checked once.
+    detailed_read_hashes: HashSet<u64>,
+    /// Since when each board has listed each of its pending items.
+    pending_times: BTreeMap<(usize, u32), f64>,
     result: DeviceResult,
 }
 
@@ -158,6 +159,7 @@ impl DeviceChecker<'_> {
             RecordKind::Downtime { duration_s } => {
                 self.trace_event(record.at + duration_s, HoldingsEvent::DiskFailed)
             }
+            RecordKind::Pending { board, items } => self.update_pending(record.at, *board, items),
             RecordKind::Backup => self.backup = Some(self.state.clone()),
             RecordKind::Restart { disk, .. } => self.check_restart(record, *disk),
             RecordKind::Read { boards, is_final } => self.check_read(position, record.at, boards, *is_final),
@@ -188,6 +190,16 @@ impl DeviceChecker<'_> {
         self.result.last_progress_at = record.at;
         if self.is_traced() {
             self.trace_event(record.at, HoldingsEvent::Shown(entry..entry + 1));
+        }
+    }
+
+    fn update_pending(&mut self, at: f64, board: usize, items: &[u32]) {
+        let ended = self
+            .pending_times
+            .extract_if((board, 0)..=(board, u32::MAX), |(_, item), _| !items.contains(item));
+        ended.for_each(|(_, since)| self.measurements.pending_durations.add(at - since));
+        for &item in items {
+            self.pending_times.entry((board, item)).or_insert(at);
         }
     }
 
@@ -279,9 +291,11 @@ impl DeviceChecker<'_> {
                     .get_log(item)
                     .iter()
                     .any(|logged| logged.get_location().is_some() && !logged.is_create());
+            let origin_count = self.logs.get_log(item).iter().filter(|logged| logged.is_create()).count()
+                + usize::from(catalog.find_initial_position(item).is_some());
             match (&operation.item, &operation.action) {
                 (ItemSelector::Pick(_), Action::Set { .. } | Action::Move { .. }) => {
-                    !is_moved_or_deleted && (item as usize) < catalog.item_count()
+                    !is_moved_or_deleted && origin_count == 1
                 }
                 (ItemSelector::Id(_), Action::Set { .. } | Action::Add { .. }) => {
                     catalog.is_permanent_supply(item)
@@ -302,7 +316,8 @@ impl DeviceChecker<'_> {
                 format!("a read lacks the acknowledged {}", run.describe(entry))
             });
         }
-        let boards = reads.iter().filter_map(|read| self.check_board_read(at, read)).collect();
+        let boards: Vec<_> = reads.iter().filter_map(|read| self.check_board_read(at, read)).collect();
+        self.collect_detailed_read(&boards);
         if !is_final {
             return;
         }
@@ -321,6 +336,33 @@ impl DeviceChecker<'_> {
             absent: self.state.absent.ones().map(|entry| entry as u32).collect(),
             open_joins: joining_boards.map(|board| (board, get_start(board))).collect(),
         });
+    }
+
+    fn collect_detailed_read(&mut self, observations: &[Observation]) {
+        let add_pending = |observation: &Observation| {
+            let board = observation.board as usize;
+            let pending =
+                self.pending_times.range((board, 0)..=(board, u32::MAX)).map(|((_, item), _)| *item);
+            (observation.clone(), pending.collect::<Vec<u32>>())
+        };
+        let boards: Vec<_> = observations
+            .iter()
+            .filter(|observation| observation.changes.is_some())
+            .map(add_pending)
+            .collect();
+        if boards.is_empty() {
+            return;
+        }
+        let contents: Vec<_> =
+            boards.iter().map(|(read, pending)| (read.board, read.content_hash, pending)).collect();
+        let sets: Vec<_> =
+            self.state.active_boards.ones().map(|board| (board, self.state.sums[board].set_hash)).collect();
+        if self
+            .detailed_read_hashes
+            .insert(foldhash::quality::FixedState::default().hash_one((contents, sets)))
+        {
+            self.result.detailed_reads.push(DetailedRead::new(self.run, self.logs, &self.state, boards));
+        }
     }
 
     fn check_board_read(&mut self, at: f64, read: &BoardRead) -> Option<Observation> {
@@ -355,14 +397,8 @@ impl DeviceChecker<'_> {
             changes: read.changes.clone(),
         };
         self.measurements.board_read_count += 1;
-        if self.observed.insert((observation.board, sums.set_hash, read.content_hash, read.changes.is_some()))
-        {
+        if self.observed.insert((observation.board, sums.set_hash, read.content_hash)) {
             self.result.observations.push(observation.clone());
-            if read.changes.is_some() {
-                let transactions = run.entries.by_board[board].iter().copied();
-                let shown = transactions.filter(|&entry| self.state.shown[entry as usize]).collect();
-                self.result.detailed_observations.push((observation.clone(), shown));
-            }
         }
         Some(observation)
     }

@@ -2,9 +2,11 @@
 //!
 //! Clients do not see stamps, so any of several concurrent writes may win. One rule covers an item's
 //! location and each of its fields: the value is that of a write that can have reached the board, and that
-//! does not happen before a write that is known to have reached it.
+//! does not happen before a write that is known to have reached it. A write to a task with concurrent moves has
+//! reached every board of a device as soon as it has reached one.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use fixedbitset::FixedBitSet;
 
@@ -24,11 +26,21 @@ pub(super) struct ItemModel<'a> {
 }
 
 /// Which operations of a log have reached a board, by their index.
+#[derive(Clone)]
 pub(super) struct Reach {
     certain: FixedBitSet,
     possible: FixedBitSet,
     is_initial_location_certain: bool,
-    is_final: bool,
+    /// Whether `possible` is just `certain` on all boards that the item was ever on.
+    pub is_complete: bool,
+}
+
+/// A create, or the set-up.
+struct Origin {
+    /// The index of the create in the log.
+    index: Option<usize>,
+    board: usize,
+    is_supply: bool,
 }
 
 /// A write by the operation with an index, or by the set-up.
@@ -49,33 +61,68 @@ impl<'a> ItemModel<'a> {
         !self.is_sequential && self.log.iter().any(LoggedOperation::is_move)
     }
 
-    /// Whether a board may withhold the task, because a write that need not have reached it may be known there.
-    pub fn may_be_pending(&self, reach: &Reach) -> bool {
-        let is_write = |index: usize| self.log[index].get_fields().is_some();
-        !reach.is_final && self.needs_repair() && reach.possible.ones().any(is_write)
+    /// Whether the id may name several items. Clients cannot tell which of them a concurrent operation was on.
+    pub fn has_several_births(&self) -> bool {
+        let mut origins = self.list_origins().map(|origin| (origin.board, origin.is_supply));
+        let Some(first) = origins.next() else { return false };
+        // Concurrent creates of one kind on one board merge, unless one follows a move or a delete.
+        let has_left_board =
+            self.log.iter().any(|logged| logged.get_location().is_some() && !logged.is_create());
+        !self.is_sequential && origins.any(|origin| origin != first || has_left_board)
     }
 
-    /// Whether the id was created on two boards independently. No device needs to learn of both.
-    pub fn has_separate_origins(&self) -> bool {
-        let creates =
-            self.log.iter().filter(|logged| logged.is_create()).map(|logged| logged.operation.board);
-        let mut boards = creates.chain(self.initial.map(|(board, _)| board));
-        !self.is_sequential && boards.next().is_some_and(|first| boards.any(|board| board != first))
+    /// How many items with the id must exist, and how many can. A create that follows every delete is not undone.
+    pub fn count_births(&self, reach: &Reach) -> RangeInclusive<usize> {
+        let deletes = self.select_operations(|logged| logged.get_location() == Some(None));
+        let is_lasting = |origin: &Origin| match origin.index {
+            Some(index) => reach.certain.contains(index) && deletes.is_subset(&self.log[index].past),
+            None => reach.is_initial_location_certain && deletes.is_clear(),
+        };
+        let lasting: Vec<Origin> = self.list_origins().filter(is_lasting).collect();
+        let precedes = |earlier: &Origin, later: &Origin| {
+            later.index.is_some_and(|index| {
+                earlier.index.is_none_or(|earlier| self.log[index].past.contains(earlier))
+            })
+        };
+        let are_distinct = |left: &Origin, right: &Origin| {
+            (left.board, left.is_supply) != (right.board, right.is_supply) || precedes(left, right)
+        };
+        let has_pair = lasting.iter().any(|left| lasting.iter().any(|right| are_distinct(left, right)));
+        usize::from(!lasting.is_empty()) + usize::from(has_pair)..=self.list_origins().count()
     }
 
-    /// The reach on `board` while it shows the entries for which `is_shown` holds.
-    pub fn compute_reach(&self, board: usize, is_shown: impl Fn(u32) -> bool) -> Reach {
-        let mut certain = self.select_operations(|logged| {
-            logged.operation.boards().any(|named| named == board) && is_shown(logged.entry)
-        });
+    /// Whether any operation, or the set-up, puts the item on `board`.
+    pub fn was_ever_on(&self, board: usize) -> bool {
+        self.initial.is_some_and(|(initial_board, _)| initial_board == board)
+            || self.log.iter().any(|logged| logged.get_location() == Some(Some(board)))
+    }
+
+    /// The reach on `board` of a device that has applied the operations for whose index `is_applied` holds.
+    /// `is_complete` says that it stores every board that they and the creates name.
+    pub fn compute_reach(
+        &self,
+        board: usize,
+        is_applied: impl Fn(usize) -> bool,
+        is_complete: bool,
+    ) -> Reach {
+        let is_joined = self.needs_repair() && !self.has_several_births();
+        let is_reached = |&index: &usize| {
+            is_applied(index) && (is_joined || self.log[index].operation.boards().any(|named| named == board))
+        };
+        let mut certain: FixedBitSet = (0..self.log.len()).filter(is_reached).collect();
         if self.is_sequential {
             // A move carries the effects of all earlier operations.
             certain.clone().ones().for_each(|index| certain.union_with(&self.log[index].past));
         }
-        let possible = if self.needs_repair() { self.select_operations(|_| true) } else { certain.clone() };
+        let is_complete = is_complete && is_joined;
+        let possible = if self.needs_repair() && !is_complete {
+            self.select_operations(|_| true)
+        } else {
+            certain.clone()
+        };
         let is_initial_location_certain =
-            self.initial.is_some_and(|(initial_board, _)| initial_board == board);
-        Reach { certain, possible, is_initial_location_certain, is_final: false }
+            self.initial.is_some_and(|(initial_board, _)| initial_board == board || is_complete);
+        Reach { certain, possible, is_initial_location_certain, is_complete }
     }
 
     /// The reach on every board once the `surviving` entries and all their repairs have spread.
@@ -85,7 +132,7 @@ impl<'a> ItemModel<'a> {
             possible: certain.clone(),
             certain,
             is_initial_location_certain: self.initial.is_some(),
-            is_final: true,
+            is_complete: true,
         }
     }
 
@@ -105,13 +152,9 @@ impl<'a> ItemModel<'a> {
     /// Explains why the item cannot have the fields and counters that `actual` digests.
     pub fn check_values(&self, mut reach: Reach, actual: &[ValueHash]) -> Result<(), String> {
         let creates = self.select_operations(LoggedOperation::is_create);
-        let origin_count = creates.count_ones(..) + usize::from(self.initial.is_some());
-        let has_left_board =
-            self.log.iter().any(|logged| logged.get_location().is_some() && !logged.is_create());
-        // When a create races with the item's removal, the stamps decide whose values are dropped.
-        let is_incarnation_unknown = origin_count > 1 && !self.is_sequential && has_left_board;
+        let (origin_count, has_several_births) = (self.list_origins().count(), self.has_several_births());
         let mut initial = self.initial.map(|(_, item)| item);
-        if is_incarnation_unknown {
+        if has_several_births {
             reach.certain.clear();
         } else if origin_count == 1 {
             reach.certain.union_with(&creates);
@@ -128,7 +171,7 @@ impl<'a> ItemModel<'a> {
             self.list_writes(initial.map(|item| &item.fields), &reach, LoggedOperation::get_fields)
         {
             let (mut values, has_certain_write) = self.list_candidates(&writes, &reach.certain);
-            if is_incarnation_unknown || !(has_certain_write || writes[0].0.is_none()) {
+            if has_several_births || !(has_certain_write || writes[0].0.is_none()) {
                 values.push(&Scalar::Null);
             }
             let hash_value = |value: &&Scalar| (**value != Scalar::Null).then(|| hash_field(name, value));
@@ -136,7 +179,7 @@ impl<'a> ItemModel<'a> {
                 .map_err(|()| format!("field {name:?} is none of {}", serde_json::json!(values)))?;
         }
         let counts = self.list_counts(initial, &reach);
-        if is_incarnation_unknown && !counts.is_empty() {
+        if has_several_births && !counts.is_empty() {
             return Ok(());
         }
         for (name, values) in counts {
@@ -206,6 +249,19 @@ impl<'a> ItemModel<'a> {
             writes.iter().filter(|(index, _)| is_candidate(*index)).map(|(_, value)| *value).collect(),
             has_certain_write,
         )
+    }
+
+    fn list_origins(&self) -> impl Iterator<Item = Origin> {
+        let initial = self.initial.map(|(board, item)| Origin {
+            index: None,
+            board,
+            is_supply: !item.counters.is_empty(),
+        });
+        let creates = self.log.iter().enumerate().filter_map(|(index, logged)| {
+            let is_supply = !logged.get_counters()?.is_empty();
+            Some(Origin { index: Some(index), board: logged.operation.board, is_supply })
+        });
+        initial.into_iter().chain(creates)
     }
 
     fn select_operations(&self, predicate: impl Fn(&LoggedOperation<'a>) -> bool) -> FixedBitSet {

@@ -19,6 +19,7 @@ mod holdings;
 mod item_logs;
 mod item_rules;
 mod lower_bound;
+mod observation;
 mod round_trips;
 mod run;
 mod sizes;

@@ -65,7 +65,9 @@ impl<'a> Timeline<'a> {
                 ensure!(is_own, "event {} is not a transaction of this device", commit.event);
                 Ok(())
             }
-            RecordKind::Join { board } | RecordKind::Leave { board } => check_board(board),
+            RecordKind::Join { board } | RecordKind::Leave { board } | RecordKind::Pending { board, .. } => {
+                check_board(board)
+            }
             RecordKind::Restart { active_boards: boards, .. } | RecordKind::EntriesDropped { boards } => {
                 boards.iter().try_for_each(check_board)
             }

@@ -1,15 +1,16 @@
 //! Checks the items that reads showed against the item rules, and against other devices' reads.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use rayon::prelude::*;
 
-use super::device::{DeviceResult, Observation};
+use super::device::DeviceResult;
 use super::findings::Findings;
 use super::item_logs::{ItemLogs, LoggedOperation};
 use super::item_rules::{ItemModel, Reach, is_log_sequential};
+use super::observation::{DetailedRead, Observation};
 use super::run::Run;
 use crate::history::{ValueHash, list_initial_hashes};
 use crate::report::Promise;
@@ -20,8 +21,11 @@ pub(super) struct ValueChecker<'a> {
     non_sequential_items: FixedBitSet,
 }
 
-/// The hashes of each item's values, or `None` if the board does not show it.
-type BoardItems = BTreeMap<u32, Option<Vec<ValueHash>>>;
+/// For each id, the sorted hashes of the values of each item that the board shows with it.
+type BoardItems = BTreeMap<u32, Vec<Vec<ValueHash>>>;
+
+/// A violated promise, and the reason.
+type Failure = (Promise, String);
 
 impl<'a> ValueChecker<'a> {
     pub fn new(run: &'a Run<'a>, logs: &'a ItemLogs<'a>) -> Self {
@@ -35,16 +39,9 @@ impl<'a> ValueChecker<'a> {
 
     /// Checks every read by itself, and that reads with the same transactions agree where no repair matters.
     pub fn check_reads(&self, devices: &[DeviceResult]) -> Findings {
-        let mut seen = HashSet::default();
-        let mut detailed: Vec<_> = devices.iter().flat_map(|device| &device.detailed_observations).collect();
-        detailed.retain(|(read, _)| seen.insert((read.board, read.set_hash, read.content_hash)));
-        let check_detailed = |(read, shown): &&(Observation, Vec<u32>)| {
-            let is_shown = |entry| shown.binary_search(&entry).is_ok();
-            self.check_board(read, &self.list_items(read), |model| {
-                Some(model.compute_reach(read.board as usize, is_shown))
-            })
-        };
-        let findings = detailed.par_iter().map(check_detailed).reduce(Findings::default, Findings::merge);
+        let reads: Vec<_> = devices.iter().flat_map(|device| &device.detailed_reads).collect();
+        let findings =
+            reads.par_iter().map(|read| self.check_read(read)).reduce(Findings::default, Findings::merge);
 
         let is_stable = |&item: &u32| {
             !self.logs.uncertain_items.contains(item as usize) && !self.build_model(item).needs_repair()
@@ -89,88 +86,101 @@ impl<'a> ValueChecker<'a> {
     /// Checks one read of each board, taken after the `surviving` transactions and their repairs have spread.
     /// An item that was ever on a board without a read is exempt, since that board has nobody to repair it.
     pub fn check_final_state(&self, reads: &[&Observation], surviving: &FixedBitSet) -> Findings {
-        let mut by_board = vec![None; self.run.scenario.boards.len()];
-        reads.iter().for_each(|observation| by_board[observation.board as usize] = Some(*observation));
-        let compute_reach = |model: &ItemModel| {
+        let boards: Vec<_> = reads.iter().map(|&observation| (observation, &[][..])).collect();
+        let read_boards: FixedBitSet = reads.iter().map(|observation| observation.board as usize).collect();
+        self.check_boards(&boards, Promise::Convergent, |model, _, at| {
             let is_held = model
                 .log
                 .iter()
                 .flat_map(|logged| logged.operation.boards())
-                .all(|board| by_board[board].is_some());
-            (is_held && !model.has_separate_origins()).then(|| model.compute_final_reach(surviving))
-        };
-        let check_read = |observation: &&Observation| {
-            let items = self.list_items(observation);
-            let shown = items
-                .iter()
-                .filter(|(_, hashes)| hashes.is_some())
-                .map(|(&item, _)| (item, observation.board));
-            (self.check_board(observation, &items, compute_reach), shown.collect::<Vec<_>>())
-        };
-        let (findings, positions): (Vec<_>, Vec<_>) = reads.par_iter().map(check_read).unzip();
-        let mut positions = positions.concat();
-        positions.par_sort_unstable();
-
-        let check_count = |item: u32| {
-            let (mut findings, model) = (Findings::default(), self.build_model(item));
-            let reach = compute_reach(&model)
-                .filter(|_| model.needs_repair() && !self.logs.uncertain_items.contains(item as usize))?;
-            let start = positions.partition_point(|&(other, _)| other < item);
-            let boards = positions[start..].iter().take_while(|(other, _)| *other == item);
-            let names: Vec<&str> =
-                boards.map(|&(_, board)| self.run.get_board_name(board as usize)).collect();
-            if names.len() > 1 || (names.is_empty() && !model.list_locations(&reach).contains(&None)) {
-                let observation = by_board[model.log[0].operation.board]?;
-                let describe = || {
-                    format!(
-                        "task {:?} ends on the boards {names:?}, expected one",
-                        self.run.catalog.get_item_id(item)
-                    )
-                };
-                findings.add(Promise::Convergent, observation.device, observation.at, describe);
-            }
-            Some(findings)
-        };
-        let count_findings =
-            self.logs.list_items().filter_map(check_count).reduce(Findings::default, Findings::merge);
-        findings.into_iter().fold(count_findings, Findings::merge)
+                .all(|board| read_boards.contains(board));
+            let is_surviving = |index: usize| surviving.contains(model.log[index].entry as usize);
+            (is_held && !self.lacks_written_off_past(model, at, is_surviving))
+                .then(|| model.compute_final_reach(surviving))
+        })
     }
 
-    fn check_board(
+    fn check_read(&self, read: &DetailedRead) -> Findings {
+        let boards: Vec<_> =
+            read.boards.iter().map(|(observation, pending)| (observation, &pending[..])).collect();
+        self.check_boards(&boards, Promise::Atomic, |model, board, at| {
+            let is_applied = |index: usize| read.is_applied(model.log[index].item, index);
+            let is_complete = model.log.first().is_some_and(|logged| read.is_complete(logged.item));
+            (!self.lacks_written_off_past(model, at, is_applied))
+                .then(|| model.compute_reach(board, is_applied, is_complete))
+        })
+    }
+
+    /// Whether a write-off before `at` lets an operation on the item appear without an earlier one.
+    fn lacks_written_off_past(&self, model: &ItemModel, at: f64, is_applied: impl Fn(usize) -> bool) -> bool {
+        (0..model.log.len())
+            .any(|index| self.run.is_order_written_off(model.log[index].entry, at) && !is_applied(index))
+    }
+
+    /// Checks each item on each of `boards`, which come with their pending items, and on how many of them it is.
+    /// A wrong count violates `count_promise`. `compute_reach` gets the board and the time, and exempts with `None`.
+    fn check_boards(
         &self,
-        observation: &Observation,
-        items: &BoardItems,
-        compute_reach: impl Fn(&ItemModel) -> Option<Reach>,
+        boards: &[(&Observation, &[u32])],
+        count_promise: Promise,
+        compute_reach: impl Fn(&ItemModel, usize, f64) -> Option<Reach> + Sync,
     ) -> Findings {
-        let (mut findings, board) = (Findings::default(), observation.board as usize);
-        for (&item, hashes) in
-            items.iter().filter(|(item, _)| !self.logs.uncertain_items.contains(**item as usize))
-        {
+        // The item, the index in `boards`, and how many items with that id are shown or pending there.
+        let check_board = |(index, &(observation, pending)): (usize, &(&Observation, &[u32]))| {
+            let (mut findings, mut counts, board) =
+                (Findings::default(), Vec::new(), observation.board as usize);
+            let mut items = self.list_items(observation);
+            pending.iter().for_each(|&item| _ = items.entry(item).or_default());
+            for (&item, copies) in
+                items.iter().filter(|(item, _)| !self.logs.uncertain_items.contains(**item as usize))
+            {
+                let (model, is_pending) = (self.build_model(item), pending.contains(&item));
+                let Some(reach) = compute_reach(&model, board, observation.at) else { continue };
+                if model.needs_repair() || model.has_several_births() {
+                    counts.push((item, index, copies.len() + usize::from(is_pending)));
+                }
+                if let Err((promise, reason)) = check_item(&model, reach, board, copies, is_pending) {
+                    findings.add(promise, observation.device, observation.at, || {
+                        self.describe_item(item, &format!("on {}: {reason}", self.run.get_board_name(board)))
+                    });
+                }
+            }
+            (findings, counts)
+        };
+        let (findings, counts): (Vec<_>, Vec<_>) =
+            boards.par_iter().enumerate().with_min_len(64).map(check_board).unzip();
+        let (mut findings, mut counts) =
+            (findings.into_iter().fold(Findings::default(), Findings::merge), counts.concat());
+        counts.sort_unstable();
+        for counts in counts.chunk_by(|left, right| left.0 == right.0) {
+            let (item, observation) = (counts[0].0, boards[counts[0].1].0);
             let model = self.build_model(item);
-            let Some(reach) = compute_reach(&model) else { continue };
-            let locations = model.list_locations(&reach);
-            let location_promise = if model.log.iter().any(|logged| logged.is_move()) {
-                Promise::Atomic
-            } else {
-                Promise::Convergent
+            let Some(reach) = compute_reach(&model, observation.board as usize, observation.at) else {
+                continue;
             };
-            let result = match hashes {
-                None if model.may_be_pending(&reach) => Ok(()),
-                None if locations.iter().all(|&location| location == Some(board)) => {
-                    Err((location_promise, "it is missing".to_owned()))
-                }
-                None => Ok(()),
-                Some(_) if !locations.contains(&Some(board)) => {
-                    Err((location_promise, "it does not belong there".to_owned()))
-                }
-                Some(hashes) => {
-                    model.check_values(reach, hashes).map_err(|reason| (Promise::Convergent, reason))
+            let is_read =
+                |board: usize| counts.iter().any(|&(_, index, _)| boards[index].0.board as usize == board);
+            let expected = match model.has_several_births() {
+                true if reach.is_complete => model.count_births(&reach),
+                true => 0..=*model.count_births(&reach).end(),
+                false => {
+                    let is_in_read =
+                        model.list_locations(&reach).iter().all(|location| location.is_some_and(is_read));
+                    usize::from(is_in_read)..=1
                 }
             };
-            if let Err((promise, reason)) = result {
-                findings.add(promise, observation.device, observation.at, || {
-                    let (id, name) = (self.run.catalog.get_item_id(item), self.run.get_board_name(board));
-                    format!("item {id:?} on {name}: {reason}; its operations: {}", self.describe_log(&model))
+            let get_name = |index: usize| self.run.get_board_name(boards[index].0.board as usize);
+            let names: Vec<&str> = counts
+                .iter()
+                .flat_map(|&(_, index, count)| std::iter::repeat_n(get_name(index), count))
+                .collect();
+            if !expected.contains(&names.len()) {
+                findings.add(count_promise, observation.device, observation.at, || {
+                    let verb = if count_promise == Promise::Atomic { "is" } else { "ends" };
+                    self.describe_item(
+                        item,
+                        &format!("{verb} on the boards {names:?}, expected {expected:?} copies"),
+                    )
                 });
             }
         }
@@ -180,20 +190,31 @@ impl<'a> ValueChecker<'a> {
     /// The items that differ from time 0 or that an operation names. The others are right as they are.
     fn list_items(&self, read: &Observation) -> BoardItems {
         let (catalog, board) = (self.run.catalog, read.board as usize);
-        let mut items: BoardItems = read.changes.iter().flat_map(|changes| changes.iter()).collect();
+        let mut items = BoardItems::new();
+        for (item, hashes) in read.changes.iter().flat_map(|changes| changes.iter()) {
+            items.entry(item).or_default().extend(hashes);
+        }
         for &item in &self.logs.items_by_board[board] {
             items.entry(item).or_insert_with(|| {
-                let (_, index) = catalog
-                    .find_initial_position(item)
-                    .filter(|(initial_board, _)| *initial_board == board)?;
-                let hashes = list_initial_hashes(
-                    &self.run.scenario.boards[board].items[index],
-                    catalog.is_permanent_supply(item),
-                );
-                Some(hashes.map(|hash| hash as ValueHash).collect())
+                let position =
+                    catalog.find_initial_position(item).filter(|(initial_board, _)| *initial_board == board);
+                let list_hashes = |(_, index): (usize, usize)| {
+                    let hashes = list_initial_hashes(
+                        &self.run.scenario.boards[board].items[index],
+                        catalog.is_permanent_supply(item),
+                    );
+                    hashes.map(|hash| hash as ValueHash).collect()
+                };
+                position.map(list_hashes).into_iter().collect()
             });
         }
+        items.values_mut().flatten().for_each(|hashes| hashes.sort_unstable());
         items
+    }
+
+    fn describe_item(&self, item: u32, statement: &str) -> String {
+        let log = self.describe_log(&self.build_model(item));
+        format!("item {:?} {statement}; its operations: {log}", self.run.catalog.get_item_id(item))
     }
 
     fn build_model(&self, item: u32) -> ItemModel<'_> {
@@ -212,11 +233,10 @@ impl<'a> ValueChecker<'a> {
     fn describe_difference(&self, first: &Observation, second: &Observation) -> Option<String> {
         first.changes.as_ref().and(second.changes.as_ref())?;
         let (first_items, second_items) = (self.list_items(first), self.list_items(second));
-        let sort_hashes = |items: &BoardItems, item: &u32| items.get(item)?.clone().map(BTreeSet::from_iter);
         let item = first_items
             .keys()
             .chain(second_items.keys())
-            .find(|item| sort_hashes(&first_items, item) != sort_hashes(&second_items, item))?;
+            .find(|item| first_items.get(item) != second_items.get(item))?;
         let log = self.describe_log(&self.build_model(*item));
         Some(format!(", in item {:?}; its operations: {log}", self.run.catalog.get_item_id(*item)))
     }
@@ -230,7 +250,7 @@ impl<'a> ValueChecker<'a> {
                 }
                 Some(Some(board)) => format!("move to {}", self.run.get_board_name(board)),
                 Some(None) => "delete".to_owned(),
-                None => "edit".to_owned(),
+                None => format!("edit on {}", self.run.get_board_name(logged.operation.board)),
             };
             let past: Vec<usize> = logged.past.ones().collect();
             format!("[{index}] {action} in {} after {past:?}", self.run.describe(logged.entry))
@@ -239,5 +259,42 @@ impl<'a> ValueChecker<'a> {
             model.log.iter().enumerate().take(MAX_OPERATION_COUNT).map(describe).collect();
         parts.push(format!("{} in all", model.log.len()));
         parts.join("; ")
+    }
+}
+
+/// Checks the `copies` that `board` shows of one id, and that it lists the id as pending only if it may.
+fn check_item(
+    model: &ItemModel,
+    reach: Reach,
+    board: usize,
+    copies: &[Vec<ValueHash>],
+    is_pending: bool,
+) -> Result<(), Failure> {
+    let has_move = model.log.iter().any(LoggedOperation::is_move);
+    let promise = if has_move { Promise::Atomic } else { Promise::Convergent };
+    let fail = |reason: &str| Err((promise, reason.to_owned()));
+    let (is_allowed, is_required) = if model.has_several_births() {
+        let is_only_board =
+            model.log.iter().all(|logged| logged.operation.boards().all(|named| named == board));
+        (model.was_ever_on(board), is_only_board && *model.count_births(&reach).start() > 0)
+    } else {
+        let locations = model.list_locations(&reach);
+        (locations.contains(&Some(board)), locations.iter().all(|&location| location == Some(board)))
+    };
+    match (copies.len() + usize::from(is_pending), is_pending) {
+        (0, _) if is_required => fail("it is missing"),
+        (0, _) => Ok(()),
+        _ if !is_allowed => fail("it does not belong there"),
+        (_, true) if !model.needs_repair() || reach.is_complete => {
+            fail("it is pending, although every value is here")
+        }
+        (2.., _) if !model.has_several_births() => fail("it is there twice"),
+        _ => {
+            let promise = if model.needs_repair() { Promise::Atomic } else { Promise::Convergent };
+            copies
+                .iter()
+                .try_for_each(|hashes| model.check_values(reach.clone(), hashes))
+                .map_err(|reason| (promise, reason))
+        }
     }
 }

@@ -12,6 +12,8 @@ use crate::scenario::{Action, Counters, EventKind, ItemSelector, Scenario, Text}
 
 /// Stands for an id that the scenario never names.
 const UNKNOWN_ITEM: u32 = u32::MAX;
+/// The later of two items with one id on a board shows with `~` and this many hexadecimal digits.
+const SUFFIX_DIGIT_COUNT: usize = 8;
 /// Sums of amounts below this stay far from the saturation of a 64-bit counter.
 const MAX_LINEAR_AMOUNT: u64 = 1 << 36;
 /// Up to this many devices, each records its final boards item by item.
@@ -78,8 +80,16 @@ impl Catalog {
         self.item_ids.len()
     }
 
+    /// Items that were created independently with one id share its number, although the later shows with a suffix.
     pub(crate) fn find_item(&self, id: &str) -> u32 {
-        self.item_ids.get_index_of(id).map_or(UNKNOWN_ITEM, |index| index as u32)
+        let is_suffix = |text: &str| {
+            text.len() == SUFFIX_DIGIT_COUNT && text.bytes().all(|byte| byte.is_ascii_hexdigit())
+        };
+        let find_without_suffix = || {
+            let (base, _) = id.rsplit_once('~').filter(|(_, suffix)| is_suffix(suffix))?;
+            self.item_ids.get_index_of(base)
+        };
+        self.item_ids.get_index_of(id).or_else(find_without_suffix).map_or(UNKNOWN_ITEM, |index| index as u32)
     }
 
     pub(crate) fn get_item_id(&self, item: u32) -> &str {

@@ -27,7 +27,7 @@ pub struct BoardContent {
 /// How a board differs from its state at time 0. The counters of permanent supplies are left out.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct ItemChanges {
-    /// Each item that is new, changed or absent, as its distance from the previous one.
+    /// Each item that is new, changed or absent, as its distance from the previous one. Of several with one id, all.
     item_distances: Vec<u32>,
     /// For each of these, 0 if it is absent, or one more than the number of its values.
     lengths: Vec<u32>,
@@ -76,6 +76,7 @@ impl Catalog {
         let initial_items = self.get_initial_items(board);
         let mut is_present = FixedBitSet::with_capacity(initial_items.len());
         let (mut changes, mut content_hash, mut counter_checksum) = (Vec::new(), 0u64, 0u32);
+        let (mut unchanged, mut repeated) = (Vec::new(), Vec::new());
         for (id, fields, counters) in items {
             let item = self.find_item(id.as_ref());
             let mut hashes: ValueHashes =
@@ -91,13 +92,16 @@ impl Catalog {
             let item_hash = sum_hashes(hashes.iter().copied());
             content_hash = content_hash.wrapping_add(xxh3_64_with_seed(id.as_ref().as_bytes(), item_hash));
             let is_initial = initial_items.contains(&item);
-            if is_initial {
-                is_present.insert((item - initial_items.start) as usize);
+            if is_initial && is_present.put((item - initial_items.start) as usize) {
+                repeated.push(item);
             }
             if !is_initial || item_hash != self.get_initial_hash(item) {
                 changes.push((item, Some(hashes)));
+            } else {
+                unchanged.push((item, Some(hashes)));
             }
         }
+        changes.extend(unchanged.into_iter().filter(|(item, _)| repeated.contains(item)));
         changes.extend(is_present.zeroes().map(|index| (initial_items.start + index as u32, None)));
         let changes = Arc::new(ItemChanges::new(changes));
         BoardContent { board, content_hash: content_hash as u32, counter_checksum, changes }

@@ -45,6 +45,11 @@ pub(crate) enum RecordKind {
         boards: Vec<BoardRead>,
         is_final: bool,
     },
+    /// From now on, `board` lists these items as pending, ascending.
+    Pending {
+        board: usize,
+        items: Vec<u32>,
+    },
     HeldBack {
         count: u64,
     },

@@ -1,5 +1,6 @@
 //! Records the history of one device.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use ridgesync_core::{DeviceId, Dot, DotSet};
@@ -42,12 +43,20 @@ pub struct Recorder {
     device: usize,
     encoder: SegmentEncoder,
     held_back_count: u64,
+    /// The pending items of each board that has any.
+    pending_items: BTreeMap<usize, Vec<u32>>,
 }
 
 impl Recorder {
     /// An empty history for the device with index `device`.
     pub fn new(catalog: Arc<Catalog>, device: usize) -> Self {
-        Self { catalog, device, encoder: SegmentEncoder::default(), held_back_count: 0 }
+        Self {
+            catalog,
+            device,
+            encoder: SegmentEncoder::default(),
+            held_back_count: 0,
+            pending_items: BTreeMap::new(),
+        }
     }
 
     /// One event of the change stream. `cut`, the whole visible cut, matters only with `replaced_boards`.
@@ -138,6 +147,22 @@ impl Recorder {
     /// The device cannot work for `duration_s` from `at`, for a reason that the scenario does not script.
     pub fn record_downtime(&mut self, at: f64, duration_s: f64) {
         self.push_kind(at, RecordKind::Downtime { duration_s });
+    }
+
+    /// The ids of the tasks that `board` lists as pending. Call it before each read of the board, and as often as
+    /// the report should resolve how long tasks are pending. Only changes are stored.
+    pub fn record_pending<'a>(&mut self, at: f64, board: usize, ids: impl Iterator<Item = &'a str>) {
+        let mut items: Vec<u32> = ids.map(|id| self.catalog.find_item(id)).collect();
+        items.sort_unstable();
+        if self.pending_items.remove(&board).unwrap_or_default() != items {
+            self.push_kind(at, RecordKind::Pending { board, items: items.clone() });
+        }
+        self.pending_items.extend((!items.is_empty()).then_some((board, items)));
+    }
+
+    /// The boards for which [`Recorder::record_pending`] last had any task.
+    pub fn list_pending_boards(&self) -> Vec<usize> {
+        self.pending_items.keys().copied().collect()
     }
 
     /// One atomic read, in exactly the state of the last recorded change.

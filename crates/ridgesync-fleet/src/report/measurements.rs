@@ -15,6 +15,8 @@ pub(super) const INTERVAL_COUNT: usize = 200;
 pub(crate) struct Measurements {
     pub delays: Distribution,
     pub joins: Distribution,
+    pub pending_durations: Distribution,
+    pub open_pending_count: usize,
     pub board_read_count: u64,
     pub(super) catch_up_durations: Distribution,
     pub(super) catch_up_sizes: Distribution,
@@ -63,6 +65,8 @@ impl Measurements {
     pub fn merge(&mut self, other: &Self) {
         self.delays.merge(&other.delays);
         self.joins.merge(&other.joins);
+        self.pending_durations.merge(&other.pending_durations);
+        self.open_pending_count += other.open_pending_count;
         self.board_read_count += other.board_read_count;
         self.catch_up_durations.merge(&other.catch_up_durations);
         self.catch_up_sizes.merge(&other.catch_up_sizes);

@@ -63,6 +63,10 @@ pub struct Report {
     pub incomplete_catch_up_count: u64,
     /// From the request to the board being active.
     pub join_s: Summary,
+    /// How long a board of a device listed a task as pending, each time that it did.
+    pub pending_s: Summary,
+    /// The tasks still pending at the end, summed over devices. `pending_s` counts them until the end.
+    pub open_pending_count: usize,
     /// The largest `held_back_count` on any device at any time.
     pub max_held_back_count: u64,
     /// The name of a device that had that count, if it is not 0.
@@ -171,6 +175,8 @@ impl Report {
             catch_up_bytes: measurements.catch_up_sizes.summarize(),
             incomplete_catch_up_count: measurements.incomplete_catch_up_count,
             join_s: measurements.joins.summarize(),
+            pending_s: measurements.pending_durations.summarize(),
+            open_pending_count: measurements.open_pending_count,
             max_held_back_count: (0..INTERVAL_COUNT).map(get_peak).max().unwrap_or(0),
             max_held_back_device: measurements
                 .max_held_back

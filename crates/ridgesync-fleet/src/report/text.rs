@@ -66,6 +66,10 @@ impl Report {
             ),
             ("Catch-up size", format!("p50 {p50_bytes}, p99 {p99_bytes}")),
             ("Join time", format!("{}, {} open", format_durations(&self.join_s), ending.open_join_count)),
+            (
+                "Pending tasks",
+                format!("{}, {} open", format_durations(&self.pending_s), self.open_pending_count),
+            ),
             ("Held back", format!("at most {}{held_back_location}", self.max_held_back_count)),
             (
                 "Traffic",

@@ -65,7 +65,8 @@ impl<'a> Observer<'a> {
         if !boards.is_empty() {
             let read = self.client.read(&create_read_request(boards.into_iter().collect()))?;
             if self.record_changes_until(recorder, at, Some(&read.cursor))? {
-                recorder.record_read(at, &self.digest_boards(&read)?, detail);
+                let contents = self.digest_boards(recorder, at, &read)?;
+                recorder.record_read(at, &contents, detail);
             }
         }
         Ok(())
@@ -126,7 +127,8 @@ impl<'a> Observer<'a> {
                 self.client.list_boards()?.into_iter().filter(|board| board.state == BoardStatus::Active);
             let mut contents = Vec::new();
             for ids in boards.map(|board| board.id).collect::<Vec<_>>().chunks(BOARDS_PER_READ) {
-                contents.extend(self.digest_boards(&self.client.read(&create_read_request(ids.to_vec()))?)?);
+                let read = self.client.read(&create_read_request(ids.to_vec()))?;
+                contents.extend(self.digest_boards(recorder, at, &read)?);
             }
             if !self.record_changes(recorder, at)? {
                 recorder.record_final_read(at, &contents);
@@ -184,6 +186,9 @@ impl<'a> Observer<'a> {
                 &list_indexes(&removed_boards)?,
                 &cut,
             );
+            for board in list_indexes(&removed_boards)? {
+                recorder.record_pending(at, board, std::iter::empty());
+            }
             self.changed_boards.extend(boards.into_iter().chain(replaced_boards.iter().copied()));
             if !removed_boards.is_empty() {
                 self.changed_boards.retain(|board| !removed_boards.contains(board));
@@ -214,11 +219,19 @@ impl<'a> Observer<'a> {
         Ok(task_ids)
     }
 
-    fn digest_boards(&self, read: &ReadResponse) -> Result<Vec<BoardContent>> {
+    /// Also records the boards' pending tasks.
+    fn digest_boards(
+        &self,
+        recorder: &mut Recorder,
+        at: f64,
+        read: &ReadResponse,
+    ) -> Result<Vec<BoardContent>> {
         let mut contents = Vec::new();
         for (id, board) in &read.boards {
             let items = board.items.iter().map(|(id, item)| (id, &item.fields, &item.counters));
-            contents.push(self.fleet.catalog.digest_board(self.fleet.boards.get_index(id)?, items));
+            let index = self.fleet.boards.get_index(id)?;
+            recorder.record_pending(at, index, board.pending.keys().map(String::as_str));
+            contents.push(self.fleet.catalog.digest_board(index, items));
         }
         Ok(contents)
     }

@@ -13,13 +13,18 @@ use crate::generate::{GenerateOptions, generate_scenario, generate_tiny_scenario
 use crate::report::{Promise, Report};
 
 /// Each defect that violates a promise, with a part of the message.
-const VIOLATIONS: [(Defect, Promise, &str); 10] = [
+const VIOLATIONS: [(Defect, Promise, &str); 15] = [
     (Defect::DropsLastOperation, Promise::Atomic, "disagree about"),
     (Defect::SyncsOnlySharedBoards, Promise::Causal, "without its predecessor"),
     (Defect::LosesWriteOnRestart, Promise::Saved, "the restarted device lacks"),
     (Defect::AppliesInArrivalOrder, Promise::Convergent, "with the same transactions"),
     (Defect::AddsTwice, Promise::Convergent, "not the sums"),
     (Defect::KeepsDuplicates, Promise::Convergent, "ends on the boards"),
+    (Defect::ShowsDuplicatesUntilEnd, Promise::Atomic, "is on the boards [\""),
+    (Defect::RevertsEditsUntilEnd, Promise::Atomic, "is none of"),
+    (Defect::HidesConflictsUntilEnd, Promise::Atomic, "is on the boards []"),
+    (Defect::WithholdsConflictsUntilEnd, Promise::Atomic, "it is pending"),
+    (Defect::ReplacesMovedTask, Promise::Convergent, "expected 2..="),
     (Defect::RefusesWhileJoining, Promise::Available, "on active boards with board_joining"),
     (Defect::AcceptsAnyBoard, Promise::Available, "outside its replica set"),
     (Defect::JoinsWithStaleSnapshot, Promise::Join, "a snapshot lacks"),

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use compact_str::format_compact;
 use ridgesync_core::{DeviceId, Dot, DotSet, WriterId};
 
 use crate::check::check_history;
@@ -31,6 +32,16 @@ pub enum Defect {
     AddsTwice,
     /// A move does not remove the task from a board that it was moved to concurrently.
     KeepsDuplicates,
+    /// Like `KeepsDuplicates`, but the final read is right.
+    ShowsDuplicatesUntilEnd,
+    /// An edit that is concurrent with a move appears only in the final read.
+    RevertsEditsUntilEnd,
+    /// A task with concurrent operations is on no board until the final read.
+    HidesConflictsUntilEnd,
+    /// Such a task is pending until the final read, whichever boards the device stores.
+    WithholdsConflictsUntilEnd,
+    /// A create removes a task with the same id from other boards.
+    ReplacesMovedTask,
     /// Writes on active boards are refused while any board is joining.
     RefusesWhileJoining,
     /// Writes outside the replica set are accepted.
@@ -63,14 +74,21 @@ struct Transaction<'a> {
     dot: Dot,
     author: usize,
     operations: Vec<ResolvedOperation<'a>>,
+    /// The item of each operation.
+    keys: Vec<ItemKey>,
 }
 
-#[derive(Default)]
+/// The id, the board of the create, and how many items that board had created with the id before.
+type ItemKey = (Text, usize, usize);
+
+#[derive(Clone, Default)]
 struct ModelItem {
     boards: BTreeSet<usize>,
     fields: BTreeMap<String, Scalar>,
     starts: BTreeMap<String, i64>,
     sums: BTreeMap<String, i64>,
+    /// Whether an operation found the item on another board than its author did.
+    has_conflict: bool,
 }
 
 struct ModelFleet<'a> {
@@ -80,6 +98,7 @@ struct ModelFleet<'a> {
     devices: Vec<ModelDevice>,
     transactions: Vec<Transaction<'a>>,
     now: f64,
+    is_final: bool,
 }
 
 /// Plays `scenario`, and returns the history.
@@ -99,6 +118,7 @@ pub fn record_scenario(scenario: &Scenario, catalog: &Arc<Catalog>, defect: Defe
         devices,
         transactions: Vec::new(),
         now: 0.0,
+        is_final: false,
     };
     let (mut outage_ends, mut meetings) = (vec![0.0; scenario.links.len()], Vec::new());
     for (index, event) in scenario.events.iter().enumerate() {
@@ -121,6 +141,7 @@ pub fn record_scenario(scenario: &Scenario, catalog: &Arc<Catalog>, defect: Defe
         meetings.retain(|&(end, link, _)| end > event.at && outage_ends[link] <= event.at);
         while meetings.iter().filter(|(_, _, devices)| fleet.run_meeting(devices)).count() > 0 {}
     }
+    fleet.is_final = true;
     for device in 0..fleet.devices.len() {
         if fleet.is_up(device) {
             let boards = fleet.read_boards(device);
@@ -143,20 +164,27 @@ impl<'a> ModelFleet<'a> {
 
     fn commit(&mut self, device: usize, event_index: usize, operations: &'a [Operation]) {
         let items = self.replay_log(device);
-        let is_task_on = |item: &ModelItem, board| item.boards.contains(&board) && item.starts.is_empty();
         let list_tasks = |board| {
-            items.iter().filter(|(_, item)| is_task_on(item, board)).map(|(id, _)| id).collect::<Vec<_>>()
+            let shown = list_shown(&items, board).into_iter();
+            shown.filter(|(_, key)| items[*key].starts.is_empty()).map(|(id, _)| id).collect::<Vec<_>>()
         };
         let operations = resolve_picks(operations, list_tasks);
-        let fits = |(index, resolved): (usize, &ResolvedOperation)| {
-            let is_shown =
-                items.get(&resolved.item).is_some_and(|item| item.boards.contains(&resolved.operation.board));
-            let is_removed = operations[..index].iter().any(|earlier| {
-                earlier.item == resolved.item
-                    && matches!(earlier.operation.action, Action::Delete | Action::Move { .. })
-            });
-            !is_removed && is_shown != matches!(resolved.operation.action, Action::Create { .. })
-        };
+        let (mut items, mut keys) = (items.clone(), Vec::new());
+        for ResolvedOperation { operation, item, .. } in &operations {
+            let shown = list_shown(&items, operation.board).get(item).copied().cloned();
+            let key = match (&operation.action, shown) {
+                (Action::Create { .. }, None) => {
+                    let generation =
+                        items.keys().filter(|key| (&key.0, key.1) == (item, operation.board)).count();
+                    (item.clone(), operation.board, generation)
+                }
+                (Action::Move { to }, Some(key)) if list_shown(&items, *to).contains_key(&key.0) => break,
+                (Action::Create { .. }, Some(_)) | (_, None) => break,
+                (_, Some(key)) => key,
+            };
+            self.apply_action(items.entry(key.clone()).or_default(), operation.board, &operation.action);
+            keys.push(key);
+        }
         let ModelDevice { disk, last_dot, recorder, .. } = &mut self.devices[device];
         let is_active = operations
             .iter()
@@ -168,7 +196,7 @@ impl<'a> ModelFleet<'a> {
             Outcome::Refused("board_not_replicated".into())
         } else if !disk.joining_boards.is_empty() && self.defect == Defect::RefusesWhileJoining {
             Outcome::Refused("board_joining".into())
-        } else if !operations.iter().enumerate().all(fits) {
+        } else if keys.len() < operations.len() {
             Outcome::Refused("item_not_found".into())
         } else {
             last_dot.sequence += 1;
@@ -178,7 +206,7 @@ impl<'a> ModelFleet<'a> {
         if let Outcome::Accepted(dot) = outcome {
             disk.log.push(self.transactions.len());
             recorder.record_change(self.now, &[dot], &[], &[], &DotSet::new());
-            self.transactions.push(Transaction { dot, author: device, operations });
+            self.transactions.push(Transaction { dot, author: device, operations, keys });
         }
     }
 
@@ -289,44 +317,63 @@ impl<'a> ModelFleet<'a> {
         DotSet::from_prefixes(disk.log.iter().map(|&index| self.transactions[index].dot))
     }
 
-    fn read_boards(&self, device: usize) -> Vec<BoardContent> {
+    /// Also records the pending tasks.
+    fn read_boards(&mut self, device: usize) -> Vec<BoardContent> {
         let items = self.replay_log(device);
+        let is_withheld = |key: &ItemKey| {
+            let can_withhold =
+                [Defect::HidesConflictsUntilEnd, Defect::WithholdsConflictsUntilEnd].contains(&self.defect);
+            can_withhold && !self.is_final && items[key].has_conflict
+        };
+        let ModelDevice { disk, recorder, .. } = &mut self.devices[device];
         let read_board = |&board: &usize| {
-            let shown = items.iter().filter(|(_, item)| item.boards.contains(&board));
-            let contents = shown.map(|(id, item)| {
-                let counters = item
-                    .starts
-                    .iter()
-                    .map(|(name, start)| (name.clone(), start + item.sums.get(name).unwrap_or(&0)));
-                (id, &item.fields, counters.collect::<BTreeMap<_, _>>())
+            let (withheld, shown): (Vec<_>, Vec<_>) =
+                list_shown(&items, board).into_iter().partition(|(_, key)| is_withheld(key));
+            if self.defect == Defect::WithholdsConflictsUntilEnd {
+                recorder.record_pending(self.now, board, withheld.iter().map(|(id, _)| id.as_str()));
+            }
+            let contents = shown.into_iter().map(|(id, key)| {
+                let ModelItem { fields, starts, sums, .. } = &items[key];
+                let counters =
+                    starts.iter().map(|(name, start)| (name.clone(), start + sums.get(name).unwrap_or(&0)));
+                (id, fields, counters.collect::<BTreeMap<_, _>>())
             });
             self.catalog.digest_board::<Scalar>(board, contents)
         };
-        self.devices[device].disk.active_boards.iter().map(read_board).collect()
+        disk.active_boards.iter().map(read_board).collect()
     }
 
-    fn replay_log(&self, device: usize) -> BTreeMap<Text, ModelItem> {
-        let mut items: BTreeMap<Text, ModelItem> = BTreeMap::new();
+    fn replay_log(&self, device: usize) -> BTreeMap<ItemKey, ModelItem> {
+        let mut items: BTreeMap<ItemKey, ModelItem> = BTreeMap::new();
         for (board, initial) in self.scenario.boards.iter().enumerate() {
             for item in &initial.items {
                 let action = Action::Create { fields: item.fields.clone(), counters: item.counters.clone() };
-                self.apply_action(items.entry(item.id.clone()).or_default(), board, &action);
+                self.apply_action(items.entry((item.id.clone(), board, 0)).or_default(), board, &action);
             }
         }
         let mut log = self.devices[device].disk.log.clone();
         if self.defect != Defect::AppliesInArrivalOrder {
             log.sort_unstable();
         }
-        for Transaction { author, operations, .. } in log.into_iter().map(|index| &self.transactions[index]) {
+        for Transaction { author, operations, keys, .. } in
+            log.into_iter().map(|index| &self.transactions[index])
+        {
             let is_broken = |defect| self.defect == defect && *author != device;
-            for ResolvedOperation { operation, item, .. } in
-                &operations[..operations.len() - usize::from(is_broken(Defect::DropsLastOperation))]
-            {
+            let count = operations.len() - usize::from(is_broken(Defect::DropsLastOperation));
+            for (ResolvedOperation { operation, .. }, key) in operations.iter().zip(keys).take(count) {
+                if self.defect == Defect::ReplacesMovedTask
+                    && matches!(operation.action, Action::Create { .. })
+                {
+                    items
+                        .iter_mut()
+                        .filter(|(other, _)| other.0 == key.0)
+                        .for_each(|(_, item)| item.boards.clear());
+                }
                 let is_repeated =
                     is_broken(Defect::AddsTwice) && matches!(operation.action, Action::Add { .. });
                 for _ in 0..=usize::from(is_repeated) {
                     self.apply_action(
-                        items.entry(item.clone()).or_default(),
+                        items.entry(key.clone()).or_default(),
                         operation.board,
                         &operation.action,
                     );
@@ -337,17 +384,22 @@ impl<'a> ModelFleet<'a> {
     }
 
     fn apply_action(&self, item: &mut ModelItem, board: usize, action: &Action) {
+        let has_defect_until_end = |defect| self.defect == defect && !self.is_final;
+        let has_conflict = !item.boards.is_empty() && !item.boards.contains(&board);
+        item.has_conflict |= has_conflict;
         match action {
+            Action::Set { .. } if has_conflict && has_defect_until_end(Defect::RevertsEditsUntilEnd) => {
+                return;
+            }
             Action::Create { counters, .. } => {
-                if item.boards.is_empty() {
-                    *item = ModelItem::default();
-                }
                 item.boards = BTreeSet::from([board]);
                 item.starts.extend(counters.iter().map(|(name, &value)| (name.to_owned(), value)));
             }
             Action::Add { counter, delta } => *item.sums.entry(counter.to_string()).or_default() += delta,
             Action::Move { to } => {
-                item.boards.retain(|&other| other != board && self.defect == Defect::KeepsDuplicates);
+                let keeps_duplicates = self.defect == Defect::KeepsDuplicates
+                    || has_defect_until_end(Defect::ShowsDuplicatesUntilEnd);
+                item.boards.retain(|&other| other != board && keeps_duplicates);
                 item.boards.insert(*to);
             }
             Action::Delete => item.boards.clear(),
@@ -358,4 +410,18 @@ impl<'a> ModelFleet<'a> {
             item.fields.retain(|_, value| *value != Scalar::Null);
         }
     }
+}
+
+/// The items on `board` by the id that clients see: all but the first with one id have a suffix.
+fn list_shown(items: &BTreeMap<ItemKey, ModelItem>, board: usize) -> BTreeMap<Text, &ItemKey> {
+    let mut shown = BTreeMap::new();
+    for (key @ (id, origin, generation), _) in items.iter().filter(|(_, item)| item.boards.contains(&board)) {
+        let id = if shown.contains_key(id) {
+            format_compact!("{id}~{origin:04x}{generation:04x}")
+        } else {
+            id.clone()
+        };
+        shown.insert(id, key);
+    }
+    shown
 }

@@ -101,6 +101,8 @@ fn measurements_reach_the_report_and_the_page_escapes_names() {
         );
         recorder.record_catch_up(1.0, CatchUp { link: 1, duration_s: 2.0, bytes: 2, is_complete: count > 0 });
         recorder.record_catch_up(1.0, CatchUp { link: 0, duration_s: 0.1, bytes: 1, is_complete: true });
+        recorder.record_pending(100.0, 0, ["x"].into_iter());
+        recorder.record_pending(400.0, 0, ["x"].into_iter().take(usize::from(count == 0)));
         recorder.record_held_back(6.0, count);
         recorder.record_held_back(11.0, 0);
     }
@@ -115,6 +117,10 @@ fn measurements_reach_the_report_and_the_page_escapes_names() {
     );
     assert_eq!((report.max_held_back_count, &report.held_back_over_time[..4]), (7, &[0, 7, 7, 0][..]));
     assert!(report.to_string().contains("at most 7, on a at 6.00 s"), "{report}");
+    assert_eq!(
+        (report.pending_s.count, report.pending_s.p50.round(), report.pending_s.max.round()),
+        (3, 300.0, 900.0)
+    );
     let page = report.to_html();
     assert!(page.contains("&lt;slow&gt;") && !page.contains("<slow>") && !page.contains("<script>"));
 }

@@ -41,6 +41,7 @@ impl Host<'_> {
         let active = self.list_indexes(view.boards().keys());
         self.recorder.record_restart(to_seconds(self.now), disk, &active, view.visible_cut());
         self.recorder.record_identity(to_seconds(self.now), self.id);
+        self.record_pending(active);
         if disk == Disk::Wiped && !self.is_archive() {
             let boards: Vec<_> =
                 self.replica_set.iter().map(|&board| self.environment.board_ids[board]).collect();

@@ -29,6 +29,9 @@ const SAMPLED_BOARD_COUNT: usize = 4;
 /// A fleet with at most this many boards is read whole, item by item.
 const MAX_DETAILED_BOARD_COUNT: usize = 200;
 
+/// In a scenario with at most this many events, a device is read after every write that changes it.
+const MAX_FULLY_READ_EVENT_COUNT: usize = 2_000;
+
 pub type SimulatedReplica = Replica<SimulatedStore>;
 
 pub struct Host<'a> {
@@ -178,6 +181,11 @@ impl<'a> Host<'a> {
 
     /// Records what the device shows and how much it holds back.
     pub fn record_read(&mut self) {
+        self.record_boards();
+        self.record_held_back();
+    }
+
+    fn record_boards(&mut self) {
         let (view, at) = (self.replica.view(), to_seconds(self.now));
         if self.environment.board_ids.len() <= MAX_DETAILED_BOARD_COUNT {
             self.recorder.record_read(at, &self.read_boards(view.boards().keys()), Detail::Items);
@@ -190,7 +198,6 @@ impl<'a> Host<'a> {
             let sample = view.boards().range(start..).map(|(id, _)| id).take(SAMPLED_BOARD_COUNT);
             self.recorder.record_read(at, &self.read_boards(sample), Detail::Hashes);
         }
-        self.record_held_back();
     }
 
     pub fn record_final_read(&mut self) {
@@ -247,7 +254,7 @@ impl<'a> Host<'a> {
     }
 
     fn record_changes(&mut self, changes: Vec<Change>) {
-        for change in changes {
+        for change in &changes {
             let replaced = self.list_indexes(change.replaced_boards.iter());
             let removed = self.list_indexes(change.removed_boards.iter());
             self.recorder.record_change(
@@ -257,6 +264,27 @@ impl<'a> Host<'a> {
                 &removed,
                 &change.cut,
             );
+        }
+        if !changes.is_empty() {
+            let changed =
+                changes.iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
+            self.record_pending(self.list_indexes(changed));
+            if self.environment.scenario.events.len() <= MAX_FULLY_READ_EVENT_COUNT {
+                self.record_boards();
+            }
+        }
+    }
+
+    /// Records the pending tasks of `boards`, and of the boards that had any.
+    fn record_pending(&mut self, mut boards: Vec<usize>) {
+        boards.extend(self.recorder.list_pending_boards());
+        boards.sort_unstable();
+        boards.dedup();
+        let view = self.replica.view();
+        for board in boards {
+            let state = view.boards().get(&self.environment.board_ids[board]);
+            let ids = state.into_iter().flat_map(|state| state.pending_tasks().map(|(id, _)| id));
+            self.recorder.record_pending(to_seconds(self.now), board, ids);
         }
     }
 
