@@ -18,8 +18,8 @@ fn read_stdout(output: Output) -> String {
 fn measurements_end_with_the_values_of_the_archive() {
     let directory = tempfile::tempdir().unwrap();
     let fleet = "--tablets 20 --items-per-board 8 --hours 12 --from-hour 4 --to-hour 12 --restarts 2";
-    let measurements =
-        "catch-up join wifi crew features archive-load --sessions 3 --tablet tablet-00000,tablet-00011";
+    let measurements = "catch-up gateway join wifi crew features archive-load failover --sessions 3 --reassignment-interval 3 \
+         --crew-round-trip-ms 120 --tablet tablet-00000,tablet-00011";
     let arguments = format!("benchmark {measurements} {fleet} --unshaped --prepared-dir prepared");
     let stdout = read_stdout(run_fleet_command(directory.path(), &arguments));
     for label in [
@@ -28,12 +28,30 @@ fn measurements_end_with_the_values_of_the_archive() {
         "loopback",
         "five crew mates",
         "archive is killed",
+        "from a gateway",
+        "one archive loses power",
         "leave them again",
     ] {
         assert!(stdout.contains(label), "{stdout}");
     }
-    let output = run_fleet_command(directory.path(), "benchmark --relay --unshaped --prepared-dir prepared");
+    let output =
+        run_fleet_command(directory.path(), "benchmark --no-relay --unshaped --prepared-dir prepared");
     assert!(read_stdout(output).contains("tablet-00011"));
+}
+
+#[test]
+fn a_season_has_a_writer_for_every_run_and_tablets_that_ran_beyond_retention() {
+    let directory = tempfile::tempdir().unwrap();
+    let fleet =
+        "--tablets 10 --items-per-board 4 --transactions-per-day 2 --replica-changes-per-day 0 --hours 288";
+    let season =
+        "--from-hour 240 --to-hour 288 --restarts-per-day 1.5 --running-days 9 --tablet tablet-00000";
+    let arguments = format!("benchmark {fleet} {season} --unshaped --prepared-dir prepared");
+    read_stdout(run_fleet_command(directory.path(), &arguments));
+    let archive = ridgesync::open_replica(&directory.path().join("prepared/archive")).unwrap();
+    // 18 runs of each of 9 tablets, 15 or 16 of the offline one, and the boards' author.
+    let writer_count = archive.view().visible_cut().last_dots().count();
+    assert!((178..=189).contains(&writer_count), "writer_count {writer_count}");
 }
 
 #[test]

@@ -7,6 +7,7 @@ pub mod demo;
 pub mod generate;
 pub mod history;
 pub mod prepare;
+mod progress;
 pub mod report;
 pub mod run;
 pub mod scenario;

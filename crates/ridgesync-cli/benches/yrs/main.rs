@@ -12,7 +12,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use ridgesync::core::items::BoardState;
 use ridgesync::core::{BoardId, Entry};
-use ridgesync_fleet::benchmark::{BenchmarkArguments, Measurement, Table, run_benchmark, select_tablets};
+use ridgesync_fleet::benchmark::{BenchmarkArguments, Measurement, Table, run_benchmark};
 use ridgesync_fleet::prepare::{ConnectedFleet, InitialBoards};
 use yrs::types::ToJson;
 use yrs::updates::decoder::Decode;
@@ -76,7 +76,7 @@ fn measure_yrs(arguments: &BenchmarkArguments) -> Result<Vec<(String, f64)>> {
     let initial = InitialBoards::new(&scenario, START_WALL_S)?;
     let boards_by_device = scenario.list_initial_boards();
     let mut tablets: Vec<(String, Vec<BoardId>)> = Vec::new();
-    for name in select_tablets(&scenario, &arguments.tablet_names)? {
+    for name in arguments.select_tablets(&scenario)? {
         let device = scenario
             .find_device(&name)
             .with_context(|| format!("--tablet {name:?} is not in the scenario"))?;

@@ -6,15 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 
-use super::Table;
-use super::table::compute_quantile;
-use super::testbed::{Device, MEGABYTE, Meeting, SATELLITE_BYTES_PER_S, Testbed, join_thread};
+use super::table::Table;
+use super::testbed::{
+    Device, MEGABYTE, Meeting, SATELLITE_BYTES_PER_S, Testbed, check_sample_of_tablets, join_thread,
+};
 use crate::run::Proxy;
 
 const ARCHIVE_CORE_COUNT: usize = 8;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(50);
-/// Every this many tablets, one is compared with the archive.
-const CHECK_STRIDE: usize = 10;
 
 /// One tablet's meeting, with samples of its link's byte count by second.
 struct Session {
@@ -22,14 +21,20 @@ struct Session {
     samples: Vec<(f64, u64)>,
 }
 
-pub(super) fn measure_archive_load(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
+/// Unless `reassignment_interval` is 0, one tablet in that many has changed all its boards.
+pub(super) fn measure_archive_load(
+    testbed: &Testbed,
+    tablet_names: &[String],
+    reassignment_interval: usize,
+) -> Result<Table> {
     let start_fleet = || {
         let tablets =
             tablet_names.par_iter().map(|name| testbed.start_device(name)).collect::<Result<Vec<_>>>()?;
+        reassign_tablets(&tablets, reassignment_interval)?;
         anyhow::Ok((restrict_cores(testbed.start_archive()?)?, tablets))
     };
     let (archive, tablets) = start_fleet()?;
-    let initial_cpu_time = archive.process.read_usage().cpu_time;
+    let idle_usage = archive.process.read_usage();
     let sessions = run_sessions(testbed, &archive, &tablets, u64::MAX)?;
     let usage = archive.process.read_usage();
     let meetings = list_complete_meetings(&sessions)?;
@@ -50,13 +55,14 @@ pub(super) fn measure_archive_load(testbed: &Testbed, tablet_names: &[String]) -
             (bytes, bytes / whole.report.bytes_received as f64)
         })
         .unzip();
-    tablets.iter().step_by(CHECK_STRIDE).try_for_each(|tablet| tablet.check_boards(&archive).map(drop))?;
+    check_sample_of_tablets(&tablets, &archive)?;
 
     let mut table = Table::new(format!(
-        "{} sessions over {} each; archive on {ARCHIVE_CORE_COUNT} cores: {:.1} s of CPU, peak {:.0} MB, restart in {:.1?}",
+        "{} sessions over {} each; archive on {ARCHIVE_CORE_COUNT} cores: {:.1} s of CPU, idle {:.0} MB, peak {:.0} MB, restart in {:.1?}",
         tablets.len(),
         testbed.describe_satellite_link(),
-        (usage.cpu_time - initial_cpu_time).as_secs_f64(),
+        (usage.cpu_time - idle_usage.cpu_time).as_secs_f64(),
+        idle_usage.memory_bytes as f64 / MEGABYTE,
         usage.peak_memory_bytes as f64 / MEGABYTE,
         archive.start_duration
     ));
@@ -72,14 +78,22 @@ pub(super) fn measure_archive_load(testbed: &Testbed, tablet_names: &[String]) -
         ("extra bytes after the archive is killed", extra_bytes),
         ("the same, as a share of that tablet's download", extra_steps),
     ];
-    for (label, values) in rows {
-        let quantiles = [("minimum", 0.0), ("p1", 0.01), ("p50", 0.5), ("p99", 0.99), ("maximum", 1.0)];
-        table.add_row(
-            label,
-            &quantiles.map(|(name, quantile)| (name, compute_quantile(values.clone(), quantile))),
-        );
-    }
+    rows.into_iter().for_each(|(label, values)| table.add_quantile_row(label, values));
     Ok(table)
+}
+
+/// Gives every `interval`th tablet the boards of the tablet that is half of the fleet away, instead of its own.
+fn reassign_tablets(tablets: &[Device], interval: usize) -> Result<()> {
+    let mut changes = Vec::new();
+    for index in (0..tablets.len()).filter(|index| index.checked_rem(interval) == Some(0)) {
+        let joined = tablets[(index + tablets.len() / 2) % tablets.len()].list_active_boards()?;
+        let mut left = tablets[index].list_active_boards()?;
+        left.retain(|board| !joined.contains(board));
+        changes.push((&tablets[index], joined, left));
+    }
+    changes
+        .into_iter()
+        .try_for_each(|(tablet, joined, left)| Ok(tablet.client.change_replica_set(&joined, &left)?))
 }
 
 impl Session {
@@ -118,7 +132,7 @@ fn run_sessions(
         let start = Instant::now();
         let pairs = tablets.iter().zip(&links);
         let meetings: Vec<_> =
-            pairs.map(|(tablet, link)| scope.spawn(|| tablet.try_meet(link, false))).collect();
+            pairs.map(|(tablet, link)| scope.spawn(|| tablet.try_meet(link, testbed.relay))).collect();
         let mut is_running = true;
         while is_running {
             thread::sleep(SAMPLE_INTERVAL);

@@ -1,35 +1,39 @@
 //! The main job: a tablet that has been offline catches up over the satellite link.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
+use ridgesync::http::types::ReadRequest;
+use ridgesync_core::DotSet;
 
-use super::Table;
-use super::testbed::{MEGABYTE, SATELLITE_BYTES_PER_S, Testbed, to_milliseconds};
+use super::table::Table;
+use super::testbed::{Device, MEGABYTE, SATELLITE_BYTES_PER_S, Testbed, to_milliseconds};
+use crate::prepare::GATEWAY_NAME;
 
 /// The tablets meet one archive in turn, so each also receives what the earlier ones uploaded.
-pub(super) fn measure_catch_ups(testbed: &Testbed, tablet_names: &[String], relay: bool) -> Result<Table> {
-    let mut table = Table::new(format!("Catch-up over {}, relay {relay}", testbed.describe_satellite_link()));
+pub(super) fn measure_catch_ups(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
+    let mut table =
+        Table::new(format!("Catch-up over {}, relay {}", testbed.describe_satellite_link(), testbed.relay));
     let archive = testbed.start_archive()?;
     eprintln!("The archive started in {:.1?}", archive.start_duration);
     for (index, name) in tablet_names.iter().enumerate() {
         let tablet = testbed.start_device(name)?;
         let read_usage = || [&tablet, &archive].map(|device| device.process.read_usage());
-        let (link, before) = (testbed.create_satellite_link(index), read_usage());
-        let meeting = if relay {
-            tablet.meet_until_current(&archive, link)?
-        } else {
-            tablet.run_meeting(&archive, link, false)?
-        };
+        let before = read_usage();
+        let catch_up = testbed.run_catch_up(&tablet, &archive, index)?;
         let after = read_usage();
         let repair_meeting_count = tablet.check_boards(&archive)?;
-        eprintln!("{name}: {} B in {:.1} s", meeting.bytes, meeting.duration_s);
+        eprintln!("{name}: {} B in {:.1} s", catch_up.bytes, catch_up.duration_s);
+        let (meeting, tablet_cpu_ms) =
+            (&catch_up.meeting, to_milliseconds(after[0].cpu_time - before[0].cpu_time));
         let cells = [
-            ("bytes", meeting.bytes),
+            ("bytes", catch_up.bytes),
+            ("s", catch_up.duration_s),
+            ("s beyond link rate", catch_up.duration_s - catch_up.bytes / SATELLITE_BYTES_PER_S as f64),
+            ("meeting bytes", meeting.bytes),
+            ("meeting s", meeting.duration_s),
             ("uploaded", meeting.report.bytes_sent as f64),
             ("entries received", meeting.report.entries_received as f64),
-            ("s", meeting.duration_s),
-            ("s to current", meeting.get_current_after_s()),
-            ("s at link rate", meeting.bytes / SATELLITE_BYTES_PER_S as f64),
-            ("tablet CPU ms", to_milliseconds(after[0].cpu_time - before[0].cpu_time)),
+            ("tablet CPU ms", tablet_cpu_ms),
+            ("us per entry", tablet_cpu_ms * 1e3 / meeting.report.entries_received as f64),
             ("tablet peak MB", after[0].peak_memory_bytes as f64 / MEGABYTE),
             ("archive CPU ms", to_milliseconds(after[1].cpu_time - before[1].cpu_time)),
             ("archive peak MB", after[1].peak_memory_bytes as f64 / MEGABYTE),
@@ -38,4 +42,50 @@ pub(super) fn measure_catch_ups(testbed: &Testbed, tablet_names: &[String], rela
         table.add_row(name, &cells);
     }
     Ok(table.with_summary())
+}
+
+/// The tablets catch up in turn from the archive. Then their copies do from the gateway, which has just met the archive.
+pub(super) fn measure_gateway(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
+    let mut from_archive = Vec::new();
+    let archive = testbed.start_archive()?;
+    for (index, name) in tablet_names.iter().enumerate() {
+        from_archive.push(testbed.run_catch_up(&testbed.start_device(name)?, &archive, index)?);
+    }
+    drop(archive);
+    let (archive, gateway) = (testbed.start_archive()?, testbed.start_device(GATEWAY_NAME)?);
+    let uplink = gateway.run_meeting(&archive, testbed.create_satellite_link(0), true)?;
+    let mut table = Table::new(format!(
+        "Catch-up from a gateway over {}; the gateway's own meeting with the archive took {} B",
+        testbed.describe_satellite_link(),
+        uplink.bytes
+    ));
+    let (archived, mut tablets) = (read_cut(&archive)?, Vec::new());
+    for ((index, name), expected) in tablet_names.iter().enumerate().zip(from_archive) {
+        let tablet = testbed.start_device(name)?;
+        let actual = testbed.run_catch_up(&tablet, &gateway, index)?;
+        ensure!(
+            archived.is_subset(&read_cut(&tablet)?),
+            "the gateway did not bring tablet {name:?} up to date"
+        );
+        let cells = [
+            ("bytes", actual.bytes),
+            ("from the archive", expected.bytes),
+            ("bytes ratio", actual.bytes / expected.bytes),
+            ("s", actual.duration_s),
+            ("s ratio", actual.duration_s / expected.duration_s),
+        ];
+        table.add_row(name, &cells);
+        tablets.push(tablet);
+    }
+    tablets.iter().try_for_each(|tablet| tablet.check_boards(&archive).map(drop))?;
+    Ok(table.with_summary())
+}
+
+fn read_cut(device: &Device) -> Result<DotSet> {
+    let read = device.client.read(&ReadRequest {
+        boards: Some(Vec::new()),
+        include_cut: true,
+        ..Default::default()
+    })?;
+    Ok(DotSet::from_prefixes(read.cut.context("the read has no cut")?))
 }

@@ -16,8 +16,7 @@ use ridgesync_core::items::Operation;
 use ridgesync_core::{BoardId, BoardStatus, Cursor};
 use tokio::runtime::Runtime;
 
-use super::Table;
-use super::table::compute_quantile;
+use super::table::{Table, compute_quantile};
 use super::testbed::{Testbed, measure_latency};
 use crate::prepare::ARCHIVE_NAME;
 

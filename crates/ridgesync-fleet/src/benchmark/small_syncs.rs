@@ -6,8 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use ridgesync::PeerConfig;
 
-use super::Table;
-use super::table::compute_quantile;
+use super::table::{Table, compute_quantile};
 use super::testbed::{Device, SATELLITE_ROUND_TRIP, Testbed, to_milliseconds, wait_until};
 use crate::run::{LinkConditions, Proxy};
 

@@ -22,6 +22,15 @@ impl Table {
         self.rows.push((label.to_owned(), cells.iter().map(|(_, value)| *value).collect()));
     }
 
+    /// Appends a row with five quantiles of `values`.
+    pub fn add_quantile_row(&mut self, label: &str, values: Vec<f64>) {
+        let quantiles = [("minimum", 0.0), ("p1", 0.01), ("p50", 0.5), ("p99", 0.99), ("maximum", 1.0)];
+        self.add_row(
+            label,
+            &quantiles.map(|(name, quantile)| (name, compute_quantile(values.clone(), quantile))),
+        );
+    }
+
     /// The value in the row `label` and the column `column_name`.
     pub fn get_value(&self, label: &str, column_name: &str) -> Option<f64> {
         let column = self.column_names.iter().position(|name| *name == column_name)?;

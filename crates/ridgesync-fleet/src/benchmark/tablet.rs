@@ -1,15 +1,17 @@
-//! Start time, memory and commit latency of a tablet.
+//! Start time, memory and commit latency of a tablet, and the cost of its sessions with other tablets.
 
 use std::fs::File;
 use std::io::Write;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
-use super::Table;
-use super::table::compute_quantile;
-use super::testbed::{MEGABYTE, Testbed, join_thread, measure_latency, to_milliseconds};
+use super::table::{Table, compute_quantile};
+use super::testbed::{
+    MEGABYTE, Testbed, connect_live_sessions, join_thread, measure_latency, to_milliseconds,
+};
+use crate::run::{LinkConditions, ResourceUsage};
 
 const SAMPLE_COUNT: usize = 1000;
 const TASK_COUNT: usize = 100;
@@ -29,14 +31,13 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
     let mut rows = Vec::new();
     for (index, name) in tablet_names.iter().enumerate() {
         let tablet = testbed.start_device(name)?;
-        let memory_bytes = tablet.process.read_usage().memory_bytes;
+        let ResourceUsage { memory_bytes, cpu_time: start_cpu_time, .. } = tablet.process.read_usage();
         let tasks = tablet.create_tasks(TASK_COUNT)?;
         let mut tasks = tasks.iter().cycle();
         let mut time_commit =
             || measure_latency(|| tasks.next().map_or(Ok(()), |task| tablet.commit_edit(task)));
         let busy_ms = thread::scope(|scope| {
-            let meeting =
-                scope.spawn(|| tablet.run_meeting(&archive, testbed.create_satellite_link(index), false));
+            let meeting = scope.spawn(|| testbed.run_catch_up(&tablet, &archive, index));
             let mut latencies_ms = Vec::new();
             while !meeting.is_finished() {
                 latencies_ms.push(time_commit()?);
@@ -46,6 +47,7 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
         })?;
         let mut file = File::create(testbed.work_directory().join("fsync"))?;
         let (mut idle_ms, mut fsync_ms) = (Vec::new(), Vec::new());
+        let initial_cpu_time = tablet.process.read_usage().cpu_time;
         for _ in 0..SAMPLE_COUNT {
             idle_ms.push(time_commit()?);
             fsync_ms.push(measure_latency(|| {
@@ -54,11 +56,18 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
         }
         let cells = [
             ("ready ms", to_milliseconds(tablet.start_duration)),
+            ("start CPU ms", to_milliseconds(start_cpu_time)),
             ("resident MB at start", memory_bytes as f64 / MEGABYTE),
             ("of it, boards MB", memory_bytes.saturating_sub(empty_bytes) as f64 / MEGABYTE),
             ("fsync p99 ms", compute_quantile(fsync_ms, 0.99)),
+            (
+                "commit CPU ms",
+                to_milliseconds(tablet.process.read_usage().cpu_time - initial_cpu_time)
+                    / SAMPLE_COUNT as f64,
+            ),
             ("commit p50 ms", compute_quantile(idle_ms.clone(), 0.5)),
-            ("commit p99 ms", compute_quantile(idle_ms, 0.99)),
+            ("commit p99 ms", compute_quantile(idle_ms.clone(), 0.99)),
+            ("commit maximum ms", compute_quantile(idle_ms, 1.0)),
             ("in catch-up p99 ms", compute_quantile(busy_ms.clone(), 0.99)),
             ("in catch-up maximum ms", compute_quantile(busy_ms, 1.0)),
         ];
@@ -72,6 +81,51 @@ pub(super) fn measure_tablets(testbed: &Testbed, tablet_names: &[String]) -> Res
             &[&cells[..], &[("boards MB afterwards", memory_bytes as f64 / MEGABYTE)]].concat(),
         );
     }
+    Ok(table.with_summary())
+}
+
+/// Each of the current tablets meets the next for the first time. Then all keep live sessions with each other.
+pub(super) fn measure_tablet_meetings(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
+    ensure!(
+        tablet_names.len() >= 2,
+        "the measurement needs 2 tablets, and --tablet names {}",
+        tablet_names.len()
+    );
+    let archive = testbed.start_archive()?;
+    let tablets = tablet_names.iter().map(|name| testbed.start_device(name)).collect::<Result<Vec<_>>>()?;
+    // The second round brings each tablet what the later ones uploaded, and the third its repairs.
+    for tablet in tablets.iter().cycle().take(3 * tablets.len()) {
+        tablet.run_meeting(&archive, LinkConditions::default(), false)?;
+    }
+    let mut meetings = Vec::new();
+    for (index, pair) in tablets.windows(2).enumerate() {
+        meetings.push(testbed.run_catch_up(&pair[0], &pair[1], index)?.meeting);
+    }
+    let read_memory = || {
+        thread::sleep(TRIM_DELAY);
+        tablets
+            .iter()
+            .map(|tablet| tablet.process.read_usage().memory_bytes as f64 / MEGABYTE)
+            .collect::<Vec<_>>()
+    };
+    let alone = read_memory();
+    connect_live_sessions(&tablets)?;
+    let mut table =
+        Table::new(format!("First meetings of current tablets over {}", testbed.describe_satellite_link()));
+    for (((name, meeting), alone), connected) in
+        tablet_names.iter().zip(meetings).zip(alone).zip(read_memory())
+    {
+        let session_megabytes = (connected - alone) / (tablets.len() - 1) as f64;
+        table.add_row(
+            name,
+            &[
+                ("bytes", meeting.bytes),
+                ("s", meeting.duration_s),
+                ("MB per live session", session_megabytes),
+            ],
+        );
+    }
+    tablets.iter().try_for_each(|tablet| tablet.check_boards(&archive).map(drop))?;
     Ok(table.with_summary())
 }
 

@@ -6,19 +6,22 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use ridgesync::SyncReport;
 use ridgesync::http::client::Client;
 use ridgesync::http::types::ReadRequest;
+use ridgesync::{PeerConfig, SyncReport};
 use ridgesync_core::items::Operation;
 use ridgesync_core::{BoardId, BoardStatus};
 use tempfile::TempDir;
 
-use crate::prepare::ARCHIVE_NAME;
+use crate::prepare::{ARCHIVE_NAME, GATEWAY_NAME};
 use crate::run::{LinkConditions, NodeCommand, NodeProcess, Proxy, copy_directory};
 
 pub(super) const SATELLITE_BYTES_PER_S: u64 = 20_000;
 pub(super) const SATELLITE_ROUND_TRIP: Duration = Duration::from_millis(700);
 pub(super) const MEGABYTE: f64 = 1e6;
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// Of many tablets, one in this many is compared with the archive.
+const CHECK_INTERVAL: usize = 10;
 /// The longest that one request, or one wait for a condition, may take.
 const TIMEOUT: Duration = Duration::from_secs(1800);
 /// The longest wait for the bytes that are in flight at the end of a meeting.
@@ -30,7 +33,9 @@ pub(super) struct Testbed {
     executable: PathBuf,
     prepared_directory: PathBuf,
     work_directory: TempDir,
-    is_unshaped: bool,
+    pub is_unshaped: bool,
+    /// The `relay` parameter of the measured meetings.
+    pub relay: bool,
 }
 
 /// A running node.
@@ -49,6 +54,13 @@ pub(super) struct Meeting {
     pub duration_s: f64,
 }
 
+/// A meeting, with its bytes and its time until the dialer's boards were current.
+pub(super) struct CatchUp {
+    pub bytes: f64,
+    pub duration_s: f64,
+    pub meeting: Meeting,
+}
+
 impl Meeting {
     /// The time from dialing until the dialer's boards were current.
     pub fn get_current_after_s(&self) -> f64 {
@@ -62,11 +74,12 @@ impl Testbed {
         prepared_directory: &Path,
         temporary_directory: &Path,
         is_unshaped: bool,
+        relay: bool,
     ) -> Result<Self> {
         let work_directory =
             TempDir::new_in(temporary_directory).context("cannot create a work directory")?;
         let (executable, prepared_directory) = (executable.into(), prepared_directory.into());
-        Ok(Self { executable, prepared_directory, work_directory, is_unshaped })
+        Ok(Self { executable, prepared_directory, work_directory, is_unshaped, relay })
     }
 
     /// A directory for scratch files, on the disk of the data directories.
@@ -104,30 +117,47 @@ impl Testbed {
 
     /// Starts the device `name` as it was prepared. An earlier process of it must have ended.
     pub fn start_device(&self, name: &str) -> Result<Device> {
-        self.start_device_with(name, &[])
-    }
-
-    /// Like [`Testbed::start_device`], with further `arguments` of `ridgesync node`.
-    pub fn start_device_with(&self, name: &str, arguments: &[&str]) -> Result<Device> {
-        let mut command = NodeCommand::new(&self.executable, self.copy_data_directory(name)?);
-        command.arguments.extend(arguments.iter().map(|argument| argument.to_string()));
-        let device = Device::start(&command)?;
+        let device = Device::start(&NodeCommand::new(&self.executable, self.copy_data_directory(name)?))?;
         let status = device.client.get_status()?.replica;
         ensure!(
-            status.active_board_count > 0 && status.joining_board_count == 0,
+            (status.active_board_count > 0 || name == GATEWAY_NAME) && status.joining_board_count == 0,
             "data directory {name:?} did not open with its boards; the node's log ends with:\n{}",
             device.process.read_log_tail()
         );
         Ok(device)
     }
 
-    /// A satellite link with a rate of its own. Nodes take links with the same `index` for one link.
+    /// Lets `tablet` meet `peer` over the satellite link with `link_index`.
+    pub fn run_catch_up(&self, tablet: &Device, peer: &Device, link_index: usize) -> Result<CatchUp> {
+        let link = self.create_satellite_link(link_index);
+        let meeting = match self.relay && self.is_unshaped {
+            true => tablet.meet_until_current(peer, link)?,
+            false => tablet.run_meeting(peer, link, self.relay)?,
+        };
+        let SyncReport { current_after_bytes: Some(bytes), current_after_ms: Some(duration_ms), .. } =
+            meeting.report
+        else {
+            bail!("the meeting ended before the tablet was current: {:?}", meeting.report.error);
+        };
+        Ok(CatchUp { bytes: bytes as f64, duration_s: duration_ms as f64 / 1e3, meeting })
+    }
+
+    /// A satellite link with a rate of its own. Links with the same `index` have the same address.
     pub fn create_satellite_link(&self, index: usize) -> LinkConditions {
+        self.create_slow_link(index, SATELLITE_ROUND_TRIP)
+    }
+
+    /// Like [`Testbed::create_satellite_link`], with another `round_trip`.
+    pub fn create_slow_link(&self, index: usize, round_trip: Duration) -> LinkConditions {
         let conditions = match self.is_unshaped {
-            true => LinkConditions { handshake_delay: SATELLITE_ROUND_TRIP, ..LinkConditions::default() },
-            false => LinkConditions::shaped(SATELLITE_BYTES_PER_S, SATELLITE_ROUND_TRIP),
+            true => LinkConditions { handshake_delay: round_trip, ..LinkConditions::default() },
+            false => LinkConditions::shaped(SATELLITE_BYTES_PER_S, round_trip),
         };
         LinkConditions { address_index: index as u32 + 1, ..conditions }
+    }
+
+    pub fn describe_satellite_rate(&self) -> String {
+        if self.is_unshaped { "unlimited rate".into() } else { format!("{SATELLITE_BYTES_PER_S} B/s") }
     }
 
     pub fn describe_satellite_link(&self) -> String {
@@ -175,23 +205,23 @@ impl Device {
         Ok(meeting)
     }
 
-    /// Holds a meeting with relay data, and measures it up to the moment at which the own boards are current.
-    pub fn meet_until_current(&self, peer: &Self, conditions: LinkConditions) -> Result<Meeting> {
+    /// Holds a meeting with relay data, and cuts it once the own boards are current.
+    fn meet_until_current(&self, peer: &Self, conditions: LinkConditions) -> Result<Meeting> {
         let link = peer.open_link(conditions)?;
-        let report = thread::scope(|scope| {
+        thread::scope(|scope| {
             let meeting = scope.spawn(|| self.try_meet(&link, true));
             let is_current =
                 || anyhow::Ok(self.client.list_sessions()?.iter().any(|session| session.is_current));
-            let result =
-                wait_until(Duration::from_millis(200), || Ok(meeting.is_finished() || is_current()?));
+            let result = wait_until(POLL_INTERVAL, || Ok(meeting.is_finished() || is_current()?));
             link.cut();
             result.and(join_thread(meeting))
-        })?
-        .report;
-        let (Some(bytes), Some(duration_ms)) = (report.current_after_bytes, report.current_after_ms) else {
-            bail!("the meeting ended before the tablet was current: {:?}", report.error);
-        };
-        Ok(Meeting { report, bytes: bytes as f64, duration_s: duration_ms as f64 / 1e3 })
+        })
+    }
+
+    pub fn list_active_boards(&self) -> Result<Vec<BoardId>> {
+        let boards =
+            self.client.list_boards()?.into_iter().filter(|board| board.state == BoardStatus::Active);
+        Ok(boards.map(|board| board.id).collect())
     }
 
     /// Fails unless every board shows the values of `archive` once repairs have crossed. Returns the number of
@@ -212,11 +242,9 @@ impl Device {
     /// Creates a task on each of up to `count` boards, and returns their boards and ids. No other device moves them.
     pub fn create_tasks(&self, count: usize) -> Result<Vec<(BoardId, String)>> {
         let device = self.client.get_status()?.info.device;
-        let boards =
-            self.client.list_boards()?.into_iter().filter(|board| board.state == BoardStatus::Active);
-        let tasks: Vec<_> = (boards.zip(0..count))
-            .map(|(board, index)| (board.id, format!("task-{}-{index}", device.0)))
-            .collect();
+        let boards = self.list_active_boards()?.into_iter().zip(0..count);
+        let tasks: Vec<_> =
+            boards.map(|(board, index)| (board, format!("task-{}-{index}", device.0))).collect();
         let create_task = |(board, item): (BoardId, String)| Operation::Create {
             board,
             item,
@@ -233,6 +261,25 @@ impl Device {
         self.client.commit(&[Operation::Set { board: *board, item: item.clone(), fields }], None)?;
         Ok(())
     }
+}
+
+/// Gives each pair of `devices` a live session on loopback, and waits until all are complete.
+pub(super) fn connect_live_sessions(devices: &[Device]) -> Result<()> {
+    for (index, device) in devices.iter().enumerate() {
+        let peers =
+            devices[..index].iter().map(|peer| PeerConfig::new(peer.process.listen_address().to_string()));
+        device.client.change_peers(&peers.collect::<Vec<_>>(), &[])?;
+    }
+    devices.iter().try_for_each(|device| {
+        let count_complete = || {
+            anyhow::Ok(device.client.list_sessions()?.iter().filter(|session| session.is_complete).count())
+        };
+        wait_until(POLL_INTERVAL, || Ok(count_complete()? + 1 == devices.len()))
+    })
+}
+
+pub(super) fn check_sample_of_tablets(tablets: &[Device], archive: &Device) -> Result<()> {
+    tablets.iter().step_by(CHECK_INTERVAL).try_for_each(|tablet| tablet.check_boards(archive).map(drop))
 }
 
 pub(super) fn wait_until(interval: Duration, mut condition: impl FnMut() -> Result<bool>) -> Result<()> {

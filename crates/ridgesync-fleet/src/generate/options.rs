@@ -55,6 +55,9 @@ pub struct GenerateOptions {
     /// Mean transactions of a tablet in a day.
     #[arg(long, default_value_t = 75.0)]
     pub transactions_per_day: f64,
+    /// Before this hour only the first incident writes, which gives its boards a long history at little cost.
+    #[arg(long, value_name = "HOUR", default_value_t = 0.0)]
+    pub full_traffic_hour: f64,
     /// Mean joins and leaves of a crew in a day.
     #[arg(long, default_value_t = 2.5)]
     pub replica_changes_per_day: f64,
@@ -289,6 +292,7 @@ impl GenerateOptions {
             ("meeting-rate", self.meeting_rate, 0.001, 1e4),
             ("window-s", self.window_s, 0.1, 1e5),
             ("satellite-outage-hours", self.satellite_outage_hours, 0.0, self.hours),
+            ("full-traffic-hour", self.full_traffic_hour, 0.0, self.hours),
             ("final-rounds", self.final_rounds as f64, 0.0, 100.0),
             ("new-gateway-hour", self.new_gateway_hour.unwrap_or(0.0), 0.0, self.hours),
             ("archive-loss-hour", self.archive_loss_hour.unwrap_or(0.0), 0.0, self.hours),

@@ -2,13 +2,13 @@
 
 use rand::Rng;
 
-use super::GenerateOptions;
 use super::content::{COUNTER_NAME, Content};
 use super::layout::{CrewBoards, Layout};
 use super::random::{
     Random, Stream, create_random, draw_activity, draw_daytime_times, draw_element, draw_times,
     draw_zipf_index,
 };
+use super::{GenerateOptions, HOUR_S};
 use crate::scenario::{Action, Counters, Event, EventKind, ItemSelector, Operation};
 
 /// The share of its crew's boards, home boards aside, that a tablet stores.
@@ -98,6 +98,9 @@ impl CrewWriter<'_> {
         ];
         let mut timeline: Vec<_> =
             arrivals.iter().flat_map(|(times, activity)| times.iter().map(|&at| (at, *activity))).collect();
+        if self.layout.get_incident(self.crew) > 0 {
+            timeline.retain(|&(at, _)| at >= options.full_traffic_hour * HOUR_S);
+        }
         timeline.sort_by(|left, right| left.0.total_cmp(&right.0));
         timeline
     }

@@ -7,34 +7,59 @@ use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use ridgesync_core::local::run_meeting;
+use ridgesync::DiskStore;
+use ridgesync_core::local::{apply_deliveries, run_meeting};
 use ridgesync_core::store::Store;
-use ridgesync_core::{DeviceId, MemoryStore, Replica, ReplicaConfig, ReplicaError};
+use ridgesync_core::{DeviceId, MemoryStore, Replica, ReplicaConfig, ReplicaError, Time, View};
 
+use super::connected::ConnectedFleet;
 use super::devices::{close_replica, enroll_devices, ingest_entries};
-use super::{ConnectedFleet, InitialBoards};
+use super::initial::InitialBoards;
 use crate::scenario::{Device, EventKind, Scenario, resolve_picks_on_boards};
 
 /// The name of the archive's data directory, whatever the scenario calls the device.
 pub const ARCHIVE_NAME: &str = "archive";
+/// The name of the data directory of [`Participants::has_second_archive`].
+pub const SECOND_ARCHIVE_NAME: &str = "archive-2";
+/// The name of the data directory of [`Participants::has_gateway`].
+pub const GATEWAY_NAME: &str = "gateway";
 /// The name of the directory of the fleet's certificate authority.
 const FLEET_NAME: &str = "fleet";
 const HOUR_S: f64 = 3600.0;
+/// Up to --from-hour, archives do their periodic work and running tablets meet them at this interval.
+const MEETING_INTERVAL_S: f64 = 16.0 * HOUR_S;
 
 /// The arguments of `fleet prepare-catch-up`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct PrepareArguments {
     /// The scenario: .jsonl or .jsonl.zst.
     pub scenario: PathBuf,
-    /// The tablets that are offline between the two hours. Repeat the option, or list several names.
-    #[arg(long = "tablet", value_name = "NAME", required = true, num_args = 1..)]
-    pub tablets: Vec<String>,
+    #[command(flatten)]
+    #[allow(missing_docs)]
+    pub participants: Participants,
     #[command(flatten)]
     #[allow(missing_docs)]
     pub period: CatchUpPeriod,
     /// An empty or new directory. It gets the data directories `archive` and NAME, and the authority in `fleet`.
     #[arg(long = "output-dir", value_name = "DIR")]
     pub output_directory: PathBuf,
+}
+
+/// The devices that get a data directory, besides the archive.
+#[derive(Clone, Debug, clap::Args)]
+pub struct Participants {
+    /// The tablets that are offline between the two hours. Repeat the option, or list several names.
+    #[arg(long = "tablet", value_name = "NAME", required = true, num_args = 1..)]
+    pub tablets: Vec<String>,
+    /// More such tablets, which only load the archives: they meet no gateway, and --running-days does not apply.
+    #[arg(skip)]
+    pub load_tablets: Vec<String>,
+    /// Add the data directory `gateway`, of a device without boards that met the tablets and the archive at --from-hour.
+    #[arg(long = "gateway")]
+    pub has_gateway: bool,
+    /// Add the data directory `archive-2`, of a second archive that has everything too.
+    #[arg(long = "second-archive")]
+    pub has_second_archive: bool,
 }
 
 /// The time that the tablets have missed, and what precedes it.
@@ -49,19 +74,29 @@ pub struct CatchUpPeriod {
     /// How often each device restarts, and so takes a new writer id; at most once per transaction.
     #[arg(long = "restarts", value_name = "COUNT", default_value_t = 0)]
     pub restart_count: u32,
+    /// Instead of --restarts: each device restarts this often in a day, and writes an entry in every run.
+    #[arg(long, value_name = "RATE", default_value_t = 0.0, conflicts_with = "restart_count")]
+    pub restarts_per_day: f64,
+    /// For this many days before --from-hour, the tablets restart and meet the archive every 16 hours.
+    #[arg(long, value_name = "DAYS", default_value_t = 0)]
+    pub running_days: u32,
     /// How many writer ids each device has had before the scenario starts.
     #[arg(long = "earlier-restarts", value_name = "COUNT", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u32).range(..=10_000))]
     pub earlier_restart_count: u32,
     /// The tablets become current at --from-hour through another tablet, and so have never met the archive.
-    #[arg(long = "first-contact")]
+    #[arg(long = "first-contact", conflicts_with = "running_days")]
     pub is_first_contact: bool,
 }
 
 impl CatchUpPeriod {
     /// `from_hour` and `to_hour` in seconds.
     pub fn to_seconds(&self) -> Result<(f64, f64)> {
-        let Self { from_hour, to_hour, .. } = *self;
+        let Self { from_hour, to_hour, restarts_per_day, .. } = *self;
+        ensure!(
+            (0.0..=24.0).contains(&restarts_per_day),
+            "--restarts-per-day {restarts_per_day} is outside the range 0 to 24"
+        );
         ensure!(from_hour >= 0.0, "--from-hour {from_hour} is negative");
         ensure!(from_hour <= to_hour, "--from-hour {from_hour} exceeds --to-hour {to_hour}");
         ensure!(to_hour <= 100_000.0, "--to-hour {to_hour} exceeds the limit 100000");
@@ -72,82 +107,186 @@ impl CatchUpPeriod {
 /// Runs `fleet prepare-catch-up`.
 pub fn run_prepare_command(arguments: &PrepareArguments) -> Result<()> {
     let scenario = Scenario::read(&arguments.scenario)?;
-    prepare_catch_up(scenario, &arguments.tablets, arguments.period, &arguments.output_directory)
+    prepare_catch_up(scenario, &arguments.participants, arguments.period, &arguments.output_directory)
 }
 
-/// Leaves the data directories of an archive and of `tablet_names` in `output_directory`. Progress goes to
-/// stderr.
+/// Leaves the data directories of an archive and of `participants` in `output_directory`. Progress goes to stderr.
 ///
 /// The archive has the transactions up to `period.to_hour`, committed as if all devices were always
 /// connected. Each tablet met it at `period.from_hour`, and has committed its own transactions alone since.
 pub fn prepare_catch_up(
     mut scenario: Scenario,
-    tablet_names: &[String],
+    participants: &Participants,
     period: CatchUpPeriod,
     output_directory: &Path,
 ) -> Result<()> {
     let start = Instant::now();
     let report_progress = |step: String| eprintln!("[{:5.0} s] {step}", start.elapsed().as_secs_f64());
     let (from_s, to_s) = period.to_seconds()?;
-    let tablets = find_tablets(&scenario, tablet_names)?;
-    let archive_device = scenario.devices.iter().position(|device| device.archive).unwrap_or_else(|| {
-        scenario.devices.push(Device { name: ARCHIVE_NAME.into(), archive: true, ..Device::default() });
-        scenario.devices.len() - 1
-    });
+    let running_count = find_tablets(&scenario, &participants.tablets)?.len();
+    let tablets = find_tablets(&scenario, &[&participants.tablets[..], &participants.load_tablets].concat())?;
     let is_empty = fs::read_dir(output_directory).map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "--output-dir {} is not empty", output_directory.display());
-    let mut directories = vec![(archive_device, output_directory.join(ARCHIVE_NAME))];
-    directories.extend(
-        tablets.iter().map(|&tablet| (tablet, output_directory.join(&scenario.devices[tablet].name))),
-    );
+    let tablet_directories: Vec<_> = tablets
+        .iter()
+        .map(|&tablet| (tablet, output_directory.join(&scenario.devices[tablet].name)))
+        .collect();
+    let peer_directories = add_peers(&mut scenario, participants, output_directory);
     ridgesync::init_fleet(&output_directory.join(FLEET_NAME))?;
-    enroll_devices(&scenario, &directories, &output_directory.join(FLEET_NAME))?;
+    enroll_devices(
+        &scenario,
+        &[&peer_directories[..], &tablet_directories].concat(),
+        &output_directory.join(FLEET_NAME),
+    )?;
 
     let now_s = SystemTime::UNIX_EPOCH.elapsed().context("the system clock is before 1970")?.as_secs();
     let initial = InitialBoards::new(&scenario, now_s.saturating_sub(to_s.ceil() as u64))?;
-    let mut archive = ridgesync::open_replica(&directories[0].1)?;
+    let mut archives = Vec::new();
+    for (_, directory) in &peer_directories {
+        archives.push(ridgesync::open_replica(directory)?);
+    }
+    let gateway = archives.pop_if(|_| participants.has_gateway);
     let mut fleet = ConnectedFleet::new(&scenario, &initial);
-    fleet.restart_count = period.restart_count;
+    (fleet.restart_count, fleet.restarts_per_day) = (period.restart_count, period.restarts_per_day);
     let earlier_entries = fleet.commit_earlier_runs(period.earlier_restart_count);
-    ingest_entries(&mut archive, earlier_entries, initial.convert_time(0.0))?;
-    initial.load_archive(&scenario, &mut archive)?;
-    let initial_view = archive.view();
-    report_progress(format!("Created {} boards", scenario.boards.len()));
-
-    let commit_until = |fleet: &mut ConnectedFleet, end_s, absent_devices| {
-        let entries = fleet.commit_until(&scenario.events, end_s, absent_devices);
-        let (count, refused_count) = (entries.len(), std::mem::take(&mut fleet.refused_count));
-        report_progress(format!("Hour {}: {count} transactions, {refused_count} refused", end_s / HOUR_S));
-        entries
+    for archive in &mut archives {
+        ingest_entries(archive, earlier_entries.clone(), initial.convert_time(0.0))?;
+        initial.load_archive(&scenario, archive)?;
+    }
+    let source = Source {
+        scenario: &scenario,
+        initial: &initial,
+        view: archives[0].view(),
+        boards_by_device: scenario.list_initial_boards(),
     };
-    ingest_entries(&mut archive, commit_until(&mut fleet, from_s, &[]), initial.convert_time(from_s))?;
-    let boards_by_device = scenario.list_initial_boards();
-    let shared_archive = Mutex::new(&mut archive);
-    directories[1..].par_iter().try_for_each(|(device, directory)| {
+    tablet_directories.par_iter().try_for_each(|(device, directory)| {
         let mut tablet = ridgesync::open_replica(directory)?;
-        initial.load_tablet(&scenario, &mut tablet, &boards_by_device[*device], &initial_view)?;
-        let mut archive = shared_archive.lock().unwrap_or_else(PoisonError::into_inner);
-        let now = initial.convert_time(from_s);
-        if period.is_first_contact {
-            let config =
-                ReplicaConfig { min_coalesced_count: None, ..ReplicaConfig::new(DeviceId::MAX, false, 0) };
-            let mut courier = Replica::open(config, MemoryStore::default())?;
-            initial.load_tablet(&scenario, &mut courier, &boards_by_device[*device], &initial_view)?;
-            run_meeting(&mut courier, &mut archive, false, now)?;
-            run_meeting(&mut tablet, &mut courier, false, now)?;
-        } else {
-            run_meeting(&mut tablet, &mut archive, false, now)?;
-        }
-        drop(archive);
-        commit_alone(&scenario, &initial, *device, &mut tablet, from_s..to_s)?;
+        source.load_tablet(&mut tablet, *device)?;
         close_replica(tablet)
     })?;
+    report_progress(format!("Created {} boards", scenario.boards.len()));
+
+    let mut commit_until = |peers: &mut Peers, end_s, absent_devices| {
+        let entries = fleet.commit_until(&scenario.events, end_s, absent_devices);
+        let (count, refused_count) = (entries.len(), std::mem::take(&mut fleet.refused_count));
+        peers.archives.par_iter_mut().try_for_each(|archive| {
+            ingest_entries(archive, entries.clone(), initial.convert_time(end_s))?;
+            maintain_replica(archive, initial.convert_time(end_s))
+        })?;
+        report_progress(format!("Hour {}: {count} transactions, {refused_count} refused", end_s / HOUR_S));
+        anyhow::Ok(())
+    };
+    let mut peers = Peers { archives, gateway };
+    for remaining_count in (0..=(from_s / MEETING_INTERVAL_S) as u32).rev() {
+        let at = from_s - f64::from(remaining_count) * MEETING_INTERVAL_S;
+        commit_until(&mut peers, at, &[])?;
+        let is_running = from_s - at <= f64::from(period.running_days) * 24.0 * HOUR_S;
+        let count = if remaining_count == 0 {
+            tablets.len()
+        } else if is_running {
+            running_count
+        } else {
+            0
+        };
+        let (shared_peers, now) = (Mutex::new(&mut peers), initial.convert_time(at));
+        tablet_directories[..count].par_iter().enumerate().try_for_each(|(index, (device, directory))| {
+            let mut tablet = ridgesync::open_replica(directory)?;
+            let mut peers = shared_peers.lock().unwrap_or_else(PoisonError::into_inner);
+            if period.is_first_contact {
+                let config = ReplicaConfig {
+                    min_coalesced_count: None,
+                    ..ReplicaConfig::new(DeviceId::MAX, false, 0)
+                };
+                let mut courier = Replica::open(config, MemoryStore::default())?;
+                source.load_tablet(&mut courier, *device)?;
+                peers.meet_tablet(&mut courier, index < running_count, now)?;
+                run_meeting(&mut tablet, &mut courier, false, now)?;
+            } else {
+                peers.meet_tablet(&mut tablet, index < running_count, now)?;
+            }
+            drop(peers);
+            maintain_replica(&mut tablet, now)?;
+            if remaining_count == 0 {
+                commit_alone(&scenario, &initial, *device, &mut tablet, from_s..to_s)?;
+            }
+            close_replica(tablet)
+        })?;
+        if let Some(gateway) = peers.gateway.as_mut().filter(|_| count > 0) {
+            run_meeting(gateway, &mut peers.archives[0], true, now)?;
+            maintain_replica(gateway, now)?;
+        }
+    }
     report_progress(format!("Prepared {} tablets", tablets.len()));
-    let entries = commit_until(&mut fleet, to_s, &tablets);
-    // The archive reuses their memory.
-    drop((scenario, fleet, initial_view));
-    ingest_entries(&mut archive, entries, initial.convert_time(to_s))?;
-    close_replica(archive)
+    drop(source);
+    commit_until(&mut peers, to_s, &tablets)?;
+    peers.archives.into_iter().chain(peers.gateway).try_for_each(close_replica)
+}
+
+/// The boards of time 0.
+struct Source<'a> {
+    scenario: &'a Scenario,
+    initial: &'a InitialBoards,
+    view: View,
+    boards_by_device: Vec<Vec<usize>>,
+}
+
+impl Source<'_> {
+    fn load_tablet<S: Store>(&self, tablet: &mut Replica<S>, device: usize) -> Result<()> {
+        self.initial.load_tablet(self.scenario, tablet, &self.boards_by_device[device], &self.view)
+    }
+}
+
+/// The devices that tablets meet.
+struct Peers {
+    archives: Vec<Replica<DiskStore>>,
+    gateway: Option<Replica<DiskStore>>,
+}
+
+impl Peers {
+    fn meet_tablet<S: Store>(
+        &mut self,
+        tablet: &mut Replica<S>,
+        uses_gateway: bool,
+        now: Time,
+    ) -> Result<()> {
+        for peer in self.archives.iter_mut().chain(self.gateway.as_mut().filter(|_| uses_gateway)) {
+            run_meeting(tablet, peer, false, now)?;
+        }
+        Ok(())
+    }
+}
+
+/// Adds the archives and the gateway that `scenario` lacks. Returns their indexes and directories, the gateway's last.
+fn add_peers(
+    scenario: &mut Scenario,
+    participants: &Participants,
+    output_directory: &Path,
+) -> Vec<(usize, PathBuf)> {
+    let roles = [
+        (ARCHIVE_NAME, true),
+        (SECOND_ARCHIVE_NAME, participants.has_second_archive),
+        (GATEWAY_NAME, participants.has_gateway),
+    ];
+    let first_archive = scenario.devices.iter().position(|device| device.archive);
+    let add_peer = |(name, _): (&str, bool)| {
+        let index = first_archive.filter(|_| name == ARCHIVE_NAME).unwrap_or_else(|| {
+            scenario.devices.push(Device {
+                name: name.into(),
+                archive: name != GATEWAY_NAME,
+                ..Device::default()
+            });
+            scenario.devices.len() - 1
+        });
+        (index, output_directory.join(name))
+    };
+    roles.into_iter().filter(|(_, is_needed)| *is_needed).map(add_peer).collect()
+}
+
+/// Does the periodic work of a running node.
+fn maintain_replica<S: Store>(replica: &mut Replica<S>, now: Time) -> Result<()> {
+    replica.maintain(now)?;
+    apply_deliveries(replica, Vec::new(), now)?;
+    Ok(())
 }
 
 /// The indexes of the devices called `names`, without repetition.
@@ -160,7 +299,8 @@ fn find_tablets(scenario: &Scenario, names: &[String]) -> Result<Vec<usize>> {
         ensure!(!scenario.devices[device].archive, "--tablet {name:?} is an archive");
         let is_file_name = Path::new(name).file_name() == Some(name.as_ref());
         ensure!(
-            is_file_name && ![ARCHIVE_NAME, FLEET_NAME].contains(&name.as_str()),
+            is_file_name
+                && ![ARCHIVE_NAME, SECOND_ARCHIVE_NAME, GATEWAY_NAME, FLEET_NAME].contains(&name.as_str()),
             "--tablet {name:?} cannot be the name of a data directory"
         );
         if !tablets.contains(&device) {

@@ -5,9 +5,8 @@ use std::collections::BTreeSet;
 use ridgesync_core::items::{self, BoardMap, apply_entry, build_slices};
 use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp};
 
-use super::InitialBoards;
 use super::dependencies::DependencyTracker;
-use super::initial::derive_writer;
+use super::initial::{InitialBoards, derive_writer};
 use crate::scenario::{Event, EventKind, Operation, Scenario, resolve_picks_on_boards};
 
 const DAY_S: u64 = 86_400;
@@ -22,8 +21,13 @@ pub struct ConnectedFleet {
     pub refused_count: usize,
     /// How often a device takes a new writer, evenly over its transactions and at most once for each. Default 0.
     pub restart_count: u32,
+    /// How often in a day a device that commits takes a new writer, instead of `restart_count`. A run without a
+    /// transaction has an empty entry. Default 0.
+    pub restarts_per_day: f64,
     /// The transactions before this time have been committed.
     time_s: f64,
+    /// The restarts for `restarts_per_day` so far, which go through the devices in turn.
+    played_restart_count: usize,
     board_ids: Vec<BoardId>,
     start_wall_s: u64,
     devices: Vec<Author>,
@@ -35,8 +39,9 @@ pub struct ConnectedFleet {
 struct Author {
     boards: Vec<usize>,
     transaction_count: u32,
+    /// The index of its current run among all its runs, and the entries that this run has.
+    run_index: u32,
     entry_count: u32,
-    earlier_run_count: u32,
     /// The last entry of its runs before time 0, until it commits again.
     earlier_entry: Option<Dot>,
 }
@@ -48,7 +53,7 @@ impl ConnectedFleet {
             boards,
             transaction_count: 0,
             entry_count: 0,
-            earlier_run_count: 0,
+            run_index: 0,
             earlier_entry: None,
         };
         let mut devices: Vec<Author> =
@@ -66,7 +71,9 @@ impl ConnectedFleet {
             boards: initial.build_boards(),
             refused_count: 0,
             restart_count: 0,
+            restarts_per_day: 0.0,
             time_s: 0.0,
+            played_restart_count: 0,
             board_ids: initial.board_ids.clone(),
             start_wall_s: initial.start_wall_s,
             dependencies: DependencyTracker::new(
@@ -85,8 +92,8 @@ impl ConnectedFleet {
         let authors = (0..).map(DeviceId).zip(&mut self.devices);
         for (id, author) in authors.filter(|(_, author)| author.transaction_count > 0) {
             for age_days in (1..=run_count).rev() {
-                let dot = Dot::new(derive_writer(id, author.earlier_run_count), 1);
-                author.earlier_run_count += 1;
+                let dot = Dot::new(derive_writer(id, author.run_index), 1);
+                author.run_index += 1;
                 let stamp = Stamp::from_seconds(self.start_wall_s - u64::from(age_days) * DAY_S);
                 entries.push(Entry::new(dot, stamp, Some(author.earlier_entry.replace(dot).as_slice()), []));
             }
@@ -101,13 +108,45 @@ impl ConnectedFleet {
         let [start, end] = [start_s, end_s].map(|time_s| events.partition_point(|event| event.at < time_s));
         let mut entries = Vec::new();
         for event in &events[start..end] {
+            self.restart_devices(event.at, absent_devices, &mut entries);
             if let EventKind::Transaction { device, operations } = &event.kind
                 && !absent_devices.contains(device)
             {
                 entries.extend(self.commit(*device, event.at, operations));
             }
         }
+        self.restart_devices(end_s, absent_devices, &mut entries);
         entries
+    }
+
+    /// Plays the restarts before `end_s`, and adds the entries of the runs that had none to `entries`.
+    fn restart_devices(&mut self, end_s: f64, absent_devices: &[usize], entries: &mut Vec<Entry>) {
+        let interval_s = DAY_S as f64 / self.restarts_per_day / self.devices.len() as f64;
+        while let at = (self.played_restart_count + 1) as f64 * interval_s
+            && at < end_s
+        {
+            let device = self.played_restart_count % self.devices.len();
+            self.played_restart_count += 1;
+            if self.devices[device].transaction_count > 0 && !absent_devices.contains(&device) {
+                if self.devices[device].entry_count == 0 {
+                    entries.push(self.append_entry(
+                        device,
+                        self.compute_stamp(device, at),
+                        &[],
+                        &BTreeSet::new(),
+                    ));
+                }
+                self.devices[device].restart();
+            }
+        }
+    }
+
+    fn compute_stamp(&self, device: usize, at: f64) -> Stamp {
+        let wall_stamp = Stamp::from_seconds(self.start_wall_s + at as u64);
+        self.dependencies
+            .list_parents(device)
+            .map(|(_, stamp)| Stamp(stamp.0 + 1))
+            .fold(wall_stamp, Stamp::max)
     }
 
     fn commit(&mut self, device: usize, at: f64, operations: &[Operation]) -> Option<Entry> {
@@ -123,35 +162,51 @@ impl ConnectedFleet {
         let resolved = resolve_picks_on_boards(operations, &self.boards, &self.board_ids);
         let operations: Vec<items::Operation> =
             resolved.iter().map(|operation| operation.to_core(&self.board_ids)).collect();
-        let parents = || self.dependencies.list_parents(device);
-        let wall_stamp = Stamp::from_seconds(self.start_wall_s + at as u64);
-        let stamp = parents().map(|(_, stamp)| Stamp(stamp.0 + 1)).fold(wall_stamp, Stamp::max);
+        let stamp = self.compute_stamp(device, at);
         let Ok(slices) = build_slices(&self.boards, &operations, stamp) else {
             self.refused_count += usize::from(!operations.is_empty());
             return None;
         };
-        let dot = self.devices[device].allocate_dot(DeviceId(device as u32), self.restart_count);
-        let mut dependencies: Vec<Dot> =
-            parents().map(|(parent, _)| parent).filter(|parent| parent.writer != dot.writer).collect();
-        dependencies.extend(self.devices[device].earlier_entry.take());
-        dependencies.sort_unstable();
-        let slices = slices.iter().map(|(board, slice)| (*board, &slice[..]));
-        let entry = Entry::new(dot, stamp, Some(&dependencies), slices);
-        apply_entry(&mut self.boards, &entry);
+        let author = &mut self.devices[device];
+        if author.entry_count >= author.transaction_count.div_ceil(self.restart_count.saturating_add(1))
+            && self.restart_count > 0
+        {
+            author.restart();
+        }
+        let boards = resolved.iter().flat_map(|resolved| resolved.operation.boards()).collect();
+        Some(self.append_entry(device, stamp, &slices, &boards))
+    }
 
-        let boards: BTreeSet<usize> =
-            resolved.iter().flat_map(|resolved| resolved.operation.boards()).collect();
+    /// Writes and applies the next entry of `device`, whose `slices` are on the boards with the indexes `boards`.
+    fn append_entry(
+        &mut self,
+        device: usize,
+        stamp: Stamp,
+        slices: &[(BoardId, Vec<u8>)],
+        boards: &BTreeSet<usize>,
+    ) -> Entry {
+        let author = &mut self.devices[device];
+        author.entry_count += 1;
+        let dot = Dot::new(derive_writer(DeviceId(device as u32), author.run_index), author.entry_count);
+        let parents = self.dependencies.list_parents(device).map(|(parent, _)| parent);
+        let mut dependencies: Vec<Dot> = parents.filter(|parent| parent.writer != dot.writer).collect();
+        dependencies.extend(author.earlier_entry.take());
+        dependencies.sort_unstable();
+        let entry = Entry::new(
+            dot,
+            stamp,
+            Some(&dependencies),
+            slices.iter().map(|(board, slice)| (*board, &slice[..])),
+        );
+        apply_entry(&mut self.boards, &entry);
         let readers = boards.iter().flat_map(|&board| &self.readers[board]).map(|&reader| reader as usize);
         self.dependencies.record_entry(device, dot, stamp, readers);
-        Some(entry)
+        entry
     }
 }
 
 impl Author {
-    fn allocate_dot(&mut self, id: DeviceId, restart_count: u32) -> Dot {
-        let run_length = self.transaction_count.div_ceil(restart_count.saturating_add(1));
-        let (run_index, sequence) = (self.entry_count / run_length, self.entry_count % run_length + 1);
-        self.entry_count += 1;
-        Dot::new(derive_writer(id, self.earlier_run_count + run_index), sequence)
+    fn restart(&mut self) {
+        (self.run_index, self.entry_count) = (self.run_index + 1, 0);
     }
 }

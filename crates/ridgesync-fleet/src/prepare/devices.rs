@@ -10,7 +10,7 @@ use ridgesync_core::memory_store::MemoryStore;
 use ridgesync_core::store::Store;
 use ridgesync_core::{BoardId, Delivery, DeviceId, Entry, Replica, ReplicaConfig, Time, View};
 
-use super::InitialBoards;
+use super::initial::InitialBoards;
 use crate::scenario::Scenario;
 
 /// Entries are ingested and flushed in batches of about this many bytes.

@@ -6,7 +6,10 @@ mod dependencies;
 mod devices;
 mod initial;
 
-pub use catch_up::{ARCHIVE_NAME, CatchUpPeriod, PrepareArguments, prepare_catch_up, run_prepare_command};
+pub use catch_up::{
+    ARCHIVE_NAME, CatchUpPeriod, GATEWAY_NAME, Participants, PrepareArguments, SECOND_ARCHIVE_NAME,
+    prepare_catch_up, run_prepare_command,
+};
 pub use connected::ConnectedFleet;
 pub use devices::prepare_devices;
 pub use initial::InitialBoards;

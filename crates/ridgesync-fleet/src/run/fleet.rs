@@ -15,12 +15,12 @@ use super::clock::Clock;
 use super::contacts::Contact;
 use super::failures::Failures;
 use super::plan::Plan;
-use super::progress::Progress;
 use super::shards::Shards;
 use super::signals::Signals;
 use super::work_directory::Directories;
 use super::{LinkConditions, Proxy, RunArguments};
 use crate::history::{Catalog, HistoryWriter};
+use crate::progress::Progress;
 use crate::scenario::Scenario;
 
 pub(super) struct Fleet {

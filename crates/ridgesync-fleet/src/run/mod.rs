@@ -14,7 +14,6 @@ mod interrupts;
 mod observer;
 mod plan;
 mod process;
-mod progress;
 mod proxy;
 mod real_time;
 mod set_up;

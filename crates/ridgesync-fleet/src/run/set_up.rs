@@ -18,12 +18,12 @@ use super::failures::Failures;
 use super::fleet::Fleet;
 use super::interrupts::replace_interrupted_run;
 use super::plan::Plan;
-use super::progress::Progress;
 use super::shards::{Shards, read_hosts};
 use super::signals::Signals;
 use super::work_directory::Directories;
 use crate::history::{Catalog, HistoryWriter};
 use crate::prepare::prepare_devices;
+use crate::progress::Progress;
 use crate::scenario::Scenario;
 
 /// Returns the fleet, with its data directories prepared, and the path of its history file.

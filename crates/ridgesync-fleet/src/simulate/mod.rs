@@ -30,7 +30,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::{Context, Result, bail};
 use clap::{Args, FromArgMatches};
-use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use ridgesync_core::ReplicaConfig;
 
@@ -39,10 +38,12 @@ use self::device::Device;
 use self::environment::{Environment, START_WALL_S};
 use self::host::Host;
 use self::schedule::Scheduler;
+use self::time::to_seconds;
 use self::world::World;
 use crate::check::check_history;
 use crate::history::{Catalog, Segment};
 use crate::prepare::InitialBoards;
+use crate::progress::Progress;
 use crate::report::{Report, ReportArguments};
 use crate::scenario::Scenario;
 
@@ -101,16 +102,15 @@ impl Default for SimulationOptions {
 pub fn run_simulation(arguments: &SimulateArguments) -> Result<()> {
     let scenario = Scenario::read(&arguments.scenario)?;
     eprintln!("{scenario}");
-    let style = ProgressStyle::with_template("{elapsed_precise} {wide_bar} {pos}/{len} tasks")?;
-    let recording =
-        record_simulation(&scenario, &arguments.options, &ProgressBar::no_length().with_style(style))?;
+    let recording = record_simulation(&scenario, &arguments.options, true)?;
+    eprintln!("Checking the history");
     arguments.report.publish(&check_history(&scenario, &recording.catalog, &recording.segments)?)?;
     recording.ensure_no_errors()
 }
 
 /// Plays and checks `scenario`. A violated promise is in the report; a failure of the engine is an error.
 pub fn simulate_scenario(scenario: &Scenario, options: &SimulationOptions) -> Result<Report> {
-    let recording = record_simulation(scenario, options, &ProgressBar::hidden())?;
+    let recording = record_simulation(scenario, options, false)?;
     recording.ensure_no_errors()?;
     check_history(scenario, &recording.catalog, &recording.segments)
 }
@@ -132,7 +132,7 @@ impl Recording {
 fn record_simulation(
     scenario: &Scenario,
     options: &SimulationOptions,
-    progress: &ProgressBar,
+    shows_progress: bool,
 ) -> Result<Recording> {
     let initial = InitialBoards::new(scenario, START_WALL_S)?;
     let environment = Environment::new(scenario, options, &initial);
@@ -149,17 +149,18 @@ fn record_simulation(
     let waiting_tasks = fork::order_fork_tasks(forks, scenario.devices.len(), &mut tasks);
     let scheduler = &Scheduler::new(&tasks);
     let mut world = World { environment: &environment, devices, scheduler, waiting_tasks };
-    progress.set_length(tasks.len() as u64);
+    let progress =
+        shows_progress.then(|| Progress::new(tasks.iter().map(|task| to_seconds(task.start)).collect()));
     scheduler.run_tasks(options.thread_count.get(), |task| {
         world.run_task(task);
-        progress.inc(1);
+        progress.iter().for_each(Progress::count_step);
     });
     let fork_errors = world
         .devices
         .drain(scenario.devices.len()..)
         .flat_map(|fork| std::mem::take(&mut lock(&fork).errors));
     let fork_errors: Vec<String> = fork_errors.collect();
-    progress.finish_and_clear();
+    progress.iter().for_each(Progress::finish);
     if let Some(path) = &options.storage_report {
         let rows: String =
             world.devices.iter().map(|device| std::mem::take(&mut lock(device).storage_rows)).collect();

@@ -88,7 +88,7 @@ fn the_history_does_not_depend_on_the_thread_count() {
         let record_history = |thread_count, seed| {
             let thread_count = NonZero::new(thread_count).unwrap();
             let options = SimulationOptions { thread_count, seed, ..options.clone() };
-            record_simulation(&scenario, &options, &ProgressBar::hidden()).unwrap().segments
+            record_simulation(&scenario, &options, false).unwrap().segments
         };
         let expected = record_history(1, 1);
         assert!(record_history(4, 1) == expected, "4 threads change the history");

@@ -7,8 +7,8 @@ use indicatif::{ProgressBar, ProgressStyle};
 
 const LINE_INTERVAL: Duration = Duration::from_secs(15);
 
-/// Counts the steps of this shard's devices.
-pub(super) struct Progress {
+/// Counts the steps of a simulation, or of one shard's devices.
+pub(crate) struct Progress {
     bar: ProgressBar,
     /// Ascending.
     step_times: Vec<f64>,

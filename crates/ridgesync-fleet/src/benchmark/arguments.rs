@@ -1,0 +1,99 @@
+//! The arguments of `fleet benchmark`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+
+use super::selection::{select_slowest_tablets, select_tablets};
+use crate::generate::{GenerateOptions, generate_scenario};
+use crate::prepare::CatchUpPeriod;
+use crate::scenario::Scenario;
+
+/// The arguments of `fleet benchmark`.
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchmarkArguments {
+    /// What to measure. Each measurement runs on its own copy of the prepared data directories.
+    #[arg(value_enum, default_value = "catch-up")]
+    pub measurements: Vec<Measurement>,
+    /// The scenario. Without it, one is generated from the generator's options.
+    #[arg(long, value_name = "FILE")]
+    pub scenario: Option<PathBuf>,
+    /// The tablets that catch up [default: eight, spread over the fleet].
+    #[arg(long = "tablet", value_name = "NAME", value_delimiter = ',')]
+    pub tablet_names: Vec<String>,
+    /// Choose the eight tablets among the 1% that have missed the most.
+    #[arg(long, conflicts_with = "tablet_names")]
+    pub slowest: bool,
+    #[command(flatten)]
+    #[allow(missing_docs)]
+    pub period: CatchUpPeriod,
+    /// Only count the bytes of the satellite link, without limiting its rate or delaying it.
+    #[arg(long)]
+    pub unshaped: bool,
+    /// Measure meetings with "relay":false instead of the default.
+    #[arg(long)]
+    pub no_relay: bool,
+    /// The round trips at which `crew` measures.
+    #[arg(
+        long = "crew-round-trip-ms",
+        value_name = "MS",
+        value_delimiter = ',',
+        default_value = "20,40,120,700,1400"
+    )]
+    pub crew_round_trips_ms: Vec<u64>,
+    /// In `archive-load`, one tablet in this many has changed all its boards. 0 means none.
+    #[arg(long, value_name = "COUNT", default_value_t = 0)]
+    pub reassignment_interval: usize,
+    /// The number of tablets that catch up at once in `archive-load` and `failover`.
+    #[arg(long = "sessions", value_name = "COUNT", default_value_t = 500)]
+    pub session_count: usize,
+    /// Keep the prepared data directories here. If it has them already, they are used, and the options that
+    /// describe the scenario, the tablets and the hours are ignored.
+    #[arg(long = "prepared-dir", value_name = "DIR")]
+    pub prepared_directory: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Generator options")]
+    #[allow(missing_docs)]
+    pub generator: GenerateOptions,
+}
+
+/// One table of figures.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Measurement {
+    /// Each tablet catches up from the archive over the satellite link.
+    CatchUp,
+    /// Each tablet catches up from a gateway, against the same from the archive.
+    Gateway,
+    /// A reconnect with nothing new, and single edits on a live session.
+    SmallSyncs,
+    /// Five crew mates on one Wi-Fi share one slow link, with equal and with distinct addresses.
+    Crew,
+    /// A current tablet joins 400 boards.
+    Join,
+    /// Start time, memory and commit latency of a tablet.
+    Tablet,
+    /// The first meeting of two current tablets, and the memory of a live session.
+    TabletMeetings,
+    /// A current tablet downloads the fleet's relay data over Wi-Fi, and over loopback.
+    Wifi,
+    /// Many tablets catch up at once from an archive on 8 cores, which is then killed at the peak.
+    ArchiveLoad,
+    /// Many tablets catch up at once from two archives, one of which loses power at the peak.
+    Failover,
+    /// Reads, commits, the change stream, bulk joins, import and export through the library, HTTP and the CLI.
+    Features,
+}
+
+impl BenchmarkArguments {
+    /// Reads or generates the scenario.
+    pub fn load_scenario(&self) -> Result<Scenario> {
+        self.scenario.as_deref().map_or_else(|| generate_scenario(&self.generator), Scenario::read)
+    }
+
+    /// The names of the tablets of `scenario` that catch up.
+    pub fn select_tablets(&self, scenario: &Scenario) -> Result<Vec<String>> {
+        match self.slowest {
+            true => select_slowest_tablets(scenario, self.period.to_seconds()?),
+            false => select_tablets(scenario, &self.tablet_names),
+        }
+    }
+}
