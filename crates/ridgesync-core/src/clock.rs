@@ -1,8 +1,25 @@
-//! The hybrid logical clock.
+//! The hybrid logical clock, and the stamps that follow a stamp from the future (journal/clocks.md).
 
 use serde::{Deserialize, Serialize};
 
 use crate::Stamp;
+
+/// 2020-01-01. An earlier wall clock has been reset, so its time orders nothing.
+const MIN_PLAUSIBLE_WALL_S: u64 = 1_577_836_800;
+
+/// A later wall clock counts as this, which leaves room for the stamps that follow.
+const MAX_WALL_S: u64 = 1 << 38;
+
+/// A stamp that is ahead of the wall clock grows by this much per second.
+const STEP_PER_SECOND: u64 = 8;
+
+/// Bursts of writes can take such stamps this far ahead of their wall time without starting a new block.
+const MAX_BURST_STEP: u64 = 3_600 * STEP_PER_SECOND;
+
+const STAMPS_PER_SECOND: u64 = 1 << Stamp::COUNTER_BITS;
+
+/// The end of each block that is left to bursts.
+const BLOCK_RESERVE: u64 = STAMPS_PER_SECOND / 4;
 
 /// The host's clocks. The core never reads one itself.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -17,33 +34,20 @@ pub struct Time {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Clock {
     pub latest: Stamp,
-    /// Added to the wall clock, so that the clock keeps ticking after it adopts a future stamp.
-    pub offset_s: u64,
-    /// Roughly the wall clock at the last call.
-    pub wall_s: u64,
+    /// The second of `latest` when that was last seen to be in the future.
+    pub future_s: u64,
 }
 
 impl Clock {
-    /// A wall clock that jumps by more than this has probably been set.
-    const JUMP_THRESHOLD_S: u64 = 30 * 86_400;
-
-    /// The wall clock is recorded this coarsely, so that an idle device has nothing to write.
-    const WALL_RESOLUTION_S: u64 = 86_400;
-
     pub fn observe(&mut self, stamp: Stamp) {
         self.latest = self.latest.max(stamp);
     }
 
-    /// Raises the offset until `wall_s` plus the offset is no earlier than the latest stamp.
-    pub fn synchronize(&mut self, wall_s: u64) {
-        // The offset that made up for a clock in 1970 must not be added to the corrected clock.
-        if wall_s > self.wall_s.saturating_add(Self::JUMP_THRESHOLD_S) {
-            self.offset_s = 0;
+    /// Notes whether the latest stamp is ahead of `wall_s`.
+    pub fn compare(&mut self, wall_s: u64) {
+        if self.latest.seconds() > wall_s {
+            self.future_s = self.latest.seconds();
         }
-        if wall_s.abs_diff(self.wall_s) > Self::WALL_RESOLUTION_S {
-            self.wall_s = wall_s;
-        }
-        self.offset_s = self.offset_s.max(self.latest.seconds().saturating_sub(wall_s));
     }
 
     /// The least stamp that exceeds all earlier ones.
@@ -53,33 +57,104 @@ impl Clock {
     }
 
     pub fn issue_stamp(&mut self, wall_s: u64) -> Stamp {
-        self.synchronize(wall_s);
-        let successor = Stamp(self.latest.0.saturating_add(1));
-        self.latest = successor.max(Stamp::from_seconds(wall_s.saturating_add(self.offset_s)));
+        // In the second in which the wall clock reaches a future stamp, other devices' writes are still above it.
+        let has_just_caught_up = [self.future_s, self.latest.seconds()] == [wall_s; 2];
+        self.latest = if has_just_caught_up {
+            self.latest.follow_in_block(wall_s)
+        } else {
+            self.latest.follow_at(wall_s)
+        };
         self.latest
+    }
+}
+
+impl Stamp {
+    /// The stamp of a write at `wall_s` that must exceed this stamp.
+    ///
+    /// If this stamp is in the future, the result is in a *block* of stamps just above it, at a position that
+    /// grows with `wall_s`. Writes that follow this stamp or each other share the block, so their wall times order
+    /// them, and nothing runs further ahead. The block is one second, or a few millionths of the lead if that is more.
+    pub fn follow_at(self, wall_s: u64) -> Self {
+        let wall_s = wall_s.min(MAX_WALL_S);
+        match self.seconds() > wall_s {
+            true => self.follow_in_block(wall_s),
+            false => Self(self.0 + 1).max(Self::from_seconds(wall_s)),
+        }
+    }
+
+    /// `wall_s` must not be after this stamp.
+    fn follow_in_block(self, wall_s: u64) -> Self {
+        let (lead_s, successor) = (self.seconds() - wall_s, Self(self.0.saturating_add(1)));
+        let block_length = (2 * lead_s * STEP_PER_SECOND).next_power_of_two().max(STAMPS_PER_SECOND);
+        let find_position = |block_index: u64| {
+            let end = (block_index + 1).checked_mul(block_length)?;
+            Some(end - BLOCK_RESERVE - (end / STAMPS_PER_SECOND - wall_s) * STEP_PER_SECOND)
+        };
+        let block_index = self.0 / block_length;
+        match find_position(block_index).filter(|_| wall_s >= MIN_PLAUSIBLE_WALL_S) {
+            Some(position) if position > self.0 => Self(position),
+            Some(position) if self.0 - position > MAX_BURST_STEP => {
+                find_position(block_index + 1).map_or(successor, Self)
+            }
+            _ => successor,
+        }
+    }
+
+    /// The wall time that gives this position in a block of [`Stamp::follow_at`]. A position repeats every 24 days,
+    /// and the result is the time nearest to `near_s`.
+    pub(crate) fn estimate_wall_s(self, near_s: u64) -> u64 {
+        let period_s = STAMPS_PER_SECOND / STEP_PER_SECOND - 1;
+        let first_s = near_s.saturating_sub(period_s / 2);
+        let position = self.0.wrapping_add(BLOCK_RESERVE) / STEP_PER_SECOND;
+        first_s.wrapping_add((position % period_s + period_s - first_s % period_s) % period_s)
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
     const NOW_S: u64 = 1_800_000_000;
+    const DAY_S: u64 = 86_400;
 
     #[test]
-    fn keeps_ticking_after_adopting_a_future_stamp() {
-        let mut clock = Clock::default();
-        clock.observe(Stamp::from_seconds(NOW_S + 1_000_000));
-        clock.synchronize(NOW_S);
-        assert_eq!(clock.issue_stamp(NOW_S + 60).seconds(), NOW_S + 1_000_060);
+    fn a_corrected_slow_clock_issues_the_true_time() {
+        for slow_s in [5, NOW_S - 20 * DAY_S, NOW_S - DAY_S] {
+            let mut clock = Clock::default();
+            let before = clock.issue_stamp(NOW_S);
+            assert!(clock.issue_stamp(slow_s) > before);
+            assert_eq!(clock.issue_stamp(NOW_S + 10), Stamp::from_seconds(NOW_S + 10), "{slow_s}");
+        }
     }
 
     #[test]
-    fn survives_a_reset_to_1970_and_its_correction() {
-        let mut clock = Clock::default();
-        let before_reset = clock.issue_stamp(NOW_S);
-        assert!(clock.issue_stamp(5) > before_reset);
-        assert_eq!(clock.issue_stamp(65).seconds(), NOW_S + 60);
-        assert_eq!(clock.issue_stamp(NOW_S + 100).seconds(), NOW_S + 100);
+    fn wall_times_order_the_writes_that_follow_a_future_stamp() {
+        for lead_s in [30, 3_600, DAY_S, 20 * DAY_S, 365 * DAY_S, 36_500 * DAY_S] {
+            let future = Stamp::from_seconds(NOW_S + lead_s);
+            let burst = (0..10).fold(future, |stamp, _| stamp.follow_at(NOW_S));
+            for later_s in [NOW_S + 3, NOW_S + 3_600, NOW_S + 2 * DAY_S] {
+                let mut clock = Clock { latest: future, ..Clock::default() };
+                clock.compare(NOW_S);
+                let later = clock.issue_stamp(later_s);
+                assert!(burst < later && later < burst.follow_at(later_s + 1), "{lead_s} {later_s}");
+            }
+            assert_eq!(future.follow_at(NOW_S).estimate_wall_s(NOW_S - 7 * DAY_S), NOW_S);
+        }
+    }
+
+    #[test]
+    fn a_burst_of_writes_stays_in_the_second_of_a_future_stamp() {
+        let future = Stamp::from_seconds(NOW_S + 1);
+        assert_eq!((0..25_000).fold(future, |stamp, _| stamp.follow_at(NOW_S)).seconds(), NOW_S + 1);
+    }
+
+    proptest! {
+        #[test]
+        fn a_stamp_is_always_exceeded(stamp in 0..u64::MAX, stamp_shift in 0..12, wall_s: u64, wall_shift in 0..64) {
+            let stamp = Stamp(stamp >> stamp_shift);
+            prop_assert!(stamp.follow_at(wall_s >> wall_shift) > stamp);
+        }
     }
 }

@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::causality::Walker;
+use crate::items::find_wall_s;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, Stamp, View};
+use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, View};
 
 /// The most rows in [`ReplicaStatus::blocked`] and in [`ReplicaStatus::missing`].
 const MAX_BLOCKED_COUNT: usize = 100;
@@ -145,7 +146,7 @@ impl View {
             }
             held_back.count += 1;
             if held_back.oldest_by_writer.last().is_none_or(|(_, dot)| dot.writer != entry.dot.writer) {
-                held_back.oldest_by_writer.push((entry.stamp, entry.dot));
+                held_back.oldest_by_writer.push((find_wall_s(entry), entry.dot));
             }
         })?;
         Ok((held_back, partial_step_count))
@@ -155,7 +156,7 @@ impl View {
     fn explain_held_back(
         &self,
         store: &dyn StoreReader,
-        mut waiting: Vec<(Stamp, Dot)>,
+        mut waiting: Vec<(u64, Dot)>,
     ) -> Result<Vec<BlockedTransaction>, StoreError> {
         waiting.sort_unstable();
         waiting.truncate(MAX_BLOCKED_COUNT);
@@ -166,12 +167,12 @@ impl View {
             walker.walk(store, &self.0.visible, &self.0.whole, u64::MAX)?
         };
         let get_next = |dot: Dot| Dot::new(dot.writer, cut.get_prefix_length(dot.writer) + 1);
-        let explain = |(stamp, dot): (Stamp, Dot)| {
+        let explain = |(since_s, dot): (u64, Dot)| {
             let chain = std::iter::successors(Some(get_next(dot)), |next| {
                 walker.get_missing_dependency(*next).map(get_next)
             });
             let missing = chain.take(self.0.whole.count_ranges() + 1).last().unwrap_or(dot);
-            BlockedTransaction { waiting: dot, missing, since_s: stamp.seconds() }
+            BlockedTransaction { waiting: dot, missing, since_s }
         };
         Ok(waiting.into_iter().filter(|(_, dot)| !cut.contains(*dot)).map(explain).collect())
     }
@@ -180,5 +181,6 @@ impl View {
 #[derive(Default)]
 struct HeldBack {
     count: u64,
-    oldest_by_writer: Vec<(Stamp, Dot)>,
+    /// Each with its commit time.
+    oldest_by_writer: Vec<(u64, Dot)>,
 }

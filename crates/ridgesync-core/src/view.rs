@@ -151,16 +151,6 @@ impl View {
         self.0.notices.contains_key(&Notice::Revocation { device })
     }
 
-    /// The visible cut divided at the milestones, latest period first.
-    pub fn list_history_periods(&self) -> impl Iterator<Item = DotSet> + '_ {
-        let milestones = self.0.milestones.iter().rev().map(|(_, cut)| cut.clone());
-        milestones.chain([DotSet::new()]).scan(self.0.visible.clone(), |newer, older| {
-            let period = newer.difference(&older);
-            *newer = newer.intersection(&older);
-            Some(period)
-        })
-    }
-
     /// What an empty replica that has joined `boards` must ingest to show them as this view does,
     /// sharing their memory. Every visible entry must be archived. For setting up test fleets.
     pub fn create_bootstrap(&self, boards: &[BoardId]) -> Vec<Delivery> {

@@ -153,10 +153,20 @@ impl<'a> Draft<'a> {
         Ok((!fields.is_empty() || !deltas.is_empty()).then_some(Effect::Update { fields, deltas }))
     }
 
-    /// The source half and the destination half of a move to `board`. Absent fields keep their addresses.
-    pub fn to_move(&self, board: BoardId) -> [Effect<'a>; 2] {
-        let (mut content, address) = (self.content.clone(), Address { stamp: self.stamp, board });
-        content.fields.iter_mut().for_each(|field| field.arrival = address.stamp);
+    /// Whether the transaction has set the field `name`.
+    pub fn writes(&self, name: &[u8]) -> bool {
+        let index = self.content.fields.binary_search_by_key(&name, |field| field.name);
+        index.is_ok_and(|index| self.content.fields[index].stamp == self.stamp)
+    }
+
+    /// The source half and the destination half of a move to `board` that writes `stamp`. Absent fields keep their
+    /// addresses.
+    pub fn to_move(&self, board: BoardId, stamp: Stamp) -> [Effect<'a>; 2] {
+        let (mut content, address) = (self.content.clone(), Address { stamp, board });
+        for field in &mut content.fields {
+            (field.stamp, field.arrival) =
+                (if field.stamp == self.stamp { stamp } else { field.stamp }, stamp);
+        }
         let absent =
             content.fields.iter().map(|field| AbsentField { name: field.name, stamp: field.stamp, address });
         let departure = Content { absent: absent.collect(), ..Content::default() };

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::value::to_str;
-use super::{Slot, SlotData, Value};
+use super::{Effect, SliceOperation, Slot, SlotData, Value};
 use crate::{BoardId, Stamp};
 
 /// Whether an item has counters.
@@ -26,7 +26,7 @@ pub struct Item {
     /// Empty for a task.
     pub counters: BTreeMap<String, i64>,
     /// The stamp of the latest operation whose effect is shown. An addition that arrived in a coalesced step
-    /// has the latest stamp of that step.
+    /// has the latest stamp of that step. After a wrong clock, a stamp can be ahead of its time.
     #[serde(skip)]
     pub changed: Stamp,
 }
@@ -83,19 +83,51 @@ pub enum Conflict {
 }
 
 impl SlotData<'_> {
-    pub(crate) fn to_item(&self) -> Item {
-        let fields = &self.content.fields;
-        let stamps = (fields.iter().map(|field| field.stamp))
+    /// The stamps of the operations whose effects are shown. Of the additions to a counter it has the greatest.
+    pub fn list_stamps(&self) -> impl Iterator<Item = Stamp> {
+        (self.content.fields.iter().map(|field| field.stamp))
             .chain(self.counters.iter().map(|counter| counter.changed))
-            .chain(self.location().map(|location| location.stamp));
+            .chain(self.location().map(|location| location.stamp))
+    }
+
+    /// Whether any effect of `operation`, from the slice on `board` of an entry with `entry_stamp`, is shown.
+    pub fn shows_operation(
+        &self,
+        board: BoardId,
+        entry_stamp: Stamp,
+        operation: &SliceOperation<'_>,
+    ) -> bool {
+        let stamp = operation.get_stamp(entry_stamp);
+        let shows_field = |name: &[u8], value| {
+            self.content
+                .fields
+                .iter()
+                .any(|field| (field.name, field.stamp, field.value) == (name, stamp, value))
+        };
+        let has_won = self.location().is_some_and(|key| (key.board, key.stamp) == (Some(board), stamp));
+        operation.key() == self.key()
+            && match &operation.effect {
+                Effect::Create { fields, deltas, .. } | Effect::Update { fields, deltas } => {
+                    (has_won && matches!(operation.effect, Effect::Create { .. }))
+                        || !deltas.is_empty()
+                        || fields.iter().any(|field| shows_field(field.name, field.value))
+                }
+                Effect::MoveIn { content } => {
+                    has_won || content.fields.iter().any(|field| shows_field(field.name, field.value))
+                }
+                Effect::MoveOut { .. } | Effect::Delete { .. } | Effect::Repair { .. } => false,
+            }
+    }
+
+    pub(crate) fn to_item(&self) -> Item {
         Item {
-            fields: (fields.iter())
+            fields: (self.content.fields.iter())
                 .filter_map(|field| Some((to_str(field.name).to_owned(), field.value.to_value()?)))
                 .collect(),
             counters: (self.counters.iter())
                 .map(|counter| (to_str(counter.name).to_owned(), counter.value()))
                 .collect(),
-            changed: stamps.max().unwrap_or_default(),
+            changed: self.list_stamps().max().unwrap_or_default(),
         }
     }
 

@@ -14,6 +14,7 @@ use crate::{BoardId, Stamp};
 impl<'a> SlotData<'a> {
     /// Applies `operation`, from the slice on `board` of an entry with `stamp`.
     pub fn apply<'b: 'a>(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'b>) {
+        let stamp = operation.get_stamp(stamp);
         let mut is_stated = operation.stated_count == Some(self.tallies.slice_count);
         self.tallies.apply(&operation.effect);
         let has_new_value = self.merge_values(board, stamp, operation);

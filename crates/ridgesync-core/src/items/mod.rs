@@ -32,9 +32,11 @@ pub use item::{Conflict, Item, ItemKind, PendingTask};
 pub use key::{Birth, ItemKey};
 pub use operation::{Operation, OperationError};
 pub use repair::{RepairScope, build_repair};
-pub use slice::{Amount, Effect, SliceOperation, parse_slice, slice_item_ids, validate_slice};
+pub use slice::{
+    Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
+};
 pub use slot::{Counter, Slot, SlotData, Tallies};
 pub(crate) use slot_list::extract_prefix;
 pub use task_index::TaskIndex;
-pub use transaction::build_slices;
+pub use transaction::{build_slices, build_slices_at};
 pub use value::{Value, ValueRef};

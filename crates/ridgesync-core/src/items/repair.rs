@@ -104,7 +104,7 @@ impl<'a> RepairScope<'a> {
             };
             let (ItemKey { id, birth }, effect) =
                 (self.key, Effect::Repair { content, locations: locations.clone() });
-            (board, SliceOperation { item: id, birth, incarnation, stated_count: None, effect })
+            (board, SliceOperation { item: id, birth, incarnation, stated_count: None, time: None, effect })
         };
         targets.into_iter().map(build_operation).collect()
     }

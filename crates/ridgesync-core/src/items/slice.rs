@@ -8,7 +8,7 @@ use super::encoding::{
 use super::value::to_str;
 use super::{Address, Birth, Content, Field, ItemKey, Location};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
-use crate::{BoardId, DecodeError, Stamp};
+use crate::{BoardId, DecodeError, EntryRef, Stamp};
 
 const KIND_MASK: u8 = 7;
 const HAS_INCARNATION: u8 = 8;
@@ -16,6 +16,7 @@ const HAS_STATED_COUNT: u8 = 16;
 const HAS_BIRTH: u8 = 32;
 /// The deltas of a create, or the addresses of a payload, follow.
 const HAS_EXTENSION: u8 = 64;
+const HAS_TIME: u8 = 128;
 
 /// The effect of one entry on one slot. Any combination of the members has an encoding.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,8 +30,19 @@ pub struct SliceOperation<'a> {
     /// How many slices the author's slot had applied. A slot with the same count is not due afterwards.
     /// `None` for updates and repairs, and if the author's slot was due.
     pub stated_count: Option<u64>,
+    /// Set unless the entry's stamp has the author's wall time, or the operation is a repair.
+    pub time: Option<WriteTime>,
     /// What changes.
     pub effect: Effect<'a>,
+}
+
+/// The time of an operation whose entry had to follow a stamp that was ahead of the author's wall clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct WriteTime {
+    /// The author's wall clock, in Unix seconds. It is equal for all operations of an entry.
+    pub wall_s: u64,
+    /// The stamp that the operation writes, which is at most the entry's.
+    pub stamp: Stamp,
 }
 
 /// What a [`SliceOperation`] does. Lists are strictly ascending by name or board.
@@ -61,7 +73,7 @@ pub enum Effect<'a> {
     },
     /// The destination half of a move.
     MoveIn {
-        /// All fields. Those that the same transaction wrote have the entry's stamp.
+        /// All fields. Those that the same transaction wrote have the operation's stamp.
         content: Content<'a>,
     },
     /// Removes the item.
@@ -94,6 +106,12 @@ impl<'a> SliceOperation<'a> {
         ItemKey { id: self.item, birth: self.birth }
     }
 
+    /// The stamp that the operation writes, if its entry has `entry_stamp`.
+    #[inline]
+    pub fn get_stamp(&self, entry_stamp: Stamp) -> Stamp {
+        self.time.map_or(entry_stamp, |time| time.stamp)
+    }
+
     /// Appends the encoding. A slice is the concatenation of its operations.
     pub fn write(&self, output: &mut Vec<u8>) {
         let kind = match self.effect {
@@ -114,12 +132,17 @@ impl<'a> SliceOperation<'a> {
             kind | get_flag(incarnation.is_some(), HAS_INCARNATION)
                 | get_flag(self.stated_count.is_some(), HAS_STATED_COUNT)
                 | get_flag(self.birth != Birth::Unknown, HAS_BIRTH)
+                | get_flag(self.time.is_some(), HAS_TIME)
                 | get_flag(has_extension, HAS_EXTENSION),
         );
         write_prefixed(output, self.item);
         self.birth.write(output);
         for value in [incarnation, self.stated_count].into_iter().flatten() {
             write_varint(output, value);
+        }
+        if let Some(WriteTime { wall_s, stamp }) = self.time {
+            write_varint(output, wall_s);
+            write_stamp(output, stamp, Stamp::from_seconds(wall_s));
         }
         match &self.effect {
             Effect::Create { fields, counters: amounts, .. } | Effect::Update { fields, deltas: amounts } => {
@@ -153,6 +176,11 @@ impl<'a> SliceOperation<'a> {
         let birth = Birth::read(reader, head & HAS_BIRTH != 0)?;
         let incarnation = Stamp(if head & HAS_INCARNATION == 0 { 0 } else { reader.read_varint()? });
         let stated_count = if head & HAS_STATED_COUNT == 0 { None } else { Some(reader.read_varint()?) };
+        let mut time = None;
+        if head & HAS_TIME != 0 {
+            let wall_s = reader.read_varint()?;
+            time = Some(WriteTime { wall_s, stamp: read_stamp(reader, Stamp::from_seconds(wall_s))? });
+        }
         let zero = Stamp(0);
         let read_content = |reader: &mut Reader<'a>| {
             let created = read_stamp(reader, zero)?;
@@ -186,7 +214,7 @@ impl<'a> SliceOperation<'a> {
                 Effect::Update { .. } | Effect::Delete { .. } => {}
             }
         }
-        Ok(Self { item, birth, incarnation, stated_count, effect })
+        Ok(Self { item, birth, incarnation, stated_count, time, effect })
     }
 
     /// Checks text, limits and order.
@@ -232,6 +260,13 @@ impl<'a> Element<'a> for Amount<'a> {
 pub fn parse_slice(slice: &[u8]) -> impl Iterator<Item = SliceOperation<'_>> {
     let mut reader = Reader::new(slice);
     std::iter::from_fn(move || SliceOperation::read(&mut reader).ok())
+}
+
+/// The wall time at which `entry` was committed, in Unix seconds. For a repair it is the time of the latest stamp
+/// that its author had seen.
+pub fn find_wall_s(entry: EntryRef<'_>) -> u64 {
+    let first = entry.slices().find_map(|(_, slice)| parse_slice(slice).next());
+    first.and_then(|operation| operation.time).map_or(entry.stamp.seconds(), |time| time.wall_s)
 }
 
 /// The ids of the items that `slice` changes, ascending.

@@ -10,7 +10,7 @@ use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, MAX_TRA
 use super::value::to_str;
 use super::{
     Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, SliceOperation, Slot, Value,
-    ValueRef,
+    ValueRef, WriteTime,
 };
 use crate::{BoardId, Stamp};
 
@@ -22,12 +22,23 @@ pub fn build_slices(
     operations: &[Operation],
     stamp: Stamp,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
+    build_slices_at(boards, operations, stamp, stamp.seconds())
+}
+
+/// Like [`build_slices`], for an author whose wall clock reads `wall_s`. If `stamp` is ahead of that, each operation
+/// gets a [`WriteTime`], so that a wrong clock does not decide conflicts on items that it never wrote.
+pub fn build_slices_at(
+    boards: &BoardMap,
+    operations: &[Operation],
+    stamp: Stamp,
+    wall_s: u64,
+) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
     if operations.is_empty() {
         return Err(OperationError::InvalidRequest("ops is empty: expected at least 1 operation".into()));
     }
     check_limit(operations.len(), MAX_OPERATION_COUNT, || "operation count".into())?;
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
-    let mut transaction = Transaction { boards, stamp, items: Vec::new(), indices: BTreeMap::new() };
+    let mut transaction = Transaction { boards, stamp, wall_s, items: Vec::new(), indices: BTreeMap::new() };
     for (index, operation) in operations.iter().enumerate() {
         let (board, id) = operation.target();
         if id.is_empty() {
@@ -60,6 +71,7 @@ pub fn build_slices(
 struct Transaction<'a> {
     boards: &'a BoardMap,
     stamp: Stamp,
+    wall_s: u64,
     items: Vec<OpenItem<'a>>,
     /// For each board and id that an operation has named, the index in `items` of the item that is there.
     indices: BTreeMap<(BoardId, &'a str), Option<usize>>,
@@ -192,6 +204,7 @@ impl<'a> Transaction<'a> {
     ) -> Result<(), OperationError> {
         let draft = &item.draft;
         draft.check_size()?;
+        let time = self.choose_time(item);
         let mut add_effect = |board: BoardId, key: ItemKey<'a>, effect: Effect<'a>| {
             let stated_count = match (&effect, self.get_slot(board, key)) {
                 (Effect::Update { .. }, _) => None,
@@ -203,7 +216,7 @@ impl<'a> Transaction<'a> {
             let incarnation = if has_incarnation { draft.incarnation } else { Stamp(0) };
             effects.push((
                 board,
-                SliceOperation { item: key.id, birth: key.birth, incarnation, stated_count, effect },
+                SliceOperation { item: key.id, birth: key.birth, incarnation, stated_count, time, effect },
             ));
         };
         if let Some((source, slot)) = item.source {
@@ -218,7 +231,8 @@ impl<'a> Transaction<'a> {
                     return Ok(());
                 }
                 Some(board) if !is_taken(board) => {
-                    let [departure, arrival] = draft.to_move(board);
+                    let [departure, arrival] =
+                        draft.to_move(board, time.map_or(self.stamp, |time| time.stamp));
                     add_effect(source, key, departure);
                     add_effect(board, key, arrival);
                     return Ok(());
@@ -235,6 +249,26 @@ impl<'a> Transaction<'a> {
             add_effect(board, self.choose_key(board, item.id, draft.kind()), draft.to_create()?);
         }
         Ok(())
+    }
+
+    /// The time of the operations on `item`, if it differs from the transaction's stamp. Its stamp is the wall time,
+    /// unless it must follow a later one.
+    fn choose_time(&self, item: &OpenItem<'a>) -> Option<WriteTime> {
+        let wall_s = Some(self.wall_s).filter(|wall_s| *wall_s < self.stamp.seconds())?;
+        let overwritten = item.source.map_or(Stamp(0), |(source, slot)| {
+            let data = slot.parse();
+            let is_staying = item.board == Some(source);
+            let has_moved = data.locations.iter().any(|key| key.stamp != data.content.created);
+            // The transaction may follow an edit or a move that is still on one of the task's other boards.
+            if has_moved && item.draft.kind() == ItemKind::Task {
+                return self.stamp;
+            }
+            let fields =
+                data.content.registers(source).filter(|field| !is_staying || item.draft.writes(field.name));
+            let keys = data.locations.iter().filter(|_| !is_staying).map(|key| key.stamp);
+            fields.map(|field| field.stamp).chain(keys).max().unwrap_or_default()
+        });
+        Some(WriteTime { wall_s, stamp: overwritten.follow_at(wall_s).min(self.stamp) })
     }
 
     fn get_slot(&self, board: BoardId, key: ItemKey<'_>) -> Option<&'a Slot> {

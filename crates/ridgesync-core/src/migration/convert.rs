@@ -256,9 +256,8 @@ impl From<store3::Scope> for Scope {
 
 impl From<store3::Counters> for Counters {
     fn from(stored: store3::Counters) -> Self {
-        let store3::Clock { latest, offset_s, wall_s } = stored.clock;
         Self {
-            clock: Clock { latest: Stamp(latest), offset_s, wall_s },
+            clock: Clock { latest: Stamp(stored.clock.latest), ..Clock::default() },
             cursor: Cursor { change_count: stored.cursor.change_count, digest: stored.cursor.digest },
             foreign_bytes: stored.foreign_bytes,
             custody_bytes: stored.custody_bytes,

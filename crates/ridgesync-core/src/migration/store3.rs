@@ -97,6 +97,7 @@ pub(super) struct Counters {
 }
 
 #[derive(Deserialize)]
+#[expect(dead_code, reason = "the present clock has no offset")]
 pub(super) struct Clock {
     pub latest: Stamp,
     pub offset_s: u64,

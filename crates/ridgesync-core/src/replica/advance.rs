@@ -66,7 +66,7 @@ impl<S: Store> Replica<S> {
                 || replica.extend_visible_cut()?
                 || replica.repair_slots(now)?
                 || replica.leave_kept_boards()?;
-            replica.state.counters.clock.synchronize(now.wall_s);
+            replica.state.counters.clock.compare(now.wall_s);
             if !has_worked {
                 replica.publish_join_request(now)?;
                 replica.drop_unneeded_snapshots()?;

@@ -21,7 +21,6 @@ impl<S: Store> Replica<S> {
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
-            replica.state.counters.clock.synchronize(wall_s);
             // A milestone from before a clock jump expires early, which costs bytes but is safe.
             let milestones = &replica.state.milestones;
             if let Some(index) =

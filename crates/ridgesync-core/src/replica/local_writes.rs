@@ -3,7 +3,7 @@
 use super::{Replica, ReplicaError, RequestOutcome};
 use crate::entry::RequestHash;
 use crate::items::limits::MAX_OPERATION_COUNT;
-use crate::items::{Operation, build_slices};
+use crate::items::{Operation, build_slices_at};
 use crate::state::Event;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
@@ -126,7 +126,7 @@ impl<S: Store> Replica<S> {
         }
         let mut clock = self.state.counters.clock;
         let stamp = clock.issue_stamp(now.wall_s);
-        let slices = build_slices(&self.state.boards, operations, stamp)?;
+        let slices = build_slices_at(&self.state.boards, operations, stamp, now.wall_s)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;

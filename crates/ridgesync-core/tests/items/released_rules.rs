@@ -47,7 +47,14 @@ pub fn build_released_repair(boards: &BoardMap) -> Slices {
     locations.sort_by_key(|key| (key.board, std::cmp::Reverse(key.stamp)));
     locations.dedup_by_key(|key| key.board);
     let (effect, mut slice) = (Effect::Repair { content, locations }, Vec::new());
-    SliceOperation { item: key.id, birth: key.birth, incarnation: Stamp(0), stated_count: None, effect }
-        .write(&mut slice);
+    SliceOperation {
+        item: key.id,
+        birth: key.birth,
+        incarnation: Stamp(0),
+        stated_count: None,
+        time: None,
+        effect,
+    }
+    .write(&mut slice);
     targets.into_iter().map(|board| (board, slice.clone())).collect()
 }

@@ -265,8 +265,8 @@ async fn find_oldest_item(node: &Node) -> Result<(BoardId, String)> {
     let tasks =
         view.boards().iter().flat_map(|(&board, state)| state.task_ids().map(move |item| (board, item)));
     for (board, item) in tasks.take(CANDIDATE_COUNT) {
-        let stamp = node.find_last_change(board, item.to_owned()).await?.map(|(_, stamp)| stamp);
-        candidates.push((stamp, board, item.to_owned()));
+        let time_s = node.find_last_change(board, item.to_owned()).await?.map(|(_, time_s)| time_s);
+        candidates.push((time_s, board, item.to_owned()));
     }
     candidates.into_iter().min().map(|(_, board, item)| (board, item)).context("the device shows no task")
 }

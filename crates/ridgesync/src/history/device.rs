@@ -1,9 +1,10 @@
 //! The transactions of one device. The log is ordered by writer, so they are adjacent and need no index.
 
+use ridgesync_core::items::find_wall_s;
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{DeviceId, View};
 
-use super::operations::{describe_entry, get_time_s, list_edits};
+use super::operations::{describe_entry, list_edits};
 use super::scan::{collect_in_parallel, read_page};
 use super::types::{DeviceChanges, DeviceChangesQuery, HistoryCursor};
 
@@ -19,7 +20,7 @@ pub(crate) fn read_device_changes(
     let mut cursors = collect_in_parallel(reader, &dots, |entry, cursors| {
         let cursor = HistoryCursor { stamp: entry.stamp, dot: entry.dot };
         if Some(cursor) > query.after
-            && get_time_s(entry) >= query.since_s
+            && find_wall_s(entry) >= query.since_s
             && list_edits(entry, |board| view.boards().contains_key(&board)).next().is_some()
         {
             cursors.push(cursor);

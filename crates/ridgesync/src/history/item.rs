@@ -23,7 +23,7 @@ const MAX_SEARCH_READ_COUNT: usize = 1200;
 const LOOKAHEAD_COUNT: usize = 200;
 
 /// The postings of each item, by board and birth hash.
-type PostingsBySlot = BTreeMap<(BoardId, u16), Vec<Posting>>;
+pub(super) type PostingsBySlot = BTreeMap<(BoardId, u16), Vec<Posting>>;
 
 /// Reads the history of every item that has had the id `query.id` on `board`, on all boards that it has visited.
 pub(crate) fn read_item_history(
@@ -66,7 +66,7 @@ pub(crate) fn read_item_history(
     })
 }
 
-fn find_postings(
+pub(super) fn find_postings(
     view: &View,
     reader: &(dyn StoreReader + Sync),
     index: &HistoryIndex,

@@ -24,6 +24,8 @@ pub(super) struct ItemChange {
     pub change: HistoryChange,
     /// Of the item that the change leaves, if it deletes one and creates another.
     birth_hash: u16,
+    /// The stamp that the change writes, which decides its conflicts.
+    write_stamp: Stamp,
     /// The name and the stamp of each field that a move carried.
     moved_fields: Vec<(String, Stamp)>,
 }
@@ -51,11 +53,12 @@ impl ItemChange {
         entry: EntryRef<'_>,
         is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
     ) -> Self {
-        let mut result = Self { change, birth_hash: 0, moved_fields: Vec::new() };
+        let mut result = Self { change, birth_hash: 0, write_stamp: entry.stamp, moved_fields: Vec::new() };
         for (_, operation) in
             list_edits(entry, |_| true).filter(|(board, operation)| is_selected(*board, operation))
         {
             result.birth_hash = hash_birth(&operation);
+            result.write_stamp = operation.get_stamp(entry.stamp);
             let fields = list_moved_fields(&operation).iter();
             result.moved_fields.extend(fields.map(|field| (copy_text(field.name), field.stamp)));
         }
@@ -167,7 +170,7 @@ fn collect_registers(changes: &[ItemChange]) -> Registers {
     // Among equal stamps the greater value wins.
     for writes in registers.values_mut() {
         writes.sort_by(|left, right| {
-            let get_stamp = |write: &Write| changes[write.change_index].change.stamp;
+            let get_stamp = |write: &Write| changes[write.change_index].write_stamp;
             let [left_value, right_value] =
                 [left, right].map(|write| write.value.as_ref().map(Value::as_ref));
             (get_stamp(left), left_value).cmp(&(get_stamp(right), right_value))
@@ -181,7 +184,7 @@ fn collect_registers(changes: &[ItemChange]) -> Registers {
 fn find_proven_ancestors(changes: &[ItemChange], registers: &Registers, has_first: bool) -> Vec<FixedBitSet> {
     let mut ancestors: Vec<FixedBitSet> = Vec::with_capacity(changes.len());
     let (mut last_by_writer, mut arrivals) = (HashMap::new(), HashMap::<_, Vec<usize>>::new());
-    for (index, ItemChange { change, birth_hash, moved_fields }) in changes.iter().enumerate() {
+    for (index, ItemChange { change, birth_hash, write_stamp, moved_fields }) in changes.iter().enumerate() {
         let mut parents = Vec::from_iter(last_by_writer.insert(change.transaction.writer, index));
         let mut destinations = Vec::new();
         for operation in &change.ops {
@@ -203,12 +206,14 @@ fn find_proven_ancestors(changes: &[ItemChange], registers: &Registers, has_firs
         destinations
             .into_iter()
             .for_each(|board| arrivals.entry((*birth_hash, board)).or_default().push(index));
-        for (name, stamp) in moved_fields.iter().filter(|(_, stamp)| *stamp < change.stamp) {
+        for (name, stamp) in moved_fields.iter().filter(|(_, stamp)| stamp < write_stamp) {
             let writes =
                 registers.get(&(*birth_hash, Register::Field(name.clone()))).map_or(&[][..], Vec::as_slice);
-            let get_stamp = |write: &Write| changes[write.change_index].change.stamp;
+            let get_stamp = |write: &Write| changes[write.change_index].write_stamp;
             let start = writes.partition_point(|write| get_stamp(write) < *stamp);
-            if let [write] = &writes[start..writes.partition_point(|write| get_stamp(write) <= *stamp)] {
+            if let [write] = &writes[start..writes.partition_point(|write| get_stamp(write) <= *stamp)]
+                && write.change_index < index
+            {
                 parents.push(write.change_index);
             }
         }

@@ -8,6 +8,7 @@ mod causality;
 mod device;
 mod index;
 mod item;
+mod last_change;
 mod losses;
 mod operations;
 mod posting;
@@ -21,6 +22,7 @@ pub(crate) use device::read_device_changes;
 pub(crate) use index::HistoryIndex;
 pub use index::update_history_index;
 pub(crate) use item::read_item_history;
+pub(crate) use last_change::find_last_change;
 pub use types::{
     DEFAULT_CHANGE_COUNT, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryCursor, ItemHistory,
     ItemHistoryQuery, LostOperation, MAX_CHANGE_COUNT, MAX_OTHER_OPERATION_COUNT,

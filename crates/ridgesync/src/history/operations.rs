@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use ridgesync_core::items::{Amount, Effect, Field, Operation, SliceOperation, StampedField, parse_slice};
+use ridgesync_core::items::{
+    Amount, Effect, Field, Operation, SliceOperation, StampedField, find_wall_s, parse_slice,
+};
 use ridgesync_core::{BoardId, EntryRef, View};
 
 use super::types::{HistoryChange, MAX_OTHER_OPERATION_COUNT};
@@ -23,11 +25,6 @@ pub(super) fn list_edits<'a>(
 
 pub(super) fn hash_birth(operation: &SliceOperation<'_>) -> u16 {
     operation.birth.compute_hash() as u16
-}
-
-/// The time that users see, in Unix seconds.
-pub(super) fn get_time_s(entry: EntryRef<'_>) -> u64 {
-    entry.stamp.seconds()
 }
 
 /// The fields that the author of a move showed, with the stamps of their writes.
@@ -83,7 +80,7 @@ pub(super) fn describe_entry(
         stamp: entry.stamp,
         device: entry.dot.writer.device(),
         device_name: None,
-        changed_at_s: get_time_s(entry),
+        changed_at_s: find_wall_s(entry),
         ops: ops.operations,
         other_ops: other_ops.operations,
         other_op_count: other_ops.count,
@@ -139,7 +136,9 @@ fn push_operations(
                 item: item(),
                 to: board,
             });
-            let fields = list_moved_fields(operation).iter().filter(|field| field.stamp == entry.stamp);
+            let fields = list_moved_fields(operation)
+                .iter()
+                .filter(|field| field.stamp == operation.get_stamp(entry.stamp));
             written_fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
         }
         Effect::Delete { .. } => output.push_with(|| Operation::Delete { board, item: item() }),

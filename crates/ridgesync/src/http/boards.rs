@@ -105,14 +105,9 @@ pub(super) async fn get_item(
     let Some(item) = node.view().get_board(board)?.get_item(board, &id) else {
         return Err(ApiError::new("item_not_found", OperationError::ItemNotFound { board, item: id }));
     };
-    let last_change = node.find_last_change(board, id.clone()).await?.map(|(transaction, stamp)| {
+    let last_change = node.find_last_change(board, id.clone()).await?.map(|(transaction, changed_at_s)| {
         let device = transaction.writer.device();
-        LastChange {
-            transaction,
-            device,
-            device_name: node.get_peer_name(device),
-            changed_at_s: stamp.seconds(),
-        }
+        LastChange { transaction, device, device_name: node.get_peer_name(device), changed_at_s }
     });
     Ok(Json(ItemDetail { id, item, last_change }))
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgesync_core::{BoardId, DeviceId};
+use ridgesync_core::{BoardId, DeviceId, Dot};
 
 use super::{Network, Node};
 use crate::Result;
@@ -26,6 +26,16 @@ impl Node {
         let mut history = read.await?;
         self.add_device_names(&mut history.changes);
         Ok(history)
+    }
+
+    /// The transaction that last changed what `board` shows of `item`, and its time in Unix seconds. Returns `None`
+    /// if this device's log may lack that transaction.
+    pub async fn find_last_change(&self, board: BoardId, item: String) -> Result<Option<(Dot, u64)>> {
+        let (index, now_s) = (self.0.history_index.clone(), self.host().clock.now().wall_s);
+        let read = self.read_store(move |published| {
+            history::find_last_change(&published.view, &published.reader, &index, (board, &item), now_s)
+        });
+        read.await
     }
 
     /// Reads the transactions that `device` wrote from `query.since_s` on, as far as this device shows them.

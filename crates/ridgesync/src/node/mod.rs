@@ -4,7 +4,6 @@ mod dialer;
 mod disk_usage;
 mod history;
 mod joining;
-mod last_change;
 mod listener;
 mod neighbors;
 
@@ -18,14 +17,12 @@ use parking_lot::Mutex;
 use ridgesync_core::items::Operation;
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
-    BoardId, Cursor, Delivery, DeviceId, Dot, Precondition, ReplicaConfig, RequestOutcome, SignedNotice,
-    Stamp, View,
+    BoardId, Cursor, Delivery, DeviceId, Dot, Precondition, ReplicaConfig, RequestOutcome, SignedNotice, View,
 };
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use self::last_change::find_last_change;
 use crate::changes::PublishedState;
 use crate::clock::Clock;
 use crate::history::HistoryIndex;
@@ -337,11 +334,6 @@ impl Node {
                 ..self.host().registry.get_totals()
             },
         })
-    }
-
-    /// The latest transaction on `item` that the log still holds.
-    pub async fn find_last_change(&self, board: BoardId, item: String) -> Result<Option<(Dot, Stamp)>> {
-        self.read_store(move |published| find_last_change(published, board, &item)).await
     }
 
     /// Drops all history that an archive has, as if it were past the retention period.

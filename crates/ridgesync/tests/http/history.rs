@@ -1,6 +1,8 @@
 //! Who changed an item, and what a device changed.
 
-use ridgesync::core::BoardId;
+use std::time::UNIX_EPOCH;
+
+use ridgesync::core::{BoardId, Dot};
 use ridgesync::history::{DeviceChangesQuery, ItemHistoryQuery};
 use serde_json::{Value, json};
 
@@ -128,4 +130,68 @@ fn a_tablet_shows_no_operation_on_a_board_that_it_only_relays() {
     );
     let changes = relay.client.read_device_changes("author", &DeviceChangesQuery::default()).unwrap().changes;
     assert!(changes.iter().flat_map(|change| &change.ops).all(|operation| operation.target().0 == board));
+}
+
+fn get_last_change(device: &Device, board: BoardId, item: &str) -> Option<(Dot, u64)> {
+    let change = device.client.get_item(board, item).unwrap().last_change?;
+    Some((change.transaction, change.changed_at_s))
+}
+
+#[test]
+fn the_last_change_is_absent_once_the_log_has_dropped_it() {
+    let fleet = Fleet::new();
+    let ([archive, first, second], [board, _]) = start_devices(&fleet);
+    let build_set =
+        |name: &str| json!([{"op": "set", "board": board, "item": "line", "fields": {name: "x"}}]);
+    first.commit(build_set("crew"));
+    first.draw_hose(board, 1);
+    first.sync_with(&archive, &[]);
+    second.sync_with(&archive, &[]);
+    let expected = [("line", second.commit(build_set("note"))), ("hose", second.draw_hose(board, 1))];
+    second.sync_with(&archive, &[]);
+    first.sync_with(&archive, &[]);
+    for (item, dot) in expected {
+        assert_eq!(get_last_change(&first, board, item).unwrap().0, dot);
+    }
+    first.runtime.block_on(first.node.compact()).unwrap();
+    for (item, dot) in expected {
+        assert_eq!(get_last_change(&first, board, item), None, "{item}");
+        assert_eq!(get_last_change(&archive, board, item).unwrap().0, dot);
+    }
+}
+
+#[test]
+fn the_last_change_of_a_forwarded_edit_is_its_author_and_never_a_write_that_lost() {
+    let fleet = Fleet::new();
+    let ([archive, mover, editor], [board, other]) = start_devices(&fleet);
+    mover.commit(json!([{"op": "move", "board": board, "item": "line", "to": other}]));
+    mover.node.set_clock_offset(-100);
+    mover.commit(json!([{"op": "set", "board": other, "item": "line", "fields": {"crew": "lost"}}]));
+    [&archive, &editor].iter().for_each(|device| device.node.set_clock_offset(100));
+    let edit =
+        editor.commit(json!([{"op": "set", "board": board, "item": "line", "fields": {"crew": "won"}}]));
+    [mover, editor].iter().for_each(|tablet| tablet.sync_with(&archive, &[]));
+    assert_eq!(get_last_change(&archive, other, "line").unwrap().0, edit);
+}
+
+#[test]
+fn times_and_losses_are_true_after_a_clock_from_the_future() {
+    let fleet = Fleet::new();
+    let ([archive, wrong, offline], [board, _]) = start_devices(&fleet);
+    let build_set = |value| json!([{"op": "set", "board": board, "item": "line", "fields": {"crew": value}}]);
+    wrong.node.set_clock_offset(365 * 86_400);
+    wrong.draw_hose(board, 1);
+    wrong.node.set_clock_offset(10);
+    let start_s = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let earlier = wrong.commit(build_set("earlier"));
+    [&archive, &offline].iter().for_each(|device| device.node.set_clock_offset(1_000));
+    let later = offline.commit(build_set("later"));
+    [wrong, offline].iter().for_each(|tablet| tablet.sync_with(&archive, &[]));
+
+    assert_eq!(get_last_change(&archive, board, "line").unwrap().0, later);
+    let changes = read_changes(&archive, board, "line");
+    let change = changes.iter().find(|change| change["transaction"] == json!(earlier)).unwrap();
+    assert_eq!(change["lost"][0]["winner"], json!(later));
+    let end_s = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    assert!((start_s + 10..=end_s + 10).contains(&change["changed_at_s"].as_u64().unwrap()), "{change}");
 }

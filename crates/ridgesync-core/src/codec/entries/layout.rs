@@ -85,6 +85,10 @@ impl<'a> SourceEntry<'a> {
                 let follows = |previous: &SourceOperation<'_>| previous.operation.key() < operation.key();
                 if !self.operations[start..].last().is_none_or(follows)
                     || operation.item.len() > MAX_ID_LENGTH
+                    || self
+                        .operations
+                        .first()
+                        .is_some_and(|first| get_wall_s(&first.operation) != get_wall_s(&operation))
                     || !operation.effect.content().is_none_or(has_one_arrival)
                 {
                     return false;
@@ -115,7 +119,8 @@ impl<'a> SourceEntry<'a> {
             let (mut group, mut primary) = (SmallVec::<[usize; 4]>::from_slice(&[index]), index);
             match &operation.effect {
                 Effect::MoveOut { to, .. } => group.extend(find_free(*to).filter(|&other| {
-                    matches!(self.operations[other].operation.effect, Effect::MoveIn { .. })
+                    let other = &self.operations[other].operation;
+                    matches!(other.effect, Effect::MoveIn { .. }) && other.time == operation.time
                 })),
                 Effect::Repair { locations, .. } if locations.is_sorted_by(|a, b| a.board < b.board) => {
                     let is_implied = |copy: usize, primary: usize| {
@@ -188,6 +193,10 @@ pub fn derive_repair_content<'a>(content: &Content<'a>, locations: &[Location]) 
         true => content.clone(),
         false => content.without_values(Location::find_winning_address(locations).board),
     }
+}
+
+fn get_wall_s(operation: &SliceOperation<'_>) -> Option<u64> {
+    operation.time.map(|time| time.wall_s)
 }
 
 fn has_one_arrival(content: &Content<'_>) -> bool {

@@ -6,6 +6,7 @@ mod operations;
 mod payloads;
 mod targets;
 mod versions;
+mod write_times;
 
 use smallvec::SmallVec;
 
@@ -27,12 +28,13 @@ use crate::entry::RequestHash;
 use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
 
 /// The entry that an operation belongs to.
+#[derive(Clone, Copy)]
 pub struct EntryContext<'a, 'source> {
     /// On an encoder, the entry.
     pub source: &'a SourceEntry<'source>,
     /// The boards of the slices that the shape lists.
     pub boards: &'a [BoardIndex],
-    /// Its stamp.
+    /// Its stamp, or the one that the operation writes.
     pub stamp: Stamp,
     /// The author's group.
     pub group: GroupIndex,
@@ -105,6 +107,9 @@ impl EntryModel {
                 self.dependencies.insert(0, RequestHash(bits).to_header_dot());
             }
         }
+        coder.set_column(Column::Stamps);
+        let time = source.operations.first().and_then(|source| source.operation.time);
+        self.operations.write_times.code_wall_time(coder, time.map(|time| time.wall_s), stamp);
         self.header_bit_count += coder.get_bit_position().saturating_sub(start_position);
         let group = self.knowledge.boards.find_group(Member::Writer(writer, dot.writer.device()));
         self.code_slices(coder, source, (group, stamp, is_whole))?;

@@ -8,6 +8,7 @@ use super::layout::{EntryBuilder, derive_repair_content};
 use super::payloads::{Payload, PayloadContext, PayloadModel, PayloadUsage};
 use super::targets::Target;
 use super::versions::{Version, VersionModel};
+use super::write_times::WriteTimeModel;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, NumberModel};
 use crate::codec::entropy::range_coder::Coder;
@@ -21,6 +22,7 @@ use crate::codec::models::stamps::{AgeModel, StoredStampModel, Timeline};
 use crate::codec::models::values::{AmountKind, NameSymbol, ValueModel};
 use crate::items::{
     Address, Amount, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, ValueRef,
+    WriteTime,
 };
 use crate::{DecodeError, Stamp};
 
@@ -60,6 +62,10 @@ impl KnownContent {
 pub struct OperationModel {
     /// On a decoder, collects the operations.
     pub builder: EntryBuilder,
+    /// The entry starts it.
+    pub write_times: WriteTimeModel,
+    /// Of the operation being coded, and of those that it implies.
+    time: Option<WriteTime>,
     payloads: PayloadModel,
     /// For moves out, moves in and repairs.
     absent_fields: [AbsentFieldModel; 3],
@@ -88,6 +94,14 @@ impl OperationModel {
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
         let source = context.source.operations.get(target.source).map(|source| &source.operation);
+        coder.set_column(Column::Stamps);
+        let may_have_moved = || {
+            let board = knowledge.boards.get_id(knowledge.slots.get(target.slot).board);
+            knowledge.slots.get_key(target.slot).birth.board().is_some_and(|birth| birth != board)
+        };
+        let time = source.and_then(|source| source.time);
+        self.time = self.write_times.code_time(coder, time, context.stamp, may_have_moved);
+        let context = &EntryContext { stamp: self.time.map_or(context.stamp, |time| time.stamp), ..*context };
         let operation = self.code_version(coder, source, (target, signature.kind), context, knowledge);
         let Operation { target: Target { slot, .. }, version, .. } = operation;
         match signature.kind {
@@ -405,7 +419,14 @@ impl OperationModel {
             return Ok(());
         }
         let ItemKey { id, birth } = knowledge.slots.get_key(slot);
-        let operation = SliceOperation { item: id, birth, incarnation, stated_count, effect: build_effect() };
+        let operation = SliceOperation {
+            item: id,
+            birth,
+            incarnation,
+            stated_count,
+            time: self.time,
+            effect: build_effect(),
+        };
         self.builder.add_operation(knowledge.boards.get_id(knowledge.slots.get(slot).board), &operation)
     }
 }

@@ -217,7 +217,7 @@ impl Dictionary {
 impl LaterBoard {
     #[inline]
     fn record_operation(&mut self, entry: &Entry, operation: &SliceOperation<'_>, key_hash: u64) {
-        let (effect, stamp) = (&operation.effect, entry.stamp);
+        let (effect, stamp) = (&operation.effect, operation.get_stamp(entry.stamp));
         let mut tallies = Tallies::default();
         tallies.apply(effect);
         let later = self.slots.entry(key_hash).or_default();

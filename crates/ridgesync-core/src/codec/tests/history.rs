@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::codec::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
 use crate::entry::RequestHash;
 use crate::items::{
-    BoardMap, Difference, Operation, Value, apply_entry, build_repair, build_slices, coalesce_entries,
+    BoardMap, Difference, Operation, Value, apply_entry, build_repair, build_slices_at, coalesce_entries,
 };
 use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
 
@@ -44,6 +44,9 @@ impl History {
         let mut devices =
             vec![Device { boards: history.build_boards(&DotSet::new()), ..Device::default() }; 4];
         let (sync_share, item_count) = (history.rng.random_range(0.05..0.5), history.rng.random_range(2..12));
+        let clock_errors_s = *[[0; 4], [0; 4], [0, 0, 2, -90], [0, 0, 40_000_000, -1_000_000]]
+            .choose(&mut history.rng)
+            .unwrap();
         for step in 0..step_count {
             let index = history.rng.random_range(0..devices.len());
             if history.rng.random_bool(sync_share) {
@@ -53,7 +56,8 @@ impl History {
                 (device.cut, device.stamp) = (device.cut.union(&peer.cut), device.stamp.max(peer.stamp));
             } else {
                 let writer = WriterId::new(DeviceId(index as u32 * 3), index as u32 ^ 0x9e37_79b9);
-                history.commit(&mut devices[index], writer, START_S + step as u64 / 3, item_count);
+                let now_s = (START_S + step as u64 / 3).saturating_add_signed(clock_errors_s[index]);
+                history.commit(&mut devices[index], writer, now_s, item_count);
             }
             history.cuts.push(devices[index].cut.clone());
         }
@@ -120,7 +124,7 @@ impl History {
     }
 
     fn commit(&mut self, device: &mut Device, writer: WriterId, now_s: u64, item_count: usize) {
-        let stamp = Stamp::from_seconds(now_s).max(Stamp(device.stamp.0 + 1));
+        let stamp = device.stamp.follow_at(now_s);
         let slots =
             device.boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
         let due = slots.filter(|(_, slot)| slot.is_due()).map(|(board, slot)| (board, slot.key()));
@@ -131,7 +135,7 @@ impl History {
             let mut operations = Vec::new();
             for _ in 0..self.rng.random_range(1..16) {
                 operations.push(self.draw_operation(item_count));
-                match build_slices(&device.boards, &operations, stamp) {
+                match build_slices_at(&device.boards, &operations, stamp, now_s) {
                     Ok(valid) => slices = valid,
                     Err(_) => _ = operations.pop(),
                 }

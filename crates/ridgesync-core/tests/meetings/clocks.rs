@@ -1,0 +1,149 @@
+//! Wall clocks that are wrong, or were.
+
+use ridgesync_core::Dot;
+use ridgesync_core::items::{Value, find_wall_s};
+use ridgesync_core::store::StoreReader;
+use serde_json::json;
+
+use crate::fleet::Fleet;
+
+const DAY_S: i64 = 86_400;
+
+/// From a reset to 1970 to a century ahead.
+const CLOCK_ERRORS_S: [i64; 9] =
+    [-1_800_000_000, -20 * DAY_S, -DAY_S, -40, 40, 3_600, DAY_S, 365 * DAY_S, 36_500 * DAY_S];
+
+/// Device 0 has created the tasks `first` and `second` on X, and every device has them.
+fn create_fleet(replica_sets: &[&str]) -> Fleet {
+    let mut fleet = Fleet::new(replica_sets);
+    let board = fleet.boards[&'X'];
+    let create = |item| json!({"op": "create", "board": board, "item": item, "fields": {"status": "open"}});
+    fleet.commit(0, json!([create("first"), create("second")]));
+    fleet.meet_all();
+    fleet.now.wall_s += 10;
+    fleet
+}
+
+fn set_field(fleet: &mut Fleet, device: usize, (board, item): (char, &str), name: &str, value: &str) -> Dot {
+    fleet.commit(
+        device,
+        json!([{"op": "set", "board": fleet.boards[&board], "item": item, "fields": {name: value}}]),
+    )
+}
+
+fn move_task(fleet: &mut Fleet, device: usize, (board, item): (char, &str), to: char) {
+    fleet.commit(
+        device,
+        json!([{"op": "move", "board": fleet.boards[&board], "item": item, "to": fleet.boards[&to]}]),
+    );
+}
+
+fn run_with_clock_error<T>(fleet: &mut Fleet, error_s: i64, action: impl FnOnce(&mut Fleet) -> T) -> T {
+    let true_s = fleet.now.wall_s;
+    fleet.now.wall_s = true_s.saturating_add_signed(error_s);
+    let result = action(fleet);
+    fleet.now.wall_s = true_s;
+    result
+}
+
+/// The status on every device that stores `board`, which must be equal.
+fn read_status(fleet: &Fleet, (board, item): (char, &str)) -> Option<String> {
+    let board = fleet.boards[&board];
+    let views = fleet.replicas.iter().map(|replica| replica.view());
+    let mut items: Vec<_> =
+        views.filter_map(|view| Some(view.get_board(board).ok()?.get_item(board, item))).collect();
+    items.dedup();
+    assert_eq!(items.len(), 1, "{items:?}");
+    match &items.pop()??.fields["status"] {
+        Value::Text(text) => Some(text.to_string()),
+        other => panic!("status is {other:?}"),
+    }
+}
+
+fn read_wall_s(fleet: &Fleet, device: usize, dot: Dot) -> u64 {
+    let mut wall_s = 0;
+    fleet.replicas[device]
+        .store()
+        .scan_entries(&[dot.into()], &mut |entry| wall_s = find_wall_s(entry))
+        .unwrap();
+    wall_s
+}
+
+#[test]
+fn the_later_edit_wins_on_a_field_that_a_wrong_clock_wrote() {
+    for (error_s, gap_s, (earlier, later)) in CLOCK_ERRORS_S
+        .into_iter()
+        .flat_map(|error_s| [(error_s, 3, (0, 1)), (error_s, 3, (1, 0)), (error_s, 100_000, (0, 1))])
+    {
+        for has_moved in [false, true] {
+            let mut fleet = create_fleet(&["XY", "XY", "*"]);
+            if has_moved {
+                move_task(&mut fleet, 0, ('X', "first"), 'Y');
+            }
+            let task = (if has_moved { 'Y' } else { 'X' }, "first");
+            run_with_clock_error(&mut fleet, error_s, |fleet| set_field(fleet, 0, task, "status", "wrong"));
+            fleet.meet_all();
+            assert_eq!(read_status(&fleet, task).unwrap(), "wrong", "{error_s}");
+            fleet.now.wall_s += 10;
+            (0..5).for_each(|_| _ = set_field(&mut fleet, earlier, task, "status", "was earlier"));
+            fleet.now.wall_s += gap_s;
+            let dot = set_field(&mut fleet, later, task, "status", "later");
+            fleet.meet_all();
+            assert_eq!(read_status(&fleet, task).unwrap(), "later", "{error_s} {gap_s} {has_moved}");
+            assert_eq!(read_wall_s(&fleet, 2, dot), fleet.now.wall_s, "{error_s}");
+        }
+    }
+}
+
+#[test]
+fn a_tablet_that_never_saw_the_wrong_clock_wins_with_a_later_edit_or_move() {
+    let (wrong, informed, offline) = (0, 1, 2);
+    for error_s in CLOCK_ERRORS_S {
+        let mut fleet = create_fleet(&["XY", "XY", "XY"]);
+        run_with_clock_error(&mut fleet, error_s, |fleet| {
+            set_field(fleet, wrong, ('X', "first"), "note", "wrong")
+        });
+        fleet.run_meeting(wrong, informed, true);
+        fleet.now.wall_s += 10;
+        set_field(&mut fleet, informed, ('X', "first"), "status", "was earlier");
+        fleet.commit(informed, json!([{"op": "delete", "board": fleet.boards[&'X'], "item": "second"}]));
+        fleet.now.wall_s += 3;
+        set_field(&mut fleet, offline, ('X', "first"), "status", "later");
+        move_task(&mut fleet, offline, ('X', "second"), 'Y');
+        fleet.meet_all();
+        assert_eq!(read_status(&fleet, ('X', "first")).unwrap(), "later", "{error_s}");
+        assert_eq!(read_status(&fleet, ('Y', "second")).unwrap(), "open", "{error_s}");
+    }
+}
+
+#[test]
+fn a_write_wins_against_an_edit_that_it_follows_and_that_is_still_on_another_board() {
+    let (mover, editor, follower) = (0, 1, 2);
+    for (editor_error_s, follower_error_s) in [(365 * DAY_S, 0), (0, -DAY_S)] {
+        let mut fleet = create_fleet(&["XY", "XZ", "YZ"]);
+        move_task(&mut fleet, mover, ('X', "first"), 'Y');
+        fleet.run_meeting(mover, follower, false);
+        fleet.now.wall_s += 10;
+        let edit = run_with_clock_error(&mut fleet, editor_error_s, |fleet| {
+            set_field(fleet, editor, ('X', "first"), "status", "stranded")
+        });
+        let witness = fleet.add(editor, "Z");
+        [edit, witness].into_iter().for_each(|dot| fleet.copy_entry(dot, editor, follower));
+        assert_eq!(fleet.get_count(follower, 'Z'), Some(1));
+        fleet.now.wall_s += 10;
+        run_with_clock_error(&mut fleet, follower_error_s, |fleet| {
+            set_field(fleet, follower, ('Y', "first"), "status", "follows")
+        });
+        fleet.meet_all();
+        assert_eq!(read_status(&fleet, ('Y', "first")).unwrap(), "follows");
+    }
+}
+
+#[test]
+fn a_held_back_transaction_has_its_true_time_after_a_stamp_from_the_future() {
+    let mut fleet = create_fleet(&["X", "X"]);
+    run_with_clock_error(&mut fleet, 365 * DAY_S, |fleet| fleet.add(0, "X"));
+    let later = fleet.add(0, "X");
+    fleet.copy_entry(later, 0, 1);
+    assert_eq!(fleet.get_status(1).blocked[0].since_s, fleet.now.wall_s);
+}
