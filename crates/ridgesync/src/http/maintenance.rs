@@ -9,7 +9,7 @@ use super::extract::JsonBody;
 use super::types::{ClockRequest, Empty, NoticeRequest};
 use crate::Node;
 
-/// 100 years. A stamp from the future spreads to the fleet and cannot be withdrawn.
+/// 100 years. A transaction keeps its time for good.
 const MAX_CLOCK_OFFSET_S: u64 = 36_525 * 86_400;
 
 /// Verifies and stores a revocation or a write-off, which then spreads in meetings.
