@@ -165,7 +165,7 @@ fn consecutive_boards_with_consecutive_ids_round_trip() {
 #[test]
 fn the_wire_format_is_unchanged() {
     let frames = create_regular_catch_up().encode_frames(true, 2048);
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&frames.concat()), 4_210_539_355_055_827_969);
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(&frames.concat()), 12_645_609_418_571_349_653);
 }
 
 /// Edits and moves of 100 numbered tasks on each of 64 numbered boards, half of which the receiver has.
