@@ -45,7 +45,7 @@ pair is excused in four topologies, so the rules are not vacuous.
 | `fleet campaign --seeds 1000`, which ends with visits to the archive | 0 |
 | `fleet campaign --relays-only --seeds 150` | 29 |
 
-Of the 29, 21 are an archive that does not refill, or writes off what a live author has.
+In 21 of the 29, the first failure is an archive that does not refill, or that writes off what a live author has.
 
 ## What is left out
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ridgesync_core::{DeviceId, Dot, DotSet};
+use ridgesync_core::{DeviceId, Dot, DotRange, DotSet, MissingTransactions};
 
 use super::segment::SegmentEncoder;
 use super::{
@@ -201,9 +201,16 @@ impl Recorder {
         self.push_kind(0.0, RecordKind::Retention { retention_s });
     }
 
-    /// This archive named `dot` as missing, and is about to write it off.
-    pub fn record_write_off(&mut self, at: f64, dot: Dot) {
-        self.encoder.push_record(at, &RecordKind::WriteOff, &[dot], &[]);
+    /// This archive's status named `missing`, and it is about to write them off. Returns their range.
+    pub fn record_write_off(
+        &mut self,
+        at: f64,
+        &MissingTransactions { first, last }: &MissingTransactions,
+    ) -> DotRange {
+        let dots: Vec<Dot> =
+            (first.sequence..=last.sequence).map(|sequence| Dot::new(first.writer, sequence)).collect();
+        self.encoder.push_record(at, &RecordKind::WriteOff, &dots, &[]);
+        DotRange { writer: first.writer, first: first.sequence, last: last.sequence }
     }
 
     /// The records since the last call.

@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use parking_lot::Mutex;
 use ridgesync::Enrollment;
 use ridgesync::http::client::Client;
-use ridgesync_core::{DeviceId, DotRange, Notice};
+use ridgesync_core::{DeviceId, Notice};
 
 use super::clock::read_unix_time_s;
 use super::fleet::Fleet;
@@ -296,18 +296,10 @@ impl<'a> Device<'a> {
     fn write_off_missing_entries(&mut self) -> Result<()> {
         let Some(client) = self.find_client().filter(|_| self.usage.is_archive) else { return Ok(()) };
         let mut written_off = BTreeSet::new();
-        while let Some(dot) = client
-            .get_status()?
-            .replica
-            .blocked
-            .iter()
-            .map(|blocked| blocked.missing)
-            .find(|&dot| written_off.insert(dot))
+        while let Some(missing) =
+            client.get_status()?.replica.missing.iter().find(|missing| written_off.insert(missing.first))
         {
-            self.recorder.record_write_off(self.now, dot);
-            let notice = Notice::WriteOff {
-                range: DotRange { writer: dot.writer, first: dot.sequence, last: dot.sequence },
-            };
+            let notice = Notice::WriteOff { range: self.recorder.record_write_off(self.now, missing) };
             client.submit_notice(&ridgesync::sign_notice(
                 &self.fleet.directories.get_authority_directory(),
                 notice,

@@ -2,7 +2,7 @@
 //!
 //! Device a is the archive, b a relay without board x, and c a tablet with x.
 
-use ridgesync_core::DotSet;
+use ridgesync_core::{Dot, DotSet, MissingTransactions};
 use serde_json::Value;
 
 use super::script::{Script, build_meeting, build_write};
@@ -106,7 +106,7 @@ fn an_answer_is_not_due_after_a_join_or_at_a_relay_without_room() {
 }
 
 /// The tablet's write reaches the archive and expires. The archive loses it at 90 s, and `peers` follow.
-fn script_archive_loss(peers: &str) -> (Script, ridgesync_core::Dot) {
+fn script_archive_loss(peers: &str) -> (Script, Dot) {
     let visits = (0..)
         .zip(peers.chars())
         .map(|(index, peer)| build_meeting(100 + index * 50, 40, "wifi", ["b", &peer.to_string()]));
@@ -133,7 +133,7 @@ fn an_archive_may_write_off_only_what_meetings_could_not_bring() {
     let wrong = "Saved: a at 500 s: named 200000000-1 (written off, by c at 1 s) as missing, although meetings could bring it";
     for (peers, expected) in [("ca", vec![]), ("aca", vec![wrong])] {
         let (mut script, dot) = script_archive_loss(peers);
-        script.recorders[ARCHIVE].record_write_off(500.0, dot);
+        script.recorders[ARCHIVE].record_write_off(500.0, &MissingTransactions { first: dot, last: dot });
         let report = script.check();
         assert_eq!(report.violations.iter().map(ToString::to_string).collect::<Vec<_>>(), expected);
         assert_eq!((report.totals.written_off_count, report.totals.repair_count), (1, 0));

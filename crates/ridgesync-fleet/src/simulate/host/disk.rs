@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Delivery, DeviceId, DotRange, DotSet, Notice, SignedNotice};
+use ridgesync_core::{Delivery, DeviceId, DotSet, Notice, SignedNotice};
 
 use super::{Host, change_boards, open_replica};
 use crate::history::Disk;
@@ -69,15 +69,11 @@ impl Host<'_> {
     pub fn write_off_missing_entries(&mut self) {
         let mut written_off = BTreeSet::new();
         while let Ok(status) = self.replica.view().get_status(self.replica.store())
-            && let Some(dot) =
-                status.blocked.iter().map(|blocked| blocked.missing).find(|&dot| written_off.insert(dot))
+            && let Some(missing) = status.missing.iter().find(|missing| written_off.insert(missing.first))
         {
-            let range = DotRange { writer: dot.writer, first: dot.sequence, last: dot.sequence };
-            if self.replica.view().check_write_off(self.replica.store(), range).is_ok() {
-                self.recorder.record_write_off(to_seconds(self.now), dot);
-                let notice = SignedNotice { notice: Notice::WriteOff { range }, signature: Vec::new() };
-                self.ingest_deliveries(vec![Delivery::Notices(vec![notice])]);
-            }
+            let range = self.recorder.record_write_off(to_seconds(self.now), missing);
+            let notice = SignedNotice { notice: Notice::WriteOff { range }, signature: Vec::new() };
+            self.ingest_deliveries(vec![Delivery::Notices(vec![notice])]);
         }
     }
 
