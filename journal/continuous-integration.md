@@ -19,3 +19,7 @@ namespaces. Its stages ran one after another.
 
 One run from an empty target directory, on 32 cores that other builds shared: 528 s and 137 CPU minutes. The five builds ran together
 for 320 s. The tests then took 185 s, and the other stages ended within 210 s.
+
+Pinned to two cores, with the builds other than the mutants' already done, the same commit took 1,503 s and gave the same verdict for each
+regression case. A run from an empty target directory on two cores was not measured. Clippy's dependencies were then set to
+`opt-level=0` and the previous release to `opt-level=1`; with the lint stage, both build in 15 CPU minutes.

@@ -22,7 +22,9 @@ const READ_BOARD_COUNT: usize = 64;
 pub enum Match {
     Equal,
     OtherValues,
+    Pending,
     OtherBoard,
+    Departed,
     OtherSpelling,
 }
 
@@ -32,6 +34,11 @@ impl Match {
         Some(match self {
             Self::Equal => return None,
             Self::OtherValues => "the item exists with other values, which are kept",
+            Self::Pending => "the task exists and is pending, so its values are kept",
+            Self::Departed => {
+                "not imported, because the task with this id has moved to another board. If it is a different item, \
+                 change the id"
+            }
             Self::OtherBoard => {
                 "not imported, because another board has a task with this id. If it is a different task, change the \
                  id or pass --allow-repeated-ids"
@@ -71,7 +78,8 @@ pub fn find_existing_items(
     let progress = create_progress_bar("looking for existing items", Some(active_ids.len() as u64));
     let matches = Mutex::new(HashMap::new());
     active_ids.par_chunks(READ_BOARD_COUNT).try_for_each(|ids| -> Result<()> {
-        let request = ReadRequest { boards: Some(ids.to_vec()), ..ReadRequest::default() };
+        let request =
+            ReadRequest { boards: Some(ids.to_vec()), include_departures: true, ..ReadRequest::default() };
         for (board, content) in client.read(&request)?.boards {
             let board_matches = index.match_board(board, content);
             let mut matches = matches.lock().expect("no holder of the lock panics");
@@ -114,6 +122,15 @@ impl<'a> Index<'a> {
                 let shown = Operation::Create { board, item: id.clone(), fields, counters };
                 if shown == item.to_operation(board) { Match::Equal } else { Match::OtherValues }
             }));
+        }
+        for id in content.pending.keys() {
+            matches.extend(self.match_item(board, id, true, |_| Match::Pending));
+        }
+        // The destination may be a board that the device does not store. A task that has only passed through `board`
+        // still has the id of a row on any other board.
+        for id in content.departures.keys() {
+            let found = self.match_item(board, id, true, |_| Match::Departed);
+            matches.extend(found.map(|(line, found)| (line, found.max(Match::Departed))));
         }
         matches
     }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use ridgesync::core::BoardId;
 use ridgesync::http::client::Client;
-use ridgesync::http::types::{BoardContent, Item, ReadRequest};
+use ridgesync::http::types::{BoardContent, Item, PendingTask, ReadRequest};
 use ridgesync::text::{Accents, fold_text};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -16,7 +16,7 @@ use super::csv::write_csv;
 use super::jsonl::write_jsonl;
 use super::{Format, Row};
 use crate::directory::Directory;
-use crate::output::{Output, format_count, write_stdout};
+use crate::output::{Output, format_count, print_warning, write_stdout};
 
 #[derive(clap::Args)]
 pub struct ExportArguments {
@@ -42,6 +42,14 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
     let json = client.read_json(&request)?;
     let mut boards = Vec::from_iter(serde_json::from_slice::<UnparsedResponse>(&json)?.boards);
     boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
+    for &(id, json) in &boards {
+        for (item, task) in serde_json::from_str::<PendingTasks>(json.get())?.pending {
+            let (board, missing) = (directory.get_name(id), task.missing_fields);
+            print_warning(&format!(
+                "task {item:?} on {board:?} is pending, and is exported without {missing:?}"
+            ));
+        }
+    }
     let snapshot = Snapshot { boards, directory: &directory, board_counts: count_boards_by_name(&directory) };
 
     let Some(path) = &arguments.output_path else {
@@ -63,6 +71,13 @@ struct UnparsedResponse<'a> {
     boards: BTreeMap<BoardId, &'a RawValue>,
 }
 
+/// The part of a [`BoardContent`] that can be read without parsing the items.
+#[derive(serde::Deserialize)]
+struct PendingTasks {
+    #[serde(default)]
+    pending: BTreeMap<String, PendingTask>,
+}
+
 /// The boards in export order. They are parsed one at a time, since parsed items take ten times the memory.
 struct Snapshot<'a> {
     boards: Vec<(BoardId, &'a RawValue)>,
@@ -82,7 +97,10 @@ impl Snapshot<'_> {
 
     /// A board's id is included only where its name does not suffice.
     fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
-        let BoardContent { items, .. } = serde_json::from_str(json.get())?;
+        let BoardContent { mut items, pending, .. } = serde_json::from_str(json.get())?;
+        items.extend(
+            pending.into_iter().map(|(id, task)| (id, Item { fields: task.fields, ..Item::default() })),
+        );
         let name = self.directory.get_summary(id).name;
         let is_name_unique =
             name.as_ref().is_some_and(|name| self.board_counts[&fold_text(name, Accents::Ignore)] == 1);

@@ -256,3 +256,28 @@ fn a_retry_returns_the_first_transaction_whatever_has_changed() {
     assert_eq!(device.run_json(&["item", "show", "hose"])["counters"]["count"], 37);
     assert_contains(&device.run_failing(&["item", "delete", "t-9", "--request-id", "new"]), &["t-9"]);
 }
+
+#[test]
+fn a_pending_task_is_exported_and_editable_and_not_imported_again() {
+    let fleet = Fleet::new();
+    let [observer, editor, mover] = ["observer", "editor", "mover"].map(|name| fleet.start_tablet(name));
+    let file = observer.write_file("file.csv", "board,item,title,status\nX,t-1,Clear road,open\n");
+    observer.run(&["import", file]);
+    for (device, board) in [(&editor, "Y"), (&mover, "Z")] {
+        device.join_boards(&observer, &["X"]);
+        device.run(&["board", "create", board]);
+    }
+    // The latest status leaves for Y, and an older copy returns from Z with a later stamp.
+    editor.run(&["item", "set", "t-1", "status=done"]);
+    editor.run(&["move", "t-1", "--to", "Y"]);
+    for board in ["Z", "X"].repeat(3) {
+        mover.run(&["move", "t-1", "--to", board]);
+    }
+    observer.sync_with(&editor);
+    observer.sync_with(&mover);
+
+    assert_contains(&observer.run(&["export"]), &["X,t-1,Clear road\n", "exported without [\"status\"]"]);
+    assert_contains(&observer.run(&["import", file]), &["Imported 0 items", "is pending"]);
+    observer.run(&["item", "set", "t-1", "status=checked"]);
+    assert_eq!(observer.run_json(&["item", "show", "t-1"])["fields"]["status"], "checked");
+}

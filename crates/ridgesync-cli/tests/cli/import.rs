@@ -286,6 +286,24 @@ fn repeated_import_keeps_later_edits() {
 }
 
 #[test]
+fn repeated_import_skips_a_task_that_moved_to_a_board_of_another_device() {
+    let fleet = Fleet::new();
+    let [dispatcher, crew] = ["dispatcher", "crew"].map(|name| fleet.start_tablet(name));
+    dispatcher.import_sample();
+    crew.join_boards(&dispatcher, &["Division A tasks"]);
+    crew.run(&["board", "create", "Crew"]);
+    crew.run(&["move", "t-101", "--to", "Crew", "--set", "status=done"]);
+    crew.sync_with(&dispatcher);
+    let rows = crew.export_rows();
+    for options in [&[][..], &["--allow-repeated-ids"]] {
+        let output = dispatcher.run(&[&["import", "sample.csv"], options].concat());
+        assert_contains(&output, &["Imported 0 items", "line 2, \"t-101\"", "has moved"]);
+    }
+    crew.sync_with(&dispatcher);
+    assert_eq!(crew.export_rows(), rows);
+}
+
+#[test]
 fn another_spelling_of_an_existing_id_creates_no_second_item() {
     let fleet = Fleet::new();
     let device = fleet.start_tablet("tablet");

@@ -40,7 +40,11 @@ impl<'a> Observer<'a> {
 
     /// Records the node's whole state, and follows its changes from there.
     pub fn record_restart(&mut self, recorder: &mut Recorder, at: f64, disk: Disk) -> Result<()> {
-        let read = self.client.read(&ReadRequest { boards: None, include_cut: true, hashes_only: true })?;
+        let read = self.client.read(&ReadRequest {
+            include_cut: true,
+            hashes_only: true,
+            ..ReadRequest::default()
+        })?;
         let cut = DotSet::from_prefixes(read.cut.context("the read has no cut")?);
         recorder.record_restart(at, disk, &self.fleet.boards.list_indexes(read.boards.keys())?, &cut);
         self.changed_boards = read.boards.into_keys().collect();

@@ -39,7 +39,7 @@ pub(super) async fn list_boards(
         let mut boards = match &query.item {
             None => view.list_boards(),
             Some(item) => (view.boards().iter())
-                .filter(|(board, state)| state.get_item(**board, item).is_some())
+                .filter(|(_, state)| state.get_slot(item.as_bytes()).is_some())
                 .map(|(board, _)| view.get_board_info(*board))
                 .collect(),
         };

@@ -91,6 +91,9 @@ impl SnapshotWriter {
                     write_json(&mut output, &pending);
                 }
             }
+            if self.request.include_departures {
+                write_departures(&mut output, *board, state);
+            }
             output.push(b'}');
             self.boards.pop_front();
         }
@@ -118,6 +121,17 @@ fn write_items(output: &mut Vec<u8>, state: &BoardState, start: &str) -> Option<
         write_item(output, slot);
     }
     None
+}
+
+/// Appends `"departures":{..}`, unless no task has left `board`.
+fn write_departures(output: &mut Vec<u8>, board: BoardId, state: &BoardState) {
+    let hidden_ids = state.slots().filter(|slot| slot.shown_kind().is_none()).map(|slot| slot.id());
+    let departures: BTreeMap<_, _> =
+        hidden_ids.filter_map(|id| Some((id, state.find_departure(board, id)?))).collect();
+    if !departures.is_empty() {
+        write_key(output, b"departures");
+        write_json(output, &departures);
+    }
 }
 
 /// Returns the states of `boards`, by default of all active ones, ascending by id and without duplicates.

@@ -60,7 +60,7 @@ pub struct CreateBoardResponse {
 pub struct BoardsQuery {
     /// Omits `absent` boards.
     pub replicated_only: bool,
-    /// Selects the active boards that show the item with this id.
+    /// Selects the active boards that show the item with this id, or list it as pending.
     pub item: Option<String>,
     /// Selects the board with this id, and the boards whose name contains each word of this. Ignores letter case,
     /// accents and Unicode normalization.
@@ -136,6 +136,9 @@ pub struct ReadRequest {
     pub boards: Option<Vec<BoardId>>,
     /// Adds `cut` to the response.
     pub include_cut: bool,
+    /// Adds `departures` to each board.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub include_departures: bool,
     /// Returns each board's `hash` instead of its `items`.
     pub hashes_only: bool,
 }
@@ -165,6 +168,11 @@ pub struct BoardContent {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, schemas::PendingTask>)]
     pub pending: BTreeMap<String, PendingTask>,
+    /// With `include_departures`: by item id, the board to which a task has moved from this one. Absent if there are
+    /// none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, String>)]
+    pub departures: BTreeMap<String, BoardId>,
     /// With `hashes_only`: 16 hexadecimal digits that depend only on the items.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hash: Option<String>,
