@@ -20,6 +20,7 @@ mod limits;
 mod models;
 mod snapshot;
 mod stream;
+mod stream_context;
 #[cfg(test)]
 mod tests;
 mod text;
@@ -35,7 +36,8 @@ pub use dot_sets::{
     encode_dot_set,
 };
 pub use snapshot::{SnapshotDecoder, SnapshotEncoder};
-pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary, StreamContext};
+pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary};
+pub use stream_context::StreamContext;
 pub use transfer::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
     decode_bulk_piece, encode_bulk_piece,

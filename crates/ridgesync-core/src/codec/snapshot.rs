@@ -1,8 +1,9 @@
 //! Board snapshots, in pieces by item id. Each slot is coded as its difference from an empty slot. The models persist
 //! across pieces and boards.
 
-use super::columns::{Column, ColumnBits, MeteredEncoder};
+use super::columns::{Column, ColumnBits};
 use super::difference::PieceModel;
+use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use crate::items::{BoardState, Slot};
 use crate::{BoardId, DecodeError};

@@ -2,32 +2,25 @@
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::columns::{Column, ColumnBits, MeteredEncoder};
+use super::columns::{Column, ColumnBits};
 use super::difference::{DifferenceModel, DifferenceSource};
 use super::dot_sets::{decode_with_predictor, encode_with_predictor};
 use super::entries::{EntryModel, SourceEntry};
+use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::numbers::BitModel;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use super::knowledge::dictionary::Dictionary;
 use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
+use super::stream_context::StreamContext;
 use crate::entry::split_bodies;
 use crate::items::{BoardMap, Difference};
-use crate::{BoardId, DecodeError, Dot, DotSet, Entry, EntryRef, Stamp};
+use crate::{DecodeError, Dot, DotSet, Entry, EntryRef, Stamp};
 
 /// An encoder loads every board at the start, and so finds the items that have left them, if it will send at
 /// least this many entries for each.
 const EAGER_ENTRIES_PER_BOARD: usize = 2;
 
 const FAILED_STREAM: DecodeError = DecodeError("an earlier frame of the stream was malformed");
-
-/// What both sides know before the first frame.
-#[derive(Clone, Debug, Default)]
-pub struct StreamContext {
-    /// The receiver's cut.
-    pub from: DotSet,
-    /// The scope, ascending. It may be empty.
-    pub boards: Vec<BoardId>,
-}
 
 /// What a sender needs to refer to the receiver's boards.
 #[derive(Clone, Copy)]

@@ -6,7 +6,7 @@ use super::SlotData;
 use crate::varint::{Reader, write_varint};
 use crate::{BoardId, DecodeError};
 
-/// For each changed board, ascending, the concatenation of its encoded [`SlotDifference`]s in any order.
+/// For each changed board, ascending, the concatenation of its encoded [`SlotDifference`]s, ascending by key.
 pub type Difference = Vec<(BoardId, Bytes)>;
 
 /// The net effect of a run of slices on one slot. It is valid once, on a slot that has their causal past.
@@ -41,7 +41,7 @@ impl<'a> SlotDifference<'a> {
 
     /// See [`SlotData::read_in_place`].
     #[inline]
-    pub(super) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
+    pub(crate) fn read_in_place(&mut self, reader: &mut Reader<'a>) -> Result<(), DecodeError> {
         let flags = reader.read_byte()?;
         (self.has_stated_move, self.starts_with_departure) = (flags & 1 != 0, flags & 2 != 0);
         self.base_count = reader.read_varint()?;

@@ -27,9 +27,8 @@ use crate::codec::entropy::range_coder::Coder;
 use crate::codec::knowledge::Knowledge;
 use crate::codec::knowledge::slots::SlotClass;
 use crate::codec::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, exceeds_limits};
-use crate::codec::models::births::BirthModel;
 use crate::codec::models::boards::{BoardIndex, BoardRole, Member};
-use crate::codec::models::item_ids::ItemIdModel;
+use crate::codec::models::item_keys::ItemKeyModel;
 use crate::items::{Difference, ItemKey, SlotDifference};
 use crate::varint::Reader;
 
@@ -78,9 +77,7 @@ pub struct DifferenceModel {
 
 #[derive(Default)]
 struct ContentModel {
-    ids: ItemIdModel,
-    previous_id: Vec<u8>,
-    births: BirthModel,
+    ids: ItemKeyModel,
     is_raw: BitModel,
     slots: SlotDifferenceModel,
 }
@@ -95,10 +92,10 @@ impl ContentModel {
         knowledge: &mut Knowledge,
     ) -> Result<(), DecodeError> {
         coder.set_column(Column::NewIds);
-        self.ids.code(coder, key.id, &[&self.previous_id], |_, hash| hash, &mut item.id)?;
-        self.previous_id.clone_from(&item.id);
-        item.birth =
-            self.births.code(coder, ItemKey { id: &item.id, ..key }, board, &mut knowledge.boards)?;
+        let group = knowledge.boards.find_group(Member::Board(board));
+        let key = self.ids.code(coder, key, (board, group), &mut knowledge.boards)?;
+        key.id.clone_into(&mut item.id);
+        item.birth = key.birth;
         Ok(())
     }
 

@@ -22,7 +22,7 @@ use crate::codec::limits::MAX_MODELLED_LENGTH;
 use crate::codec::models::boards::{BoardIndex, BoardRole, GroupIndex, Member};
 use crate::codec::models::shapes::ShapeModel;
 use crate::codec::models::stamps::EntryStampModel;
-use crate::codec::stream::StreamContext;
+use crate::codec::stream_context::StreamContext;
 use crate::codec::writers::WriterModel;
 use crate::entry::RequestHash;
 use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
@@ -111,7 +111,7 @@ impl EntryModel {
         let time = source.operations.first().and_then(|source| source.operation.time);
         self.operations.write_times.code_wall_time(coder, time.map(|time| time.wall_s), stamp);
         self.header_bit_count += coder.get_bit_position().saturating_sub(start_position);
-        let group = self.knowledge.boards.find_group(Member::Writer(writer, dot.writer.device()));
+        let group = self.knowledge.boards.find_group(Member::Writer(writer));
         self.code_slices(coder, source, (group, stamp, is_whole))?;
         if !C::IS_ENCODER {
             self.operations.builder.write_body(is_whole.then_some(&self.dependencies), output);

@@ -6,15 +6,13 @@ use super::EntryContext;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::entropy::tables::get_or_grow;
 use crate::codec::knowledge::Knowledge;
 use crate::codec::knowledge::slots::{SlotClass, SlotIndex};
 use crate::codec::limits::check_length;
-use crate::codec::models::births::BirthModel;
 use crate::codec::models::boards::{BoardIndex, BoardRole};
-use crate::codec::models::item_ids::ItemIdModel;
+use crate::codec::models::item_keys::ItemKeyModel;
 use crate::codec::models::shapes::{OperationKind, Signature};
-use crate::items::{Birth, ItemKey};
+use crate::items::ItemKey;
 use crate::{BoardId, DecodeError};
 
 /// An operation with its slot.
@@ -40,14 +38,9 @@ pub struct TargetModel {
     /// is it of the first other class.
     classes: [[[[BitModel; 3]; 8]; 2]; OperationKind::ALL.len()],
     has_payload_slot: [BitModel; 2],
-    /// For creates, and for other operations.
-    ids: [ItemIdModel; 2],
-    /// For creates of tasks, for other operations on tasks, and for supplies.
-    births: [BirthModel; 3],
-    last_created: Option<SlotIndex>,
-    last_created_by_group: Vec<Option<SlotIndex>>,
+    /// For creates of tasks, other operations on tasks, and operations on supplies.
+    keys: [ItemKeyModel; 3],
     id: Vec<u8>,
-    birth: Birth,
 }
 
 impl TargetModel {
@@ -120,20 +113,29 @@ impl TargetModel {
                 } else {
                     coder.set_column(Column::NewIds);
                     let key = get_item(target.source);
-                    target.payload_slot = self.code_id(coder, key, signature.kind, context, knowledge)?;
-                    if target.payload_slot.is_none() {
-                        let model =
-                            if is_supply { 2 } else { usize::from(signature.kind != OperationKind::Create) };
-                        let key = ItemKey { id: &self.id, ..key };
-                        self.birth = self.births[model].code(coder, key, board, &mut knowledge.boards)?;
-                    }
+                    target.payload_slot =
+                        self.code_departure(coder, key, signature.kind, context, knowledge)?;
+                    let key = match target.payload_slot {
+                        Some(slot) => knowledge.slots.get_key(slot),
+                        None => {
+                            let model = if is_supply {
+                                2
+                            } else {
+                                usize::from(signature.kind != OperationKind::Create)
+                            };
+                            self.keys[model].code(
+                                coder,
+                                key,
+                                (board, context.group),
+                                &mut knowledge.boards,
+                            )?
+                        }
+                    };
+                    let birth = key.birth;
+                    key.id.clone_into(&mut self.id);
                     id_length += self.id.len();
                     check_length(id_length)?;
-                    target.slot = knowledge.add_slot(board, ItemKey { id: &self.id, birth: self.birth });
-                    if signature.kind == OperationKind::Create {
-                        self.last_created = Some(target.slot);
-                        self.last_created_by_group[context.group as usize] = self.last_created;
-                    }
+                    target.slot = knowledge.add_slot(board, ItemKey { id: &self.id, birth });
                 }
             }
         }
@@ -142,11 +144,11 @@ impl TargetModel {
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.ids.iter().map(ItemIdModel::get_memory_usage).sum()
+        self.keys.iter().map(ItemKeyModel::get_memory_usage).sum()
     }
 
-    /// Codes the id of `key` into `self.id`. Returns the hidden slot on another board that the whole key was taken from.
-    fn code_id<C: Coder>(
+    /// Codes whether `key` is that of a hidden slot on another board, and returns that slot.
+    fn code_departure<C: Coder>(
         &mut self,
         coder: &mut C,
         key: ItemKey<'_>,
@@ -165,23 +167,9 @@ impl TargetModel {
                 let rank = departure.map_or(0, |(_, rank)| rank);
                 let (payload_slot, _) =
                     knowledge.slots.code_rank(coder, (board, SlotClass::Hidden), rank, 0, 1)?;
-                self.id.clear();
-                let key = knowledge.slots.get_key(payload_slot);
-                self.id.extend_from_slice(key.id);
-                self.birth = key.birth;
                 return Ok(Some(payload_slot));
             }
         }
-        let group = context.group;
-        let predecessors = if kind == OperationKind::Create {
-            [*get_or_grow(&mut self.last_created_by_group, group as usize), self.last_created]
-        } else {
-            [None; 2]
-        };
-        let predecessors =
-            predecessors.map(|slot| slot.map_or(&[][..], |slot| knowledge.slots.get_key(slot).id));
-        let ids = &mut self.ids[usize::from(kind != OperationKind::Create)];
-        ids.code_in_group(coder, key.id, &predecessors, group, &mut self.id)?;
         Ok(None)
     }
 }

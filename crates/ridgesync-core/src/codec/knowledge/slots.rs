@@ -311,7 +311,7 @@ impl SlotTable {
 
     /// The bytes that [`SlotTable::clear_fields`] would free.
     pub fn get_field_memory_usage(&self) -> usize {
-        self.fields.len() * size_of::<KnownField>()
+        self.fields.len() * 16
     }
 
     /// An estimate of the bytes allocated, other than for fields.

@@ -4,8 +4,6 @@
 //! writer starts as its own group. A group compares itself with one other at a time, and the two merge when
 //! their pooled counts have predicted its boards much better than its own.
 
-use std::collections::BTreeMap;
-
 use foldhash::HashMap;
 
 use crate::codec::entropy::counts::{DenseCounts, FIRST_COUNT, SparseCounts, UNIT};
@@ -14,15 +12,11 @@ use crate::codec::entropy::numbers::{BitModel, SignedModel};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::entropy::tables::get_or_grow;
 use crate::codec::writers::WriterIndex;
-use crate::{BoardId, DecodeError, DeviceId, Stamp};
+use crate::{BoardId, DecodeError, Stamp};
 
 /// Board ids that share all but this many low bits usually have one creator.
 const CLUSTER_BITS: u32 = 24;
 
-/// Devices that were enrolled, or boards that were created, this close together are likelier to share a group.
-const NEIGHBOR_DISTANCE: u64 = 4;
-/// The odds at which a comparison of such neighbors starts. Others start at 1.
-const NEIGHBOR_ODDS: f32 = 30.0;
 const REJECTION_ODDS: f32 = 0.3;
 const MERGE_ODDS: f32 = 300.0;
 /// A group that has used boards more often than this stops comparing. Others can still merge into it.
@@ -38,8 +32,8 @@ pub type GroupIndex = u32;
 /// What starts a group.
 #[derive(Clone, Copy)]
 pub enum Member {
-    /// An author, and its device.
-    Writer(WriterIndex, DeviceId),
+    /// An author.
+    Writer(WriterIndex),
     /// A board, which stands in for an unknown author: its writers tend to use the same other boards.
     Board(BoardIndex),
 }
@@ -73,8 +67,6 @@ pub struct BoardModel {
     /// The group that each member started.
     writer_groups: Vec<Option<GroupIndex>>,
     board_groups: Vec<Option<GroupIndex>>,
-    /// The last group that started at each position.
-    positions: BTreeMap<u64, GroupIndex>,
     is_outside: [[BitModel; BitModel::CLASS_COUNT]; 5],
     is_new: [BitModel; 5],
     is_near_last: BitModel,
@@ -99,8 +91,6 @@ struct Space {
 struct Group {
     /// The group that this one merged into, or its own index.
     parent: GroupIndex,
-    /// The device or the board index of its first member.
-    position: u64,
     counts: [SparseCounts; 2],
     /// The group under comparison, and the likelihood ratio in favor of merging with it.
     candidate: Option<(GroupIndex, f32)>,
@@ -131,17 +121,13 @@ impl BoardModel {
     /// The current group of `member`.
     #[inline]
     pub fn find_group(&mut self, member: Member) -> GroupIndex {
-        let (groups, index, position) = match member {
-            Member::Writer(index, device) => (&mut self.writer_groups, index as usize, u64::from(device.0)),
-            Member::Board(index) => (&mut self.board_groups, index as usize, 1 << 40 | u64::from(index)),
+        let (groups, index) = match member {
+            Member::Writer(index) => (&mut self.writer_groups, index),
+            Member::Board(index) => (&mut self.board_groups, index),
         };
-        let group = *get_or_grow(groups, index).get_or_insert_with(|| {
-            let nearby = position.saturating_sub(NEIGHBOR_DISTANCE)..=position + NEIGHBOR_DISTANCE;
-            let neighbor = self.positions.range(nearby).min_by_key(|(other, _)| other.abs_diff(position));
-            let (parent, candidate) =
-                (self.groups.len() as u32, neighbor.map(|(_, &group)| (group, NEIGHBOR_ODDS)));
-            self.groups.push(Group { parent, position, candidate, ..Group::default() });
-            self.positions.insert(position, parent);
+        let group = *get_or_grow(groups, index as usize).get_or_insert_with(|| {
+            let parent = self.groups.len() as GroupIndex;
+            self.groups.push(Group { parent, ..Group::default() });
             parent
         });
         self.find_root(group)
@@ -271,9 +257,7 @@ impl BoardModel {
         }
         if candidate == group || ratio < REJECTION_ODDS {
             let last_user = self.find_root(last_user);
-            let [own, other] = [group, last_user].map(|index| self.groups[index as usize].position);
-            let odds = if own.abs_diff(other) <= NEIGHBOR_DISTANCE { NEIGHBOR_ODDS } else { 1.0 };
-            self.groups[group as usize].candidate = Some((last_user, odds));
+            self.groups[group as usize].candidate = Some((last_user, 1.0));
         } else if ratio < MERGE_ODDS {
             self.groups[group as usize].candidate = Some((candidate, ratio));
         } else {

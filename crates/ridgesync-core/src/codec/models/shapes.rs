@@ -1,6 +1,6 @@
 //! The shape of an entry: its slices, the kind of each operation, and the names that it writes.
 //!
-//! A fleet repeats a few hundred shapes, so a shape is one symbol. A new shape is spelled as slice shapes, a
+//! A fleet repeats a few hundred shapes, so a shape is one symbol. A new shape is coded as slice shapes, a
 //! new slice shape as signatures, and a new signature as a kind and names. The encoder sorts slices and
 //! operations by their shapes, so that the order of boards and items does not multiply the shapes.
 
@@ -90,19 +90,19 @@ impl<T> Default for Level<T> {
 }
 
 impl<T> Level<T> {
-    /// Codes the symbol of `key`. If it is new, `spell` codes its meaning.
+    /// Codes the symbol of `key`. If it is new, `code_meaning` codes its meaning.
     #[inline]
     fn code<C: Coder>(
         &mut self,
         coder: &mut C,
         key: &[u8],
-        spell: impl FnOnce(&mut C) -> Result<T, DecodeError>,
+        code_meaning: impl FnOnce(&mut C) -> Result<T, DecodeError>,
     ) -> Result<u32, DecodeError> {
         let known = if C::IS_ENCODER { self.keys.find(key) } else { None };
         if let Some(symbol) = self.vocabulary.code(coder, known) {
             return Ok(symbol);
         }
-        self.meanings.push(spell(coder)?);
+        self.meanings.push(code_meaning(coder)?);
         if C::IS_ENCODER {
             self.keys.push(key);
         }
@@ -243,11 +243,11 @@ impl ShapeModel {
             let count =
                 if class < MAX_SLICE_CLASS { class } else { slice_counts.code_count(coder, slice_count) };
             let mut operation_count = 0;
-            let shape = spell_list(coder, key, count, |coder, key| {
+            let shape = code_list(coder, key, count, |coder, key| {
                 let slice = self.slices.code(coder, key, |coder| {
                     let count = operation_counts.code_count(coder, split_key(key).count());
                     self.memory_usage += 100 + count.min(MAX_ELEMENT_COUNT) * 24;
-                    spell_list(coder, key, count, |coder, key| self.signatures.code(coder, key, values))
+                    code_list(coder, key, count, |coder, key| self.signatures.code(coder, key, values))
                 })?;
                 operation_count = check_count(operation_count + self.slices.meanings[slice as usize].len())?;
                 Ok(slice)
@@ -271,7 +271,7 @@ impl ShapeModel {
 }
 
 /// Codes the `count` elements of `key`.
-fn spell_list<C: Coder>(
+fn code_list<C: Coder>(
     coder: &mut C,
     key: &[u8],
     count: usize,

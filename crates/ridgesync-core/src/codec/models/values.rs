@@ -5,7 +5,7 @@ use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel, code_tr
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::entropy::vocabulary::{Interner, Vocabulary};
 use crate::codec::text::hex::HexModel;
-use crate::codec::text::spelling::SpellingModel;
+use crate::codec::text::literals::LiteralModel;
 use crate::codec::text::{TextModel, TextStyle};
 use crate::items::ValueRef;
 
@@ -38,7 +38,7 @@ pub type ValueSymbol = u32;
 pub struct ValueModel {
     names: Interner,
     name_vocabulary: Vocabulary,
-    name_spelling: SpellingModel,
+    name_literals: LiteralModel,
     fields: Vec<FieldValues>,
     text: TextModel,
     /// By name, modulo [`STYLE_COUNT`].
@@ -75,9 +75,9 @@ impl ValueModel {
         if let Some(symbol) = self.name_vocabulary.code(coder, self.names.find(name)) {
             return Ok(symbol);
         }
-        let mut spelled = Vec::new();
-        self.name_spelling.code_word(coder, name, &mut spelled)?;
-        Ok(self.add_name(&spelled))
+        let mut literal = Vec::new();
+        self.name_literals.code_word(coder, name, &mut literal)?;
+        Ok(self.add_name(&literal))
     }
 
     /// The symbol of `name`, which both sides know.
@@ -197,7 +197,7 @@ impl ValueModel {
         self.memory_usage
             + self.text.get_memory_usage()
             + self.hex.get_memory_usage()
-            + self.name_spelling.get_memory_usage()
+            + self.name_literals.get_memory_usage()
     }
 
     /// The part of [`ValueModel::get_memory_usage`] for the names and values themselves. Unlike that of the text

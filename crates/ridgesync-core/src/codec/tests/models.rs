@@ -4,11 +4,15 @@ use proptest::prelude::*;
 use rand::{Rng as _, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use crate::BoardId;
 use crate::codec::entropy::counts::{DenseCounts, SparseCounts};
 use crate::codec::entropy::mixer::{Guess, Mixer};
 use crate::codec::entropy::range_coder::{Coder, Decoder, Encoder};
-use crate::codec::models::item_ids::ItemIdModel;
+use crate::codec::models::boards::{BoardModel, Member};
+use crate::codec::models::id_patterns::IdPatternModel;
+use crate::codec::models::item_keys::ItemKeyModel;
 use crate::codec::text::TextModel;
+use crate::items::{Birth, ItemKey};
 
 /// A symbol, its two contexts and a guess.
 type Draw = (u32, [usize; 2], Option<u32>);
@@ -55,8 +59,8 @@ fn sorted_random_ids_take_little_more_than_the_entropy_of_their_set() {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let mut ids: Vec<Vec<u8>> = (0..4096).map(|_| format!("{:032x}", rng.random::<u128>()).into()).collect();
     ids.sort();
-    let mut encoder = Encoder::new();
-    code_ids(&mut encoder, &ids);
+    let (mut encoder, mut model) = (Encoder::new(), IdPatternModel::default());
+    ids.iter().for_each(|id| _ = model.code(&mut encoder, id, (None, ids.len())).unwrap());
     let (bit_count, entropy) = (encoder.count_bits() / 4096.0, 128.0 - 12.0 + std::f64::consts::LOG2_E);
     assert!(bit_count < entropy + 0.5, "{bit_count} bits for each id, against {entropy}");
 }
@@ -89,10 +93,13 @@ fn code_symbols(coder: &mut impl Coder, draws: &[Draw], symbol_count: u32) -> Ve
 }
 
 fn code_ids(coder: &mut impl Coder, ids: &[Vec<u8>]) -> Vec<Vec<u8>> {
-    let (mut model, mut output) = (ItemIdModel::default(), Vec::new());
-    let code_id = |(id, index): (&Vec<u8>, u32)| {
-        model.code_in_group(coder, id, &[&output.clone()], index % 3, &mut output).unwrap();
-        output.clone()
+    let (mut model, mut boards) = (ItemKeyModel::default(), BoardModel::new(&[BoardId(1)]));
+    let group = boards.find_group(Member::Board(0));
+    let code_id = |(id, index): (&Vec<u8>, u64)| {
+        let birth = Birth::Task { board: BoardId(index * 5 % 7), generation: 0 };
+        let key = model.code(coder, ItemKey { id, birth }, (0, group), &mut boards).unwrap();
+        assert_eq!(key.birth, birth);
+        key.id.to_vec()
     };
     ids.iter().zip(0..).map(code_id).collect()
 }

@@ -5,6 +5,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng as _, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use xxhash_rust::xxh3::xxh3_64;
+
 use super::history::{CatchUp, History, get_case_count};
 use super::stateless::generate_arbitrary_entries;
 use crate::codec::{Column, ColumnBits, encode_dot_set};
@@ -165,11 +167,11 @@ fn consecutive_boards_with_consecutive_ids_round_trip() {
 #[test]
 fn the_wire_format_is_unchanged() {
     let frames = create_regular_catch_up().encode_frames(true, 2048);
-    assert_eq!(xxhash_rust::xxh3::xxh3_64(&frames.concat()), 12_645_609_418_571_349_653);
+    assert_eq!(xxh3_64(&frames.concat()), 13_600_746_229_895_218_135);
 }
 
 /// Edits and moves of 100 numbered tasks on each of 64 numbered boards, half of which the receiver has.
-fn create_regular_catch_up() -> CatchUp {
+pub fn create_regular_catch_up() -> CatchUp {
     let get_board = |number: u64| BoardId(SOURCE.0 + number / 100 % 64);
     let write_text =
         |number: u64| Value::Text(format!("{} {} at {number}", &TITLE[number as usize % 9..], number % 7));

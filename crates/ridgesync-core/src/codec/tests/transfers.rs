@@ -4,11 +4,12 @@ use rand::seq::{IndexedMutRandom, IndexedRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::history::{History, get_case_count};
+use super::history::{CatchUp, History, get_case_count};
 use super::malformed::mutate_bytes;
+use super::streams::create_regular_catch_up;
 use crate::codec::{
-    DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
-    decode_bulk_piece, encode_bulk_piece,
+    DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, StreamContext,
+    TransferContext, decode_bulk_piece, encode_bulk_piece,
 };
 use crate::items::{
     Birth, BoardMap, Difference, Location, SlotData, SlotDifference, StampedField, ValueRef, coalesce_entries,
@@ -143,6 +144,23 @@ fn differences_of_concurrent_histories_round_trip() {
             Transfer::draw(&mut history).assert_round_trip(target_length);
         }
     }
+}
+
+/// Peers must compute the same probabilities on every platform. A deliberate change needs a new codec version.
+#[test]
+fn the_wire_format_is_unchanged() {
+    let CatchUp { context: StreamContext { boards, .. }, receiver_boards, sender_boards, sent, .. } =
+        create_regular_catch_up();
+    let mut difference = coalesce_entries(&sent, [], &sender_boards);
+    let (joined, dictionary_boards) = (boards[0], boards[1..].to_vec());
+    difference[0] = (joined, sender_boards[&joined].to_difference(joined).into());
+    let context = TransferContext { boards, dictionary_boards, ..Default::default() };
+    let transfer = Transfer { context, receiver_boards, sender_boards, later_entries: sent, difference };
+    transfer.assert_round_trip(2048);
+    assert_eq!(
+        xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()),
+        18_368_810_908_322_151_194
+    );
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Strings that are mostly hexadecimal digits.
 
-use super::spelling::SpellingModel;
+use super::literals::LiteralModel;
 use crate::DecodeError;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
@@ -12,7 +12,7 @@ use crate::codec::entropy::vocabulary::{Interner, Vocabulary};
 pub struct HexModel {
     patterns: Interner,
     vocabulary: Vocabulary,
-    spelling: SpellingModel,
+    literals: LiteralModel,
     models: Vec<PatternModel>,
     pattern: Vec<u8>,
     memory_usage: usize,
@@ -67,7 +67,7 @@ impl HexModel {
             Some(symbol) => symbol,
             None => {
                 let mut pattern = Vec::new();
-                self.spelling.code_word(coder, &self.pattern, &mut pattern)?;
+                self.literals.code_word(coder, &self.pattern, &mut pattern)?;
                 if pattern.len() > MAX_HEX_LENGTH {
                     return Err(DecodeError("a pattern exceeds MAX_HEX_LENGTH"));
                 }
@@ -116,7 +116,7 @@ impl HexModel {
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.memory_usage + self.spelling.get_memory_usage()
+        self.memory_usage + self.literals.get_memory_usage()
     }
 }
 

@@ -1,12 +1,12 @@
 //! Text as a sequence of tokens.
 
 pub mod hex;
+pub mod literals;
 mod phrases;
-pub mod spelling;
 mod tokens;
 
+use self::literals::LiteralModel;
 use self::phrases::{PhraseHistory, SearchCredit};
-use self::spelling::SpellingModel;
 use self::tokens::{append_token, split_tokens};
 use crate::DecodeError;
 use crate::codec::entropy::counts::{DenseCounts, SparseCounts, UNIT, find_cell};
@@ -38,7 +38,7 @@ pub struct TextModel {
     /// For each context, the tokens that follow it; and the tokens that follow those.
     successors: [Vec<SparseCounts>; 2],
     phrases: PhraseHistory,
-    spelling: SpellingModel,
+    literals: LiteralModel,
     scratch: Vec<u8>,
     memory_usage: usize,
 }
@@ -146,7 +146,7 @@ impl TextModel {
         self.memory_usage
             + self.contexts.len() * 64
             + self.phrases.get_memory_usage()
-            + self.spelling.get_memory_usage()
+            + self.literals.get_memory_usage()
     }
 
     /// The end of `scratch` is overwritten.
@@ -195,10 +195,10 @@ impl TextModel {
         if is_new {
             style.novelty += 1.0;
             let start = scratch.len();
-            if C::IS_TRAINER && !is_spelling_sample(self.tokens.len()) {
+            if C::IS_TRAINER && !is_literal_sample(self.tokens.len()) {
                 scratch.extend_from_slice(token);
             } else {
-                self.spelling.code_word(coder, token, scratch)?;
+                self.literals.code_word(coder, token, scratch)?;
             }
             let symbol = self.add_token(&scratch[start..]);
             scratch.truncate(start);
@@ -245,8 +245,8 @@ impl TextModel {
     }
 }
 
-/// Whether an observed token trains the spelling model: all of the first ones, then one in four.
-fn is_spelling_sample(symbol: u32) -> bool {
+/// Whether an observed token trains the model of literals: all of the first ones, then one in four.
+fn is_literal_sample(symbol: u32) -> bool {
     symbol < 4096 || symbol.is_multiple_of(4)
 }
 

@@ -184,11 +184,13 @@ impl TransferModel {
         (board, position): (BoardIndex, &SlotPosition),
         output: &mut Vec<u8>,
     ) -> Result<SlotPosition, DecodeError> {
-        let (mut reader, mut sources, mut source_bytes) = (Reader::new(bytes), Vec::new(), Vec::new());
+        let (mut reader, mut sources, mut source_bytes) =
+            (Reader::new(bytes), Vec::with_capacity(bytes.len().min(MAX_SEGMENT_LENGTH) / 48), Vec::new());
         while !reader.is_empty() {
             let start = reader.remaining;
-            sources
-                .push(SlotDifference::read(&mut reader).expect("SlotDifference::write wrote the difference"));
+            sources.resize_with(sources.len() + 1, SlotDifference::default);
+            let result = sources[source_bytes.len()].read_in_place(&mut reader);
+            result.expect("SlotDifference::write wrote the difference");
             source_bytes.push(&start[..start.len() - reader.remaining.len()]);
         }
         self.limit_memory();

@@ -23,7 +23,8 @@ use bytes::Bytes;
 
 use self::frames::{Source, TransferModel};
 pub use self::pieces::{DifferencePiece, PieceSplitter, SlotPosition, decode_bulk_piece, encode_bulk_piece};
-use super::columns::{ColumnBits, MeteredEncoder};
+use super::columns::ColumnBits;
+use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use super::knowledge::dictionary::Dictionary;
 use crate::items::BoardMap;

@@ -9,8 +9,9 @@ use foldhash::HashSet;
 
 use super::stamps::{Bounds, StampModel, StampRole};
 use crate::codec::columns::Column;
-use crate::codec::entropy::numbers::{BitModel, SignedModel, UnaryModel, get_width};
+use crate::codec::entropy::numbers::{BitModel, SignedModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
+use crate::codec::models::births::BirthKindModel;
 use crate::codec::models::boards::{BoardIndex, BoardModel, BoardRole, Member};
 use crate::items::Birth;
 use crate::{BoardId, DecodeError, Stamp};
@@ -36,10 +37,7 @@ pub type Neighbors = [Option<(u64, Origin)>; 2];
 /// The models of origins.
 #[derive(Default)]
 pub struct OriginModel {
-    /// Whether the birth is a task's, and else whether it is a supply's; by the same for the previous birth.
-    kinds: [[BitModel; 2]; 3],
-    previous_kind: usize,
-    generations: UnaryModel<1>,
+    kinds: BirthKindModel,
     /// By the class of the neighbors, and by whether the previous one was.
     is_own_board: [[BitModel; 2]; 6],
     /// By the class of the neighbors, and by the width of their span.
@@ -69,19 +67,12 @@ impl OriginModel {
         boards: &mut BoardModel,
     ) -> Result<Birth, DecodeError> {
         coder.set_column(Column::Births);
-        let [is_task, is_supply] = &mut self.kinds[self.previous_kind];
-        let is_task = is_task.code(coder, birth.board().is_some());
-        if !is_task && !is_supply.code(coder, birth != Birth::Unknown) {
-            self.previous_kind = 2;
-            return Ok(Birth::Unknown);
+        let mut result = self.kinds.code(coder, birth, boards.get_id(board));
+        if let Birth::Task { board: origin, .. } = &mut result {
+            *origin =
+                self.code_board(coder, birth.board().unwrap_or_default(), (board, neighbors), boards)?;
         }
-        self.previous_kind = usize::from(!is_task);
-        let generation = self.generations.code(coder, birth.generation().into()) as u32;
-        if !is_task {
-            return Ok(Birth::Supply { generation });
-        }
-        let board = self.code_board(coder, birth.board().unwrap_or_default(), (board, neighbors), boards)?;
-        Ok(Birth::Task { board, generation })
+        Ok(result)
     }
 
     /// Codes `created`, which may be 0, for an item with `birth` in a slot on the board `own_id`.

@@ -112,7 +112,8 @@ impl PieceSplitter {
 
 /// Reads one slot and returns its id.
 fn read_id<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
-    Ok(SlotDifference::read(reader)?.change.id)
+    let mut slot = SlotDifference::default();
+    slot.read_in_place(reader).map(|()| slot.change.id)
 }
 
 /// Encodes `piece`, whose slots must be within [`MAX_BULK_LENGTH`](crate::codec::MAX_BULK_LENGTH), under zstd.
@@ -151,11 +152,11 @@ pub fn decode_bulk_piece(bytes: &[u8]) -> Result<DifferencePiece, DecodeError> {
 
 /// Checks the slots of one board and their order, and returns the last id.
 fn validate_slots(slots: &[u8]) -> Result<&[u8], DecodeError> {
-    let (mut reader, mut last_key) = (Reader::new(slots), None);
+    let (mut reader, mut slot, mut last_key) = (Reader::new(slots), SlotDifference::default(), None);
     while !reader.is_empty() {
-        let change = SlotDifference::read(&mut reader)?.change;
-        change.validate()?;
-        if last_key.replace(change.key()) >= Some(change.key()) {
+        slot.read_in_place(&mut reader)?;
+        slot.change.validate()?;
+        if last_key.replace(slot.change.key()) >= Some(slot.change.key()) {
             return Err(DecodeError("the slots of a piece are not ascending"));
         }
     }

@@ -33,7 +33,7 @@ const BLOCKS: [u8; 8] = [0x20, 0x40, 0x80, 0xa0, 0xc0, 0xe0, 0x60, 0x00];
 
 /// Predicts each byte from contexts that the caller derives from the bytes before it.
 #[derive(Default)]
-pub struct SpellingModel {
+pub struct LiteralModel {
     levels: [HashMap<u32, u32>; LEVEL_COUNT],
     /// The first ones stand in for each level's contexts that are not recorded.
     contexts: Vec<Context>,
@@ -50,7 +50,7 @@ struct Context {
     ends: BitModel,
 }
 
-impl SpellingModel {
+impl LiteralModel {
     /// Codes `string` and appends it to `output`. `get_keys` hashes a prefix into contexts, the least specific
     /// first.
     pub fn code<C: Coder>(
@@ -73,7 +73,7 @@ impl SpellingModel {
             }
             output.push(self.code_byte(coder, byte.unwrap_or(0), keys, contexts));
         }
-        Err(DecodeError("a spelled string exceeds max_length"))
+        Err(DecodeError("a literal string exceeds max_length"))
     }
 
     /// Codes a word or a name, each byte in the context of the three before it.
