@@ -181,7 +181,7 @@ impl Slot {
     }
 
     /// The same slot with or without the suffix of its id.
-    pub(super) fn with_suffix(&self, has_suffix: bool) -> Self {
+    pub fn with_suffix(&self, has_suffix: bool) -> Self {
         let mut reader = Reader::new(&self.0[1..]);
         let mut id = read_id(self.0[0], &mut reader).unwrap_or_default().to_vec();
         let mut bytes = vec![self.0[0] & !HAS_SUFFIX];

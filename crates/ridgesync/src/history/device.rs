@@ -28,6 +28,6 @@ pub(crate) fn read_device_changes(
     })?;
     cursors.sort();
     let (entries, next) = read_page(reader, &cursors, limit)?;
-    let changes = entries.iter().map(|entry| describe_entry(view, entry.as_ref(), |_, _| true)).collect();
+    let changes = entries.iter().map(|entry| describe_entry(view, entry.as_ref(), |_, _| true).0).collect();
     Ok(DeviceChanges { changes, next, is_complete: view.is_archive() && dots.is_subset(view.whole_dots()) })
 }

@@ -10,7 +10,7 @@ use ridgesync_core::{BoardId, Entry, View};
 use super::causality::CausalSearch;
 use super::index::HistoryIndex;
 use super::losses::{ItemChange, mark_losses};
-use super::operations::{describe_entry, hash_birth};
+use super::operations::hash_birth;
 use super::posting::{Posting, hash_id, push_postings};
 use super::scan::{collect_in_parallel, read_page};
 use super::segment::{PageCache, Segment};
@@ -34,8 +34,8 @@ pub(crate) fn read_item_history(
     query: &ItemHistoryQuery,
     limit: usize,
 ) -> Result<ItemHistory, StoreError> {
-    let id = query.id.as_bytes();
-    let slots = find_postings(view, reader, index, board, id)?;
+    let (id, excluded_births) = resolve_id(view, board, &query.id);
+    let slots = find_postings(view, reader, index, board, id, &excluded_births)?;
     let postings = slots.values().flatten();
     let mut cursors: Vec<_> =
         postings.map(|&Posting { stamp, dot, .. }| HistoryCursor { stamp, dot }).collect();
@@ -49,11 +49,9 @@ pub(crate) fn read_item_history(
     let (later_entries, next) = read_page(reader, later, LOOKAHEAD_COUNT)?;
 
     let is_selected = |board, operation: &SliceOperation<'_>| {
-        operation.item == id && slots.contains_key(&(board, hash_birth(operation)))
+        operation.item == id && slots.contains_key(&(board, hash_birth(operation.birth)))
     };
-    let describe = |entry: &Entry| {
-        ItemChange::new(describe_entry(view, entry.as_ref(), is_selected), entry.as_ref(), is_selected)
-    };
+    let describe = |entry: &Entry| ItemChange::new(view, entry.as_ref(), is_selected);
     let mut changes: Vec<_> = entries.iter().chain(&later_entries).map(describe).collect();
     let is_complete = view.is_archive() && view.visible_cut().is_subset(view.whole_dots());
     let mut search = CausalSearch::new(reader, if query.exact { usize::MAX } else { MAX_SEARCH_READ_COUNT });
@@ -66,12 +64,34 @@ pub(crate) fn read_item_history(
     })
 }
 
+/// The id that slices have for the item that clients see as `id`, and the birth hashes of the items with that id which
+/// are not meant. An id with a suffix names one item. One without names all that are not shown with a suffix.
+fn resolve_id<'a>(view: &View, board: BoardId, id: &'a str) -> (&'a [u8], Vec<u16>) {
+    let list_slots = |id: &str| {
+        Vec::from_iter(
+            view.boards().get(&board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes())),
+        )
+    };
+    let (mut key_id, mut slots) = (id, list_slots(id));
+    if slots.is_empty()
+        && let Some((stem, _)) = id.rsplit_once('~')
+        && let Some(index) = list_slots(stem).iter().position(|slot| slot.with_suffix(true).id() == id)
+    {
+        (key_id, slots) = (stem, list_slots(stem));
+        slots.remove(index);
+    } else {
+        slots.retain(|slot| slot.id() != id);
+    }
+    (key_id.as_bytes(), slots.iter().map(|slot| hash_birth(slot.key().birth)).collect())
+}
+
 pub(super) fn find_postings(
     view: &View,
     reader: &(dyn StoreReader + Sync),
     index: &HistoryIndex,
     board: BoardId,
     id: &[u8],
+    excluded_births: &[u16],
 ) -> Result<PostingsBySlot, StoreError> {
     loop {
         let contents = index.get_contents();
@@ -80,7 +100,7 @@ pub(super) fn find_postings(
                 push_postings(entry, |board| view.boards().contains_key(&board), |other| other == id, output)
             })?;
         unindexed.sort_unstable();
-        match follow_moves(view, &contents.segments, &unindexed, board, hash_id(id)) {
+        match follow_moves(view, &contents.segments, &unindexed, board, hash_id(id), excluded_births) {
             Ok(slots) => return Ok(slots),
             // The segment is damaged, or a merge has removed it.
             Err(segment) => index.replace_segments(&[segment], None),
@@ -96,6 +116,7 @@ fn follow_moves(
     unindexed: &[Posting],
     first_board: BoardId,
     id_hash: u32,
+    excluded_births: &[u16],
 ) -> Result<PostingsBySlot, Arc<Segment>> {
     let mut caches = vec![PageCache::new(); segments.len()];
     let (mut slots, mut visited) = (PostingsBySlot::new(), BTreeSet::new());
@@ -108,7 +129,8 @@ fn follow_moves(
             segment.find_postings(id_hash, board, cache, &mut postings).map_err(|_| segment.clone())?;
         }
         postings.retain(|posting| {
-            birth_hash.is_none_or(|hash| hash == posting.birth_hash)
+            birth_hash
+                .map_or(!excluded_births.contains(&posting.birth_hash), |hash| hash == posting.birth_hash)
                 && view.visible_cut().contains(posting.dot)
         });
         for posting in postings {

@@ -28,7 +28,7 @@ pub(crate) fn find_last_change(
         return Ok(None);
     };
     let data = slot.parse();
-    let postings = find_postings(view, reader, index, board, data.id)?.into_values().flatten();
+    let postings = find_postings(view, reader, index, board, data.id, &[])?.into_values().flatten();
     let cursors: BTreeSet<_> =
         postings.map(|posting| HistoryCursor { stamp: posting.stamp, dot: posting.dot }).collect();
     let cursors: Vec<_> = cursors.into_iter().rev().collect();

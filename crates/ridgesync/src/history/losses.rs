@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, HashMap};
 use fixedbitset::FixedBitSet;
 use ridgesync_core::items::{Operation, SliceOperation, Value};
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{BoardId, EntryRef, Stamp};
+use ridgesync_core::{BoardId, EntryRef, Stamp, View};
 
 use super::causality::CausalSearch;
-use super::operations::{copy_text, hash_birth, list_edits, list_moved_fields};
+use super::operations::{copy_text, describe_entry, hash_birth, list_edits, list_moved_fields};
 use super::types::{HistoryChange, LostOperation};
 
 /// Each search first gets few reads, so that a long one does not use up those of the short ones.
@@ -22,12 +22,12 @@ const READ_COUNTS_BY_ROUND: [usize; 3] = [16, 256, usize::MAX];
 /// A change, and what its entry says about the item besides the operations.
 pub(super) struct ItemChange {
     pub change: HistoryChange,
-    /// Of the item that the change leaves, if it deletes one and creates another.
-    birth_hash: u16,
+    /// For each of `change.ops`, which of the items with the id it names.
+    birth_hashes: Vec<u16>,
     /// The stamp that the change writes, which decides its conflicts.
     write_stamp: Stamp,
-    /// The name and the stamp of each field that a move carried.
-    moved_fields: Vec<(String, Stamp)>,
+    /// Each field that a move carried, and the stamp of its write.
+    moved_fields: Vec<((u16, Register), Stamp)>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -48,21 +48,26 @@ struct Write {
 type Registers = BTreeMap<(u16, Register), Vec<Write>>;
 
 impl ItemChange {
+    /// Describes the edits of `entry` that satisfy `is_selected`.
     pub(super) fn new(
-        change: HistoryChange,
+        view: &View,
         entry: EntryRef<'_>,
         is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
     ) -> Self {
-        let mut result = Self { change, birth_hash: 0, write_stamp: entry.stamp, moved_fields: Vec::new() };
+        let (change, birth_hashes) = describe_entry(view, entry, &is_selected);
+        let (mut write_stamp, mut moved_fields) = (entry.stamp, Vec::new());
         for (_, operation) in
             list_edits(entry, |_| true).filter(|(board, operation)| is_selected(*board, operation))
         {
-            result.birth_hash = hash_birth(&operation);
-            result.write_stamp = operation.get_stamp(entry.stamp);
-            let fields = list_moved_fields(&operation).iter();
-            result.moved_fields.extend(fields.map(|field| (copy_text(field.name), field.stamp)));
+            write_stamp = operation.get_stamp(entry.stamp);
+            for field in list_moved_fields(&operation) {
+                moved_fields.push((
+                    (hash_birth(operation.birth), Register::Field(copy_text(field.name))),
+                    field.stamp,
+                ));
+            }
         }
-        result
+        Self { change, birth_hashes, write_stamp, moved_fields }
     }
 }
 
@@ -131,15 +136,15 @@ pub(super) fn mark_losses(
 
 fn collect_registers(changes: &[ItemChange]) -> Registers {
     let mut registers = Registers::new();
-    for (change_index, ItemChange { change, birth_hash, .. }) in changes.iter().enumerate() {
-        let mut add_write = |register, value, operation| {
-            registers.entry((*birth_hash, register)).or_default().push(Write {
-                change_index,
-                value,
-                operation,
-            })
-        };
-        for operation in &change.ops {
+    for (change_index, ItemChange { change, birth_hashes, .. }) in changes.iter().enumerate() {
+        for (operation, birth_hash) in change.ops.iter().zip(birth_hashes) {
+            let mut add_write = |register, value, operation| {
+                registers.entry((*birth_hash, register)).or_default().push(Write {
+                    change_index,
+                    value,
+                    operation,
+                })
+            };
             let (board, item) = operation.target();
             let mut written_fields = BTreeMap::new();
             match operation {
@@ -184,31 +189,26 @@ fn collect_registers(changes: &[ItemChange]) -> Registers {
 fn find_proven_ancestors(changes: &[ItemChange], registers: &Registers, has_first: bool) -> Vec<FixedBitSet> {
     let mut ancestors: Vec<FixedBitSet> = Vec::with_capacity(changes.len());
     let (mut last_by_writer, mut arrivals) = (HashMap::new(), HashMap::<_, Vec<usize>>::new());
-    for (index, ItemChange { change, birth_hash, write_stamp, moved_fields }) in changes.iter().enumerate() {
+    for (index, ItemChange { change, birth_hashes, write_stamp, moved_fields }) in changes.iter().enumerate()
+    {
         let mut parents = Vec::from_iter(last_by_writer.insert(change.transaction.writer, index));
         let mut destinations = Vec::new();
-        for operation in &change.ops {
-            let board = operation.target().0;
-            let is_arrival = matches!(operation, Operation::Create { .. }) || destinations.contains(&board);
+        for (operation, &birth_hash) in change.ops.iter().zip(birth_hashes) {
+            let slot = (birth_hash, operation.target().0);
+            let is_arrival = matches!(operation, Operation::Create { .. }) || destinations.contains(&slot);
             if has_first
                 && !is_arrival
-                && let Some(&[arrival]) = arrivals.get(&(*birth_hash, board)).map(Vec::as_slice)
+                && let Some(&[arrival]) = arrivals.get(&slot).map(Vec::as_slice)
             {
                 parents.push(arrival);
             }
-            match *operation {
-                Operation::Create { board, .. } | Operation::Move { to: board, .. } => {
-                    destinations.push(board)
-                }
-                _ => {}
+            if let Operation::Create { board, .. } | Operation::Move { to: board, .. } = *operation {
+                destinations.push((birth_hash, board));
             }
         }
-        destinations
-            .into_iter()
-            .for_each(|board| arrivals.entry((*birth_hash, board)).or_default().push(index));
-        for (name, stamp) in moved_fields.iter().filter(|(_, stamp)| stamp < write_stamp) {
-            let writes =
-                registers.get(&(*birth_hash, Register::Field(name.clone()))).map_or(&[][..], Vec::as_slice);
+        destinations.into_iter().for_each(|slot| arrivals.entry(slot).or_default().push(index));
+        for (register, stamp) in moved_fields.iter().filter(|(_, stamp)| stamp < write_stamp) {
+            let writes = registers.get(register).map_or(&[][..], Vec::as_slice);
             let get_stamp = |write: &Write| changes[write.change_index].write_stamp;
             let start = writes.partition_point(|write| get_stamp(write) < *stamp);
             if let [write] = &writes[start..writes.partition_point(|write| get_stamp(write) <= *stamp)]

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use ridgesync_core::items::{
-    Amount, Effect, Field, Operation, SliceOperation, StampedField, find_wall_s, parse_slice,
+    Amount, Birth, Effect, Field, Operation, SliceOperation, StampedField, find_wall_s, parse_slice,
 };
 use ridgesync_core::{BoardId, EntryRef, View};
 
@@ -23,8 +23,8 @@ pub(super) fn list_edits<'a>(
     operations.filter(|(_, operation)| !matches!(operation.effect, Effect::Repair { .. }))
 }
 
-pub(super) fn hash_birth(operation: &SliceOperation<'_>) -> u16 {
-    operation.birth.compute_hash() as u16
+pub(super) fn hash_birth(birth: Birth) -> u16 {
+    birth.compute_hash() as u16
 }
 
 /// The fields that the author of a move showed, with the stamps of their writes.
@@ -42,7 +42,7 @@ pub(super) fn find_linked_board<'a>(
 ) -> Option<BoardId> {
     let list_sources = || {
         let sources = list_edits(entry, |_| true).filter_map(|(source, operation)| match operation.effect {
-            Effect::MoveOut { to, .. } => Some(((to, operation.item, hash_birth(&operation)), source)),
+            Effect::MoveOut { to, .. } => Some(((to, operation.item, hash_birth(operation.birth)), source)),
             _ => None,
         });
         sources.collect()
@@ -51,42 +51,53 @@ pub(super) fn find_linked_board<'a>(
         Effect::MoveOut { to, .. } => Some(to),
         Effect::MoveIn { .. } => sources
             .get_or_insert_with(list_sources)
-            .get(&(board, operation.item, hash_birth(operation)))
+            .get(&(board, operation.item, hash_birth(operation.birth)))
             .copied(),
         _ => None,
     }
 }
 
 /// Describes the edits of `entry` on the active boards of `view`. Those that satisfy `is_selected` are its `ops`.
+/// Also returns the birth hash of the item of each of those.
 pub(super) fn describe_entry(
     view: &View,
     entry: EntryRef<'_>,
     is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
-) -> HistoryChange {
+) -> (HistoryChange, Vec<u16>) {
     let is_active = |board| view.boards().contains_key(&board);
     let (mut ops, mut other_ops) =
         (OperationList::new(usize::MAX), OperationList::new(MAX_OTHER_OPERATION_COUNT));
-    let mut sources = None;
+    let (mut sources, mut birth_hashes) = (None, Vec::new());
     for (board, operation) in list_edits(entry, is_active) {
         let linked_board = find_linked_board(entry, board, &operation, &mut sources);
         // The destination's half describes the move, unless this device does not store that board.
         if !matches!(operation.effect, Effect::MoveOut { to, .. } if is_active(to)) {
             let output = if is_selected(board, &operation) { &mut ops } else { &mut other_ops };
             push_operations(entry, board, linked_board, &operation, output);
+            birth_hashes.resize_with(ops.count, || hash_birth(operation.birth));
         }
     }
-    HistoryChange {
+    // An item must leave its board before another with its id is created there.
+    let mut ops: Vec<_> = ops.operations.into_iter().zip(birth_hashes).collect();
+    ops.sort_by_key(|(operation, _)| match operation {
+        Operation::Delete { .. } => 0,
+        Operation::Move { .. } => 1,
+        _ => 2,
+    });
+    let (ops, birth_hashes) = ops.into_iter().unzip();
+    let change = HistoryChange {
         transaction: entry.dot,
         stamp: entry.stamp,
         device: entry.dot.writer.device(),
         device_name: None,
         changed_at_s: find_wall_s(entry),
-        ops: ops.operations,
+        ops,
         other_ops: other_ops.operations,
         other_op_count: other_ops.count,
         lost: Vec::new(),
         is_loss_undetermined: false,
-    }
+    };
+    (change, birth_hashes)
 }
 
 /// Counts operations, and builds only the first `max_length`, since an import has thousands in one entry.

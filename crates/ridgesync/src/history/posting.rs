@@ -37,7 +37,7 @@ pub(super) fn push_postings(
                 board,
                 stamp: entry.stamp,
                 dot: entry.dot,
-                birth_hash: hash_birth(&operation),
+                birth_hash: hash_birth(operation.birth),
                 linked_board: find_linked_board(entry, board, &operation, &mut sources).unwrap_or(board),
             });
         }

@@ -80,6 +80,49 @@ fn an_item_with_the_same_id_on_another_board_has_its_own_history() {
 }
 
 #[test]
+fn two_tasks_with_one_id_on_one_board_keep_separate_histories() {
+    let fleet = Fleet::new();
+    let ([archive, first, second], [board, other]) = start_devices(&fleet);
+    let create = first.commit(json!([{"op": "create", "board": other, "item": "line"}]));
+    second.node.set_clock_offset(100);
+    let relocation = second.commit(json!([{"op": "move", "board": board, "item": "line", "to": other}]));
+    [first, second].iter().for_each(|tablet| tablet.sync_with(&archive, &[]));
+    let page = archive.send(&format!("GET /v1/boards/{other}/items"), "").parse_json();
+    let mut ids = page["items"].as_array().unwrap().iter().map(|item| item["id"].as_str().unwrap());
+    let suffixed_id = ids.find(|id| *id != "line").unwrap();
+    let list_transactions = |id| {
+        Value::from_iter(read_changes(&archive, other, id).iter().map(|change| change["transaction"].clone()))
+    };
+    let origin = &read_changes(&archive, board, "line")[0]["transaction"];
+    assert_eq!(
+        [list_transactions("line"), list_transactions(suffixed_id)],
+        [json!([create]), json!([origin, relocation])]
+    );
+
+    let delete = archive.commit(json!([{"op": "delete", "board": other, "item": suffixed_id}]));
+    assert_eq!(list_transactions(suffixed_id), json!([origin, relocation, delete]));
+}
+
+#[test]
+fn an_edit_loses_to_a_concurrent_transaction_that_replaces_the_item() {
+    let fleet = Fleet::new();
+    let ([archive, first, second], [board, _]) = start_devices(&fleet);
+    let replacement = json!([
+        {"op": "delete", "board": board, "item": "line"},
+        {"op": "create", "board": board, "item": "line", "counters": {"count": 5}},
+        {"op": "add", "board": board, "item": "line", "counter": "count", "delta": -1},
+    ]);
+    let winner = first.commit(replacement.clone());
+    second.node.set_clock_offset(100);
+    let edit = json!({"op": "set", "board": board, "item": "line", "fields": {"crew": "second"}});
+    second.commit(json!([edit]));
+    [first, second].iter().for_each(|tablet| tablet.sync_with(&archive, &[]));
+    let changes = read_changes(&archive, board, "line");
+    assert_eq!([&changes[1]["ops"], &changes[1]["lost"]], [&replacement, &json!([])]);
+    assert_eq!(changes[2]["lost"], json!([{"op": edit, "winner": winner}]));
+}
+
+#[test]
 fn the_changes_of_a_device_start_at_a_time_and_come_in_pages() {
     let fleet = Fleet::new();
     let ([archive, tablet, _], [board, _]) = start_devices(&fleet);
