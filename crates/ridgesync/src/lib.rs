@@ -19,6 +19,7 @@ mod net;
 mod node;
 pub mod query;
 mod recovery;
+mod schemas;
 mod session;
 mod status;
 mod store;

@@ -9,7 +9,7 @@ use ridgesync_core::{BoardId, View};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::http::schemas;
+use crate::schemas;
 use crate::text::{Accents, Search, fold_text};
 use crate::{Error, Result};
 

@@ -16,7 +16,7 @@ pub struct NodeStatus {
     pub info: DeviceInfo,
     /// Its boards, held-back transactions, relay data and peers.
     #[serde(flatten)]
-    #[schema(value_type = crate::http::schemas::ReplicaStatus)]
+    #[schema(value_type = crate::schemas::ReplicaStatus)]
     pub replica: ReplicaStatus,
     /// Where peers connect.
     #[schema(value_type = String)]

@@ -8,7 +8,7 @@ use ridgesync_core::{DeviceId, Dot, Stamp};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::http::schemas;
+use crate::schemas;
 use crate::{Error, Result};
 
 /// The changes in one page, unless `limit` is given.

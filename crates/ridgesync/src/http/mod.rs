@@ -20,7 +20,6 @@ mod peers;
 mod read;
 mod resolver;
 mod router;
-pub(crate) mod schemas;
 mod server;
 mod socket;
 mod state;

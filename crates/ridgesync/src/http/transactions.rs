@@ -6,11 +6,11 @@ use ridgesync_core::Dot;
 
 use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString, TransactionBody};
-use super::schemas;
 use super::types::{
     RequestOutcome, RequestReference, TransactionRequest, TransactionResponse, TransactionStateResponse,
 };
 use crate::Node;
+use crate::schemas;
 
 /// Commits a transaction. Responds after it is synced to disk.
 #[utoipa::path(

@@ -10,8 +10,8 @@ pub use ridgesync_core::{BoardInfo, BoardStatus, Precondition, RequestOutcome, T
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::schemas;
 pub use crate::query::{FieldSummary, IdentifiedItem, ItemPage, ItemsQuery};
+use crate::schemas;
 use crate::{PeerConfig, SessionStatus};
 
 /// The body of every failure. A failed request changes nothing.
