@@ -1,13 +1,37 @@
 // The client of the node's HTTP API. The token travels only in the Authorization header.
 
 /** @typedef {string | number | bigint | boolean} Value */
-/** @typedef {{id: string, name: string | null, state: "active" | "joining" | "absent"}} Board */
-/** @typedef {{id: string, fields: Record<string, Value>, counters: Record<string, number | bigint>}} Item */
-/** @typedef {{items: Item[], next: string | null}} ItemPage */
-/** @typedef {{op: string, board: string, item: string} & Record<string, unknown>} Operation */
+/** @typedef {Record<string, Value>} Fields */
+/** @typedef {"task" | "supply"} ItemKind */
+/**
+ * @typedef {object} Board
+ * @property {string} id
+ * @property {string | null} name
+ * @property {"active" | "joining" | "absent"} state
+ * @property {boolean} closed
+ * @property {number | null} current_as_of_s
+ */
+/** @typedef {{id: string, fields: Fields, counters: Record<string, number | bigint>}} Item */
+/** @typedef {{fields: Fields, missing_fields: string[], waiting_for: string[]}} PendingTask */
+/** @typedef {{items: Item[], next: string | null, total_count: number, pending?: Record<string, PendingTask>}} ItemPage */
+/** @typedef {{name: string, is_counter: boolean, item_count: number, values: Value[]}} FieldSummary */
+/**
+ * @typedef {object} Operation
+ * @property {"create" | "set" | "add" | "move" | "delete"} op
+ * @property {string} board
+ * @property {string} item
+ * @property {Record<string, Value | null>} [fields]
+ * @property {Record<string, number | bigint>} [counters]
+ * @property {string} [counter]
+ * @property {number | bigint} [delta]
+ * @property {string} [to]
+ */
 
 const TOKEN_KEY = "ridgesync-token";
-const RECONNECT_DELAY_MS = 1000;
+const REQUEST_TIMEOUT_MS = 10_000;
+export const RETRY_DELAY_MS = 1000;
+/** After these errors, a write may or may not have taken effect. */
+const UNKNOWN_OUTCOME_CODES = ["unreachable", "shutting_down", "storage_failed", "outcome_unknown", "internal"];
 
 export class ApiError extends Error {
   /** @param {string} code @param {string} message */
@@ -15,6 +39,16 @@ export class ApiError extends Error {
     super(message);
     this.code = code;
   }
+}
+
+/** @param {unknown} error @param {string[]} codes */
+export function hasErrorCode(error, ...codes) {
+  return error instanceof ApiError && codes.includes(error.code);
+}
+
+/** @param {unknown} error */
+export function isOutcomeUnknown(error) {
+  return hasErrorCode(error, ...UNKNOWN_OUTCOME_CODES);
 }
 
 export function getToken() {
@@ -27,62 +61,91 @@ export function setToken(token) {
   else localStorage.setItem(TOKEN_KEY, token);
 }
 
-/** Returns random hexadecimal digits. `crypto.randomUUID` is missing on plain HTTP origins. */
+/**
+ * Returns hexadecimal digits: the time in seconds, so that new items sort last, and 64 random bits.
+ * `crypto.randomUUID` is missing on plain HTTP origins.
+ */
 export function generateId() {
-  return [...crypto.getRandomValues(new Uint8Array(12))].map((byte) => byte.toString(16).padStart(2, "0")).join("");
+  const parts = [Math.floor(Date.now() / 1000), ...crypto.getRandomValues(new Uint32Array(2))];
+  return parts.map((part) => part.toString(16).padStart(8, "0")).join("");
+}
+
+/** @param {number} durationMs */
+export function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
 }
 
 /**
+ * Fails only with an `ApiError`. Its code is `unreachable` unless a whole response of the node arrived.
  * @template Result
  * @param {string} method
  * @param {string} path
  * @param {object} [body]
+ * @param {AbortSignal} signal Replaces the default timeout.
  * @returns {Promise<Result>}
  */
-export async function requestJson(method, path, body) {
-  return JSON.parse(await (await sendRequest(method, path, body)).text(), preserveLargeInteger);
+export async function requestJson(method, path, body, signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS)) {
+  let failure;
+  try {
+    const response = await sendRequest(method, path, body, signal);
+    const result = JSON.parse(await response.text(), preserveLargeInteger);
+    if (response.ok) return result;
+    failure = new ApiError(result.error.code, result.error.message);
+  } catch {
+    failure = new ApiError("unreachable", "The node on this device does not respond.");
+  }
+  throw failure;
 }
 
-/** @param {boolean} isReplicatedOnly @returns {Promise<Board[]>} sorted by name */
-export async function listBoards(isReplicatedOnly) {
-  /** @type {{boards: Board[]}} */
-  const { boards } = await requestJson("GET", `v1/boards?replicated_only=${isReplicatedOnly}`);
-  const collator = new Intl.Collator(undefined, { numeric: true });
-  return boards.sort((left, right) => collator.compare(left.name ?? left.id, right.name ?? right.id));
+/**
+ * Omits the parameters whose value is `undefined`.
+ * @template Result
+ * @param {string} path
+ * @param {Record<string, string | number | boolean | undefined>} query
+ * @returns {Promise<Result>}
+ */
+export function getJson(path, query = {}) {
+  const parameters = Object.entries(query).filter(([, value]) => value !== undefined);
+  return requestJson("GET", `${path}?${new URLSearchParams(parameters.map(([name, value]) => [name, String(value)]))}`);
 }
 
-/** @param {string} board @param {Record<string, string>} query @returns {Promise<ItemPage>} */
-export function listItems(board, query) {
-  return requestJson("GET", `v1/boards/${board}/items?${new URLSearchParams(query)}`);
+/** @param {string} board @param {ItemKind} [kind] @returns {Promise<FieldSummary[]>} */
+export async function listFields(board, kind) {
+  return /** @type {{fields: FieldSummary[]}} */ (await getJson(`v1/boards/${board}/fields`, { kind })).fields;
+}
+
+/** Like `JSON.stringify`, and writes a `bigint` exactly. @param {unknown} value */
+export function encodeJson(value) {
+  const { rawJSON } = /** @type {JSON & {rawJSON: (text: string) => unknown}} */ (JSON);
+  return JSON.stringify(value, (_key, part) => (typeof part === "bigint" ? rawJSON(String(part)) : part));
 }
 
 /**
  * Calls `onChange` when change events arrive, and after each connection, when some may have been missed. The
  * console then reads again, so it ignores the events' content. `EventSource` cannot send the token in a header.
+ * A hidden tab closes its stream, because a browser has only six connections to the node for all tabs.
  * @param {() => void} onChange
  */
 export async function followChanges(onChange) {
-  for (;;) {
+  let controller = new AbortController();
+  document.addEventListener("visibilitychange", () => document.hidden && controller.abort());
+  for (; ; await sleep(RETRY_DELAY_MS)) {
+    if (document.hidden) continue;
+    controller = new AbortController();
     try {
-      const reader = (await sendRequest("GET", "v1/changes")).body?.getReader();
+      const reader = (await sendRequest("GET", "v1/changes", undefined, controller.signal)).body?.getReader();
       do onChange();
       while (reader && !(await reader.read()).done);
     } catch {
       // The periodic refresh reports that the node is unreachable.
     }
-    await new Promise((resolve) => setTimeout(resolve, RECONNECT_DELAY_MS));
   }
 }
 
-/** @param {string} method @param {string} path @param {object} [body] */
-async function sendRequest(method, path, body) {
+/** @param {string} method @param {string} path @param {object | undefined} body @param {AbortSignal} signal */
+function sendRequest(method, path, body, signal) {
   const headers = { Authorization: `Bearer ${encodeURI(getToken() ?? "")}`, "Content-Type": "application/json" };
-  const response = await fetch(path, { method, headers, body: body && JSON.stringify(body) }).catch(() => {
-    throw new ApiError("unreachable", "The node on this device does not respond.");
-  });
-  if (response.ok) return response;
-  const { error } = await response.json();
-  throw new ApiError(error.code, error.message);
+  return fetch(path, { method, headers, body: body && encodeJson(body), signal });
 }
 
 /**

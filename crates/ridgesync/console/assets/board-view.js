@@ -1,33 +1,30 @@
-// The board list and the selected board, one page of tasks and one of supplies at a time.
+// The board list and the selected board.
 
-import { listBoards, listItems, requestJson } from "./api.js";
-import {
-  createButton,
-  createElement,
-  createParagraph,
-  createRow,
-  getElement,
-  getInput,
-  setKey,
-  updateChildren,
-} from "./dom.js";
-import { formatFields, formatTitle, labelBoards } from "./format.js";
-import { createField, createPicker, openForm } from "./forms.js";
-import { openCountForm, openCreateForm, openEditForm, openMoveForm } from "./item-forms.js";
+import { openBoardSettingsForm, openCreateBoardForm, openJoinForm, openLeaveForm } from "./board-forms.js";
+import { findBoard, labelBoards, listBoards, loadReplicaSet } from "./directory.js";
+import { createButton, createParagraph, getElement, getInput, setKey, updateChildren } from "./dom.js";
+import { describeSelection, openFilterForm } from "./filter-form.js";
+import { formatAge, formatCount, getNodeTimeS } from "./format.js";
+import { openCreateForm } from "./item-forms.js";
+import { ItemList } from "./item-list.js";
+import { addNoticeControl } from "./notices.js";
+import { getStatus } from "./status.js";
 
-/** @import {Board, Item, ItemPage} from "./api.js" */
-/** @typedef {"task" | "supply"} ItemKind */
+/** @import {Board} from "./api.js" */
+/** @import {Selection} from "./filter-form.js" */
 
-const PAGE_SIZE = 25;
 const MAX_LISTED_BOARD_COUNT = 1000;
 const SELECTION_KEY = "ridgesync-board";
+/** The age from which a board's age is shown as a warning. */
+const STALE_AGE_S = 3600;
 
 export class BoardView {
-  /** @type {Board[]} The replica set. */
-  boards = [];
-  selectedId = localStorage.getItem(SELECTION_KEY) ?? "";
-  /** @type {Record<ItemKind, string[]>} The `after` parameter of each page from the second to the current. */
-  #pageStarts = { task: [], supply: [] };
+  #selectedId = localStorage.getItem(SELECTION_KEY) ?? "";
+  /** @type {Board[]} The boards that match the board search. */
+  #listedBoards = [];
+  /** @type {Selection} */
+  #selection = {};
+  #lists = /** @type {const} */ (["task", "supply"]).map((kind) => new ItemList(kind, () => this.#navigate()));
   /** Increases when the user navigates, which invalidates the responses to earlier requests. */
   #navigationCount = 0;
   #requestRefresh;
@@ -35,72 +32,71 @@ export class BoardView {
   /** @param {() => void} requestRefresh */
   constructor(requestRefresh) {
     this.#requestRefresh = requestRefresh;
-    getElement("board-filter").oninput = () => this.#renderBoardList();
-    getElement("item-filter").oninput = () => this.#showPages({ task: [], supply: [] });
-    getElement("create-board").onclick = () => this.#openCreateBoardForm();
-    getElement("join-board").onclick = () => this.#openJoinForm();
-    getElement("leave-board").onclick = () => this.#openLeaveForm();
-    getElement("create-task").onclick = () => openCreateForm(this.selectedId, "task");
-    getElement("create-supply").onclick = () => openCreateForm(this.selectedId, "supply");
+    getElement("board-filter").oninput = () => this.#navigate();
+    getElement("item-filter").oninput = () => this.#selectItems(this.#selection);
+    getElement("clear-selection").onclick = () => this.#selectItems({});
+    getElement("create-board").onclick = () => openCreateBoardForm((id) => this.selectBoard(id));
+    getElement("join-board").onclick = () => openJoinForm((id) => this.selectBoard(id));
   }
 
   /** @param {string} id @param {string} search */
   selectBoard(id, search = "") {
-    this.selectedId = id;
+    this.#selectedId = id;
     localStorage.setItem(SELECTION_KEY, id);
     getInput("item-filter").value = search;
-    getElement("board-content").hidden = true;
     this.#renderBoardList();
-    this.#showPages({ task: [], supply: [] });
+    this.#renderHeading(findBoard(id), "Loading");
+    getElement("board-content").hidden = true;
+    this.#selectItems({});
   }
 
   async refresh() {
-    const navigationCount = this.#navigationCount;
-    const boards = await listBoards(true);
-    const board = boards.find(({ id }) => id === this.selectedId) ?? boards.at(0);
-    const isActive = board?.state === "active";
-    const pages = isActive
-      ? await Promise.all([this.#loadPage(board.id, "task"), this.#loadPage(board.id, "supply")])
-      : null;
+    const [navigationCount, search] = [this.#navigationCount, getInput("board-filter").value];
+    const boards = await loadReplicaSet();
+    const board = findBoard(this.#selectedId) ?? boards.at(0);
+    const query = { ...this.#selection, search: getInput("item-filter").value };
+    const [listedBoards, ...renderers] = await Promise.all([
+      search.trim() ? listBoards({ replicated_only: true, search }) : boards,
+      ...(board?.state === "active" ? this.#lists.map((list) => list.loadPage(board, query)) : []),
+    ]);
     if (navigationCount !== this.#navigationCount) return;
 
-    this.boards = boards;
-    if (this.selectedId !== (board?.id ?? "")) return this.selectBoard(board?.id ?? "");
+    this.#listedBoards = listedBoards;
+    if (this.#selectedId !== (board?.id ?? "")) return this.selectBoard(board?.id ?? "");
     this.#renderBoardList();
-    getElement("board-name").textContent = board ? (board.name ?? board.id) : "No boards";
-    getElement("leave-board").hidden = !board;
-    getElement("board-content").hidden = !isActive;
-    const hint = board
-      ? "Joining. The board appears after a sync with a device that has its data."
-      : "Create a board, or sync and then join one.";
-    getElement("board-message").textContent = isActive ? "" : hint;
-    if (pages) {
-      this.#renderPage("task", pages[0]);
-      this.#renderPage("supply", pages[1]);
-    }
+    this.#renderHeading(board, "No boards");
+    if (!board) getElement("board-message").textContent = "Join the boards of another device, or create a board.";
+    getElement("board-content").hidden = board?.state !== "active";
+    for (const render of renderers) render();
   }
 
-  /** @param {Record<ItemKind, string[]>} pageStarts */
-  #showPages(pageStarts) {
-    this.#pageStarts = pageStarts;
+  /** Updates what depends on the status, which is loaded separately. */
+  renderBoardState() {
+    const board = findBoard(this.#selectedId);
+    if (board) this.#renderHeading(board, "");
+  }
+
+  /** @param {Selection} selection */
+  #selectItems(selection) {
+    this.#selection = selection;
+    getElement("selection-text").textContent = describeSelection(selection);
+    getElement("selection").hidden = describeSelection(selection) === "";
+    for (const list of this.#lists) list.pageIndex = 0;
+    this.#navigate();
+  }
+
+  #navigate() {
     this.#navigationCount += 1;
     this.#requestRefresh();
   }
 
-  /** @param {string} board @param {ItemKind} kind */
-  #loadPage(board, kind) {
-    const after = this.#pageStarts[kind].at(-1);
-    const query = { kind, search: getInput("item-filter").value, limit: String(PAGE_SIZE) };
-    return listItems(board, after === undefined ? query : { ...query, after });
-  }
-
   #renderBoardList() {
-    const matches = labelBoards(this.boards, getInput("board-filter").value);
-    const children = matches.slice(0, MAX_LISTED_BOARD_COUNT).map(({ value, label, state }) => {
-      const text = state === "joining" ? `${label} (joining)` : label;
+    const matches = labelBoards(this.#listedBoards);
+    const children = matches.slice(0, MAX_LISTED_BOARD_COUNT).map(({ value, label }) => {
+      const ariaCurrent = String(value === this.#selectedId);
       return setKey(
         value,
-        createButton(text, () => this.selectBoard(value), { ariaCurrent: String(value === this.selectedId) }),
+        createButton(label, () => this.selectBoard(value), { ariaCurrent }),
       );
     });
     if (matches.length > children.length)
@@ -108,85 +104,48 @@ export class BoardView {
     updateChildren(getElement("board-list"), children);
   }
 
-  /** @param {ItemKind} kind @param {ItemPage} page */
-  #renderPage(kind, { items, next }) {
-    const starts = this.#pageStarts[kind];
-    const children = items.map((item) => this.#createItemRow(this.selectedId, kind, item));
-    if (items.length === 0) children.push(createParagraph("None", "empty"));
-    if (next !== null || starts.length > 0) {
-      /** @param {string[]} newStarts */
-      const showPage = (newStarts) => {
-        this.#showPages({ ...this.#pageStarts, [kind]: newStarts });
-        getElement(`${kind}-list`).previousElementSibling?.scrollIntoView();
-      };
-      const previousButton = createButton("Previous", () => showPage(starts.slice(0, -1)), {
-        disabled: starts.length === 0,
-      });
-      const nextButton = createButton("Next", () => showPage([...starts, next ?? ""]), { disabled: next === null });
-      const pager = createElement(
-        "div",
-        { className: "toolbar pager" },
-        previousButton,
-        `Page ${starts.length + 1}`,
-        nextButton,
+  /**
+   * Binds each button to the board whose name is shown, so that a form never acts on another.
+   * @param {Board | undefined} board @param {string} placeholder The heading without a board.
+   */
+  #renderHeading(board, placeholder) {
+    getElement("board-name").textContent = board ? (board.name ?? board.id) : placeholder;
+    getElement("board-actions").hidden = !board;
+    Object.assign(getElement("board-message"), board ? describeBoard(board) : { className: "", textContent: "" });
+    if (!board) return;
+    /** @param {string} id @param {unknown} isShown @param {() => void} onclick */
+    const bindButton = (id, isShown, onclick) => Object.assign(getElement(id), { hidden: !isShown, onclick });
+    /** @param {string} item */
+    const offerItem = (item) =>
+      addNoticeControl(
+        "write",
+        createButton("Show", () => this.selectBoard(board.id, item)),
       );
-      children.push(setKey(JSON.stringify([starts, next]), pager));
-    }
-    updateChildren(getElement(`${kind}-list`), children);
-  }
-
-  /** @param {string} board @param {ItemKind} kind @param {Item} item */
-  #createItemRow(board, kind, item) {
-    const counters = Object.entries(item.counters);
-    const counts = counters.map(([name, value]) =>
-      createParagraph(
-        counters.length === 1 ? String(value) : `${name}: ${value}`,
-        value < 0 ? "count failure" : "count",
-      ),
+    bindButton("leave-board", !getStatus()?.is_archive, () => openLeaveForm(board));
+    bindButton("edit-board", board.state === "active", () => openBoardSettingsForm(board));
+    bindButton("create-task", !board.closed, () => openCreateForm(board.id, "task", offerItem));
+    bindButton("create-supply", !board.closed, () => openCreateForm(board.id, "supply", offerItem));
+    bindButton("select-items", true, () =>
+      openFilterForm(board.id, this.#selection, (next) => this.#selectItems(next)),
     );
-    const actions =
-      kind === "task"
-        ? [createButton("Move", () => openMoveForm(board, item, this.boards), { className: "primary" })]
-        : [
-            createButton("Draw", () => openCountForm(board, item, "Draw")),
-            createButton("Restock", () => openCountForm(board, item, "Restock")),
-          ];
-    const editButton = createButton("Edit", () => openEditForm(board, item));
-    const toolbar = createElement("div", { className: "toolbar" }, ...actions, editButton);
-    const row = createRow(formatTitle(item), formatFields(item), ...counts, toolbar);
-    return setKey(`${board}/${item.id}`, row);
   }
+}
 
-  #openCreateBoardForm() {
-    const name = createField("Name");
-    openForm("New board", "Create", [name.element], async () => {
-      /** @type {{id: string}} */
-      const { id } = await requestJson("POST", "v1/boards", { name: name.input.value });
-      this.selectBoard(id);
-    });
+/** Says how old `board` is, and what it waits for. @param {Board} board */
+function describeBoard(board) {
+  if (board.state === "joining") {
+    const hint = board.name === null ? " No device met so far knows this id. If it is mistyped, leave the board." : "";
+    const textContent = `Joining. The board appears after a sync with a device that has its data.${hint}`;
+    return { className: "message warning", textContent };
   }
-
-  #openJoinForm() {
-    const directory = listBoards(false);
-    const picker = createPicker("Board", async (search) => {
-      const matches = labelBoards(await directory, search).filter(({ state }) => state === "absent");
-      const isUnknownId = matches.length === 0 && /^[0-9a-f]{16}$/i.test(search.trim());
-      return isUnknownId ? [{ value: search.trim().toLowerCase(), label: search }] : matches;
-    });
-    const hint = createParagraph("Search by name, or enter the id of a board that is not listed yet.");
-    openForm("Join a board", "Join", [picker.element, hint], async () => {
-      await requestJson("PATCH", "v1/replica-set", { join: [picker.select.value] });
-      this.selectBoard(picker.select.value);
-    });
-  }
-
-  #openLeaveForm() {
-    const id = this.selectedId;
-    const warning = createParagraph(
-      "The board disappears from this device until you join it again and sync. Your edits still reach the other devices.",
-    );
-    openForm(`Leave ${getElement("board-name").textContent}`, "Leave", [warning], async () => {
-      await requestJson("PATCH", "v1/replica-set", { leave: [id] });
-    });
-  }
+  const status = getStatus();
+  const heldBackCount = status?.held_back_counts[board.id] ?? 0;
+  const timeS = board.current_as_of_s;
+  const sentences = [
+    board.closed && "Closed.",
+    timeS === null ? "Never compared with an archive." : `Has everything that an archive had ${formatAge(timeS)}.`,
+    heldBackCount > 0 && `${formatCount(heldBackCount, "edit")} held back until earlier ones arrive.`,
+  ];
+  const isStale = heldBackCount > 0 || timeS === null || getNodeTimeS() - timeS >= STALE_AGE_S;
+  return { className: isStale ? "message warning" : "", textContent: sentences.filter(Boolean).join(" ") };
 }

@@ -35,10 +35,28 @@ export function createParagraph(text, className = "") {
   return createElement("p", { className }, text);
 }
 
-/** @param {string} title @param {string} detail @param {(Node | string)[]} controls */
-export function createRow(title, detail, ...controls) {
-  const text = createElement("div", {}, createParagraph(title, "title"), createParagraph(detail));
+/** @param {string} title @param {(HTMLElement | string)[]} details Each string becomes a paragraph. @param {(Node | string)[]} controls */
+export function createRow(title, details, ...controls) {
+  const lines = details.map((detail) => (typeof detail === "string" ? createParagraph(detail) : detail));
+  const text = createElement("div", {}, createParagraph(title, "title"), ...lines);
   return createElement("div", { className: "row" }, text, ...controls);
+}
+
+/** @param {(Node | string)[]} controls */
+export function createToolbar(...controls) {
+  return createElement("div", { className: "toolbar" }, ...controls);
+}
+
+/**
+ * Returns the controls that turn the pages of a list, or none if it has one page.
+ * @param {number} pageIndex @param {number} pageCount @param {(pageIndex: number) => void} showPage
+ */
+export function createPager(pageIndex, pageCount, showPage) {
+  if (pageCount <= 1) return [];
+  const previous = createButton("Previous", () => showPage(pageIndex - 1), { disabled: pageIndex === 0 });
+  const next = createButton("Next", () => showPage(pageIndex + 1), { disabled: pageIndex + 1 >= pageCount });
+  const label = `Page ${pageIndex + 1} of ${pageCount.toLocaleString("en")}`;
+  return [createElement("div", { className: "toolbar pager" }, previous, label, next)];
 }
 
 /**

@@ -1,36 +1,56 @@
 // Display text for boards, items, sizes and times.
 
-/** @typedef {import("./api.js").Board} Board */
-/** @typedef {import("./api.js").Item} Item */
+/** @import {Item, Value} from "./api.js" */
+
+/** The node's clock minus the browser's, in seconds. */
+let clockDifferenceS = 0;
 
 /**
- * Labels the boards that match `search`. A name that several boards share is followed by the id.
- * @param {Board[]} boards
- * @param {string} search
+ * Returns users' text for use in a sentence. If it may have right-to-left letters, which start at U+0590, or
+ * direction controls, Unicode isolates keep it from reordering its neighbors.
+ * @param {Value} value
  */
-export function labelBoards(boards, search = "") {
-  /** @type {Map<string | null, number>} */
-  const nameCounts = new Map();
-  for (const { name } of boards) nameCounts.set(name, (nameCounts.get(name) ?? 0) + 1);
-  const pattern = search.trim().toLowerCase();
-  return boards
-    .map(({ id, name, state }) => {
-      const label = name === null ? id : nameCounts.get(name) === 1 ? name : `${name} (${id})`;
-      return { value: id, label, state };
-    })
-    .filter(({ value, label }) => value === pattern || label.toLowerCase().includes(pattern));
+export function isolateText(value) {
+  return /[\u0590-\uffff]/.test(String(value)) ? `\u2068${value}\u2069` : String(value);
 }
 
-/** @param {Item} item */
+/** @param {Pick<Item, "fields">} item */
+export function getTitleField(item) {
+  return "title" in item.fields ? "title" : "name";
+}
+
+/** @param {Pick<Item, "id" | "fields">} item */
 export function formatTitle(item) {
-  return String(item.fields.title ?? item.fields.name ?? "") || item.id;
+  return isolateText(String(item.fields[getTitleField(item)] ?? "").trim() || item.id);
 }
 
-/** Lists the fields other than the one that `formatTitle` shows. @param {Item} item */
-export function formatFields(item) {
-  const titleField = "title" in item.fields ? "title" : "name";
-  const fields = Object.entries(item.fields).filter(([name]) => name !== titleField);
-  return fields.map(([name, value]) => `${name}: ${value}`).join(" · ");
+/** @param {string} name @param {Value | null} value */
+export function formatField(name, value) {
+  return `${isolateText(name)}: ${value === null ? "(none)" : isolateText(value)}`;
+}
+
+/** @param {number} nowS The node's time, in Unix seconds. */
+export function setNodeTime(nowS) {
+  clockDifferenceS = nowS - Date.now() / 1000;
+}
+
+export function getNodeTimeS() {
+  return Date.now() / 1000 + clockDifferenceS;
+}
+
+/** @param {number | null} timeS @param {string} nullText */
+export function formatAge(timeS, nullText = "never") {
+  return timeS === null ? nullText : `${formatDuration(getNodeTimeS() - timeS)} ago`;
+}
+
+/** @param {number} timeS */
+export function formatTime(timeS) {
+  return new Date(timeS * 1000).toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+}
+
+/** @param {{bytes_sent: number, bytes_received: number}} traffic */
+export function formatTraffic(traffic) {
+  return `${formatBytes(traffic.bytes_sent)} sent, ${formatBytes(traffic.bytes_received)} received`;
 }
 
 /** @param {number} count @param {string} noun */
@@ -45,7 +65,7 @@ export function formatBytes(byteCount) {
 }
 
 /** @param {number} seconds */
-export function formatDuration(seconds) {
+function formatDuration(seconds) {
   if (seconds < 60) return "under a minute";
   if (seconds < 7200) return formatCount(Math.floor(seconds / 60), "minute");
   return seconds < 172800

@@ -1,117 +1,141 @@
-// Modal forms and their controls.
+// Modal forms.
 
-import { generateId, requestJson } from "./api.js";
-import { createButton, createElement, createParagraph, formatError } from "./dom.js";
+import { hasErrorCode } from "./api.js";
+import { createButton, createElement, createParagraph, createToolbar, formatError } from "./dom.js";
+import { showNotice } from "./notices.js";
+import { describeOutcome, listUnresolvedWrites, sendWrite } from "./writes.js";
 
-/** @typedef {{value: string, label: string}} Choice */
+/** @import {Operation, Value} from "./api.js" */
+/** @import {Write} from "./writes.js" */
+/** @typedef {{board: string, item: string, fields: Record<string, Value | null>}} Precondition */
 
-export const MAX_CHOICE_COUNT = 200;
-/** After these errors, this attempt or an earlier one may have been committed. */
-const UNKNOWN_OUTCOME_CODES = ["unreachable", "shutting_down", "storage_failed", "internal"];
+/** @type {Record<string, string>} Replaces the API's messages, which name boards and items by id. */
+const ERROR_TEXTS = {
+  item_not_found: "The item has been moved or deleted since this form opened.",
+  precondition_failed: "The item has changed since this form opened. Close the form and check it.",
+  board_not_replicated: "This device no longer stores the board.",
+  board_joining: "The board's data has not arrived on this device.",
+  board_closed: "The board has been closed.",
+};
 
-/**
- * Opens a modal form. It closes when `submit` resolves to nothing. If `submit` throws or returns a message,
- * the form stays open with its input and shows the message.
- * @param {string} title
- * @param {string} submitLabel
- * @param {(Node | string)[]} controls
- * @param {() => Promise<string | undefined | void>} submit
- */
-export function openForm(title, submitLabel, controls, submit) {
-  const message = createElement("p", { role: "alert" });
-  const submitButton = createElement("button", { className: "primary" }, submitLabel);
-  const closeButton = createButton("Close", () => dialog.close());
-  const toolbar = createElement("div", { className: "toolbar" }, closeButton, submitButton);
-  const form = createElement("form", {}, createElement("h2", {}, title), ...controls, message, toolbar);
-  const dialog = createElement("dialog", { ariaLabel: title, onclose: () => dialog.remove() }, form);
-  form.onsubmit = async (event) => {
-    event.preventDefault();
-    Object.assign(submitButton, { disabled: true, textContent: `${submitLabel}…` });
-    message.textContent = "";
+/** A modal form. Its controls are disabled while it waits for the node, so what it shows is what it sent. */
+export class Form {
+  #fieldset;
+  #message = createElement("p", { role: "alert" });
+  #submitButton;
+  #dialog;
+  #hasInput = false;
+
+  /**
+   * Opens the form. It closes when `submit` resolves. If `submit` throws, it keeps its input and shows the error.
+   * @param {string} title
+   * @param {(Node | string)[]} controls
+   * @param {string} [submitLabel] Without it, the form only shows `controls`.
+   * @param {(form: Form) => unknown} [submit]
+   */
+  constructor(title, controls, submitLabel, submit) {
+    this.#fieldset = createElement("fieldset", {}, ...controls);
+    this.#submitButton = createElement("button", { className: "primary", hidden: !submit }, submitLabel ?? "");
+    const closeButton = createButton("Close", () => this.close());
+    const toolbar = createToolbar(closeButton, this.#submitButton);
+    const footer = createElement("footer", {}, this.#message, toolbar);
+    const form = createElement("form", {}, createElement("h2", {}, title), this.#fieldset, footer);
+    form.oninput = () => {
+      this.#hasInput = Boolean(submit);
+    };
+    form.onsubmit = (event) => {
+      event.preventDefault();
+      if (submit) this.runAction(submit);
+    };
+    this.#dialog = createElement("dialog", { ariaLabel: title, onclose: () => this.#dialog.remove() }, form);
+    // A browser lets a page cancel only the first of two close requests, but every Escape key press.
+    this.#dialog.onkeydown = (event) => void (event.key === "Escape" && this.#protectInput(event));
+    this.#dialog.oncancel = (event) => this.#protectInput(event);
+    document.body.append(this.#dialog);
+    this.#dialog.showModal();
+  }
+
+  close() {
+    this.#dialog.close();
+  }
+
+  /** @param {string} text @param {"warning" | "failure"} severity */
+  showMessage(text, severity) {
+    Object.assign(this.#message, { className: `message ${severity}`, textContent: text });
+  }
+
+  /** Runs `action` like a submission. If the user has closed the form, an error becomes a notice. @param {(form: Form) => unknown} action */
+  async runAction(action) {
+    this.#setDisabled(true);
+    this.#message.textContent = "";
     try {
-      const result = await submit();
-      if (result) Object.assign(message, { className: "title", textContent: result });
-      else dialog.close();
+      await action(this);
+      this.close();
     } catch (error) {
-      Object.assign(message, { className: "error", textContent: formatError(error) });
+      const text = Object.entries(ERROR_TEXTS).find(([code]) => hasErrorCode(error, code))?.[1] ?? formatError(error);
+      if (this.#dialog.open) this.showMessage(text, "failure");
+      else showNotice("write", `${this.#dialog.ariaLabel} failed. ${text}`, "failure");
     }
-    message.scrollIntoView({ block: "center" });
-    Object.assign(submitButton, { disabled: false, textContent: submitLabel });
+    this.#setDisabled(false);
     dispatchEvent(new Event("formsubmitted"));
-  };
-  document.body.append(dialog);
-  dialog.showModal();
-  return dialog;
+  }
+
+  /** Returns the id in the response. @param {Write} write */
+  async sendWrite(write) {
+    const warning = "The node does not respond, so this may have been saved. Finding out…";
+    const id = await sendWrite(write, () => this.showMessage(warning, "warning"));
+    showNotice("write", describeOutcome(write.description, { outcome: "committed" }), "success");
+    return id;
+  }
+
+  /** @param {string} description @param {Operation[]} ops @param {Precondition[]} preconditions */
+  commit(description, ops, preconditions = []) {
+    return this.sendWrite({ method: "POST", path: "v1/transactions", body: { ops, preconditions }, description });
+  }
+
+  /** Disables the form until it can say what became of earlier writes, which the user may be about to repeat. */
+  async waitForEarlierWrites() {
+    const writes = listUnresolvedWrites();
+    if (writes.length === 0) return;
+    const descriptions = writes.map(({ description }) => description).join("; ");
+    this.showMessage(`An earlier change may have been saved: ${descriptions}. Finding out…`, "warning");
+    this.#setDisabled(true);
+    const results = writes.map(async ({ description, outcome }) =>
+      describeOutcome(description, await outcome.catch(() => ({ outcome: "cancelled" }))),
+    );
+    this.showMessage(`Earlier change. ${(await Promise.all(results)).join(" ")}`, "warning");
+    this.#setDisabled(false);
+  }
+
+  /** @param {boolean} isDisabled */
+  #setDisabled(isDisabled) {
+    this.#fieldset.disabled = isDisabled;
+    this.#submitButton.disabled = isDisabled;
+  }
+
+  /** @param {Event} closeRequest */
+  #protectInput(closeRequest) {
+    if (!this.#hasInput || this.#fieldset.disabled) return;
+    closeRequest.preventDefault();
+    this.showMessage("Discard what you typed? Close discards it.", "warning");
+  }
 }
 
 /**
- * Opens a form that commits one transaction. Every attempt has the same `request_id`, so a retry after a
- * lost response cannot apply twice.
- * @param {string} title
- * @param {string} submitLabel
- * @param {(Node | string)[]} controls
- * @param {() => import("./api.js").Operation[]} buildOperations
+ * Opens a form whose `submit` calls `Form.sendWrite` or `Form.commit`.
+ * @param {string} title @param {(Node | string)[]} controls @param {string} submitLabel @param {(form: Form) => unknown} submit
  */
-export function openTransactionForm(title, submitLabel, controls, buildOperations) {
-  const requestId = generateId();
-  /** @type {string | null} The operations of an attempt whose outcome is unknown. */
-  let unconfirmed = null;
-  return openForm(title, submitLabel, controls, async () => {
-    const ops = buildOperations();
-    if (ops.length === 0) return;
-    if (unconfirmed !== null && unconfirmed !== JSON.stringify(ops)) {
-      throw new Error("The previous attempt may have been saved. Close this form and check the board.");
-    }
-    await requestJson("POST", "v1/transactions", { ops, request_id: requestId }).catch((error) => {
-      unconfirmed = UNKNOWN_OUTCOME_CODES.includes(error.code) ? JSON.stringify(ops) : null;
-      throw error;
-    });
-  });
+export function openWriteForm(title, controls, submitLabel, submit) {
+  const form = new Form(title, controls, submitLabel, submit);
+  form.waitForEarlierWrites();
+  return form;
 }
 
-/** @param {string} label @param {Partial<HTMLInputElement>} properties */
-export function createField(label, properties = {}) {
-  const input = createElement("input", { required: true, autocomplete: "off", ...properties });
-  return { input, element: createElement("label", {}, label, input) };
-}
-
-/** @param {string} label @param {number} value @param {number} minimum */
-export function createIntegerField(label, value, minimum) {
-  const max = String(Number.MAX_SAFE_INTEGER);
-  return createField(label, { type: "number", step: "1", min: String(minimum), max, value: String(value) });
-}
-
-/** @param {HTMLElement} left @param {HTMLElement} right */
-export function createPair(left, right) {
-  return createElement("div", { className: "pair" }, left, right);
-}
-
-/**
- * Creates a select with a search box. `findChoices` supplies the choices that match the search text.
- * @param {string} label
- * @param {(search: string) => Choice[] | Promise<Choice[]>} findChoices
- * @param {string} [emptyLabel] The label of the empty choice. Without it, a choice is required.
- */
-export function createPicker(label, findChoices, emptyLabel) {
-  const select = createElement("select", { ariaLabel: label, required: emptyLabel === undefined });
-  const search = createElement("input", { type: "search", placeholder: "Search", ariaLabel: `Search: ${label}` });
-  const error = createParagraph("", "error");
-  let latestRequest = 0;
-  const reloadChoices = async () => {
-    const request = ++latestRequest;
-    const choices = await Promise.resolve(findChoices(search.value)).catch((failure) => formatError(failure));
-    if (request !== latestRequest) return;
-    error.textContent = typeof choices === "string" ? choices : "";
-    const matches = typeof choices === "string" ? [] : choices;
-    const options = matches.slice(0, MAX_CHOICE_COUNT).map((choice) => new Option(choice.label, choice.value));
-    select.replaceChildren(new Option(emptyLabel ?? (options.length ? "Choose" : "No match"), ""), ...options);
-    if (matches.length > MAX_CHOICE_COUNT) select.add(Object.assign(new Option("Search for more"), { disabled: true }));
-    if (matches.length === 1 && (search.value || select.required)) select.selectedIndex = 1;
-    select.dispatchEvent(new Event("change"));
-  };
-  search.oninput = reloadChoices;
-  search.onkeydown = (event) => event.key !== "Enter"; // Enter in a search box must not submit the form.
-  reloadChoices();
-  const pair = createPair(createElement("label", {}, label, select), search);
-  return { select, reloadChoices, element: createElement("div", {}, pair, error) };
+/** Returns an element that shows what `load` returns, or its error. @param {() => Promise<(Node | string)[]>} load */
+export function createLoadingElement(load) {
+  const element = createElement("div", { className: "fields" }, createParagraph("Loading…"));
+  load()
+    .catch((error) => [createParagraph(formatError(error), "message failure")])
+    .then((children) => element.replaceChildren(...children));
+  return element;
 }

@@ -1,37 +1,45 @@
 // The entry point: sign-in, navigation and the refresh loop.
 
-import { ApiError, followChanges, getToken, setToken } from "./api.js";
+import { followChanges, getToken, hasErrorCode, setToken, sleep } from "./api.js";
 import { BoardView } from "./board-view.js";
-import { refreshConflicts } from "./conflict-view.js";
+import { ConflictView } from "./conflict-view.js";
 import { formatError, getElement, getInput } from "./dom.js";
-import { openSyncForm, refreshStatus } from "./status-view.js";
+import { FleetView } from "./fleet-view.js";
+import { loadStatus } from "./status.js";
+import { renderHeader, renderStatus, renderUnknownStatus } from "./status-view.js";
+import { openSyncForm } from "./sync.js";
+import { resumeUnresolvedWrites } from "./writes.js";
 
 /** Status, board names and sessions change without a change event, so they are polled. */
 const POLL_INTERVAL_MS = 3000;
 
 // Status and conflicts scan the node's data, so they wait longer between refreshes than the board does.
 const requestBoardRefresh = createRefresher(1, () => boardView.refresh());
-const requestSummaryRefresh = createRefresher(5, refreshSummary);
+const requestStatusRefresh = createRefresher(5, refreshStatus);
+const requestConflictRefresh = createRefresher(5, () => conflictView.refresh());
+const requestFleetRefresh = createRefresher(2, () => fleetView.refresh());
 const boardView = new BoardView(requestBoardRefresh);
-let areConflictsStale = true;
+const fleetView = new FleetView(requestFleetRefresh);
+const conflictView = new ConflictView(requestConflictRefresh, (board, item) => {
+  boardView.selectBoard(board, item);
+  showView("boards");
+});
 
 function requestRefresh() {
   requestBoardRefresh();
-  requestSummaryRefresh();
+  requestStatusRefresh();
+  if (!getElement("conflicts-view").hidden) requestConflictRefresh();
+  if (!getElement("fleet-view").hidden) requestFleetRefresh();
 }
 
-async function refreshSummary() {
-  /** @param {string} id */
-  const getBoardName = (id) => boardView.boards.find((board) => board.id === id)?.name ?? `board ${id}`;
-  await refreshStatus(getBoardName);
-  if (!areConflictsStale && getElement("conflicts-view").hidden) return;
-  areConflictsStale = false;
-  /** @param {string} id */
-  const isActive = (id) => boardView.boards.some((board) => board.id === id && board.state === "active");
-  await refreshConflicts(getBoardName, isActive, (board, item) => {
-    boardView.selectBoard(board, item);
-    showView("boards");
+async function refreshStatus() {
+  const status = await loadStatus().catch((error) => {
+    renderUnknownStatus();
+    throw error;
   });
+  renderHeader(status);
+  boardView.renderBoardState();
+  await renderStatus(status);
 }
 
 /**
@@ -54,12 +62,11 @@ function createRefresher(delayFactor, refresh) {
         await refresh();
         if (banner.textContent === errorText) banner.textContent = "";
       } catch (error) {
-        if (error instanceof ApiError && error.code === "unauthorized") showSignIn("The node refused this token.");
+        if (hasErrorCode(error, "unauthorized")) showSignIn("The node refused this token.");
         errorText = `${formatError(error)} This page may be out of date.`;
         banner.textContent = errorText;
       }
-      const delayMs = Math.min(POLL_INTERVAL_MS, 50 + delayFactor * (performance.now() - startTime));
-      await new Promise((resolve) => setTimeout(resolve, delayMs));
+      await sleep(Math.min(POLL_INTERVAL_MS, 50 + delayFactor * (performance.now() - startTime)));
     }
     isRunning = false;
   };
@@ -105,11 +112,13 @@ function startApplication() {
   getElement("sync").onclick = openSyncForm;
   getElement("sign-out").onclick = () => restartWithToken(null);
   showView("boards");
+  resumeUnresolvedWrites();
   addEventListener("formsubmitted", requestRefresh);
   document.addEventListener("visibilitychange", requestRefresh);
   setInterval(requestRefresh, POLL_INTERVAL_MS);
   followChanges(() => {
-    areConflictsStale = true;
+    dispatchEvent(new Event("boardschanged"));
+    requestConflictRefresh();
     requestRefresh();
   });
 }

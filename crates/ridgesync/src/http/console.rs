@@ -14,15 +14,28 @@ pub(super) fn build_router() -> Router {
     let page = ("/", include_str!("../../console/assets/index.html"));
     let assets = embed_assets![
         "api.js",
+        "board-forms.js",
         "board-view.js",
         "conflict-view.js",
+        "controls.js",
+        "directory.js",
         "dom.js",
+        "field-editors.js",
+        "filter-form.js",
+        "fleet-view.js",
         "format.js",
         "forms.js",
+        "history.js",
         "item-forms.js",
+        "item-list.js",
         "main.js",
+        "notices.js",
         "status-view.js",
+        "status.js",
         "style.css",
+        "supply-forms.js",
+        "sync.js",
+        "writes.js",
     ];
     assets.into_iter().chain([page]).fold(Router::new(), |router, (path, content)| {
         let content_type = match path.rsplit_once('.') {

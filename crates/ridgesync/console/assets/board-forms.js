@@ -1,0 +1,117 @@
+// Forms that create, join, leave, rename and close boards.
+
+import { isOutcomeUnknown, requestJson } from "./api.js";
+import { createCheckbox, createNameField, createPair, createSearchBox } from "./controls.js";
+import { labelBoards, listBoards } from "./directory.js";
+import { createButton, createElement, createParagraph, formatError } from "./dom.js";
+import { isolateText } from "./format.js";
+import { Form, openWriteForm } from "./forms.js";
+import { createAddressField, runSync } from "./sync.js";
+
+/** @import {Board} from "./api.js" */
+/** @import {Choice} from "./controls.js" */
+
+const MAX_JOIN_CHOICE_COUNT = 50;
+
+/** @param {(board: string) => void} onCreated */
+export function openCreateBoardForm(onCreated) {
+  const name = createNameField("Name");
+  openWriteForm("New board", [name.element], "Create", async (form) => {
+    const body = { name: name.input.value.trim() };
+    const description = `new board ${isolateText(body.name)}`;
+    onCreated(await form.sendWrite({ method: "POST", path: "v1/boards", body, description }));
+  });
+}
+
+/** Renames, closes or reopens `board`. Writes only what the user changed. @param {Board} board */
+export function openBoardSettingsForm(board) {
+  const name = createNameField("Name", board.name ?? "");
+  const initialName = name.input.value;
+  const closed = createCheckbox("Closed", { checked: board.closed });
+  const hint = createParagraph(
+    "A closed board takes no edits. Archives keep it, and each tablet removes it once an archive has its edits.",
+  );
+  openWriteForm(`Rename or close ${getName(board)}`, [name.element, closed.element, hint], "Save", async (form) => {
+    const body = {
+      name: name.input.value === initialName ? undefined : name.input.value.trim(),
+      closed: closed.input.checked === board.closed ? undefined : closed.input.checked,
+    };
+    if (body.name === undefined && body.closed === undefined) return;
+    const description = `${isolateText(name.input.value.trim())}, ${closed.input.checked ? "closed" : "open"}`;
+    await form.sendWrite({ method: "PATCH", path: `v1/boards/${board.id}`, body, description: `board ${description}` });
+  });
+}
+
+/** @param {Board} board */
+export function openLeaveForm(board) {
+  const warning = createParagraph(
+    "The board disappears from this device until you join it again and sync. Your edits still reach the other devices.",
+  );
+  new Form(`Leave ${getName(board)}`, [warning], "Leave", () => changeReplicaSet({ leave: [board.id] }));
+}
+
+/** Lists the boards of a peer, joins the chosen ones and downloads them. @param {(board: string) => void} onJoined */
+export function openJoinForm(onJoined) {
+  const address = createAddressField({ required: false });
+  const picker = createBoardChecklist();
+  const listButton = createButton("Get its board list", async () => {
+    if (!address.input.value.trim()) return joinForm.showMessage("Enter the address of a peer.", "failure");
+    joinForm.showMessage("Getting the board list…", "warning");
+    const result = await runSync({ address: address.input.value, relay: false, names: true });
+    joinForm.showMessage(result.isComplete ? "" : result.text, "failure");
+    picker.reload();
+  });
+  const hint = createParagraph("With a peer address, Join downloads the boards at once.");
+  const controls = [createPair(address.element, listButton), hint, picker.element];
+  const joinForm = new Form("Join boards", controls, "Join", async () => {
+    const join = [...picker.chosen.keys()];
+    if (join.length === 0) throw new Error("Choose at least one board.");
+    await changeReplicaSet({ join });
+    onJoined(join[0]);
+    if (address.input.value.trim()) runSync({ address: address.input.value, relay: false });
+  });
+}
+
+/** Creates a searchable list of the boards that this device does not store. Searching keeps the chosen ones. */
+function createBoardChecklist() {
+  /** @type {Map<string, Choice>} */
+  const chosen = new Map();
+  const list = createElement("div", { className: "fields" });
+  /** @param {string} text */
+  const findChoices = async (text) => {
+    const matches = await listBoards({ search: text });
+    const id = text.trim().toLowerCase();
+    if (matches.length === 0 && /^[0-9a-f]{16}$/.test(id))
+      return [{ value: id, label: `${id} (no board with this id is known here: check it)` }];
+    return labelBoards(matches.filter(({ state }) => state === "absent"));
+  };
+  const search = createSearchBox("Search: Board", findChoices, (matches) => {
+    const others = matches.filter(({ value }) => !chosen.has(value));
+    const checkboxes = [...chosen.values(), ...others.slice(0, MAX_JOIN_CHOICE_COUNT)].map((choice) => {
+      const { input, element } = createCheckbox(choice.label, { checked: chosen.has(choice.value) });
+      input.onchange = () => (input.checked ? chosen.set(choice.value, choice) : chosen.delete(choice.value));
+      return element;
+    });
+    const unlistedCount = others.length - MAX_JOIN_CHOICE_COUNT;
+    const emptyText = matches.length ? "" : "No other board matches. A peer's board list may have more.";
+    list.replaceChildren(
+      ...checkboxes,
+      createParagraph(unlistedCount > 0 ? `Search to find ${unlistedCount} more.` : emptyText),
+    );
+  });
+  const element = createElement("div", { className: "fields" }, search.input, search.errorElement, list);
+  return { chosen, element, reload: search.reload };
+}
+
+/** The request is idempotent, so it needs no `request_id`. @param {{join?: string[], leave?: string[]}} change */
+function changeReplicaSet(change) {
+  return requestJson("PATCH", "v1/replica-set", change).catch((error) => {
+    if (!isOutcomeUnknown(error)) throw error;
+    throw new Error(`${formatError(error)} This may have been saved, and submitting it again is safe.`);
+  });
+}
+
+/** @param {Board} board */
+function getName(board) {
+  return isolateText(board.name ?? board.id);
+}

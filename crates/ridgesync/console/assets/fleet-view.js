@@ -1,0 +1,92 @@
+// An archive's view of the devices.
+
+import { getJson } from "./api.js";
+import { createSelect } from "./controls.js";
+import {
+  createButton,
+  createElement,
+  createPager,
+  createParagraph,
+  createRow,
+  getElement,
+  getInput,
+  setKey,
+  updateChildren,
+} from "./dom.js";
+import { formatAge, formatCount, getNodeTimeS, isolateText } from "./format.js";
+import { Form } from "./forms.js";
+import { createChangeList } from "./history.js";
+
+/**
+ * @typedef {object} Device
+ * @property {number} device
+ * @property {string} name
+ * @property {string | null} release
+ * @property {number | null} last_contact_s
+ * @property {string | null} via
+ * @property {number | null} current_as_of_s
+ * @property {number | null} board_count
+ */
+
+const PAGE_SIZE = 50;
+const PERIODS_S = { "24 hours": 86_400, "7 days": 7 * 86_400, "All time": Infinity };
+
+export class FleetView {
+  #pageIndex = 0;
+  #requestRefresh;
+
+  /** @param {() => void} requestRefresh */
+  constructor(requestRefresh) {
+    this.#requestRefresh = requestRefresh;
+    getElement("device-filter").oninput = () => this.#showPage(0);
+  }
+
+  /** Lists the devices with the oldest contact first. */
+  async refresh() {
+    /** @type {{devices: Device[]}} */
+    const { devices } = await getJson("v1/devices", { search: getInput("device-filter").value });
+    devices.sort((left, right) => (left.last_contact_s ?? 0) - (right.last_contact_s ?? 0));
+    const pageCount = Math.max(1, Math.ceil(devices.length / PAGE_SIZE));
+    this.#pageIndex = Math.min(this.#pageIndex, pageCount - 1);
+    const rows = devices.slice(this.#pageIndex * PAGE_SIZE, (this.#pageIndex + 1) * PAGE_SIZE).map(createDeviceRow);
+    updateChildren(getElement("device-list"), [
+      createParagraph(`${formatCount(devices.length, "device")}, the longest silent first.`, "empty"),
+      ...rows,
+      ...createPager(this.#pageIndex, pageCount, (pageIndex) => this.#showPage(pageIndex)),
+    ]);
+  }
+
+  /** @param {number} pageIndex */
+  #showPage(pageIndex) {
+    this.#pageIndex = pageIndex;
+    this.#requestRefresh();
+  }
+}
+
+/** @param {Device} device */
+function createDeviceRow(device) {
+  const path = device.last_contact_s === null ? "" : device.via ? `, through ${isolateText(device.via)}` : ", directly";
+  const boards = device.board_count === null ? "Boards" : formatCount(device.board_count, "board");
+  const details = [
+    `Last contact: ${formatAge(device.last_contact_s, "unknown")}${path}. Release: ${device.release ?? "unknown"}.`,
+    `${boards}, current as of: ${formatAge(device.current_as_of_s, "unknown")}.`,
+  ];
+  const button = createButton("Edits", () => openDeviceChanges(device));
+  return setKey(String(device.device), createRow(isolateText(device.name), details, button));
+}
+
+/** @param {Device} device */
+function openDeviceChanges({ device, name }) {
+  const choices = Object.entries(PERIODS_S).map(([label, durationS]) => ({ label, value: String(durationS) }));
+  const period = createSelect("Period", choices);
+  const list = createElement("div");
+  const showChanges = () => {
+    const query = { since_s: Math.max(0, Math.floor(getNodeTimeS() - Number(period.select.value))), limit: PAGE_SIZE };
+    list.replaceChildren(
+      createChangeList(null, (after) => getJson(`v1/devices/${device}/changes`, { ...query, after })),
+    );
+  };
+  period.select.onchange = showChanges;
+  showChanges();
+  new Form(`Edits by ${isolateText(name)}`, [period.element, list]);
+}

@@ -1,0 +1,117 @@
+// Who changed an item, what a device changed, and which devices show a change.
+
+import { getJson } from "./api.js";
+import { loadBoardNames } from "./directory.js";
+import { createButton, createElement, createParagraph, createRow } from "./dom.js";
+import { formatCount, formatField, formatTime, formatTitle, isolateText } from "./format.js";
+import { createLoadingElement, Form } from "./forms.js";
+import { getDeviceName, getStatus } from "./status.js";
+
+/** @import {Item, Operation} from "./api.js" */
+/**
+ * @typedef {object} Change
+ * @property {string} transaction
+ * @property {number} device
+ * @property {string | null} device_name
+ * @property {number} changed_at_s
+ * @property {Operation[]} ops
+ * @property {Operation[]} other_ops
+ * @property {number} other_op_count
+ * @property {{op: Operation}[]} lost
+ */
+/** @typedef {{changes: Change[], previous?: string | null, next?: string | null, is_complete: boolean}} ChangePage */
+/** @typedef {(board: string) => string} BoardNamer */
+
+const PAGE_SIZE = 50;
+
+/** Lists the changes of `item`, the latest first. @param {string} board @param {Pick<Item, "id" | "fields">} item */
+export function openItemHistory(board, item) {
+  const list = createChangeList(item.id, async (before) => {
+    /** @type {ChangePage} */
+    const page = await getJson(`v1/boards/${board}/item/history`, { id: item.id, limit: PAGE_SIZE, before });
+    return { ...page, changes: page.changes.toReversed(), next: page.previous };
+  });
+  new Form(`History of ${formatTitle(item)}`, [list]);
+}
+
+/**
+ * Returns an element that lists the changes that `loadPage` returns, with a button for the next page.
+ * @param {string | null} subject The item whose id the descriptions omit.
+ * @param {(cursor?: string) => Promise<ChangePage>} loadPage
+ * @param {string} [cursor]
+ * @returns {HTMLElement}
+ */
+export function createChangeList(subject, loadPage, cursor) {
+  return createLoadingElement(async () => {
+    const { changes, next, is_complete: isComplete } = await loadPage(cursor);
+    const getBoardName = await loadBoardNames(changes.flatMap(listChangedBoards));
+    const rows = changes.map((change) => createChangeRow(change, subject, getBoardName));
+    if (next) {
+      const button = createButton("More", () => button.replaceWith(createChangeList(subject, loadPage, next)));
+      return [...rows, button];
+    }
+    const ending = isComplete ? (rows.length ? "" : "No changes.") : "This device lacks some older changes.";
+    return [...rows, createParagraph(ending)];
+  });
+}
+
+/** @param {Change} change */
+export function listChangedBoards(change) {
+  return [...change.ops, ...change.other_ops].flatMap(({ board, to }) => [board, to]);
+}
+
+/** Says what else the transaction of `change` did. @param {Change} change @param {BoardNamer} getBoardName */
+export function describeOtherOperations(change, getBoardName) {
+  const texts = change.other_ops.map((operation) => describeOperation(operation, null, getBoardName));
+  if (change.other_op_count > texts.length) texts.push(`${change.other_op_count - texts.length} more`);
+  return texts.length ? `In the same transaction: ${texts.join("; ")}.` : "";
+}
+
+/** @param {Change} change @param {string | null} subject @param {BoardNamer} getBoardName */
+function createChangeRow(change, subject, getBoardName) {
+  /** @param {Operation} operation */
+  const describe = (operation) => describeOperation(operation, subject, getBoardName);
+  const details = [
+    ...change.ops.map(describe),
+    ...change.lost.map(({ op }) => createParagraph(`Lost to a concurrent edit: ${describe(op)}`, "message warning")),
+    describeOtherOperations(change, getBoardName),
+  ];
+  const buttons = getStatus()?.is_archive ? [createButton("Who has it?", () => openHolders(change.transaction))] : [];
+  return createRow(`${getDeviceName(change)}, ${formatTime(change.changed_at_s)}`, details, ...buttons);
+}
+
+/** @param {Operation} operation @param {string | null} subject @param {BoardNamer} getBoardName */
+function describeOperation({ op, board, item, fields, counters, counter, delta = 0, to }, subject, getBoardName) {
+  const values = Object.entries({ ...fields, ...counters }).map(([name, value]) => formatField(name, value));
+  const action = {
+    create: () => ["created", ...values].join(", "),
+    set: () => `set ${values.join(", ")}`,
+    add: () => `${isolateText(String(counter))} ${delta < 0 ? delta : `+${delta}`}`,
+    move: () => `moved from ${getBoardName(board)} to ${getBoardName(String(to))}`,
+    delete: () => "deleted",
+  }[op]();
+  if (item === subject) return action;
+  return `${isolateText(item)}${op === "move" ? "" : ` on ${getBoardName(board)}`}: ${action}`;
+}
+
+/** @param {string} transaction */
+function openHolders(transaction) {
+  /** @param {string} title @param {string[]} names */
+  const createSection = (title, names) =>
+    createElement(
+      "section",
+      {},
+      createElement("h3", {}, `${title}: ${formatCount(names.length, "device")}`),
+      createParagraph(names.map(isolateText).join(", ")),
+    );
+  const holders = createLoadingElement(async () => {
+    /** @type {{shown: string[], unconfirmed: string[]}} */
+    const { shown, unconfirmed } = await getJson(`v1/transactions/${transaction}/holders`);
+    return [
+      createSection("Not confirmed", unconfirmed),
+      createSection("Known to show it", shown),
+      createParagraph("These are the devices that have reported storing one of its boards."),
+    ];
+  });
+  new Form(`Who has edit ${transaction}?`, [holders]);
+}

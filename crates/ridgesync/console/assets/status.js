@@ -1,0 +1,60 @@
+// The node's status, as last loaded.
+
+import { getJson } from "./api.js";
+import { isolateText, setNodeTime } from "./format.js";
+
+/**
+ * @typedef {object} Session
+ * @property {string} peer_name
+ * @property {string} address
+ * @property {"sync" | "peer" | "discovered" | "accepted"} kind
+ * @property {number} duration_ms
+ * @property {boolean} is_complete
+ * @property {number} entries_received
+ * @property {number} expected_entries
+ * @property {number} bytes_sent
+ * @property {number} bytes_received
+ */
+/**
+ * @typedef {object} Status
+ * @property {string} name
+ * @property {boolean} is_archive
+ * @property {number} now_s
+ * @property {string[]} peer_addresses
+ * @property {string | null} listen_error
+ * @property {number} active_board_count
+ * @property {number | null} current_as_of_s
+ * @property {string[]} joining_boards
+ * @property {boolean} needs_snapshots
+ * @property {number} held_back_count
+ * @property {Record<string, number>} held_back_counts
+ * @property {number} unforwarded_count
+ * @property {number} unarchived_count
+ * @property {number} unshared_board_count
+ * @property {number} relay_bytes
+ * @property {{waiting: string, missing: string, since_s: number}[]} blocked
+ * @property {{device: number, is_archive: boolean, last_met_s: number}[]} peers
+ * @property {Record<string, string>} device_names
+ * @property {Session[]} sessions
+ * @property {{total_bytes: number, log_bytes: number, board_bytes: number, is_full: boolean, checkpoint_error: string | null}} disk
+ */
+
+/** @type {Status | null} */
+let latestStatus = null;
+
+export async function loadStatus() {
+  /** @type {Status} */
+  const status = await getJson("v1/status");
+  latestStatus = status;
+  setNodeTime(status.now_s);
+  return status;
+}
+
+export function getStatus() {
+  return latestStatus;
+}
+
+/** @param {{device: number, device_name?: string | null}} author */
+export function getDeviceName({ device, device_name: name }) {
+  return isolateText(name ?? latestStatus?.device_names[device] ?? `device ${device}`);
+}

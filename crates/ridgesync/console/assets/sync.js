@@ -1,0 +1,119 @@
+// Meetings that the user starts: the form, the progress and the result.
+
+import { getJson, hasErrorCode, requestJson } from "./api.js";
+import { createField, createSelect } from "./controls.js";
+import { createButton, createElement, formatError } from "./dom.js";
+import { formatCount, formatTraffic, isolateText } from "./format.js";
+import { Form } from "./forms.js";
+import { showNotice } from "./notices.js";
+
+/** @import {Session} from "./status.js" */
+/** @typedef {{address: string, relay: boolean, names?: boolean}} SyncRequest */
+/**
+ * @typedef {object} SyncReport
+ * @property {boolean} complete
+ * @property {string} peer_name
+ * @property {number} bytes_sent
+ * @property {number} bytes_received
+ * @property {number} held_back_count
+ * @property {number} joining_board_count
+ * @property {string | null} error
+ */
+/** @typedef {{isComplete: boolean, text: string, severity: "success" | "warning" | "failure"}} SyncResult */
+
+const ADDRESS_KEY = "ridgesync-peer-address";
+const PROGRESS_INTERVAL_MS = 500;
+
+/** @type {AbortController | null} Each sync holds one of the browser's six connections, so only one runs. */
+let runningSync = null;
+
+/** @param {Partial<HTMLInputElement>} properties */
+export function createAddressField(properties = {}) {
+  const value = localStorage.getItem(ADDRESS_KEY) ?? "";
+  return createField("Peer address", { placeholder: "HOST:PORT", value, autocapitalize: "off", ...properties });
+}
+
+export function openSyncForm() {
+  const address = createAddressField();
+  const relay = createSelect("Download", [
+    { label: "Also other crews' edits, to pass on", value: "true" },
+    { label: "Only this device's boards", value: "false" },
+  ]);
+  new Form("Sync with a peer", [address.element, relay.element], "Sync", () => {
+    runSync({ address: address.input.value, relay: relay.select.value === "true" });
+  });
+}
+
+/**
+ * Runs a meeting in place of the running one, and shows its progress and result as a notice.
+ * @param {SyncRequest} request @returns {Promise<SyncResult>}
+ */
+export async function runSync(request) {
+  const address = request.address.trim();
+  localStorage.setItem(ADDRESS_KEY, address);
+  runningSync?.abort();
+  const controller = new AbortController();
+  runningSync = controller;
+  const stopProgress = showProgress(address, controller);
+  /** @type {Promise<SyncReport>} */
+  const meeting = requestJson("POST", "v1/sync", { ...request, address }, controller.signal);
+  const result = await meeting.then(describeReport, (error) => describeFailure(address, error, controller.signal));
+  stopProgress();
+  if (runningSync === controller) showNotice("sync", result.text, result.severity);
+  dispatchEvent(new Event("formsubmitted"));
+  return result;
+}
+
+/** Returns the function that stops the updates. @param {string} address @param {AbortController} controller */
+function showProgress(address, controller) {
+  const bar = createElement("progress");
+  const cancelButton = createButton("Cancel", () => controller.abort());
+  const text = showNotice("sync", `Connecting to ${address}…`, "progress", bar, cancelButton);
+  const startTimeMs = performance.now();
+  let isPolling = false;
+  const updateProgress = async () => {
+    if (isPolling) return;
+    isPolling = true;
+    /** @type {{sessions: Session[]}} */
+    const { sessions } = await getJson("v1/sessions").catch(() => ({ sessions: [] }));
+    isPolling = false;
+    const elapsedMs = performance.now() - startTimeMs;
+    const session = sessions.findLast(({ kind, duration_ms }) => kind === "sync" && duration_ms <= elapsedMs);
+    text.textContent = session
+      ? `Syncing with ${isolateText(session.peer_name)}: ${formatTraffic(session)}.`
+      : `Connecting to ${address}: no answer for ${Math.round(elapsedMs / 1000)} s.`;
+    if (session && session.expected_entries > session.entries_received)
+      bar.value = session.entries_received / session.expected_entries;
+    else bar.removeAttribute("value");
+  };
+  const timer = setInterval(updateProgress, PROGRESS_INTERVAL_MS);
+  return () => clearInterval(timer);
+}
+
+/** @param {SyncReport} report @returns {SyncResult} */
+function describeReport(report) {
+  const peer = isolateText(report.peer_name);
+  if (!report.complete) {
+    const text = `The sync with ${peer} ended early. What arrived is saved: sync again to continue. (${report.error})`;
+    return { isComplete: false, text, severity: "failure" };
+  }
+  const waiting = [
+    report.held_back_count > 0 && `${formatCount(report.held_back_count, "edit")} held back until earlier ones arrive`,
+    report.joining_board_count > 0 && `${formatCount(report.joining_board_count, "board")} not yet received`,
+  ].filter(Boolean);
+  const text = waiting.length
+    ? `Met ${peer}. Still waiting: ${waiting.join("; ")}. Sync with another device.`
+    : `Synced with ${peer}: ${formatTraffic(report)}.`;
+  return { isComplete: true, text, severity: waiting.length ? "warning" : "success" };
+}
+
+/** @param {string} address @param {unknown} error @param {AbortSignal} signal @returns {SyncResult} */
+function describeFailure(address, error, signal) {
+  if (signal.aborted) return { isComplete: false, text: "Sync cancelled. What arrived is saved.", severity: "warning" };
+  const advice = hasErrorCode(error, "peer_unreachable")
+    ? `No device answers at ${address}. Check that it is switched on and in range.`
+    : hasErrorCode(error, "peer_rejected")
+      ? `The device at ${address} cannot sync with this one. Check its fleet and its release.`
+      : "The sync failed. What arrived is saved.";
+  return { isComplete: false, text: `${advice} (${formatError(error)})`, severity: "failure" };
+}
