@@ -9,6 +9,8 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 
 const BINARY = process.env.RIDGESYNC_BINARY ?? "ridgesync";
+/** The device with this name is enrolled as an archive. */
+const ARCHIVE_NAME = "hq";
 
 export class Device {
   api = "127.0.0.1:0";
@@ -35,6 +37,14 @@ export class Device {
     if (this.#process?.kill("SIGKILL")) await once(this.#process, "exit");
   }
 
+  pause() {
+    this.#process?.kill("SIGSTOP");
+  }
+
+  resume() {
+    this.#process?.kill("SIGCONT");
+  }
+
   /** @param {string} method @param {string} path @param {object} [body] */
   async request(method, path, body) {
     const headers = { Authorization: `Bearer ${this.token}` };
@@ -47,6 +57,11 @@ export class Device {
   /** @param {string} name @returns {Promise<string>} */
   async createBoard(name) {
     return (await this.request("POST", "/v1/boards", { name })).id;
+  }
+
+  /** @returns {Promise<import("../assets/api.js").Board[]>} */
+  async listBoards() {
+    return (await this.request("GET", "/v1/boards")).boards;
   }
 
   /** @param {object[]} ops */
@@ -76,9 +91,21 @@ export async function startDevices(context, ...names) {
   const fleetOption = ["--fleet-dir", join(directory, "fleet")];
   execFileSync(BINARY, ["init", ...fleetOption], { stdio: "pipe" });
   const devices = names.map((name) => {
-    execFileSync(BINARY, ["enroll", ...fleetOption, "--data-dir", join(directory, name), "--name", name], {
-      stdio: "pipe",
-    });
+    execFileSync(
+      BINARY,
+      [
+        "enroll",
+        ...fleetOption,
+        "--data-dir",
+        join(directory, name),
+        "--name",
+        name,
+        ...(name === ARCHIVE_NAME ? ["--archive"] : []),
+      ],
+      {
+        stdio: "pipe",
+      },
+    );
     return new Device(join(directory, name));
   });
   context.after(async () => {

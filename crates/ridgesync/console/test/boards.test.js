@@ -1,0 +1,102 @@
+// The board list and the board view.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { checkLayout, createIncident, findRow, openBoard, openConsole, submitForm, tapButton } from "./browser.js";
+import { startDevices } from "./fleet.js";
+
+test("pages and searches 600 boards and a board of 20,000 items", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  const boards = await Promise.all(Array.from({ length: 600 }, (_, index) => device.createBoard(`Division ${index}`)));
+  for (const start of [10_000, 15_000, 20_000, 25_000]) {
+    await device.commit(
+      ...Array.from({ length: 5000 }, (_, index) => ({
+        op: "create",
+        board: boards[599],
+        item: `task-${start + index}`,
+      })),
+    );
+  }
+  const { page, assertClean } = await openConsole(context, device);
+  await tapButton(page, "Division 599");
+  await tapButton(page, "Next");
+  await findRow(page, "task-10025").waitFor();
+  assert.equal(await page.locator("#task-list .row").count(), 25);
+  await checkLayout(page, "large");
+  await page.getByLabel("Find an item").fill("TASK-29999");
+  await tapButton(findRow(page, "task-29999"), "Move");
+  await page.getByLabel("Search: To board").fill("Division 598");
+  await page.locator("option:checked", { hasText: "Division 598" }).waitFor({ state: "attached" });
+  await submitForm(page);
+  await page.getByLabel("Find a board").fill("598 division");
+  await page.locator("#board-list button").nth(1).waitFor({ state: "detached" });
+  await tapButton(page, "Division 598");
+  await findRow(page, "task-29999").waitFor();
+  assertClean();
+});
+
+test("a board sorts, filters and counts its tasks", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  const board = await device.createBoard("Division A");
+  const createTask = (/** @type {unknown} */ _, /** @type {number} */ index) => {
+    const fields = {
+      title: `Task ${index}`,
+      note: "Long note. ".repeat(60),
+      priority: index,
+      status: index % 2 ? "done" : "open",
+    };
+    return { op: "create", board, item: `t-${index}`, fields };
+  };
+  await device.commit(...Array.from({ length: 120 }, createTask));
+  const { page, assertClean } = await openConsole(context, device);
+  await page.getByRole("heading", { name: "Tasks (120)" }).waitFor();
+  await tapButton(page, "Sort and filter");
+  const choices = { "Filter by": "status", "With the value": "open", "Sort by": "priority", Order: "Highest first" };
+  for (const [name, label] of Object.entries(choices))
+    await page.getByLabel(name, { exact: true }).selectOption({ label });
+  await checkLayout(page, "filter");
+  await submitForm(page);
+  await page.getByRole("heading", { name: "Tasks (60 matching)" }).waitFor();
+  const row = page.locator("#task-list .row").first();
+  assert.deepEqual((await row.locator("p").allTextContents()).slice(0, 3), [
+    "Task 118",
+    "priority: 118",
+    "status: open",
+  ]);
+  await checkLayout(page, "filtered");
+  await tapButton(page, "Next");
+  await row.getByText("Task 68").waitFor();
+  await tapButton(page, "Clear");
+  await row.getByText("Task 0").waitFor();
+  assertClean();
+});
+
+test("Leave removes the board that it names, also while the node is slow", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  const { crew } = await createIncident(device);
+  const { page, assertClean } = await openBoard(context, device, "Division A");
+  device.pause();
+  await tapButton(page, "Engine 12");
+  await tapButton(page, "Leave");
+  await page.getByRole("heading", { name: "Leave Engine 12" }).waitFor();
+  device.resume();
+  await submitForm(page);
+  assert.deepEqual(
+    (await device.listBoards()).filter(({ state }) => state === "absent").map(({ id }) => id),
+    [crew],
+  );
+  assertClean();
+});
+
+test("the header counts a new board until a peer has met this device", async (context) => {
+  const [device, peer] = await startDevices(context, "dispatcher", "engine-12");
+  const { page, assertClean } = await openConsole(context, device);
+  for (const name of ["Division A", "Division B"]) {
+    await tapButton(page, "New board");
+    await submitForm(page, { Name: name });
+    await page.getByText("1 board only on this device").waitFor();
+    await device.syncWith(peer);
+    await page.getByText("No edits waiting").waitFor();
+  }
+  assertClean();
+});

@@ -1,0 +1,70 @@
+// Meetings and joins.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import {
+  checkLayout,
+  createIncident,
+  fillForm,
+  findRow,
+  openConsole,
+  startSync,
+  submitForm,
+  tapButton,
+} from "./browser.js";
+import { startDevices } from "./fleet.js";
+
+test("a new tablet lists, joins and downloads boards in one form", async (context) => {
+  const [dispatcher, engine] = await startDevices(context, "dispatcher", "engine-12");
+  await createIncident(dispatcher);
+  const { page, assertClean } = await openConsole(context, engine);
+  await tapButton(page, "Join");
+  await tapButton(await fillForm(page, { "Peer address": dispatcher.listen }), "Get its board list");
+  await page.getByLabel("Camp cache").check();
+  await page.getByLabel("Search: Board").fill("12 engine");
+  await page.getByLabel("Division A").waitFor({ state: "detached" });
+  await page.getByLabel("Engine 12").check();
+  await checkLayout(page, "join");
+  await submitForm(page);
+  await findRow(page, "Hose").waitFor();
+  await page.getByText("Synced with dispatcher").waitFor();
+  assert.equal((await engine.request("GET", "/v1/status")).active_board_count, 2);
+  assertClean();
+});
+
+test("a sync's result and the board say that a mistyped id is still joining", async (context) => {
+  const [dispatcher, engine] = await startDevices(context, "dispatcher", "engine-12");
+  const { page, assertClean } = await openConsole(context, engine);
+  await tapButton(page, "Join");
+  await fillForm(page, { "Peer address": dispatcher.listen, "Search: Board": "00000900000000AB" });
+  await page.getByLabel("no board with this id is known here").check();
+  await submitForm(page);
+  await page.getByText("Still waiting: 1 board not yet received").waitFor();
+  await page.getByText("If it is mistyped, leave the board.").waitFor();
+  await checkLayout(page, "joining");
+  assertClean();
+});
+
+test("a sync shows progress in every view, can be cancelled, and never blocks the page", async (context) => {
+  const [dispatcher, engine] = await startDevices(context, "dispatcher", "engine-12");
+  const { page, assertClean } = await openConsole(context, engine);
+  dispatcher.pause();
+  for (let attemptCount = 0; attemptCount < 8; attemptCount += 1) await startSync(page, dispatcher.listen);
+  await tapButton(page, "Status");
+  await page.getByText("no answer for").waitFor();
+  await checkLayout(page, "syncing");
+  await engine.createBoard("Engine 12");
+  await page.getByText("1 board only on this device").waitFor();
+  await tapButton(page, "Cancel");
+  await page.getByText("Sync cancelled.").waitFor();
+  await dispatcher.kill();
+  await startSync(page, dispatcher.listen);
+  await page.getByText(`No device answers at ${dispatcher.listen}.`).waitFor();
+  await dispatcher.start();
+  await page.route("**/v1/sync", (route) => route.fetch().then(() => route.abort()), { times: 1 });
+  await startSync(page, dispatcher.listen);
+  await page.getByText("The sync failed. What arrived is saved.").waitFor();
+  await findRow(page, "Address for peers").getByText(engine.listen).waitFor();
+  assert.equal((await dispatcher.listBoards()).length, 1);
+  assertClean();
+});
