@@ -1,5 +1,7 @@
 //! The answers to "has my edit left?", "how fresh am I?" and "what is held back, and for what?".
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::causality::Walker;
@@ -21,6 +23,8 @@ pub struct ReplicaStatus {
     pub joining_boards: Vec<BoardId>,
     /// Transactions on active boards that are received and not yet shown.
     pub held_back_count: u64,
+    /// The same for each active board that has any.
+    pub held_back_counts: BTreeMap<BoardId, u64>,
     /// Transactions on active boards in a step whose download has not finished.
     pub partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.
@@ -39,6 +43,8 @@ pub struct ReplicaStatus {
     pub unforwarded_count: u64,
     /// Transactions of this device that no archive is known to store.
     pub unarchived_count: u64,
+    /// Boards that were created here after the last meeting, so that no peer knows them.
+    pub unshared_board_count: u64,
     /// Slots that this device has repaired.
     pub repair_count: u64,
     /// The peers with which the active boards were current, the most recent first.
@@ -94,6 +100,7 @@ impl View {
             joining_board_count: state.joining.difference(&state.hidden).len() as u64,
             joining_boards: state.joining.iter().collect(),
             held_back_count: held_back.count,
+            held_back_counts: held_back.counts_by_board,
             partial_step_count,
             blocked: self.explain_held_back(store, held_back.oldest_by_writer)?,
             missing_count: missing.count_dots(),
@@ -103,6 +110,7 @@ impl View {
             custody_bytes: state.counters.custody_bytes,
             unforwarded_count: state.collect_unforwarded().count_dots(),
             unarchived_count: self.count_unarchived(),
+            unshared_board_count: state.unshared_boards.len() as u64,
             repair_count: state.counters.repair_count,
             peers,
         })
@@ -145,6 +153,9 @@ impl View {
                 return;
             }
             held_back.count += 1;
+            for (board, _) in entry.slices().filter(|(board, _)| state.active.contains(*board)) {
+                *held_back.counts_by_board.entry(board).or_default() += 1;
+            }
             if held_back.oldest_by_writer.last().is_none_or(|(_, dot)| dot.writer != entry.dot.writer) {
                 held_back.oldest_by_writer.push((find_wall_s(entry), entry.dot));
             }
@@ -183,4 +194,5 @@ struct HeldBack {
     count: u64,
     /// Each with its commit time.
     oldest_by_writer: Vec<(u64, Dot)>,
+    counts_by_board: BTreeMap<BoardId, u64>,
 }

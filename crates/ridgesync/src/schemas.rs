@@ -117,6 +117,8 @@ pub struct ReplicaStatus {
     joining_boards: Vec<String>,
     /// Transactions on active boards that are received and not yet shown.
     held_back_count: u64,
+    /// The same for each active board that has any.
+    held_back_counts: BTreeMap<String, u64>,
     /// Transactions on active boards in a step whose download has not finished.
     partial_step_count: u64,
     /// The oldest held-back transaction of each writer, oldest first.
@@ -135,6 +137,8 @@ pub struct ReplicaStatus {
     unforwarded_count: u64,
     /// Transactions of this device that no archive is known to store.
     unarchived_count: u64,
+    /// Boards that were created here after the last meeting, so that no peer knows them.
+    unshared_board_count: u64,
     /// Items that this device has repaired after concurrent moves.
     repair_count: u64,
     /// The peers with which the active boards were current, the most recent first.

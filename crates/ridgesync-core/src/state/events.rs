@@ -110,6 +110,7 @@ impl State {
                 if !omitted.is_empty() {
                     self.coverage.insert(Scope::Only(boards.clone()), &omitted, &self.whole);
                 }
+                self.unshared_boards = self.unshared_boards.union(&boards);
                 return Ok(Some(self.activate_boards(&boards)));
             }
             BoardsNamed(names) => {
@@ -245,6 +246,7 @@ impl State {
     }
 
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {
+        self.unshared_boards = BoardSet::default();
         self.meetings.insert(peer, (wall_s, is_archive));
         if self.meetings.len() > MAX_MEETING_COUNT {
             let oldest = self.meetings.iter().min_by_key(|(_, meeting)| **meeting).map(|(device, _)| *device);

@@ -89,6 +89,8 @@ pub(crate) struct State {
     pub names: OrdMap<BoardId, Arc<str>>,
     /// The keys of `names`.
     pub directory: BoardSet,
+    /// The boards that were created here after the last meeting.
+    pub unshared_boards: BoardSet,
     pub notices: OrdMap<Notice, SignedNotice>,
     pub neighborhood: Neighborhood,
     /// The wall time at which the own boards were last current with each peer, and whether it is an archive.
