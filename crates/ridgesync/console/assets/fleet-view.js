@@ -83,7 +83,7 @@ function openDeviceChanges({ device, name }) {
   const showChanges = () => {
     const query = { since_s: Math.max(0, Math.floor(getNodeTimeS() - Number(period.select.value))), limit: PAGE_SIZE };
     list.replaceChildren(
-      createChangeList(null, (after) => getJson(`v1/devices/${device}/changes`, { ...query, after })),
+      createChangeList(null, (after) => getJson(`v1/devices/%23${device}/changes`, { ...query, after })),
     );
   };
   period.select.onchange = showChanges;

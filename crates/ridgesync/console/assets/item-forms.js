@@ -5,7 +5,7 @@ import { createIntegerField, createNameField, createPair } from "./controls.js";
 import { listBoards } from "./directory.js";
 import { createButton, createParagraph, createToolbar } from "./dom.js";
 import { FieldEditors } from "./field-editors.js";
-import { formatTime, formatTitle, isolateText } from "./format.js";
+import { formatTime, formatTitle, getTitleField, isolateText } from "./format.js";
 import { createLoadingElement, openWriteForm } from "./forms.js";
 import { openItemHistory } from "./history.js";
 import { getDeviceName } from "./status.js";
@@ -44,6 +44,8 @@ export function openCreateForm(board, kind, onCreated) {
  */
 export function openEditForm(board, item) {
   const editors = new FieldEditors();
+  const titleField = getTitleField(item);
+  if (titleField in item.fields) editors.addEditor(titleField, item.fields[titleField]);
   editors.showStoredFields(item.fields);
   const lastChange = createLoadingElement(async () => [describeLastChange(await loadItem(board, item.id))]);
   const deleteButton = createButton("Delete item", () => {
