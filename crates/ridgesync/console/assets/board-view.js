@@ -4,10 +4,10 @@ import { openBoardSettingsForm, openCreateBoardForm, openJoinForm, openLeaveForm
 import { findBoard, labelBoards, listBoards, loadReplicaSet } from "./directory.js";
 import { createButton, createParagraph, getElement, getInput, setKey, updateChildren } from "./dom.js";
 import { describeSelection, openFilterForm } from "./filter-form.js";
-import { formatAge, formatCount, getNodeTimeS } from "./format.js";
+import { formatAge, formatCount, getNodeTimeS, isolateText } from "./format.js";
 import { openCreateForm } from "./item-forms.js";
 import { ItemList } from "./item-list.js";
-import { addNoticeControl } from "./notices.js";
+import { addNoticeControl, showNotice } from "./notices.js";
 import { getStatus } from "./status.js";
 
 /** @import {Board} from "./api.js" */
@@ -62,6 +62,7 @@ export class BoardView {
     if (navigationCount !== this.#navigationCount) return;
 
     this.#listedBoards = listedBoards;
+    if (this.#selectedId && this.#selectedId !== board?.id) reportClosing(this.#selectedId);
     if (this.#selectedId !== (board?.id ?? "")) return this.selectBoard(board?.id ?? "");
     this.#renderBoardList();
     this.#renderHeading(board, "No boards");
@@ -129,6 +130,12 @@ export class BoardView {
       openFilterForm(board.id, this.#selection, (next) => this.#selectItems(next)),
     );
   }
+}
+
+/** Says why the board `id` has disappeared, if it was closed. @param {string} id */
+async function reportClosing(id) {
+  const board = (await listBoards({ search: id }).catch(() => [])).find((match) => match.id === id);
+  if (board?.closed) showNotice("board", `${isolateText(board.name ?? id)} was closed, and has left this device.`, "warning");
 }
 
 /** Says how old `board` is, and what it waits for. @param {Board} board */

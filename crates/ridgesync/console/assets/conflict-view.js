@@ -15,7 +15,7 @@ import {
 import { formatTime, isolateText } from "./format.js";
 import { openWriteForm } from "./forms.js";
 import { describeOtherOperations, listChangedBoards, openItemHistory } from "./history.js";
-import { getDeviceName } from "./status.js";
+import { getDeviceName, getStatus } from "./status.js";
 
 /** @import {BoardNamer, Change} from "./history.js" */
 /** @typedef {{type: "superseded_move", superseded_to: string, winner: string | null, moved_at_s: number}} SupersededMove */
@@ -118,6 +118,7 @@ function describeConflict(conflict, getBoardName) {
         `A move to ${getBoardName(destination)} lost to ${winner ? `a move to ${getBoardName(winner)}` : "a deletion"}.`,
         `Moved ${author}, ${formatTime(conflict.moved_at_s)}.`,
         effects && `${effects} That still counts.`,
+        cause && !getStatus()?.is_archive ? "Draws on boards that this device does not store are not listed." : "",
       ];
     }
   }

@@ -91,6 +91,7 @@ function describeOperation({ op, board, item, fields, counters, counter, delta =
     delete: () => "deleted",
   }[op]();
   if (item === subject) return action;
+  if (item === "") return `board ${getBoardName(board)}: ${action}`;
   return `${isolateText(item)}${op === "move" ? "" : ` on ${getBoardName(board)}`}: ${action}`;
 }
 

@@ -2,9 +2,11 @@
 
 import { createButton, createElement, createParagraph, getElement } from "./dom.js";
 
+/** @typedef {"write" | "sync" | "board"} Topic */
+
 /**
  * Shows `text` in place of the previous notice of `topic`, until the user dismisses it.
- * @param {"write" | "sync"} topic
+ * @param {Topic} topic
  * @param {string} text
  * @param {"success" | "warning" | "failure" | "progress"} severity With `progress`, it cannot be dismissed.
  * @param {HTMLElement[]} controls
@@ -18,7 +20,7 @@ export function showNotice(topic, text, severity, ...controls) {
   return paragraph;
 }
 
-/** Adds `control` to the current notice of `topic`. @param {"write" | "sync"} topic @param {HTMLElement} control */
+/** Adds `control` to the current notice of `topic`. @param {Topic} topic @param {HTMLElement} control */
 export function addNoticeControl(topic, control) {
   getElement(`${topic}-notice`).querySelector("p")?.after(control);
 }

@@ -53,6 +53,10 @@ const FORMS = {
     open: (page) => tapRowButton(page, "Saw fuel", "Restock"),
     countEffects: async (device, board) => (await device.readItems(board)).fuel.counters.count - 18,
   },
+  "Rename or close": {
+    open: (page) => tapButton(page, "Rename or close").then(() => fillForm(page, { Name: "Renamed" })),
+    countEffects: async (device) => (await device.request("GET", "/v1/status")).unforwarded_count - 1,
+  },
   Move: {
     open: async (page) => {
       await tapRowButton(page, "Scout", "Move");
