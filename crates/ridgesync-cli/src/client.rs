@@ -66,6 +66,7 @@ pub fn get_advice(error: &anyhow::Error) -> Option<&'static str> {
     Some(match error.code()? {
         "board_not_replicated" => "Join the board with `ridgesync board join BOARD`, then sync.",
         "board_joining" => "Sync with a device that stores the board: `ridgesync sync HOST:PORT`.",
+        "board_closed" => "`ridgesync board reopen BOARD` reopens it on every device.",
         "item_not_found" => "`ridgesync board show BOARD` lists the items of a board.",
         "precondition_failed" => "Nothing was written. `ridgesync item show ITEM` shows the present values.",
         "item_exists" => "Choose another id, or edit the item with `ridgesync item set`.",

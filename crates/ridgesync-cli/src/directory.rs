@@ -42,7 +42,12 @@ impl Directory {
     }
 
     pub fn get_summary(&self, id: BoardId) -> BoardInfo {
-        self.get_board(id).cloned().unwrap_or(BoardInfo { id, name: None, state: BoardStatus::Absent })
+        self.get_board(id).cloned().unwrap_or(BoardInfo {
+            id,
+            name: None,
+            state: BoardStatus::Absent,
+            closed: false,
+        })
     }
 
     /// The boards whose name contains each word of `text`.

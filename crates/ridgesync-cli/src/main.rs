@@ -43,7 +43,7 @@ enum Command {
     Enroll(enrollment::EnrollArguments),
     /// Run a device until SIGTERM or Ctrl-C
     Node(node::NodeArguments),
-    /// List, create, show, join and leave boards
+    /// List, create, show, search, join, leave, rename and close boards
     Board(WithClient<board::BoardArguments>),
     /// Show, create, edit and delete tasks and supplies
     Item(WithClient<item::ItemArguments>),
@@ -59,7 +59,7 @@ enum Command {
     Sync(WithClient<sync::SyncArguments>),
     /// Show where this device's edits are, whom it has met, what it waits for and what uses its disk
     Status(WithClient<status::StatusArguments>),
-    /// List superseded moves and counts below zero
+    /// List and accept superseded moves, counts below zero and other outcomes of concurrent edits
     Conflicts(WithClient<conflicts::ConflictsArguments>),
     /// List who changed an item, or what a device changed
     History(WithClient<history::HistoryArguments>),
@@ -121,7 +121,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Watch(arguments) => arguments.run(watch::watch_changes),
         Command::Sync(arguments) => arguments.run(sync::sync_with_peer),
         Command::Status(arguments) => arguments.run(status::print_status),
-        Command::Conflicts(arguments) => arguments.run(conflicts::list_conflicts),
+        Command::Conflicts(arguments) => arguments.run(conflicts::review_conflicts),
         Command::History(arguments) => arguments.run(history::print_history),
         Command::Import(arguments) => arguments.run(import::import_file),
         Command::Export(arguments) => arguments.run(export::export_boards),

@@ -11,6 +11,7 @@ mod causality;
 mod change;
 mod clock;
 pub mod codec;
+mod conflicts;
 mod coverage;
 mod delivery;
 pub mod dot_set;

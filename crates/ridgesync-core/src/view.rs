@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::items::{BoardMap, BoardState, Conflict};
+use crate::items::{BoardMap, BoardState};
 use crate::state::{KnownCut, State, derive_reissued_dot};
 use crate::{BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Notice, ReplicaError, SignedNotice};
 
@@ -33,6 +33,8 @@ pub struct BoardInfo {
     pub name: Option<String>,
     /// Whether this device stores it.
     pub state: BoardStatus,
+    /// Whether it is closed, as far as this device knows.
+    pub closed: bool,
 }
 
 /// How far a transaction that was written here has spread.
@@ -58,19 +60,6 @@ impl View {
         self.0.get_board(board)
     }
 
-    /// The conflicts on `board`, ascending by item id. A board keeps its record of a superseded move for good, so
-    /// the move is left out once the task is known to have left the board that won.
-    pub fn list_conflicts(&self, board: BoardId) -> Result<Vec<Conflict>, ReplicaError> {
-        let mut conflicts = self.get_board(board)?.list_conflicts(board);
-        conflicts.retain(|conflict| match conflict {
-            Conflict::SupersededMove { item, winner: Some(winner), .. } => {
-                self.boards().get(winner).is_none_or(|state| state.get_slot(item.as_bytes()).is_some())
-            }
-            _ => true,
-        });
-        Ok(conflicts)
-    }
-
     /// Every board that this device knows of, ascending by id.
     pub fn list_boards(&self) -> Vec<BoardInfo> {
         let known = self.0.directory.union(&self.0.active.union(&self.0.joining).difference(&self.0.hidden));
@@ -84,7 +73,8 @@ impl View {
             Err(ReplicaError::BoardJoining(_)) => BoardStatus::Joining,
             Err(_) => BoardStatus::Absent,
         };
-        BoardInfo { id, name: self.0.names.get(&id).map(|name| name.to_string()), state }
+        let name = self.0.names.get(&id).map(|name| name.to_string());
+        BoardInfo { id, name, state, closed: self.0.get_label(id).is_closed }
     }
 
     /// Names this state in the change stream.

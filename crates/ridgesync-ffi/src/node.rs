@@ -53,6 +53,19 @@ impl Node {
         Ok(self.runtime.block_on(self.node.create_board_once(name, request_id))?)
     }
 
+    /// Commits a transaction that renames, closes or reopens an active board. A closed board refuses operations,
+    /// and a tablet leaves it once an archive has its entries.
+    #[uniffi::method(default(name = None, closed = None, request_id = None))]
+    pub fn update_board(
+        &self,
+        board: BoardId,
+        name: Option<String>,
+        closed: Option<bool>,
+        request_id: Option<String>,
+    ) -> Result<TransactionId, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.update_board(board, name, closed, request_id))?)
+    }
+
     /// Lists every board that this device knows of.
     pub fn list_boards(&self) -> Vec<BoardInfo> {
         self.node.view().list_boards()
@@ -113,6 +126,19 @@ impl Node {
     /// Lists the superseded moves and the counts below zero on `board`.
     pub fn list_conflicts(&self, board: BoardId) -> Result<Vec<Conflict>, RidgesyncError> {
         Ok(self.node.view().list_conflicts(board)?)
+    }
+
+    /// Commits a transaction that removes `conflicts`, which `list_conflicts` returned for `board`, from the list of
+    /// each device that it reaches.
+    #[uniffi::method(default(request_id = None))]
+    pub fn accept_conflicts(
+        &self,
+        board: BoardId,
+        conflicts: Vec<Conflict>,
+        request_id: Option<String>,
+    ) -> Result<TransactionId, RidgesyncError> {
+        let ids = conflicts.iter().map(|conflict| conflict.compute_id(board)).collect();
+        Ok(self.runtime.block_on(self.node.accept_conflicts(ids, request_id))?)
     }
 
     /// Subscribes to the changes after a snapshot's or a change's cursor, by default from now.

@@ -119,6 +119,7 @@ pub enum Conflict {
     SupersededMove { item: String, to: BoardId, stamp: Stamp, winner: Option<BoardId> },
     DuplicateId { item: String, original: String },
     NegativeCount { item: String, counter: String, value: i64 },
+    EditAfterClose { item: String, version: u64 },
 }
 
 /// Whether this device stores a board.
@@ -135,6 +136,7 @@ pub struct BoardInfo {
     pub id: BoardId,
     pub name: Option<String>,
     pub state: BoardStatus,
+    pub closed: bool,
 }
 
 /// Where a transaction is stored: on this disk only, also on a peer, or also on an archive.

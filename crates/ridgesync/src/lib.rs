@@ -8,6 +8,7 @@
 mod changes;
 mod clock;
 mod config;
+pub mod conflicts;
 mod error;
 mod files;
 pub mod history;

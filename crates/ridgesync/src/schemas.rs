@@ -91,6 +91,8 @@ pub struct BoardInfo {
     /// `null` until the name has arrived.
     name: Option<String>,
     state: BoardStatus,
+    /// Whether it is closed, as far as this device knows.
+    closed: bool,
 }
 
 #[derive(ToSchema)]

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, ensure};
 use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
-use ridgesync::http::types::{BoardContent, Item, ItemKind, ItemsQuery, ReadRequest, Value};
+use ridgesync::http::types::{
+    BoardContent, Item, ItemKind, ItemsQuery, PendingTask, ReadRequest, UpdateBoardRequest, Value,
+};
 use serde_json::json;
 
 use crate::directory::{Directory, format_state};
@@ -48,6 +50,17 @@ enum BoardCommand {
     Join(BoardReferences),
     /// Stop storing boards. Edits made here still reach the other devices
     Leave(BoardReferences),
+    /// Give a board another name, on every device
+    Rename {
+        /// The board's name or id
+        board: String,
+        /// The new name
+        name: String,
+    },
+    /// Refuse further edits. Archives keep the boards, and each tablet leaves them once an archive has its edits
+    Close(BoardReferences),
+    /// Accept edits on closed boards again. Tablets that have left them must join again
+    Reopen(BoardReferences),
 }
 
 #[derive(clap::Args)]
@@ -85,6 +98,11 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
     let resolve_boards = |boards: BoardReferences, resolve: fn(&Directory, &str) -> Result<BoardId>| {
         boards.references.iter().map(|reference| resolve(&directory, reference)).collect::<Result<Vec<_>>>()
     };
+    let update_boards = |ids: Vec<BoardId>, name, closed| {
+        let request = UpdateBoardRequest { name, closed, request_id: None };
+        ids.iter().try_for_each(|&id| client.update_board(id, &request).map(drop))?;
+        print_boards(&Directory::load(client)?, ids, output)
+    };
     match arguments.command {
         BoardCommand::List { search, joined } => {
             let ids = directory.search_boards(&search.unwrap_or_default());
@@ -107,7 +125,7 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
             let snapshot =
                 client.read(&ReadRequest { boards: Some(ids.clone()), ..ReadRequest::default() })?;
             output.print(&snapshot, || {
-                let format = |id: &BoardId| format_board(&directory.get_name(*id), *id, &snapshot.boards[id]);
+                let format = |id: &BoardId| format_board(&directory, *id, &snapshot.boards[id]);
                 ids.iter().map(format).collect::<Vec<_>>().join("\n\n")
             })
         }
@@ -116,6 +134,15 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
             let ids = resolve_boards(boards, Directory::resolve_board)?;
             client.change_replica_set(&ids, &[])?;
             print_boards(&Directory::load(client)?, ids, output)
+        }
+        BoardCommand::Rename { board, name } => {
+            update_boards(vec![directory.resolve_active_board(&board)?], Some(name), None)
+        }
+        BoardCommand::Close(boards) => {
+            update_boards(resolve_boards(boards, Directory::resolve_active_board)?, None, Some(true))
+        }
+        BoardCommand::Reopen(boards) => {
+            update_boards(resolve_boards(boards, Directory::resolve_active_board)?, None, Some(false))
         }
         BoardCommand::Leave(boards) => {
             let ids = resolve_boards(boards, Directory::resolve_board)?;
@@ -147,7 +174,9 @@ fn find_items(
         let items: Vec<_> = page.items.iter().map(|found| (&found.id, &found.item)).collect();
         let summary =
             format!("{} of {}.", items.len(), format_count(page.total_count.unwrap_or(0), "matching item"));
-        if items.is_empty() { summary } else { format!("{}\n{summary}", format_items("ITEM", &items)) }
+        let table = (!items.is_empty()).then(|| format_items("ITEM", &items));
+        let parts = format_pending_tasks(directory, &page.pending).into_iter().chain(table).chain([summary]);
+        parts.collect::<Vec<_>>().join("\n")
     })
 }
 
@@ -158,20 +187,34 @@ fn print_boards(directory: &Directory, mut ids: Vec<BoardId>, output: Output) ->
     output.print(&BTreeMap::from([("boards", &boards)]), || {
         let rows = boards.iter().map(|board| {
             let name = board.name.clone().unwrap_or_else(|| "(name not received yet)".to_owned());
-            [board.id.to_string(), format_state(board.state).to_owned(), name]
+            let state = format_state(board.state).to_owned() + if board.closed { ", closed" } else { "" };
+            [board.id.to_string(), state, name]
         });
         let empty_text = "No boards. `ridgesync sync` brings other devices' boards, and `ridgesync board create` makes one.";
         format_list(["ID", "STATE", "NAME"], rows, empty_text)
     })
 }
 
-fn format_board(name: &str, id: BoardId, content: &BoardContent) -> String {
+fn format_board(directory: &Directory, id: BoardId, content: &BoardContent) -> String {
     let (tasks, supplies): (Vec<_>, Vec<_>) =
         content.items.iter().partition(|(_, item)| item.kind() == ItemKind::Task);
     let tables = [("TASK", tasks), ("SUPPLY", supplies)].into_iter().filter(|(_, items)| !items.is_empty());
-    let tables: Vec<_> = tables.map(|(kind, items)| format_items(kind, &items)).collect();
+    let tables = tables.map(|(kind, items)| format_items(kind, &items));
+    let tables: Vec<_> =
+        format_pending_tasks(directory, &content.pending).into_iter().chain(tables).collect();
     let body = if tables.is_empty() { "No items.".to_owned() } else { tables.join("\n\n") };
-    format!("{} ({id})\n{body}", escape_controls(name))
+    format!("{} ({id})\n{body}", escape_controls(&directory.get_name(id)))
+}
+
+/// A table of `tasks` with their known fields, unless there are none.
+fn format_pending_tasks(directory: &Directory, tasks: &BTreeMap<String, PendingTask>) -> Option<String> {
+    let rows = tasks.iter().map(|(id, task)| {
+        let sources: Vec<_> = task.waiting_for.iter().map(|&board| directory.get_name(board)).collect();
+        let fields: Vec<_> =
+            task.fields.iter().map(|(name, value)| format!("{name}={}", format_value(value))).collect();
+        [id.clone(), task.missing_fields.join(", "), sources.join(", "), fields.join(", ")]
+    });
+    (!tasks.is_empty()).then(|| format_list(["PENDING TASK", "WAITS FOR", "FROM", "KNOWN FIELDS"], rows, ""))
 }
 
 /// One column per counter and field that any of `items` has, with `title` and `name` first among the fields.

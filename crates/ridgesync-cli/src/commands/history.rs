@@ -100,7 +100,7 @@ fn format_changes(changes: &[HistoryChange], directory: &Directory) -> String {
     format_list(["TIME", "DEVICE", "TRANSACTION", "BOARD", "ITEM", "CHANGE"], rows, "No changes.")
 }
 
-fn describe_operation(operation: &Operation, directory: &Directory) -> String {
+pub fn describe_operation(operation: &Operation, directory: &Directory) -> String {
     let (verb, arguments): (_, Vec<_>) = match operation {
         Operation::Create { fields, counters, .. } => {
             let counters = counters.iter().map(|(name, count)| format!("{name}={count}"));

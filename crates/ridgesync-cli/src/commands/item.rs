@@ -152,5 +152,9 @@ fn format_item(detail: &ItemDetail, board_name: String) -> String {
     let rows = rows.into_iter().map(|(label, text)| [label.to_owned(), text]);
     let counters = detail.item.counters.iter().map(|(name, count)| [format!("  {name}"), count.to_string()]);
     let fields = detail.item.fields.iter().map(|(name, value)| [format!("  {name}"), format_value(value)]);
-    format_table(rows.chain(counters).chain(fields))
+    let missing = detail
+        .missing_fields
+        .iter()
+        .map(|name| [format!("  {name}"), "(pending: not arrived yet)".to_owned()]);
+    format_table(rows.chain(counters).chain(fields).chain(missing))
 }

@@ -93,6 +93,21 @@ fn a_new_tablet_joins_by_name_and_finds_items() {
 }
 
 #[test]
+fn boards_are_renamed_closed_and_reopened() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("dispatcher");
+    device.import_sample();
+    device.run(&["item", "add", "hose", "-50"]);
+    let id = device.run_json(&["conflicts"])["conflicts"][0]["id"].as_str().unwrap().to_owned();
+    assert_contains(&device.run(&["conflicts", "--accept", &id]), &["No conflicts."]);
+    device.run(&["board", "rename", "Camp supplies", "Returned"]);
+    assert_contains(&device.run(&["board", "close", "Returned"]), &["active, closed"]);
+    assert_contains(&device.run_failing(&["item", "add", "hose", "10"]), &["board reopen"]);
+    device.run(&["board", "reopen", "Returned"]);
+    device.run(&["item", "add", "hose", "10"]);
+}
+
+#[test]
 fn status_follows_an_edit_to_the_archive() {
     let fleet = Fleet::new();
     let (tablet, peer) = (fleet.start_tablet("tablet"), fleet.start_tablet("peer"));

@@ -5,13 +5,12 @@ use std::fmt;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::encoding::Element;
 use super::slot::SUFFIX_LENGTH;
 use super::slot_list::{Position, SlotList};
 use super::value::to_str;
 use super::{
-    Amount, Conflict, Field, Item, ItemKey, ItemKind, PendingTask, SliceOperation, Slot, SlotData,
-    SlotDifference, ValueRef, parse_slice,
+    Conflict, Item, ItemKey, ItemKind, PendingTask, SliceOperation, Slot, SlotData, SlotDifference,
+    parse_slice,
 };
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, DecodeError, Entry, Stamp};
@@ -125,17 +124,9 @@ impl BoardState {
     pub fn content_hash(&self) -> u64 {
         let mut buffer = Vec::new();
         self.shown_slots().fold(0, |hash, slot| {
-            let data = slot.parse();
             buffer.clear();
             write_prefixed(&mut buffer, slot.id().as_bytes());
-            for field in data.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
-                buffer.push(0);
-                Field { name: field.name, value: field.value }.write(Stamp(0), &mut buffer);
-            }
-            for counter in &data.counters {
-                buffer.push(1);
-                Amount { name: counter.name, value: counter.value() }.write(Stamp(0), &mut buffer);
-            }
+            slot.parse().write_values(&mut buffer);
             xxh3_64_with_seed(&buffer, hash)
         })
     }

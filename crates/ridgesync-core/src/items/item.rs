@@ -1,11 +1,15 @@
 //! What clients read: items and conflicts.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+use super::encoding::Element;
 use super::value::to_str;
-use super::{Effect, SliceOperation, Slot, SlotData, Value};
+use super::{Amount, Effect, Field, SliceOperation, Slot, SlotData, Value, ValueRef};
+use crate::state::compute_hash;
 use crate::{BoardId, Stamp};
 
 /// Whether an item has counters.
@@ -80,6 +84,69 @@ pub enum Conflict {
         /// The count.
         value: i64,
     },
+    /// An edit that the board's closer had not seen created, changed or removed the item. The edit counts.
+    EditAfterClose {
+        /// The item.
+        item: String,
+        /// A hash of its values, so that a further edit is another conflict.
+        version: u64,
+    },
+}
+
+impl Conflict {
+    /// The id of the item.
+    pub fn item(&self) -> &str {
+        let (Self::SupersededMove { item, .. }
+        | Self::DuplicateId { item, .. }
+        | Self::NegativeCount { item, .. }
+        | Self::EditAfterClose { item, .. }) = self;
+        item
+    }
+
+    /// The id of this conflict of `board`. A superseded move has the same id on each board that records it. A count
+    /// below zero gets another id when it changes.
+    pub fn compute_id(&self, board: BoardId) -> ConflictId {
+        ConflictId(match self {
+            Self::SupersededMove { item, to, stamp, .. } => compute_hash(&(0, to, item, stamp)),
+            Self::DuplicateId { item, .. } => compute_hash(&(1, board, item)),
+            Self::NegativeCount { item, counter, value } => compute_hash(&(2, board, item, counter, value)),
+            Self::EditAfterClose { item, version } => compute_hash(&(3, board, item, version)),
+        })
+    }
+}
+
+/// Names a [`Conflict`] on every device. Acceptances store it, so its hash is part of the store format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct ConflictId(u64);
+
+impl fmt::Display for ConflictId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+impl FromStr for ConflictId {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let id = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+        id.map(Self).ok_or_else(|| format!("{text:?} is not a conflict id: expected 16 hexadecimal digits"))
+    }
+}
+
+impl From<ConflictId> for String {
+    fn from(id: ConflictId) -> Self {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for ConflictId {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
 }
 
 impl SlotData<'_> {
@@ -128,6 +195,18 @@ impl SlotData<'_> {
                 .map(|counter| (to_str(counter.name).to_owned(), counter.value()))
                 .collect(),
             changed: self.list_stamps().max().unwrap_or_default(),
+        }
+    }
+
+    /// Appends the fields and counts without their stamps, for hashing.
+    pub(super) fn write_values(&self, output: &mut Vec<u8>) {
+        for field in self.content.fields.iter().filter(|field| field.value != ValueRef::Null) {
+            output.push(0);
+            Field { name: field.name, value: field.value }.write(Stamp(0), output);
+        }
+        for counter in &self.counters {
+            output.push(1);
+            Amount { name: counter.name, value: counter.value() }.write(Stamp(0), output);
         }
     }
 

@@ -15,6 +15,7 @@ mod key;
 pub mod limits;
 mod merge;
 mod operation;
+mod properties;
 mod repair;
 mod slice;
 mod slot;
@@ -28,9 +29,11 @@ pub use coalesce::coalesce_entries;
 pub use content::{AbsentField, Address, Content, Register};
 pub use difference::{Difference, SlotDifference};
 pub use encoding::{Field, Location, StampedField};
-pub use item::{Conflict, Item, ItemKind, PendingTask};
+pub use item::{Conflict, ConflictId, Item, ItemKind, PendingTask};
 pub use key::{Birth, ItemKey};
 pub use operation::{Operation, OperationError};
+pub use properties::BoardUpdate;
+pub(crate) use properties::build_acceptance;
 pub use repair::{RepairScope, build_repair};
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,

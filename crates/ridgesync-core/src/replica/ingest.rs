@@ -141,6 +141,7 @@ impl<S: Store> Replica<S> {
         let added_bytes: u64 = entries.iter().map(|entry| state.count_foreign_bytes(entry.as_ref())).sum();
         self.store.put_entries(&entries)?;
         self.index_requests(&entries)?;
+        self.learn_board_updates(&entries)?;
         let counters = &mut self.state.counters;
         counters.foreign_bytes = (counters.foreign_bytes + added_bytes).saturating_sub(replaced_bytes);
         let whole: DotSet =

@@ -4,7 +4,7 @@ use super::{Replica, ReplicaError, RequestOutcome};
 use crate::entry::RequestHash;
 use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{Operation, build_slices_at};
-use crate::state::Event;
+use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
 
@@ -111,6 +111,25 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
+        self.commit_slices(request_id, now, |state, stamp| {
+            check_limit("precondition count", preconditions.len(), MAX_OPERATION_COUNT)?;
+            preconditions.iter().try_for_each(|precondition| precondition.check(state))?;
+            for board in operations.iter().flat_map(Operation::boards) {
+                if state.get_board(board)?.is_closed() {
+                    return Err(ReplicaError::BoardClosed(board));
+                }
+            }
+            Ok(build_slices_at(&state.boards, operations, stamp, now.wall_s)?)
+        })
+    }
+
+    /// Stages the slices that `build` returns for the state and the entry's stamp, unless `request_id` is known.
+    pub(super) fn commit_slices(
+        &mut self,
+        request_id: Option<&str>,
+        now: Time,
+        build: impl FnOnce(&State, Stamp) -> Result<Vec<(BoardId, Vec<u8>)>, ReplicaError>,
+    ) -> Result<Dot, ReplicaError> {
         if let Some(request_id) = request_id {
             match self.find_request(request_id)? {
                 Some(RequestOutcome::Committed { id }) => return Ok(id),
@@ -119,14 +138,9 @@ impl<S: Store> Replica<S> {
             }
         }
         self.run_staged(Self::repair_inconsistent_tasks)?;
-        check_limit("precondition count", preconditions.len(), MAX_OPERATION_COUNT)?;
-        preconditions.iter().try_for_each(|precondition| precondition.check(&self.state))?;
-        for board in operations.iter().flat_map(Operation::boards) {
-            self.state.get_board(board)?;
-        }
         let mut clock = self.state.counters.clock;
         let stamp = clock.issue_stamp(now.wall_s);
-        let slices = build_slices_at(&self.state.boards, operations, stamp, now.wall_s)?;
+        let slices = build(&self.state, stamp)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;

@@ -1,6 +1,7 @@
 //! The single writer of one device's state.
 
 mod advance;
+mod board_updates;
 mod eviction;
 mod hidden_boards;
 mod ingest;
@@ -16,7 +17,7 @@ use std::sync::Arc;
 use self::advance::Frontier;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
-use crate::items::{OperationError, TaskIndex};
+use crate::items::{ConflictId, OperationError, TaskIndex};
 use crate::state::{Event, State, compute_hash};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, View, WriterId};
@@ -70,6 +71,12 @@ pub enum ReplicaError {
     /// The board's data has not arrived.
     #[error("board {0} is joining: its data has not arrived yet")]
     BoardJoining(BoardId),
+    /// An operation names a closed board.
+    #[error("board {0} is closed: reopen it to change its items")]
+    BoardClosed(BoardId),
+    /// No active board has this conflict.
+    #[error("conflict {0} is on none of this device's boards: it may have been resolved")]
+    ConflictNotFound(ConflictId),
     /// An operation does not fit its item, or exceeds a limit.
     #[error(transparent)]
     Operation(#[from] OperationError),
@@ -103,6 +110,8 @@ impl ReplicaError {
         match self {
             Self::BoardNotReplicated(_) => "board_not_replicated",
             Self::BoardJoining(_) => "board_joining",
+            Self::BoardClosed(_) => "board_closed",
+            Self::ConflictNotFound(_) => "not_found",
             Self::Operation(error) => error.code(),
             Self::PreconditionFailed(_) => "precondition_failed",
             Self::RequestCancelled(_) => "request_cancelled",
@@ -207,6 +216,7 @@ impl<S: Store> Replica<S> {
         self.run_staged(|replica| {
             replica.has_unchecked_changes = true;
             replica.repair_inconsistent_tasks()?;
+            replica.apply_board_updates()?;
             replica.write_journal_record()?;
             replica.store.commit()
         })?;

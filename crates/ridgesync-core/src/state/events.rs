@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, LoadedStep, Origin, Piece, State};
+use super::{
+    BoardLabel, BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, LoadedStep, Origin, Piece, State,
+};
 use crate::board_set::Scope;
 use crate::dot_set::TableExtension;
 use crate::store::{StoreError, StoreReader};
@@ -68,6 +70,9 @@ pub(crate) enum Event {
     CoalescedStepApplied(CoalescedStep),
     /// These boards were written to the store, ahead of the next save point.
     BoardsSaved(BoardSet),
+    BoardLabeled(BoardId, BoardLabel),
+    /// This tablet leaves the board once archives have its entries.
+    BoardClosing(BoardId),
     /// The active boards are computed again from the log.
     BoardsRebuilt,
     /// The sets of later events refer to the extended table.
@@ -116,6 +121,15 @@ impl State {
             BoardsNamed(names) => {
                 self.directory = self.directory.union(&names.iter().map(|(board, _)| *board).collect());
                 self.names.extend(names);
+            }
+            BoardLabeled(board, label) => {
+                self.labels.insert(board, label);
+                if !label.is_closed {
+                    self.closing_boards = self.closing_boards.difference(&BoardSet::from_iter([board]));
+                }
+            }
+            BoardClosing(board) => {
+                self.closing_boards = self.closing_boards.union(&BoardSet::from_iter([board]))
             }
             ReplicaSetChanged { join, leave } => return Ok(self.change_replica_set(&join, &leave)),
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
@@ -216,6 +230,7 @@ impl State {
         let replaced_boards: Vec<BoardId> =
             join.intersection(&self.hidden).intersection(&self.active).iter().collect();
         self.hidden = self.hidden.difference(join).difference(leave);
+        self.closing_boards = self.closing_boards.difference(leave);
         let removed = self.active.intersection(leave);
         if removed.is_empty() {
             return (!replaced_boards.is_empty()).then(|| Change { replaced_boards, ..Change::default() });

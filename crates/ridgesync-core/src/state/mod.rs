@@ -5,6 +5,7 @@ mod apply;
 mod coalesced_step;
 mod cuts;
 mod events;
+mod labels;
 mod neighborhood;
 mod prepared_boards;
 mod slice_batch;
@@ -23,6 +24,7 @@ pub use self::coalesced_step::CoalescedStep;
 pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
+pub(crate) use self::labels::BoardLabel;
 pub use self::neighborhood::JoinRequest;
 pub(crate) use self::neighborhood::{BoardsByDistance, LinkBoards, MAX_REQUEST_COUNT, Neighborhood};
 pub(crate) use self::prepared_boards::PreparedBoards;
@@ -91,6 +93,10 @@ pub(crate) struct State {
     pub directory: BoardSet,
     /// The boards that were created here after the last meeting.
     pub unshared_boards: BoardSet,
+    /// The boards that are known to have been renamed or closed.
+    pub labels: OrdMap<BoardId, BoardLabel>,
+    /// The active boards that were closed while this tablet stored them. One that it joins when closed is not here.
+    pub closing_boards: BoardSet,
     pub notices: OrdMap<Notice, SignedNotice>,
     pub neighborhood: Neighborhood,
     /// The wall time at which the own boards were last current with each peer, and whether it is an archive.

@@ -118,6 +118,12 @@ class BindingsTest(unittest.TestCase):
         self.sync_nodes()
         expected = [ridgesync.Conflict.NEGATIVE_COUNT("hose", "count", -3)]
         self.assertEqual(self.crew.list_conflicts(self.supplies), expected)
+        self.crew.accept_conflicts(self.supplies, self.crew.list_conflicts(self.supplies))
+        self.crew.update_board(self.supplies, name="Returned", closed=True)
+        self.sync_nodes()
+        self.assertEqual(self.dispatcher.list_conflicts(self.supplies), [])
+        self.assertEqual([board.name for board in self.dispatcher.list_boards() if board.closed], ["Returned"])
+        self.assert_error("board_closed", lambda: self.draw_hose(self.dispatcher, 1))
 
     def test_failures_have_the_codes_of_the_http_api(self) -> None:
         node = self.dispatcher

@@ -135,7 +135,8 @@ export class BoardView {
 /** Says why the board `id` has disappeared, if it was closed. @param {string} id */
 async function reportClosing(id) {
   const board = (await listBoards({ search: id }).catch(() => [])).find((match) => match.id === id);
-  if (board?.closed) showNotice("board", `${isolateText(board.name ?? id)} was closed, and has left this device.`, "warning");
+  if (board?.closed)
+    showNotice("board", `${isolateText(board.name ?? id)} was closed, and has left this device.`, "warning");
 }
 
 /** Says how old `board` is, and what it waits for. @param {Board} board */
@@ -147,7 +148,7 @@ function describeBoard(board) {
   }
   const status = getStatus();
   const heldBackCount = status?.held_back_counts[board.id] ?? 0;
-  const timeS = board.current_as_of_s;
+  const timeS = board.current_as_of_s ?? null;
   const sentences = [
     board.closed && "Closed.",
     timeS === null ? "Never compared with an archive." : `Has everything that an archive had ${formatAge(timeS)}.`,

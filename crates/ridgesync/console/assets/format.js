@@ -40,7 +40,7 @@ export function getNodeTimeS() {
 
 /** @param {number | null} timeS @param {string} nullText */
 export function formatAge(timeS, nullText = "never") {
-  return timeS === null ? nullText : `${formatDuration(getNodeTimeS() - timeS)} ago`;
+  return timeS ? `${formatDuration(getNodeTimeS() - timeS)} ago` : nullText;
 }
 
 /** @param {number} timeS */

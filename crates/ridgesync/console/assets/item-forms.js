@@ -12,7 +12,7 @@ import { getDeviceName } from "./status.js";
 
 /** @import {Item, ItemKind} from "./api.js" */
 /** @import {Form} from "./forms.js" */
-/** @typedef {Item & {last_change: {device: number, device_name: string | null, changed_at_s: number} | null}} ItemDetail */
+/** @typedef {Item & {missing_fields?: string[], last_change: {device: number, device_name: string | null, changed_at_s: number} | null}} ItemDetail */
 
 /** A new item's form offers this many of the fields that the board's other items use. */
 const MAX_OFFERED_FIELD_COUNT = 8;
@@ -69,8 +69,11 @@ export function openEditForm(board, item) {
     copyButton.hidden = Boolean(holder);
     if (!holder) return "The item was deleted, or moved to a board that is not here. You can save it as a new item.";
     const hasMoved = holder.id !== board;
-    [board, item] = [holder.id, await loadItem(holder.id, item.id)];
+    const detail = await loadItem(holder.id, item.id);
+    [board, item] = [holder.id, detail];
     editors.showStoredFields(item.fields);
+    if (detail.missing_fields)
+      return `This task is pending. These fields cannot be edited until they arrive: ${detail.missing_fields.map(isolateText).join(", ")}.`;
     return hasMoved
       ? `The task has moved to ${isolateText(holder.name ?? holder.id)}. Save again to edit it there.`
       : "A field changed while you were editing. Compare both values, then save again.";

@@ -57,7 +57,10 @@ export async function runSync(request) {
   const stopProgress = showProgress(address, controller);
   /** @type {Promise<SyncReport>} */
   const meeting = requestJson("POST", "v1/sync", { ...request, address }, controller.signal);
-  const result = await meeting.then(describeReport, (error) => describeFailure(address, error, controller.signal));
+  const result = await meeting.then(
+    async (report) => describeReport({ ...(await getJson("v1/status")), ...report }),
+    (error) => describeFailure(address, error, controller.signal),
+  );
   stopProgress();
   if (runningSync === controller) showNotice("sync", result.text, result.severity);
   dispatchEvent(new Event("formsubmitted"));

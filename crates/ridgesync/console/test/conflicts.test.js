@@ -2,7 +2,17 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { attemptForm, checkLayout, createIncident, findRow, openBoard, openConsole, startSync, submitForm, tapButton } from "./browser.js";
+import {
+  attemptForm,
+  checkLayout,
+  createIncident,
+  findRow,
+  openBoard,
+  openConsole,
+  startSync,
+  submitForm,
+  tapButton,
+} from "./browser.js";
 import { startDevices } from "./fleet.js";
 
 test("a conflict says who moved the task and what was drawn, and can be accepted", async (context) => {
@@ -71,7 +81,10 @@ test("a pending task stays in sight, with what is known of it", async (context) 
   await engine.syncWith(dispatcher, [tasks, crew]);
   await crewLead.syncWith(dispatcher, [tasks, crew]);
   await engine.request("PUT", "/v1/clock", { offset_s: 60 });
-  await dispatcher.commit({ op: "set", board: tasks, item: "line", fields: { status: "urgent" } }, { op: "move", board: tasks, item: "line", to: cache });
+  await dispatcher.commit(
+    { op: "set", board: tasks, item: "line", fields: { status: "urgent" } },
+    { op: "move", board: tasks, item: "line", to: cache },
+  );
   await engine.commit({ op: "move", board: tasks, item: "line", to: crew });
   await crewLead.syncWith(dispatcher);
   await crewLead.syncWith(engine);

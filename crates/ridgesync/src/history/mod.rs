@@ -10,6 +10,7 @@ mod index;
 mod item;
 mod last_change;
 mod losses;
+mod moves;
 mod operations;
 mod posting;
 mod scan;
@@ -23,6 +24,7 @@ pub(crate) use index::HistoryIndex;
 pub use index::update_history_index;
 pub(crate) use item::read_item_history;
 pub(crate) use last_change::find_last_change;
+pub(crate) use moves::{RecordedMove, find_moves};
 pub use types::{
     DEFAULT_CHANGE_COUNT, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryCursor, ItemHistory,
     ItemHistoryQuery, LostOperation, MAX_CHANGE_COUNT, MAX_OTHER_OPERATION_COUNT,

@@ -11,7 +11,8 @@ use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString};
 use super::types::{
     BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty, FieldList,
-    FieldsQuery, ItemDetail, ItemPage, ItemQuery, ItemsQuery, LastChange, ReplicaSetRequest,
+    FieldsQuery, Item, ItemDetail, ItemPage, ItemQuery, ItemsQuery, LastChange, ReplicaSetRequest,
+    TransactionResponse, UpdateBoardRequest,
 };
 use crate::text::Search;
 use crate::{Node, query};
@@ -51,6 +52,19 @@ pub(super) async fn list_boards(
         Ok(Json(BoardList { boards }).into_response())
     })
     .await
+}
+
+/// Renames, closes or reopens an active board, in one transaction.
+#[utoipa::path(
+    patch, path = "/v1/boards/{board}", params(("board" = String, Path)), request_body = UpdateBoardRequest,
+    responses((status = OK, body = TransactionResponse))
+)]
+pub(super) async fn update_board(
+    State(node): State<Node>,
+    PathId(board): PathId<BoardId>,
+    JsonBody(UpdateBoardRequest { name, closed, request_id }): JsonBody<UpdateBoardRequest>,
+) -> ApiResult<Json<TransactionResponse>> {
+    Ok(Json(TransactionResponse { id: node.update_board(board, name, closed, request_id).await? }))
 }
 
 /// Joins and leaves boards. Works offline, and is durable on return.
@@ -102,12 +116,18 @@ pub(super) async fn get_item(
     PathId(board): PathId<BoardId>,
     QueryString(ItemQuery { id }): QueryString<ItemQuery>,
 ) -> ApiResult<Json<ItemDetail>> {
-    let Some(item) = node.view().get_board(board)?.get_item(board, &id) else {
+    let state = node.view().get_board(board)?.clone();
+    let find_pending = || {
+        let (_, task) = state.pending_tasks().find(|(other, _)| *other == id)?;
+        Some((Item { fields: task.fields, ..Item::default() }, task.missing_fields))
+    };
+    let shown = state.get_item(board, &id).map(|item| (item, Vec::new()));
+    let Some((item, missing_fields)) = shown.or_else(find_pending) else {
         return Err(ApiError::new("item_not_found", OperationError::ItemNotFound { board, item: id }));
     };
     let last_change = node.find_last_change(board, id.clone()).await?.map(|(transaction, changed_at_s)| {
         let device = transaction.writer.device();
         LastChange { transaction, device, device_name: node.get_peer_name(device), changed_at_s }
     });
-    Ok(Json(ItemDetail { id, item, last_change }))
+    Ok(Json(ItemDetail { id, item, missing_fields, last_change }))
 }

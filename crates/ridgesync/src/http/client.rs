@@ -139,6 +139,11 @@ impl Client {
         Ok(self.get_json::<BoardList>(&format!("/v1/boards?{}", encode_query(&[("item", item)])))?.boards)
     }
 
+    /// `PATCH /v1/boards/ID`
+    pub fn update_board(&self, board: BoardId, request: &UpdateBoardRequest) -> Result<Dot> {
+        Ok(self.send_json::<TransactionResponse>(Method::PATCH, &format!("/v1/boards/{board}"), request)?.id)
+    }
+
     /// `PATCH /v1/replica-set`
     pub fn change_replica_set(&self, join: &[BoardId], leave: &[BoardId]) -> Result<()> {
         let request = ReplicaSetRequest { join: join.into(), leave: leave.into() };
@@ -229,8 +234,18 @@ impl Client {
 
     /// `GET /v1/conflicts`
     pub fn list_conflicts(&self, board: Option<BoardId>) -> Result<Vec<Conflict>> {
-        let query = encode_query(&ConflictsQuery { board, limit: None });
-        Ok(self.get_json::<ConflictList>(&format!("/v1/conflicts?{query}"))?.conflicts)
+        Ok(self.find_conflicts(&ConflictsQuery { board, ..ConflictsQuery::default() })?.conflicts)
+    }
+
+    /// `GET /v1/conflicts`, with every option.
+    pub fn find_conflicts(&self, query: &ConflictsQuery) -> Result<ConflictList> {
+        self.get_json(&format!("/v1/conflicts?{}", encode_query(query)))
+    }
+
+    /// `POST /v1/conflicts/accept`
+    pub fn accept_conflicts(&self, ids: &[ConflictId], request_id: Option<&str>) -> Result<Dot> {
+        let request = AcceptRequest { conflicts: ids.into(), request_id: request_id.map(Into::into) };
+        Ok(self.send_json::<TransactionResponse>(Method::POST, "/v1/conflicts/accept", &request)?.id)
     }
 
     /// `GET /v1/changes`

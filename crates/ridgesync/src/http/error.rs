@@ -50,7 +50,7 @@ impl ApiError {
             "board_not_replicated" | "board_joining" | "item_exists" | "wrong_item_kind" => {
                 StatusCode::CONFLICT
             }
-            "precondition_failed" | "request_cancelled" => StatusCode::CONFLICT,
+            "board_closed" | "precondition_failed" | "request_cancelled" => StatusCode::CONFLICT,
             "cursor_expired" => StatusCode::GONE,
             "limit_exceeded" => StatusCode::PAYLOAD_TOO_LARGE,
             "peer_unreachable" | "peer_rejected" => StatusCode::BAD_GATEWAY,

@@ -68,6 +68,7 @@ pub(super) fn build_router(state: ApiState, token: &str) -> Router {
 fn build_endpoints() -> OpenApiRouter<ApiState> {
     OpenApiRouter::default()
         .routes(routes!(boards::create_board, boards::list_boards))
+        .routes(routes!(boards::update_board))
         .routes(routes!(boards::change_replica_set))
         .routes(routes!(boards::list_items))
         .routes(routes!(boards::list_fields))
@@ -75,6 +76,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(history::read_item_history))
         .routes(routes!(history::read_device_changes))
         .routes(routes!(conflicts::list_conflicts))
+        .routes(routes!(conflicts::accept_conflicts))
         .routes(routes!(transactions::commit_transaction))
         .routes(routes!(transactions::get_transaction_state))
         .routes(routes!(transactions::find_request))

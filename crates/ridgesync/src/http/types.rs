@@ -4,12 +4,13 @@
 
 use std::collections::BTreeMap;
 
-pub use ridgesync_core::items::{Item, ItemKind, Operation, PendingTask, Value};
+pub use ridgesync_core::items::{ConflictId, Item, ItemKind, Operation, PendingTask, Value};
 use ridgesync_core::{BoardId, DeviceId, Dot};
 pub use ridgesync_core::{BoardInfo, BoardStatus, Precondition, RequestOutcome, TransactionState};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+pub use crate::conflicts::{Conflict, ConflictKind, ConflictList, ConflictsQuery};
 pub use crate::query::{FieldSummary, IdentifiedItem, ItemPage, ItemsQuery};
 use crate::schemas;
 use crate::{PeerConfig, SessionStatus};
@@ -51,6 +52,18 @@ pub struct CreateBoardResponse {
     /// Unique in the fleet.
     #[schema(value_type = String)]
     pub id: BoardId,
+}
+
+/// A change of a board's name, or of whether it is closed.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct UpdateBoardRequest {
+    /// Must not be blank. Of concurrent renames, the later wins.
+    pub name: Option<String>,
+    /// `true` closes the board, and `false` reopens it.
+    pub closed: Option<bool>,
+    /// A repeated id returns the first result and writes nothing.
+    pub request_id: Option<String>,
 }
 
 /// Selects boards to list.
@@ -213,6 +226,9 @@ pub struct ItemDetail {
     #[serde(flatten)]
     #[schema(value_type = schemas::Item)]
     pub item: Item,
+    /// The fields of a pending task whose values have not arrived. Absent for any other item.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub missing_fields: Vec<String>,
     /// `null` if this device's history does not contain the change.
     pub last_change: Option<LastChange>,
 }
@@ -232,68 +248,15 @@ pub struct LastChange {
     pub changed_at_s: u64,
 }
 
-/// Selects conflicts.
-#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(default, deny_unknown_fields)]
-pub struct ConflictsQuery {
-    /// Defaults to all active boards.
-    #[param(value_type = Option<String>)]
-    pub board: Option<BoardId>,
-    /// The most conflicts to return. Defaults to all.
-    pub limit: Option<usize>,
-}
-
-/// The open conflicts.
+/// Conflicts whose outcome a user accepts.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct ConflictList {
-    /// Ascending by board id, then by item id.
-    pub conflicts: Vec<Conflict>,
-    /// Includes the conflicts that `limit` omitted.
-    pub total_count: usize,
-}
-
-/// An outcome of concurrent operations that a user should review.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Conflict {
-    /// The board that reports it.
-    #[schema(value_type = String)]
-    pub board: BoardId,
-    /// The item id.
-    pub item: String,
-    /// The item's `title` or `name` field, if it is text.
-    pub title: Option<String>,
-    /// What happened.
-    #[serde(flatten)]
-    pub kind: ConflictKind,
-}
-
-/// The kinds of conflict.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(tag = "type", rename_all = "snake_case")]
-pub enum ConflictKind {
-    /// A move lost to a concurrent move or delete. The other operations of its transaction still count.
-    SupersededMove {
-        /// The destination of the move that lost.
-        #[schema(value_type = String)]
-        superseded_to: BoardId,
-        /// The board that shows the task, or `null` if it is deleted.
-        #[schema(value_type = Option<String>)]
-        winner: Option<BoardId>,
-    },
-    /// Two items that were created independently with one id are on this board. `item` is the later one's id, which
-    /// has a suffix.
-    DuplicateId {
-        /// The id that both were created with.
-        original: String,
-    },
-    /// A count is below zero.
-    NegativeCount {
-        /// The counter's name.
-        counter: String,
-        /// The count.
-        value: i64,
-    },
+#[serde(deny_unknown_fields)]
+pub struct AcceptRequest {
+    /// Their ids.
+    #[schema(value_type = Vec<String>)]
+    pub conflicts: Vec<ConflictId>,
+    /// A repeated id returns the first result and writes nothing.
+    pub request_id: Option<String>,
 }
 
 /// Selects change events.

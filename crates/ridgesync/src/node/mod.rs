@@ -1,5 +1,6 @@
 //! The handle of a running device.
 
+mod boards;
 mod dialer;
 mod disk_usage;
 mod history;

@@ -1,6 +1,7 @@
 //! Tests of the HTTP API against real nodes on loopback.
 
 mod access;
+mod board_updates;
 mod changes;
 mod history;
 mod invalid_input;

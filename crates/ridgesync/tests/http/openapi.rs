@@ -75,12 +75,16 @@ fn every_operation_matches_its_description() {
         {"op": "move", "board": board, "item": "task", "to": other},
         {"op": "delete", "board": other, "item": "task"},
     ]);
+    let conflict = device.client.list_conflicts(None).unwrap().remove(0);
     let precondition = json!({"board": board, "item": "line", "fields": {"title": "Cut line", "note": null}});
     let mut requests = vec![
+        ("GET /v1/conflicts", Value::Null),
         ("POST /v1/boards", json!({"name": "A", "request_id": "2"})),
         ("POST /v1/requests/resolve", json!({"request_id": "2"})),
         ("PATCH /v1/replica-set", json!({"join": ["0000090000000001"]})),
         ("POST /v1/transactions", json!({"ops": ops, "preconditions": [precondition], "request_id": "1"})),
+        ("PATCH /v1/boards/{board}", json!({"name": "Renamed", "closed": false})),
+        ("POST /v1/conflicts/accept", json!({"conflicts": [conflict.id]})),
         ("POST /v1/read", json!({"include_cut": true})),
         ("POST /v1/read", json!({"hashes_only": true, "boards": [board]})),
         ("POST /v1/sync", json!({"address": peer.get_listen_address(), "live": true})),
@@ -97,7 +101,6 @@ fn every_operation_matches_its_description() {
         "GET /v1/requests?request_id=1",
         "GET /v1/boards/{board}/item/history?id=task",
         "GET /v1/devices/{device}/changes",
-        "GET /v1/conflicts",
         "GET /v1/transactions/{id}",
         "GET /v1/status",
         "GET /v1/sessions",

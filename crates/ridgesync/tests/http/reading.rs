@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use ridgesync::core::DotSet;
-use ridgesync::http::types::{ConflictKind, Item, ItemKind, ItemsQuery, ReadRequest};
+use ridgesync::http::types::{ConflictKind, ConflictsQuery, Item, ItemKind, ItemsQuery, ReadRequest};
 use serde_json::{Value, json};
 
 use crate::support::Fleet;
@@ -110,14 +110,18 @@ fn conflicts_and_the_last_change_name_their_cause() {
     });
     second.sync_with(&first, &[]);
 
-    let conflicts = first.client.list_conflicts(Some(board)).unwrap();
+    let query = ConflictsQuery { board: Some(board), include_causes: true, ..Default::default() };
+    let conflicts = first.client.find_conflicts(&query).unwrap().conflicts;
+    let cause = conflicts[1].cause.clone().unwrap();
+    assert_eq!(cause.device_name.as_deref(), Some("first"));
+    let moved_at_s = cause.changed_at_s;
     assert_eq!(
         conflicts.into_iter().map(|conflict| (conflict.title, conflict.kind)).collect::<Vec<_>>(),
         [
             (None, ConflictKind::NegativeCount { counter: "count".into(), value: -3 }),
             (
                 Some("Cut line".into()),
-                ConflictKind::SupersededMove { superseded_to: loser, winner: Some(winner) }
+                ConflictKind::SupersededMove { superseded_to: loser, winner: Some(winner), moved_at_s }
             ),
         ]
     );

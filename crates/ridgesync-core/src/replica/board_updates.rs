@@ -1,0 +1,134 @@
+//! Renaming and closing boards, and accepting conflicts. Each is a transaction on a board's properties.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::local_writes::{MAX_BOARD_NAME_LENGTH, check_limit};
+use super::{Replica, ReplicaError};
+use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
+use crate::items::{BoardUpdate, ConflictId, build_acceptance};
+use crate::state::{BoardLabel, Event};
+use crate::store::{Store, StoreError};
+use crate::{BoardId, BoardSet, Dot, Entry, Time};
+
+impl<S: Store> Replica<S> {
+    /// Stages a transaction that renames, closes or reopens the active `board`.
+    pub fn update_board(
+        &mut self,
+        board: BoardId,
+        update: BoardUpdate<'_>,
+        request_id: Option<&str>,
+        now: Time,
+    ) -> Result<Dot, ReplicaError> {
+        self.commit_slices(request_id, now, |state, _| {
+            if let Some(name) = update.name {
+                check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
+                if name.trim().is_empty() {
+                    return Err(ReplicaError::InvalidRequest(format!(
+                        "name is {name:?}: expected text that is not blank"
+                    )));
+                }
+            }
+            let slice = update.build_slice(state.get_board(board)?);
+            check_limit("length of the item fingerprints", slice.len(), MAX_TRANSACTION_LENGTH)?;
+            Ok(vec![(board, slice)])
+        })
+    }
+
+    /// Stages a transaction that accepts the conflicts `ids` on each active board that lists them.
+    pub fn accept_conflicts(
+        &mut self,
+        ids: &[ConflictId],
+        request_id: Option<&str>,
+        now: Time,
+    ) -> Result<Dot, ReplicaError> {
+        self.commit_slices(request_id, now, |state, _| {
+            check_limit("conflict count", ids.len(), MAX_OPERATION_COUNT)?;
+            let requested: BTreeSet<_> = ids.iter().copied().collect();
+            let (mut unknown, mut ids_by_board) = (requested.clone(), BTreeMap::<_, Vec<_>>::new());
+            for (id, board, _) in state.list_recorded_conflicts(..).filter(|(id, ..)| requested.contains(id))
+            {
+                unknown.remove(&id);
+                ids_by_board.entry(board).or_default().push(id);
+            }
+            if let Some(id) = unknown.first() {
+                return Err(ReplicaError::ConflictNotFound(*id));
+            }
+            if ids.is_empty() {
+                return Err(ReplicaError::InvalidRequest(
+                    "conflicts is empty: expected at least 1 id".to_owned(),
+                ));
+            }
+            check_limit("board count", ids_by_board.len(), MAX_BOARD_COUNT)?;
+            Ok(ids_by_board.into_iter().map(|(board, ids)| (board, build_acceptance(&ids))).collect())
+        })
+    }
+
+    /// Copies the properties of the boards that changed since the last flush to their labels. Then a tablet leaves
+    /// each board that was closed while it stored it, once archives have all of that board's entries.
+    pub(super) fn apply_board_updates(&mut self) -> Result<(), StoreError> {
+        let changed =
+            self.changes.iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
+        for board in changed.copied().collect::<Vec<_>>() {
+            let Some(slots) = self.state.boards.get(&board) else { continue };
+            // Without an update here, a label that came from relay data is ahead of the board, and is reset.
+            let (mut label, mut name) = (BoardLabel::default(), None);
+            for (stamp, update) in slots.list_updates() {
+                name = label.apply_update(stamp, update).or(name);
+            }
+            label.has_edits_after_close = label.is_closed && !slots.list_edits_after_close().is_empty();
+            let was_open = || self.flushed.0.boards.get(&board).is_some_and(|earlier| !earlier.is_closed());
+            let is_closing = label.is_closed && !self.state.is_archive && was_open();
+            self.record_label(board, label, name.map(str::to_owned))?;
+            if is_closing {
+                self.record(Event::BoardClosing(board))?;
+            }
+        }
+        let state = &self.state;
+        let is_archived = |board: &BoardId| {
+            state.board_heads.get(board).is_some_and(|heads| heads.is_subset(&state.archived))
+        };
+        let leave: BoardSet = state.closing_boards.iter().filter(is_archived).collect();
+        if leave.is_empty() {
+            return Ok(());
+        }
+        self.repair_boards(&leave)?;
+        self.record(Event::ReplicaSetChanged { join: BoardSet::default(), leave })
+    }
+
+    /// Labels the boards that this device does not show from the updates in `entries`, which it carries for others.
+    pub(super) fn learn_board_updates(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
+        if self.state.is_archive {
+            return Ok(());
+        }
+        for entry in entries {
+            for (board, slice) in entry.as_ref().slices() {
+                if let Some(update) =
+                    BoardUpdate::from_slice(slice).filter(|_| !self.state.active.contains(board))
+                {
+                    let mut label = self.state.get_label(board);
+                    let name = label.apply_update(entry.stamp, update);
+                    self.record_label(board, label, name.map(str::to_owned))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn record_label(
+        &mut self,
+        board: BoardId,
+        label: BoardLabel,
+        name: Option<String>,
+    ) -> Result<(), StoreError> {
+        if let Some(name) =
+            name.filter(|name| self.state.names.get(&board).is_none_or(|known| **known != **name))
+        {
+            self.record(Event::BoardsNamed(vec![(board, name)]))?;
+        }
+        if label == self.state.get_label(board) {
+            Ok(())
+        } else {
+            self.record(Event::BoardLabeled(board, label))
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! Conflicts as users review them. These types are also the HTTP API's JSON.
+
+use ridgesync_core::items::{self, ConflictId, ValueRef};
+use ridgesync_core::store::{StoreError, StoreReader};
+use ridgesync_core::{BoardId, View};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::history::{HistoryChange, HistoryIndex, RecordedMove, find_moves};
+
+/// Selects conflicts.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct ConflictsQuery {
+    /// Defaults to all active boards.
+    #[param(value_type = Option<String>)]
+    pub board: Option<BoardId>,
+    /// How many conflicts to skip.
+    pub offset: usize,
+    /// The most conflicts to return. Defaults to all.
+    pub limit: Option<usize>,
+    /// Adds `cause` to each superseded move. On a tablet this takes a scan of the log.
+    pub include_causes: bool,
+}
+
+/// The open conflicts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ConflictList {
+    /// Ascending by board id, then by item id.
+    pub conflicts: Vec<Conflict>,
+    /// Includes the conflicts that `offset` and `limit` omitted.
+    pub total_count: usize,
+}
+
+/// An outcome of concurrent operations that a user should review.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Conflict {
+    /// Names the conflict on every device, for accepting it.
+    #[schema(value_type = String)]
+    pub id: ConflictId,
+    /// The board that reports it.
+    #[schema(value_type = String)]
+    pub board: BoardId,
+    /// The item id.
+    pub item: String,
+    /// The item's `title` or `name` field, if it is text and this device has it.
+    pub title: Option<String>,
+    /// What happened.
+    #[serde(flatten)]
+    pub kind: ConflictKind,
+    /// With `include_causes`: the transaction of a superseded move, if this device's log has it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause: Option<HistoryChange>,
+}
+
+/// The kinds of conflict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum ConflictKind {
+    /// A move lost to a concurrent move or delete. The other operations of its transaction still count.
+    SupersededMove {
+        /// The destination of the move that lost.
+        #[schema(value_type = String)]
+        superseded_to: BoardId,
+        /// The board that shows the task, or `null` if it is deleted.
+        #[schema(value_type = Option<String>)]
+        winner: Option<BoardId>,
+        /// When the move that lost was made, in Unix seconds.
+        moved_at_s: u64,
+    },
+    /// Two items that were created independently with one id are on this board. `item` is the later one's id, which
+    /// has a suffix.
+    DuplicateId {
+        /// The id that both were created with.
+        original: String,
+    },
+    /// A count is below zero.
+    NegativeCount {
+        /// The counter's name.
+        counter: String,
+        /// The count.
+        value: i64,
+    },
+    /// An edit that the board's closer had not seen created, changed or removed the item. The edit counts.
+    EditAfterClose,
+}
+
+pub(crate) fn list_conflicts(
+    view: &View,
+    reader: &(dyn StoreReader + Sync),
+    index: &HistoryIndex,
+    query: &ConflictsQuery,
+) -> Result<ConflictList, StoreError> {
+    let boards = query.board.map_or(BoardId(0)..=BoardId(u64::MAX), |board| board..=board);
+    let open: Vec<_> = view.list_open_conflicts(boards).collect();
+    let total_count = open.len();
+    let (mut conflicts, mut moves, mut move_indexes) = (Vec::new(), Vec::new(), Vec::new());
+    for (id, board, conflict) in open.into_iter().skip(query.offset).take(query.limit.unwrap_or(usize::MAX)) {
+        if let (true, items::Conflict::SupersededMove { item, to, stamp, .. }) =
+            (query.include_causes, &conflict)
+        {
+            moves.push(RecordedMove { item: item.clone(), to: *to, stamp: *stamp });
+            move_indexes.push(conflicts.len());
+        }
+        conflicts.push(describe_conflict(view, id, board, conflict));
+    }
+    if !moves.is_empty() {
+        for (index, cause) in move_indexes.into_iter().zip(find_moves(view, reader, index, &moves)?) {
+            conflicts[index].cause = cause;
+        }
+    }
+    Ok(ConflictList { conflicts, total_count })
+}
+
+fn describe_conflict(view: &View, id: ConflictId, board: BoardId, conflict: items::Conflict) -> Conflict {
+    let item = conflict.item().to_owned();
+    let kind = match conflict {
+        items::Conflict::SupersededMove { to, winner, stamp, .. } => {
+            ConflictKind::SupersededMove { superseded_to: to, winner, moved_at_s: stamp.seconds() }
+        }
+        items::Conflict::DuplicateId { original, .. } => ConflictKind::DuplicateId { original },
+        items::Conflict::NegativeCount { counter, value, .. } => {
+            ConflictKind::NegativeCount { counter, value }
+        }
+        items::Conflict::EditAfterClose { .. } => ConflictKind::EditAfterClose,
+    };
+    // A task that has moved on has its values on the winning board. A deleted one keeps them in its slot.
+    let winner = if let ConflictKind::SupersededMove { winner, .. } = kind { winner } else { None };
+    let title = winner.into_iter().chain([board]).find_map(|board| {
+        let state = view.boards().get(&board)?;
+        let slot = state.get_slot(item.as_bytes()).or_else(|| state.slots_with_id(item.as_bytes()).last())?;
+        slot.parse().content.fields.iter().rev().find_map(|field| match (field.name, field.value) {
+            (b"title" | b"name", ValueRef::Text(text)) => Some(String::from_utf8_lossy(text).into_owned()),
+            _ => None,
+        })
+    });
+    Conflict { id, board, item, title, kind, cause: None }
+}
