@@ -34,7 +34,8 @@ impl State {
         &self,
         boards: impl RangeBounds<BoardId>,
     ) -> impl Iterator<Item = (ConflictId, BoardId, Conflict)> {
-        self.boards.range(boards).flat_map(move |(&board, slots)| {
+        let shown = self.boards.range(boards).filter(|(board, _)| !self.hidden.contains(**board));
+        shown.flat_map(move |(&board, slots)| {
             let mut conflicts = slots.list_conflicts(board);
             conflicts.retain(|conflict| match conflict {
                 Conflict::SupersededMove { item, winner: Some(winner), .. } => {

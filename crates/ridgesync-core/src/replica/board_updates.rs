@@ -84,10 +84,14 @@ impl<S: Store> Replica<S> {
             }
         }
         let state = &self.state;
-        let is_archived = |board: &BoardId| {
-            state.board_heads.get(board).is_some_and(|heads| heads.is_subset(&state.archived))
-        };
-        let leave: BoardSet = state.closing_boards.iter().filter(is_archived).collect();
+        if state.closing_boards.is_empty() {
+            return Ok(());
+        }
+        // An adopted entry came from an archive, and this device keeps its copy after leaving the board.
+        let confirmed = state.archived.union(&state.adopted);
+        let is_confirmed =
+            |board: &BoardId| state.board_heads.get(board).is_some_and(|heads| heads.is_subset(&confirmed));
+        let leave: BoardSet = state.closing_boards.iter().filter(is_confirmed).collect();
         if leave.is_empty() {
             return Ok(());
         }
@@ -103,7 +107,7 @@ impl<S: Store> Replica<S> {
         for entry in entries {
             for (board, slice) in entry.as_ref().slices() {
                 if let Some(update) =
-                    BoardUpdate::from_slice(slice).filter(|_| !self.state.active.contains(board))
+                    BoardUpdate::from_slice(slice).filter(|_| self.state.get_board(board).is_err())
                 {
                     let mut label = self.state.get_label(board);
                     let name = label.apply_update(entry.stamp, update);

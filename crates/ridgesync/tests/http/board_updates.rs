@@ -119,6 +119,7 @@ fn a_board_whose_fingerprints_fill_several_fields_closes() {
     update_board(&crew, board, json!({"closed": true}));
     crew.sync_with(&archive, &[]);
     assert_eq!(list_late_edits(&archive), ["hose"]);
+    assert_eq!(describe_board(&crew, board).1, BoardStatus::Absent);
 }
 
 #[test]
