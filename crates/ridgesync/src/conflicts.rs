@@ -107,7 +107,14 @@ pub(crate) fn list_conflicts(
     }
     if !moves.is_empty() {
         for (index, cause) in move_indexes.into_iter().zip(find_moves(view, reader, index, &moves)?) {
-            conflicts[index].cause = cause;
+            let conflict = &mut conflicts[index];
+            // The stamp is later than the move if it had to follow a write from a clock that was ahead.
+            if let (ConflictKind::SupersededMove { moved_at_s, .. }, Some(cause)) =
+                (&mut conflict.kind, &cause)
+            {
+                *moved_at_s = cause.changed_at_s;
+            }
+            conflict.cause = cause;
         }
     }
     Ok(ConflictList { conflicts, total_count })

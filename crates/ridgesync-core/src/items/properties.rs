@@ -12,6 +12,7 @@ use super::limits::MAX_VALUE_LENGTH;
 use super::value::to_str;
 use super::{
     Birth, BoardState, Conflict, ConflictId, Effect, Field, SliceOperation, Slot, StampedField, ValueRef,
+    WriteTime,
 };
 use crate::Stamp;
 
@@ -39,13 +40,14 @@ pub struct BoardUpdate<'a> {
 }
 
 impl<'a> BoardUpdate<'a> {
-    /// Reads the update that `slice` makes, if it changes a property.
+    /// Reads the update that `slice` of an entry with `stamp` makes, with the stamp that it writes.
     #[inline]
-    pub fn from_slice(slice: &'a [u8]) -> Option<Self> {
+    pub fn from_slice(slice: &'a [u8], stamp: Stamp) -> Option<(Stamp, Self)> {
         // The empty id sorts first, and the length of an operation's id is its second byte.
         slice.get(1).filter(|&&id_length| id_length == 0)?;
-        let Effect::Update { fields, .. } = super::parse_slice(slice).next()?.effect else { return None };
-        Some(Self::from_fields(fields.into_iter()))
+        let operation = super::parse_slice(slice).next()?;
+        let Effect::Update { fields, .. } = &operation.effect else { return None };
+        Some((operation.get_stamp(stamp), Self::from_fields(fields.iter().copied())))
     }
 
     fn from_fields(fields: impl Iterator<Item = Field<'a>>) -> Self {
@@ -58,7 +60,7 @@ impl<'a> BoardUpdate<'a> {
 
     /// The slice that makes this update on a board whose state is `state`. Closing a closed board again keeps
     /// its fingerprints, so that the edits after the first closing stay listed.
-    pub(crate) fn build_slice(self, state: &BoardState) -> Vec<u8> {
+    pub(crate) fn build_slice(self, state: &BoardState, stamp: Stamp, wall_s: u64) -> Vec<u8> {
         let is_closing = self.closed == Some(true) && !state.is_closed();
         let fingerprints = if is_closing { state.encode_fingerprints() } else { String::new() };
         let part_length = MAX_VALUE_LENGTH - MAX_VALUE_LENGTH % FINGERPRINT_LENGTH;
@@ -70,26 +72,40 @@ impl<'a> BoardUpdate<'a> {
         let parts = names.iter().zip(parts).map(|(name, value)| Field { name: name.as_bytes(), value });
         let name = self.name.map(|name| Field { name: NAME_FIELD, value: ValueRef::Text(name.as_bytes()) });
         let closed = self.closed.map(|closed| Field { name: CLOSED_FIELD, value: ValueRef::Bool(closed) });
-        build_slice(parts.chain(name).chain(closed))
+        build_slice(state, parts.chain(name).chain(closed), stamp, wall_s)
     }
 }
 
 /// The slice that accepts the conflicts `ids` on a board.
-pub(crate) fn build_acceptance(ids: &[ConflictId]) -> Vec<u8> {
+pub(crate) fn build_acceptance(state: &BoardState, ids: &[ConflictId], stamp: Stamp, wall_s: u64) -> Vec<u8> {
     let names: Vec<_> = ids.iter().map(|id| format!("{ACCEPTED_PREFIX}{id}")).collect();
-    build_slice(names.iter().map(|name| Field { name: name.as_bytes(), value: ValueRef::Bool(true) }))
+    let fields = names.iter().map(|name| Field { name: name.as_bytes(), value: ValueRef::Bool(true) });
+    build_slice(state, fields, stamp, wall_s)
 }
 
-fn build_slice<'a>(fields: impl Iterator<Item = Field<'a>>) -> Vec<u8> {
+/// The update of `fields` in an entry with `stamp`, by an author whose clock reads `wall_s`.
+fn build_slice<'a>(
+    state: &BoardState,
+    fields: impl Iterator<Item = Field<'a>>,
+    stamp: Stamp,
+    wall_s: u64,
+) -> Vec<u8> {
     let mut fields: SmallVec<[Field<'_>; 6]> = fields.collect();
     fields.sort_unstable_by_key(|field| field.name);
     fields.dedup_by_key(|field| field.name);
+    let time = (wall_s < stamp.seconds()).then(|| {
+        let overwritten =
+            state.list_properties("").filter(|old| fields.iter().any(|new| new.name == old.name));
+        let latest = overwritten.map(|field| field.stamp).max().unwrap_or_default();
+        WriteTime { wall_s, stamp: latest.follow_at(wall_s).min(stamp) }
+    });
     let (effect, mut slice) = (Effect::Update { fields, deltas: SmallVec::new() }, Vec::new());
     SliceOperation {
         item: PROPERTIES_ID,
         birth: Birth::Unknown,
         incarnation: Stamp(0),
         stated_count: None,
+        time,
         effect,
     }
     .write(&mut slice);

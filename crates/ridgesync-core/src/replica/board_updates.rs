@@ -19,7 +19,7 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
-        self.commit_slices(request_id, now, |state, _| {
+        self.commit_slices(request_id, now, |state, stamp| {
             if let Some(name) = update.name {
                 check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
                 if name.trim().is_empty() {
@@ -28,7 +28,7 @@ impl<S: Store> Replica<S> {
                     )));
                 }
             }
-            let slice = update.build_slice(state.get_board(board)?);
+            let slice = update.build_slice(state.get_board(board)?, stamp, now.wall_s);
             check_limit("length of the item fingerprints", slice.len(), MAX_TRANSACTION_LENGTH)?;
             Ok(vec![(board, slice)])
         })
@@ -41,7 +41,7 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
-        self.commit_slices(request_id, now, |state, _| {
+        self.commit_slices(request_id, now, |state, stamp| {
             check_limit("conflict count", ids.len(), MAX_OPERATION_COUNT)?;
             let requested: BTreeSet<_> = ids.iter().copied().collect();
             let (mut unknown, mut ids_by_board) = (requested.clone(), BTreeMap::<_, Vec<_>>::new());
@@ -59,7 +59,10 @@ impl<S: Store> Replica<S> {
                 ));
             }
             check_limit("board count", ids_by_board.len(), MAX_BOARD_COUNT)?;
-            Ok(ids_by_board.into_iter().map(|(board, ids)| (board, build_acceptance(&ids))).collect())
+            Ok(ids_by_board
+                .into_iter()
+                .map(|(board, ids)| (board, build_acceptance(&state.boards[&board], &ids, stamp, now.wall_s)))
+                .collect())
         })
     }
 
@@ -106,11 +109,11 @@ impl<S: Store> Replica<S> {
         }
         for entry in entries {
             for (board, slice) in entry.as_ref().slices() {
-                if let Some(update) =
-                    BoardUpdate::from_slice(slice).filter(|_| self.state.get_board(board).is_err())
+                if let Some((stamp, update)) = BoardUpdate::from_slice(slice, entry.stamp)
+                    .filter(|_| self.state.get_board(board).is_err())
                 {
                     let mut label = self.state.get_label(board);
-                    let name = label.apply_update(entry.stamp, update);
+                    let name = label.apply_update(stamp, update);
                     self.record_label(board, label, name.map(str::to_owned))?;
                 }
             }

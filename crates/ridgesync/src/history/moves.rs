@@ -4,10 +4,10 @@ use std::collections::HashSet;
 
 use ridgesync_core::items::{Operation, SliceOperation};
 use ridgesync_core::store::{StoreError, StoreReader};
-use ridgesync_core::{BoardId, DotSet, Stamp, View};
+use ridgesync_core::{BoardId, DotSet, EntryRef, Stamp, View};
 
 use super::index::HistoryIndex;
-use super::operations::describe_entry;
+use super::operations::{describe_entry, list_edits};
 use super::posting::hash_id;
 use super::scan::collect_in_parallel;
 use super::segment::PageCache;
@@ -45,14 +45,18 @@ pub(crate) fn find_moves(
         .map(|posting| posting.dot)
         .collect();
     let candidates = view.visible_cut().difference(&contents.dots).union(&indexed);
+    let list_stamps = |entry: EntryRef<'_>| {
+        let edits = list_edits(entry, |board| view.boards().contains_key(&board));
+        edits.map(|(_, operation)| operation.get_stamp(entry.stamp)).collect::<Vec<_>>().into_iter()
+    };
     let entries = collect_in_parallel(reader, &candidates, |entry, output| {
-        output.extend(stamps.contains(&entry.stamp).then(|| entry.to_entry()))
+        output.extend(list_stamps(entry).any(|stamp| stamps.contains(&stamp)).then(|| entry.to_entry()))
     })?;
     let find_move = |recorded: &RecordedMove| {
         let is_selected = |_, operation: &SliceOperation<'_>| operation.item == recorded.item.as_bytes();
         let is_move =
             |operation: &Operation| matches!(operation, Operation::Move { to, .. } if *to == recorded.to);
-        (entries.iter().filter(|entry| entry.stamp == recorded.stamp))
+        (entries.iter().filter(|entry| list_stamps(entry.as_ref()).any(|stamp| stamp == recorded.stamp)))
             .map(|entry| describe_entry(view, entry.as_ref(), is_selected))
             .find(|change| change.ops.iter().any(is_move))
     };

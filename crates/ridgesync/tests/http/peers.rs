@@ -69,7 +69,10 @@ fn a_new_tablet_joins_boards_by_name_in_one_request() {
     let report = send_sync(json!(["division a", twin])).parse_json();
     assert_eq!(report["complete"], true);
     assert!(tablet.node.view().boards().keys().eq(&BTreeSet::from([board, twin])));
-    assert_eq!(report["bytes_received"], tablet.client.get_status().unwrap().totals.bytes_received);
+    // The totals may lack the last TLS records of a session, but no whole session.
+    let totals = tablet.client.get_status().unwrap().totals;
+    assert_eq!(totals.session_count, 2);
+    assert!(report["bytes_received"].as_u64().unwrap().abs_diff(totals.bytes_received) < 200, "{report}");
     send_sync(json!(["Division A", "Cache"])).assert_error(
         400,
         "invalid_request",
