@@ -57,7 +57,7 @@ pub(crate) fn find_moves(
         let is_move =
             |operation: &Operation| matches!(operation, Operation::Move { to, .. } if *to == recorded.to);
         (entries.iter().filter(|entry| list_stamps(entry.as_ref()).any(|stamp| stamp == recorded.stamp)))
-            .map(|entry| describe_entry(view, entry.as_ref(), is_selected))
+            .map(|entry| describe_entry(view, entry.as_ref(), is_selected).0)
             .find(|change| change.ops.iter().any(is_move))
     };
     Ok(moves.iter().map(find_move).collect())
