@@ -1,7 +1,8 @@
 //! What sessions hand to the replica.
 
 use crate::board_set::Scope;
-use crate::state::{CoalescedStep, JoinRequest, KnownCut, Origin, Piece};
+use crate::codec::{DifferencePiece, SlotPosition};
+use crate::state::{Age, JoinRequest, KnownCut, Origin, Piece, RefillRequest, StateTransfer};
 use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Entry, SignedNotice};
 
 /// Validated data or knowledge from a peer. Deliveries of one session must be ingested in order.
@@ -25,8 +26,21 @@ pub enum Delivery {
     },
     /// A version vector that is closed under dependencies.
     Cut(KnownCut),
-    /// The coalesced slices between two cuts.
-    CoalescedStep(Box<CoalescedStep>),
+    /// A state transfer without any slots yet. It replaces the staged one.
+    TransferStarted(Box<StateTransfer>),
+    /// The next slots of a state transfer.
+    TransferPiece {
+        /// Names the transfer.
+        transfer_id: u64,
+        /// The position that the transfer must have reached.
+        start: SlotPosition,
+        /// The slots.
+        piece: DifferencePiece,
+    },
+    /// The cut has all that an archive had at this instant.
+    Age(Age, DotSet),
+    /// Dots that exist. Later sessions need not name their writers again.
+    KnownDots(DotSet),
     /// A cut that archives store.
     Archived(DotSet),
     /// Entries that the peer, an archive, wrote itself. This device keeps the unarchived ones for good.
@@ -39,26 +53,21 @@ pub enum Delivery {
     Stale(DotSet),
     /// An archive no longer serves the history below this cut, so it is no use asking for it as relay data.
     Expired(DotSet),
-    /// Whether a response is still arriving. Repairs wait, since the rest may hold the same ones.
-    Streaming(bool),
-    /// Whether more follows of the steps on the active boards or, on an archive, of another archive's history.
-    /// Repairs and joins wait for it. The latest value from any session counts, for 30 seconds at most.
-    CatchingUp(bool),
+    /// What is still arriving from a peer. It counts for 30 seconds at most. A host delivers [`Download::Idle`] when
+    /// a session may have ended within a response.
+    Download(DeviceId, Download),
+    /// A peer has served a join, which therefore does not wait for another peer's response.
+    JoinServed,
     /// Board names.
     Names(Vec<(BoardId, String)>),
     /// The host must drop the notices whose signature is invalid before it ingests these.
     Notices(Vec<SignedNotice>),
     /// The boards of tablets that are one, two and three meetings away.
     Neighbors([BoardSet; 3]),
-    /// A tablet has reached this archive over a slow link.
-    LinkUsed {
-        /// The session's [`SessionConfig::link_group`](crate::SessionConfig::link_group).
-        link_group: u64,
-        /// The tablet's active boards.
-        boards: BoardSet,
-    },
-    /// The join requests that a peer knows of.
-    JoinRequests(Vec<JoinRequest>),
+    /// A device's open request for snapshots.
+    JoinRequest(JoinRequest),
+    /// An archive's request for the entries that it has lost.
+    RefillRequest(DeviceId, RefillRequest),
     /// The own boards are current with a peer.
     Met {
         /// The peer.
@@ -72,17 +81,20 @@ pub enum Delivery {
     Damaged(DotRange),
 }
 
-impl Delivery {
-    /// What a host ingests when a session may have ended within a response. It starts the repairs and joins
-    /// that wait for the rest.
-    pub fn end_response(is_archive: bool, is_peer_archive: bool) -> Vec<Self> {
-        // An archive catches up only from another archive.
-        let catch_up_end = (is_peer_archive || !is_archive).then_some(Self::CatchingUp(false));
-        [Self::Streaming(false)].into_iter().chain(catch_up_end).collect()
-    }
+/// The most urgent response that a session is in the middle of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Download {
+    /// There is none, apart from a tablet's relay data.
+    Idle,
+    /// Repairs that can wait do, since the rest may hold the same ones.
+    Other,
+    /// Joins wait too, since the rest does not cover their boards.
+    ActiveBoards,
+}
 
+impl Delivery {
     /// Whether its session can go on before the replica has ingested it.
     pub fn is_advisory(&self) -> bool {
-        matches!(self, Self::PeerStores(_) | Self::Met { .. } | Self::Cache(..) | Self::LinkUsed { .. })
+        matches!(self, Self::PeerStores(_) | Self::Met { .. } | Self::Cache(..))
     }
 }

@@ -31,13 +31,14 @@ mod session;
 mod state;
 mod status;
 pub mod store;
+mod tuning;
 pub mod varint;
 mod view;
 
 pub use board_set::{BoardSet, Scope};
 pub use change::{Change, Cursor};
 pub use clock::Time;
-pub use delivery::Delivery;
+pub use delivery::{Delivery, Download};
 pub use dot_set::{DeviceCounts, DotRange, DotSet};
 pub use entry::{Entry, EntryRef};
 pub use ids::{BoardId, DeviceId, Dot, Stamp, WriterId};
@@ -49,9 +50,11 @@ pub use replica::{
     RequestOutcome,
 };
 pub use session::{
-    Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, Progress, Session, SessionConfig,
-    SessionError, WireCodec,
+    Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, Progress, ProtocolPath, Session,
+    SessionConfig, SessionError, WireCodec,
 };
+pub use state::Age;
 pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
+pub use tuning::Tuning;
 pub use varint::DecodeError;
 pub use view::{BoardInfo, BoardStatus, TransactionState, View};

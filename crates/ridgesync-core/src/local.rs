@@ -38,7 +38,7 @@ pub fn run_meeting<A: Store, B: Store>(
     let mut byte_count = 0;
     match run_meeting_over(dialer, listener, relay, now, |bytes| byte_count += bytes.len() as u64)? {
         true => Ok(byte_count),
-        false => Err(SessionError::Protocol("both sides wait although the meeting is not complete")),
+        false => Err(SessionError::Stalled),
     }
 }
 
@@ -51,8 +51,10 @@ pub fn run_meeting_over<A: Store, B: Store>(
     now: Time,
     mut link: impl FnMut(&mut Vec<u8>),
 ) -> Result<bool, SessionError> {
-    let (mut dialing, mut listening) =
-        (open_session(dialer, listener, relay, now)?, open_session(listener, dialer, true, now)?);
+    let (mut dialing, mut listening) = (
+        open_session(dialer, listener, (true, relay), now)?,
+        open_session(listener, dialer, (false, true), now)?,
+    );
     let mut to_dialer = Vec::new();
     loop {
         let mut to_listener = exchange_bytes(dialer, &mut dialing, &to_dialer, now)?;
@@ -68,17 +70,15 @@ pub fn run_meeting_over<A: Store, B: Store>(
 fn open_session<A: Store, B: Store>(
     replica: &mut Replica<A>,
     peer: &Replica<B>,
-    relay: bool,
+    (is_dialer, relay): (bool, bool),
     now: Time,
 ) -> Result<Session, StoreError> {
     apply_deliveries(replica, Vec::new(), now)?;
     let peer = peer.view();
     let config = SessionConfig {
-        peer: peer.0.device,
-        is_peer_archive: peer.0.is_archive,
         relay,
-        round_trip_ms: 0,
-        link_group: 0,
+        is_live: false,
+        ..SessionConfig::new(peer.0.device, peer.0.is_archive, is_dialer)
     };
     Ok(Session::new(config, &Hub::default(), &Context { view: &replica.view(), store: replica.store(), now }))
 }

@@ -7,41 +7,24 @@ use crate::state::serialize;
 use crate::store::{StoreReader, Table};
 use crate::{Delivery, DeviceId};
 
-/// The direction whose registers a stored baseline starts.
 #[derive(Clone, Copy, Debug, Serialize)]
-pub(crate) enum Direction {
-    Outgoing,
-    Incoming,
-}
-
-#[derive(Clone, Copy, Debug)]
 pub(crate) enum CacheKey {
-    Baselines(Direction, DeviceId),
-    CoalescedResponse(DeviceId),
+    Baselines(DeviceId),
     /// An archive keeps one for each peer, and a tablet one for all.
     PartialFrame(Option<DeviceId>),
-    LostResponseCount,
+    /// The round trip of the last session with the peer, if that was measured as an uplink.
+    UplinkRoundTrip(DeviceId),
 }
 
 impl CacheKey {
     /// The keys that only sessions with `peer` use.
-    pub fn list_peer_keys(peer: DeviceId) -> [Self; 4] {
-        [
-            Self::Baselines(Direction::Outgoing, peer),
-            Self::Baselines(Direction::Incoming, peer),
-            Self::CoalescedResponse(peer),
-            Self::PartialFrame(Some(peer)),
-        ]
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 3] {
+        [Self::Baselines(peer), Self::PartialFrame(Some(peer)), Self::UplinkRoundTrip(peer)]
     }
 
     /// These bytes are part of the store format.
     pub fn to_bytes(self) -> Vec<u8> {
-        match self {
-            Self::Baselines(direction, peer) => serialize(&(direction, peer)),
-            Self::CoalescedResponse(peer) => serialize(&("coalesced response", peer)),
-            Self::PartialFrame(peer) => serialize(&("partial frame", peer)),
-            Self::LostResponseCount => b"lost difference".to_vec(),
-        }
+        serialize(&self)
     }
 
     /// The stored value, unless it is unreadable.

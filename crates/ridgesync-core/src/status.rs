@@ -98,14 +98,14 @@ impl View {
         Ok(ReplicaStatus {
             active_board_count: state.active.difference(&state.hidden).len() as u64,
             joining_board_count: state.joining.difference(&state.hidden).len() as u64,
-            joining_boards: state.joining.iter().collect(),
+            joining_boards: state.joining.difference(&state.hidden).iter().collect(),
             held_back_count: held_back.count,
             held_back_counts: held_back.counts_by_board,
             partial_step_count,
             blocked: self.explain_held_back(store, held_back.oldest_by_writer)?,
             missing_count: missing.count_dots(),
             missing: missing.ranges().take(MAX_BLOCKED_COUNT).map(describe_range).collect(),
-            needs_snapshots: state.needs_rebase(),
+            needs_snapshots: state.needs_rebase() && !state.active.is_subset(&state.hidden),
             relay_bytes: state.count_relay_bytes(),
             custody_bytes: state.counters.custody_bytes,
             unforwarded_count: state.collect_unforwarded().count_dots(),
@@ -145,7 +145,7 @@ impl View {
         let stored = state.whole.union(&state.coverage.collect_dots()).difference(&state.visible);
         let (mut held_back, mut partial_step_count) = (HeldBack::default(), 0);
         store.scan_dots(&stored, &mut |entry| {
-            if !state.volatile.active_filter.is_touched_by(entry) {
+            if state.is_gateway() || !state.volatile.active_filter.is_touched_by(entry) {
                 return;
             }
             if !entry.is_whole() && !state.list_cuts().any(|cut| cut.contains(entry.dot)) {

@@ -108,6 +108,11 @@ impl View {
             .count_dots()
     }
 
+    /// The Unix time up to which the active boards have everything that an archive had. It is `None` on an archive.
+    pub fn get_current_as_of_s(&self) -> Option<u64> {
+        self.0.get_current_age().map(|age| age.time_s)
+    }
+
     /// Whether both are the same flushed state.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

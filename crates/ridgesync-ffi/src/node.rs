@@ -158,14 +158,14 @@ impl Node {
         join: Vec<String>,
         names: bool,
     ) -> Result<SyncReport, RidgesyncError> {
-        let options = SyncOptions { relay, names, live: false };
+        let options = SyncOptions { relay, names, ..SyncOptions::default() };
         Ok(self.runtime.block_on(self.node.sync_and_join(address, &join, options))?)
     }
 
     /// Keeps a live session with the peer at `address`, with reconnects, until the node shuts down.
     #[uniffi::method(default(relay = true))]
     pub fn add_peer(&self, address: String, relay: bool) -> Result<(), RidgesyncError> {
-        Ok(self.node.add_peer(PeerConfig { address, relay })?)
+        Ok(self.node.add_peer(PeerConfig { relay, ..PeerConfig::new(address) })?)
     }
 
     /// Ends the live session with `address`, and returns whether it was a live peer.

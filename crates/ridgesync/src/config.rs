@@ -39,7 +39,8 @@ pub struct NodeConfig {
     pub clock_offset_s: i64,
     /// A handshake that takes this long, or a session that receives nothing for this long, is ended.
     /// Peers send keep-alives, and the default outlasts them plus a 70 s satellite stall. The protocol itself ends a
-    /// session after 100 s of silence, so a longer timeout applies only to handshakes.
+    /// session after 100 s of silence, so a longer timeout applies only to handshakes. An idle uplink has fewer
+    /// keep-alives, and always times out after 250 s.
     pub silence_timeout: Duration,
 }
 
@@ -71,12 +72,19 @@ pub struct PeerConfig {
     /// Whether to download relay data, beyond what this device's boards need.
     #[serde(default = "get_default_relay")]
     pub relay: bool,
+    /// Whether the link is an uplink whatever its rate. An uplink carries only the archived history that this device
+    /// and its neighborhood need.
+    #[serde(default)]
+    pub metered: bool,
+    /// Whether relay data includes the fleet's whole archived history also on an uplink.
+    #[serde(default)]
+    pub courier: bool,
 }
 
 impl PeerConfig {
     /// A peer from which relay data is downloaded too.
     pub fn new(address: impl Into<String>) -> Self {
-        Self { address: address.into(), relay: true }
+        Self { address: address.into(), relay: true, metered: false, courier: false }
     }
 
     /// Checks that `address` has the form `HOST:PORT`.
@@ -94,6 +102,18 @@ pub struct SyncOptions {
     pub names: bool,
     /// Whether the session stays open after the meeting is complete, until the link drops.
     pub live: bool,
+    /// Whether the link is an uplink whatever its rate. An uplink carries only the archived history that this device
+    /// and its neighborhood need.
+    pub metered: bool,
+    /// Whether relay data includes the fleet's whole archived history also on an uplink.
+    pub courier: bool,
+}
+
+impl Default for SyncOptions {
+    /// One meeting that relays.
+    fn default() -> Self {
+        Self { relay: true, names: false, live: false, metered: false, courier: false }
+    }
 }
 
 /// Builds a runtime with at most four worker threads, or `TOKIO_WORKER_THREADS` if that is set.

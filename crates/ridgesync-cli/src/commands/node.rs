@@ -27,7 +27,7 @@ pub struct NodeArguments {
     /// Keep a live session with this peer, with reconnects; may be repeated
     #[arg(long = "peer", value_name = "HOST:PORT", env = "RIDGESYNC_PEER", value_delimiter = ',')]
     peers: Vec<String>,
-    /// As --peer, but download only what this device's own boards need
+    /// As --peer, and treat the link as an uplink at any rate: leave out the fleet's archived history
     #[arg(
         long = "metered-peer",
         value_name = "HOST:PORT",
@@ -73,9 +73,12 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     let mut config = NodeConfig::new(arguments.data_directory);
     config.listen_address = arguments.listen;
     config.peers.extend(arguments.peers.into_iter().map(PeerConfig::new));
-    config
-        .peers
-        .extend(arguments.metered_peers.into_iter().map(|address| PeerConfig { address, relay: false }));
+    config.peers.extend(
+        arguments
+            .metered_peers
+            .into_iter()
+            .map(|address| PeerConfig { metered: true, ..PeerConfig::new(address) }),
+    );
     config.is_discovery_enabled = !arguments.no_discovery;
     config.relay_on_accept = !arguments.no_relay_on_accept;
     config.min_coalesced_count = config.min_coalesced_count.filter(|_| !arguments.no_coalescing);

@@ -1,10 +1,12 @@
 //! The number of dots of each device.
 
+use serde::{Deserialize, Serialize};
+
 use crate::DeviceId;
 
 /// The result of [`DotSet::count_by_device`](super::DotSet::count_by_device). Unless a restored disk or a clone has
 /// forked a device's history, it identifies a cut.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DeviceCounts(Vec<(DeviceId, u64)>);
 
 impl DeviceCounts {

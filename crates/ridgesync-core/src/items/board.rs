@@ -231,6 +231,11 @@ impl BoardState {
         selection
     }
 
+    /// The bytes of its slots.
+    pub fn count_bytes(&self) -> u64 {
+        self.slots().map(|slot| slot.as_bytes().len() as u64).sum()
+    }
+
     /// Appends the slots of `higher`, except those whose key does not exceed all keys of `self`.
     pub fn append(&mut self, higher: &Self) {
         if self.slot_count() == 0 {

@@ -7,8 +7,8 @@ use super::store3;
 use crate::clock::Clock;
 use crate::items::{BoardState, Difference};
 use crate::state::{
-    CoalescedStep, Counters, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood, Origin, Piece,
-    SavedBoard, Snapshots, State, compute_hash,
+    Counters, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood, Origin, Piece, SavedBoard, Snapshots,
+    State, StateTransfer, compute_hash,
 };
 use crate::store::{StoreError, describe_damage};
 use crate::{
@@ -130,11 +130,11 @@ pub(super) fn convert_event(
         Recovered(dots) => Event::Recovered(dots.into_iter().map(Dot::from).collect()),
         FloorRaised(cut) => Event::FloorRaised(cut.0),
         CoalescedEntriesApplied(step, entries) => {
-            Event::CoalescedStepApplied(convert_step(step, apply_coalesced_entries(&entries, state)))
+            stage_step(step, apply_coalesced_entries(&entries, state), state)
         }
         CoalescedStepApplied(step, differences) => {
             let content = differences.into_iter().map(|(board, bytes)| (BoardId(board), bytes)).collect();
-            Event::CoalescedStepApplied(convert_step(step, content))
+            stage_step(step, content, state)
         }
         BoardsSaved(boards) => Event::BoardsSaved(boards.into()),
     })
@@ -163,16 +163,21 @@ fn apply_coalesced_entries(entries: &[(store3::Stamp, Bytes)], state: &mut State
     BoardSet::from_iter(changed_boards).iter().map(|board| (board, Bytes::new())).collect()
 }
 
-fn convert_step(stored: store3::CoalescedStep, content: Difference) -> CoalescedStep {
-    CoalescedStep {
+/// Stages a coalesced step as a complete state transfer, and returns the event that applies it.
+fn stage_step(stored: store3::CoalescedStep, difference: Difference, state: &mut State) -> Event {
+    let transfer = StateTransfer {
         base: stored.base.0,
         cut: stored.cut.0,
         archived: stored.archived.0,
         scope: stored.scope.into(),
         summary: stored.summary.into(),
-        content,
-        prepared: Default::default(),
-    }
+        // No tablet of this release can apply it.
+        write_off_digest: u32::MAX,
+        difference,
+        ..StateTransfer::default()
+    };
+    state.transfer = Some(transfer.into());
+    Event::TransferApplied(Default::default())
 }
 
 fn convert_snapshots(

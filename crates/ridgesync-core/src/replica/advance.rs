@@ -4,6 +4,7 @@ use std::cell::LazyCell;
 
 use super::Replica;
 use crate::causality::Walker;
+use crate::delivery::Download;
 use crate::state::{Event, JoinRequest, KnownCut, LoadedStep, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, DotSet, Time};
@@ -62,6 +63,7 @@ impl<S: Store> Replica<S> {
     pub fn advance(&mut self, now: Time) -> Result<bool, StoreError> {
         self.run_staged(|replica| {
             let has_worked = replica.apply_write_offs()?
+                || replica.advance_transfer()?
                 || replica.install_snapshots(now)?
                 || replica.extend_visible_cut()?
                 || replica.repair_slots(now)?
@@ -70,8 +72,9 @@ impl<S: Store> Replica<S> {
             if !has_worked {
                 replica.publish_join_request(now)?;
                 replica.drop_unneeded_snapshots()?;
+                replica.measure_cached_boards();
             }
-            Ok(has_worked)
+            Ok(has_worked || replica.update_gateway_boards(now)?)
         })
     }
 
@@ -156,7 +159,7 @@ impl<S: Store> Replica<S> {
         };
         // The steps that have been requested do not cover these boards, so an activation would hold them all back.
         if boards.is_empty()
-            || now.monotonic_ms < self.catch_up_deadline_ms
+            || self.downloads.is_open(Download::ActiveBoards, now)
             || self
                 .frontier
                 .find_joinable_cut(state, &self.frontier.reachable.union(&state.visible))
@@ -171,7 +174,8 @@ impl<S: Store> Replica<S> {
     /// Keeps this device's join request equal to the snapshots that it needs.
     fn publish_join_request(&mut self, now: Time) -> Result<(), StoreError> {
         let state = &self.state;
-        let boards = state.list_needed_snapshots();
+        // A gateway passes on the requests of its tablets.
+        let boards = if state.is_gateway() { BoardSet::default() } else { state.list_needed_snapshots() };
         let is_published = match state.neighborhood.requests.get(&state.device) {
             Some((request, wall_s)) => {
                 request.boards == boards
@@ -217,6 +221,7 @@ impl<S: Store> Replica<S> {
         if staged.is_empty() && retained.is_empty() {
             Ok(())
         } else {
+            self.measured_update_count = None;
             self.record(Event::SnapshotsDropped { staged, retained })
         }
     }

@@ -6,15 +6,18 @@ use std::ops::RangeBounds;
 use super::{Frontier, Replica};
 use crate::board_set::Scope;
 use crate::peer_cache::CacheKey;
-use crate::state::Event;
+use crate::state::{Age, Event};
 use crate::store::{Store, StoreError, Table};
 use crate::{DotSet, Time};
 
 /// History expires in this many parts per retention period.
 const MILESTONES_PER_RETENTION: u64 = 10;
 
-/// A peer's cached values are kept this long after the last meeting. Each baseline is as large as a cut.
+/// A peer's cached values are kept this long after the last meeting.
 const CACHE_LIFETIME_S: u64 = 14 * 86_400;
+
+/// A state transfer is kept this long after it was made, for the tablets of the crew that come a little later.
+const APPLIED_TRANSFER_LIFETIME_S: u64 = 600;
 
 impl<S: Store> Replica<S> {
     /// Stages the periodic work: expiry, eviction, delayed repairs and save points.
@@ -59,7 +62,8 @@ impl<S: Store> Replica<S> {
             {
                 replica.trim_to_active_boards(&cut.clone())?;
             }
-            replica.is_streaming = false;
+            replica.limit_backlog(now)?;
+            replica.release_transient_state(wall_s);
             while replica.repair_slots(now)? {}
             if replica.is_save_point_due() { replica.write_save_point() } else { Ok(()) }
         })
@@ -86,6 +90,15 @@ impl<S: Store> Replica<S> {
             })?;
             replica.forget_entries(&foreign.into_iter().collect())
         })
+    }
+
+    /// Frees what only the sessions of the last minutes needed.
+    fn release_transient_state(&mut self, wall_s: u64) {
+        let state = &mut self.state;
+        let is_old = |age: Age| age.time_s.abs_diff(wall_s) >= APPLIED_TRANSFER_LIFETIME_S;
+        state.volatile.applied_transfer.take_if(|transfer| transfer.age.is_none_or(is_old));
+        self.measured_update_count = None;
+        state.known_dots = state.known_dots.difference(&state.archived);
     }
 
     /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
@@ -148,7 +161,12 @@ impl<S: Store> Replica<S> {
     fn trim_to_active_boards(&mut self, cut: &DotSet) -> Result<(), StoreError> {
         let state = &self.state;
         let removed = state.select_foreign_dots(cut);
-        let covered = removed.intersection(&state.find_covered(&state.active));
+        // A gateway's boards count against the budget, and so does their history.
+        let covered = if state.is_gateway() {
+            DotSet::new()
+        } else {
+            removed.intersection(&state.find_covered(&state.active))
+        };
         let (filter, mut kept) = (&state.volatile.active_filter, Vec::new());
         self.store.scan_dots(&covered, &mut |entry| {
             kept.extend(filter.is_touched_by(entry).then(|| entry.trim(|board| filter.contains(board))));
@@ -165,6 +183,7 @@ impl<S: Store> Replica<S> {
         self.store.remove_entries(&dots.list_ranges())?;
         self.state.whole = self.state.whole.difference(dots);
         self.state.coverage.remove_dots(dots);
+        self.state.volatile.backlog.iter_mut().for_each(|backlog| *backlog = backlog.difference(dots));
         self.state.volatile.removed = self.state.volatile.removed.union(dots);
         self.frontier = Frontier::default();
         Ok(())

@@ -30,7 +30,7 @@ impl<S: Store> Replica<S> {
 
     /// Leaves the kept boards once an archive is known, which repairs them instead. Returns whether there were any.
     pub(super) fn leave_kept_boards(&mut self) -> Result<bool, StoreError> {
-        if self.state.hidden.is_empty() || self.state.archived.is_empty() {
+        if self.state.hidden.is_empty() || self.state.archived.is_empty() || self.state.is_gateway() {
             return Ok(false);
         }
         let leave = self.state.hidden.clone();

@@ -3,12 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
-use crate::state::{Event, JoinRequest, Origin, Piece};
+use crate::state::{Age, Event, JoinRequest, Origin, Piece};
 use crate::store::{Store, StoreError, Table};
 use crate::{BoardId, Delivery, Dot, DotSet, Entry, EntryRef, SignedNotice, Stamp, Time};
-
-/// A catch-up that has delivered nothing for this long counts as interrupted.
-const CATCH_UP_TIMEOUT_MS: u64 = 30_000;
 
 impl<S: Store> Replica<S> {
     /// Stages `delivery`. Call [`Replica::advance`] afterwards.
@@ -39,27 +36,32 @@ impl<S: Store> Replica<S> {
                     .for_each(|summary| summary.stamp = summary.stamp.max(state.counters.clock.latest));
                 self.record(Event::CutLearned(known))
             }
-            Delivery::CoalescedStep(coalesced_step) => {
-                match state.can_apply_coalesced_step(&coalesced_step, &self.store)? {
-                    true => self.record(Event::CoalescedStepApplied(*coalesced_step)),
-                    false => Ok(()),
-                }
+            Delivery::TransferStarted(_) if state.is_archive => Ok(()),
+            Delivery::TransferStarted(mut transfer) => {
+                transfer.age = transfer.age.map(|age| limit_age(age, wall_s));
+                self.record(Event::TransferStarted(transfer))
             }
+            Delivery::TransferPiece { transfer_id, start, piece } => {
+                self.stage_transfer_piece(transfer_id, &start, piece)
+            }
+            Delivery::Age(age, cut) if !state.accepts_age(limit_age(age, wall_s), &cut) => Ok(()),
+            Delivery::Age(age, cut) => self.record(Event::AgeLearned(limit_age(age, wall_s), cut)),
+            Delivery::KnownDots(dots) => self.record(Event::DotsLearned(dots)),
             Delivery::Archived(cut) => self.learn_archived(&cut),
             Delivery::Adopted(dots) if dots.is_subset(&state.archived) => Ok(()),
             Delivery::Adopted(dots) => self.record(Event::Adopted(dots.difference(&state.archived))),
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::Snapshots(origin, pieces) => self.stage_snapshots(origin, pieces),
-            Delivery::Stale(_) if !state.stale_until.is_subset(&state.visible) => Ok(()),
+            Delivery::Stale(cut) if cut.is_subset(&state.stale_until.union(&state.visible)) => Ok(()),
             Delivery::Stale(cut) => self.record(Event::FoundStale(cut)),
             Delivery::Expired(cut) => self
                 .record(Event::FloorRaised(cut.intersection(&state.visible).intersection(&state.archived))),
-            Delivery::Streaming(is_streaming) => {
-                self.is_streaming = is_streaming;
+            Delivery::Download(peer, download) => {
+                self.downloads.record_download(peer, download, now);
                 Ok(())
             }
-            Delivery::CatchingUp(has_more) => {
-                self.catch_up_deadline_ms = if has_more { now.monotonic_ms + CATCH_UP_TIMEOUT_MS } else { 0 };
+            Delivery::JoinServed => {
+                self.downloads.release_joins();
                 Ok(())
             }
             Delivery::Names(mut names) => {
@@ -74,12 +76,10 @@ impl<S: Store> Replica<S> {
                 self.state.volatile.neighbors_learned_s = wall_s;
                 self.record(Event::NeighborsLearned(boards))
             }
-            Delivery::LinkUsed { link_group, boards } => {
-                self.state.volatile.link_boards.insert(link_group, boards);
-                Ok(())
-            }
-            Delivery::JoinRequests(requests) => {
-                requests.into_iter().try_for_each(|request| self.learn_request(request, wall_s))
+            Delivery::JoinRequest(request) => self.learn_request(request, wall_s),
+            Delivery::RefillRequest(_, _) if state.is_archive => Ok(()),
+            Delivery::RefillRequest(archive, request) => {
+                self.record(Event::RefillRequested(archive, request))
             }
             Delivery::Met { peer, is_archive } => self.record(Event::Met { peer, is_archive, wall_s }),
             Delivery::Cache(key, value) => self.store.put_value(Table::Baselines, &key, value.as_deref()),
@@ -142,6 +142,7 @@ impl<S: Store> Replica<S> {
         self.store.put_entries(&entries)?;
         self.index_requests(&entries)?;
         self.learn_board_updates(&entries)?;
+        self.extend_backlog(&entries);
         let counters = &mut self.state.counters;
         counters.foreign_bytes = (counters.foreign_bytes + added_bytes).saturating_sub(replaced_bytes);
         let whole: DotSet =
@@ -212,6 +213,11 @@ impl<S: Store> Replica<S> {
         }
         self.record(Event::JoinRequested { request, wall_s })
     }
+}
+
+/// A time from a clock that is ahead would make the boards look fresh for as long as its error.
+fn limit_age(age: Age, wall_s: u64) -> Age {
+    Age { time_s: age.time_s.min(wall_s), ..age }
 }
 
 /// Adds to `entry`, unless it is whole, the slices that only `other` has.

@@ -46,6 +46,7 @@ impl<S: Store> Replica<S> {
             }
         };
         self.run_staged(|replica| {
+            replica.drop_gateway_boards()?;
             replica.record(Event::BoardsNamed(vec![(board, name.to_owned())]))?;
             replica.record(Event::BoardsCreated([board].into_iter().collect()))?;
             replica.record_request(request_id, RequestOutcome::BoardCreated { id: board })
@@ -84,6 +85,7 @@ impl<S: Store> Replica<S> {
         let replica_set = self.state.active.union(&self.state.joining).union(&join).difference(&leave);
         check_limit("board count", replica_set.len(), MAX_REPLICA_SET_SIZE)?;
         Ok(self.run_staged(|replica| {
+            replica.drop_gateway_boards()?;
             replica.repair_boards(&leave)?;
             let kept = replica.select_boards_to_keep(&leave)?;
             if !kept.is_empty() {

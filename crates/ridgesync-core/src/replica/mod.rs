@@ -2,7 +2,10 @@
 
 mod advance;
 mod board_updates;
+mod backlog;
+mod downloads;
 mod eviction;
+mod gateway;
 mod hidden_boards;
 mod ingest;
 mod local_writes;
@@ -15,12 +18,13 @@ mod write_offs;
 use std::sync::Arc;
 
 use self::advance::Frontier;
+use self::downloads::Downloads;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use crate::items::{ConflictId, OperationError, TaskIndex};
 use crate::state::{Event, State, compute_hash};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, View, WriterId};
+use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Tuning, View, WriterId};
 
 /// The settings of a [`Replica`].
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +42,8 @@ pub struct ReplicaConfig {
     /// From this many transactions on, a catch-up in a large fleet may arrive coalesced: in about a quarter
     /// fewer bytes, but without transaction ids. `None` always downloads each transaction.
     pub min_coalesced_count: Option<u32>,
+    /// Only tests change it.
+    pub tuning: Tuning,
 }
 
 impl ReplicaConfig {
@@ -57,6 +63,7 @@ impl ReplicaConfig {
             relay_budget_bytes: Self::DEFAULT_RELAY_BUDGET_BYTES,
             retention_s: Self::DEFAULT_RETENTION_S,
             min_coalesced_count: Some(Self::DEFAULT_MIN_COALESCED_COUNT),
+            tuning: Tuning::default(),
         }
     }
 }
@@ -153,9 +160,9 @@ pub struct Replica<S> {
     task_index: TaskIndex,
     /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
     has_unchecked_changes: bool,
-    is_streaming: bool,
-    /// Until this monotonic time, more of a catch-up is expected.
-    catch_up_deadline_ms: u64,
+    downloads: Downloads,
+    /// The update count at which the cached boards and snapshots were last measured.
+    measured_update_count: Option<u64>,
     /// The cached values of the peers that were last met before this wall time have been removed.
     cache_cutoff_s: u64,
     /// Log entries that failed their checksum and are still counted as held.
@@ -186,8 +193,8 @@ impl<S: Store> Replica<S> {
             frontier: Frontier::default(),
             task_index: TaskIndex::new(config.is_archive),
             has_unchecked_changes: true,
-            is_streaming: false,
-            catch_up_deadline_ms: 0,
+            downloads: Downloads::default(),
+            measured_update_count: None,
             cache_cutoff_s: 0,
             damaged: Vec::new(),
         };

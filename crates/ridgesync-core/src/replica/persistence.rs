@@ -148,6 +148,7 @@ fn recover_state(
     }
     state.volatile.relay_budget_bytes = config.relay_budget_bytes;
     state.volatile.min_coalesced_count = config.min_coalesced_count;
+    state.volatile.tuning = config.tuning;
     state.volatile.removal_count = store.get_removal_count();
     state.set_active_boards(state.active.clone());
     let (saved_boards, active) = (load_boards(format, store)?, state.active.clone());

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
+use crate::delivery::Download;
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::{Slot, build_repair, slice_item_ids};
 use crate::state::Event;
@@ -39,7 +40,7 @@ impl<S: Store> Replica<S> {
     /// before the boards are read or published.
     pub(super) fn repair_inconsistent_tasks(&mut self) -> Result<(), StoreError> {
         for _ in 0..MAX_ROUND_COUNT {
-            if !std::mem::take(&mut self.has_unchecked_changes) {
+            if self.state.is_gateway() || !std::mem::take(&mut self.has_unchecked_changes) {
                 break;
             }
             let slots = self.task_index.update(&self.state.boards);
@@ -61,7 +62,7 @@ impl<S: Store> Replica<S> {
     /// Repairs some of the slots whose deadline has passed. Returns whether there were any.
     pub(super) fn repair_slots(&mut self, now: Time) -> Result<bool, StoreError> {
         self.repair_inconsistent_tasks()?;
-        if self.is_streaming || now.monotonic_ms < self.catch_up_deadline_ms {
+        if self.state.is_gateway() || self.downloads.is_open(Download::Other, now) {
             return Ok(false);
         }
         self.schedule_repairs(now)?;

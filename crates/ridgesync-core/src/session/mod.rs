@@ -1,130 +1,52 @@
-//! One meeting with one peer, over any reliable and authenticated byte stream.
+//! One meeting with one peer, over any reliable and authenticated byte stream. See `docs/protocol.md`.
 //!
-//! A session is symmetric. Each side runs rounds of requests in priority order (`schedule`, `download`),
-//! serves the other's requests (`upload`), and keeps the peer informed while the link lasts (`gossip`).
+//! [`Session`] only routes messages to its components, and polls them: `opening` agrees on the first sets, `fetch`
+//! makes requests, `serve` answers the peer's, and `announce` keeps the peer informed while the link lasts.
 
+mod announce;
+mod channel;
 mod chunks;
-mod download;
-mod entry_codec;
-mod entry_frames;
-mod flow;
-mod forwarding;
-mod gossip;
+mod codec;
+mod config;
+mod fetch;
+mod frames;
+mod history;
 mod hub;
+mod link;
 mod names;
-mod resumption;
-mod schedule;
+mod opening;
+mod peer_messages;
+mod serve;
 mod sets;
-mod snapshots;
-mod steps;
-mod upload;
 mod wire;
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use self::announce::{Announce, NeighborGossip, send_likely_neighbors};
+use self::channel::{Channel, Inputs, Peer};
 use self::chunks::Reassembly;
-use self::download::Download;
-pub use self::entry_codec::{EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
-use self::flow::Flow;
-use self::gossip::{Gossip, compute_notice_digest};
-pub use self::hub::Hub;
-use self::hub::{Link, Registration};
-use self::sets::{Baseline, Offers, Register, Registers, SummaryAttempt, load_baselines};
-use self::upload::{InitialState, Upload};
+pub use self::codec::{EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
+pub use self::config::{Context, Progress, SessionConfig, SessionError};
+use self::fetch::{CrewRole, Fetch};
+pub use self::hub::{Hub, ProtocolPath};
+use self::hub::{LinkState, Registration};
+use self::link::Link;
+use self::opening::Opening;
+use self::peer_messages::{deliver_peer_boards, observe_request, receive_inventory, record_stored_entries};
+use self::serve::{Holds, Serve};
+use self::sets::{Baseline, Encoding, WireSet};
 pub use self::wire::PROTOCOL_VERSION;
-use self::wire::{Hello, Message, Response, Step, StepCut, read_frame, write_frame};
-use crate::codec::decode_dot_set;
-use crate::peer_cache::Direction;
-use crate::state::CoalescedStep;
-use crate::store::{StoreError, StoreReader};
-use crate::{DecodeError, Delivery, DeviceId, DotSet, Time, View};
+use self::wire::{Message, Phase, Purpose, Request, read_frame};
+use crate::delivery::Download;
+use crate::state::{JoinRequest, RefillRequest};
+use crate::store::StoreError;
+use crate::{BoardSet, Delivery, DotSet, Time};
 
-/// From this round trip on, a link counts as slow.
-const SLOW_ROUND_TRIP_MS: u64 = 100;
+/// The peer keeps a set until this side acknowledges its removal, which it does after this many.
+const MAX_RETIRED_SET_COUNT: usize = 4;
 
-const KEEP_ALIVE_INTERVAL_MS: u64 = 10_000;
-
-/// A session ends after this long without a byte from the peer. A satellite stall can last 70 s.
-const SILENCE_TIMEOUT_MS: u64 = 100_000;
-
-/// What the host knows about a connection.
-#[derive(Clone, Copy, Debug)]
-pub struct SessionConfig {
-    /// The authenticated peer.
-    pub peer: DeviceId,
-    /// Whether the peer is an archive.
-    pub is_peer_archive: bool,
-    /// Whether this side downloads relay data. An archive always does.
-    pub relay: bool,
-    /// The round trip of the handshake.
-    pub round_trip_ms: u64,
-    /// Equal for sessions that probably share a slow link, such as those from one IP address.
-    pub link_group: u64,
-}
-
-impl SessionConfig {
-    /// Whether the link counts as slow: scarce, and possibly shared with other devices.
-    pub fn is_slow(&self) -> bool {
-        self.round_trip_ms >= SLOW_ROUND_TRIP_MS
-    }
-}
-
-/// The device's state at the time of one call.
-#[derive(Clone, Copy)]
-pub struct Context<'a> {
-    /// The latest flushed state. It must include every delivery that was taken from the session.
-    pub view: &'a View,
-    /// The replica's store.
-    pub store: &'a dyn StoreReader,
-    /// The current time.
-    pub now: Time,
-}
-
-/// The reason why a session cannot continue.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[non_exhaustive]
-pub enum SessionError {
-    /// The peer's bytes do not follow the wire format.
-    #[error(transparent)]
-    Malformed(#[from] DecodeError),
-    /// A well-formed message is not allowed at this point.
-    #[error("protocol violation: {0}")]
-    Protocol(&'static str),
-    /// The peer has been silent for too long.
-    #[error("the peer was silent for {} s", SILENCE_TIMEOUT_MS / 1000)]
-    Timeout,
-    /// The fleet authority has revoked the peer.
-    #[error("device {} is revoked", .0.0)]
-    Revoked(DeviceId),
-    /// The local store failed.
-    #[error(transparent)]
-    Store(#[from] StoreError),
-}
-
-/// How far a session has come.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Progress {
-    /// Whether this side's active boards have caught up with the peer.
-    pub is_current: bool,
-    /// Whether each side has stored and applied all that it requests of what the other had at the start.
-    pub is_complete: bool,
-    /// Entries sent, whole or trimmed.
-    pub entries_sent: u64,
-    /// Entries received, whole or trimmed.
-    pub entries_received: u64,
-    /// The value of `entries_received` at which the active boards will be current.
-    pub expected_entries: u64,
-    /// The encoded length of the slices sent.
-    pub operation_bytes_sent: u64,
-}
-
-impl Progress {
-    fn count_sent(&mut self, entry_count: usize, operation_length: usize) {
-        self.entries_sent += entry_count as u64;
-        self.operation_bytes_sent += operation_length as u64;
-    }
-}
+/// A live session records that the peer was met at most this often.
+const MEETING_INTERVAL_S: u64 = 600;
 
 /// The protocol state of one connection. It only reads the replica, so sessions run in parallel.
 ///
@@ -136,315 +58,450 @@ impl Progress {
 /// [`Session::next_deadline_ms`] passes. [`crate::local`] is the smallest such host.
 pub struct Session {
     config: SessionConfig,
-    is_archive: bool,
-    relay: bool,
-    is_slow: bool,
-    registration: Registration,
+    hub: Registration,
+    components: Components,
+    /// The start of a frame that has not arrived whole.
     input: Vec<u8>,
-    output: Vec<u8>,
-    deliveries: Vec<Delivery>,
-    /// The registers of the sets that this side sends, and of those that it receives.
-    outgoing: Registers,
-    incoming: Registers,
-    /// `outgoing` as of the last request on the active boards.
-    own_registers: Registers,
-    /// What each direction started with.
-    baseline: Baseline,
-    peer_baseline: Option<Baseline>,
-    offers: Offers,
-    summary_attempt: SummaryAttempt,
-    has_hello: bool,
-    /// Set from `UnknownBaseline` or `SummaryRejected` to `Restart`.
-    is_ignoring_sets: bool,
-    peer_partial_frame: Option<(u64, u32)>,
+}
+
+/// The parts of a session that change.
+struct Components {
+    channel: Channel,
+    peer: Peer,
+    opening: Opening,
+    crew: CrewRole,
+    fetch: Fetch,
+    serve: Serve,
+    announce: Announce,
+    gossip: NeighborGossip,
     reassembly: Reassembly,
-    codec: Arc<dyn EntryCodec>,
-    /// For whole entries outside steps.
-    encoder: Option<Box<dyn FrameEncoder>>,
-    decoder: Option<Box<dyn FrameDecoder>>,
-    flow: Flow,
-    received_bytes: u64,
-    reported_bytes: u64,
-    last_received_ms: u64,
-    last_sent_ms: u64,
-    /// The earliest time at which something that waits can continue.
-    wake_ms: u64,
-    download: Download,
-    upload: Upload,
-    gossip: Gossip,
-    /// Received from a tablet, and delivered at the next poll.
-    forwarded_steps: Vec<CoalescedStep>,
-    is_live: bool,
+    retired_set_count: usize,
+    /// What the peer and the replica have been told.
+    is_unsubscribed: bool,
+    has_sent_synced: bool,
+    download: Option<Download>,
+    /// The wall time of the last `Met`, and the number of names that the peer had then.
+    last_meeting: Option<(u64, u32)>,
     is_peer_synced: bool,
-    progress: Progress,
+    /// Whether the peer's first request on its active boards spanned many archived entries.
+    has_long_catch_up: bool,
 }
 
 impl Session {
     /// Starts a session on a new connection. `hub` is the same for all sessions of the device.
     pub fn new(config: SessionConfig, hub: &Hub, context: &Context<'_>) -> Self {
         let (state, now_ms) = (&context.view.0, context.now.monotonic_ms);
-        let is_slow = config.is_slow();
-        let baseline = load_baselines(context.store, Direction::Outgoing, config.peer).next();
-        let link = Link {
-            peer: config.peer,
-            is_slow,
-            group: config.link_group,
-            last_received_ms: now_ms,
-            ..Link::default()
-        };
-        let mut session = Self {
-            config,
-            is_archive: state.is_archive,
-            relay: state.is_archive || (config.relay && state.volatile.relay_budget_bytes > 0),
-            is_slow,
-            registration: hub.register(link),
-            input: Vec::new(),
-            output: Vec::new(),
-            deliveries: Vec::new(),
-            outgoing: baseline.as_ref().map(Registers::from_baseline).unwrap_or_default(),
-            incoming: Registers::default(),
-            own_registers: Registers::default(),
-            baseline: baseline.clone().unwrap_or_default(),
-            peer_baseline: None,
-            offers: Offers::default(),
-            summary_attempt: SummaryAttempt::default(),
-            has_hello: false,
-            is_ignoring_sets: false,
-            peer_partial_frame: None,
-            reassembly: Reassembly::load(context.store, state.is_archive.then_some(config.peer)),
-            codec: Arc::new(WireCodec),
-            encoder: None,
-            decoder: None,
-            flow: Flow::new(config.round_trip_ms, is_slow),
-            received_bytes: 0,
-            reported_bytes: 0,
-            last_received_ms: now_ms,
-            last_sent_ms: now_ms,
-            wake_ms: now_ms,
-            download: Download::new(context.store),
-            upload: Upload::new(
-                (state.is_archive && !config.is_peer_archive).then(|| InitialState::new(state)),
-            ),
-            gossip: Gossip::default(),
-            forwarded_steps: Vec::new(),
-            is_live: true,
+        let hub = hub.register(state.is_archive && config.is_peer_archive);
+        let encoding = if config.has_common_codec { Encoding::Compact } else { Encoding::Plain };
+        let mut channel =
+            Channel::new(Link::new(&config, state.is_archive, now_ms), encoding, Arc::new(WireCodec));
+        let reassembly = Reassembly::load(context.store, state.is_archive.then_some(config.peer));
+        let opening = Opening::start(
+            &create_inputs(&config, &hub, context),
+            reassembly.describe_partial_frame(),
+            &mut channel,
+        );
+        if !state.is_archive {
+            let SessionConfig { peer, is_peer_archive, .. } = config;
+            let link = LinkState {
+                peer,
+                is_peer_archive,
+                is_uplink: channel.link.is_uplink(),
+                ..LinkState::default()
+            };
+            hub.lock_scheduler().insert_link(hub.id, link, now_ms);
+        }
+        let components = Components {
+            channel,
+            peer: Peer::default(),
+            opening,
+            crew: CrewRole::default(),
+            fetch: Fetch::default(),
+            serve: Serve::default(),
+            announce: Announce::default(),
+            gossip: NeighborGossip::default(),
+            reassembly,
+            retired_set_count: 0,
+            is_unsubscribed: false,
+            has_sent_synced: false,
+            download: None,
+            last_meeting: None,
             is_peer_synced: false,
-            progress: Progress::default(),
+            has_long_catch_up: false,
         };
-        session.send(Message::Hello(Hello {
-            relay: session.relay,
-            baseline_id: baseline.map(|baseline| baseline.compute_id()),
-            notice_digest: compute_notice_digest(state),
-            partial_frame: session.reassembly.describe_partial_frame(),
-        }));
-        session
+        Self { config, hub, components, input: Vec::new() }
     }
 
     /// Replaces the [`WireCodec`] of a new session. The peer needs a matching `codec`.
     pub fn with_codec(mut self, codec: Arc<dyn EntryCodec>) -> Self {
-        self.codec = codec;
+        self.components.channel.codec = codec;
         self
     }
 
-    /// If `is_live` is false, the host ends the session once it is complete, so it starts no round after that.
-    pub fn with_live(mut self, is_live: bool) -> Self {
-        self.is_live = is_live;
-        self
+    /// Stops or resumes asking for relay data, for example at a quota.
+    pub fn set_relay(&mut self, relay: bool) {
+        self.components.peer.news_count += u64::from(relay && !self.config.relay);
+        self.config.relay = relay;
     }
 
-    /// Processes the next bytes of the stream, in any chunking.
+    /// Processes the next bytes of the stream, in any chunking. Empty `bytes` say that the link has carried a part of
+    /// the next ones, which keeps a slow link from timing out.
     pub fn receive(&mut self, bytes: &[u8], context: &Context<'_>) -> Result<(), SessionError> {
-        self.check_revocation(context)?;
-        self.last_received_ms = context.now.monotonic_ms;
-        self.registration.update_link(|link| link.last_received_ms = context.now.monotonic_ms);
-        self.received_bytes += bytes.len() as u64;
-        let mut input = std::mem::take(&mut self.input);
-        input.extend_from_slice(bytes);
-        let mut remaining = input.as_slice();
+        let (inputs, components) = (create_inputs(&self.config, &self.hub, context), &mut self.components);
+        check_revocation(&inputs)?;
+        components.channel.link.record_received(bytes.len(), context.now.monotonic_ms);
+        self.hub.lock_scheduler().record_received(self.hub.id, context.now.monotonic_ms);
+        self.input.extend_from_slice(bytes);
+        let (mut remaining, first_index) = (self.input.as_slice(), components.channel.deliveries.len());
         let mut receive_frames = || -> Result<(), SessionError> {
             while let Some(message) = read_frame(&mut remaining)? {
-                self.receive_message(message, context)?;
+                components.receive_message(message, &inputs)?;
             }
             Ok(())
         };
         let result = receive_frames();
-        self.input = if remaining.len() == input.len() { input } else { remaining.to_vec() };
-        self.deliver_buffered();
-        self.adopt_archive_entries();
+        if remaining.len() < self.input.len() {
+            self.input = remaining.to_vec();
+        }
+        components.finish_receiving(first_index, &inputs);
         result
     }
 
     /// Returns the next bytes to send, if any.
     pub fn poll_transmit(&mut self, context: &Context<'_>) -> Result<Option<Vec<u8>>, SessionError> {
-        self.check_revocation(context)?;
-        let now_ms = context.now.monotonic_ms;
-        if now_ms >= self.last_received_ms + SILENCE_TIMEOUT_MS {
-            return Err(SessionError::Timeout);
+        let (inputs, components) = (create_inputs(&self.config, &self.hub, context), &mut self.components);
+        check_revocation(&inputs)?;
+        let (timeout_ms, silence_ms) = components.channel.link.get_timeout_ms();
+        if context.now.monotonic_ms >= timeout_ms {
+            return Err(SessionError::Timeout(silence_ms));
         }
-        self.wake_ms = u64::MAX;
-        let is_relay_data = match self.fill_output(context) {
+        components.channel.wake_ms = u64::MAX;
+        match components.poll_components(&inputs) {
             Err(SessionError::Store(StoreError::DamagedEntries(range))) => {
                 // The replica forgets them, and the next poll plans without them.
-                self.deliveries.push(Delivery::Damaged(range));
-                self.wake_ms = now_ms;
-                false
+                components.channel.deliveries.push(Delivery::Damaged(range));
+                components.channel.wake_ms = context.now.monotonic_ms;
             }
             result => result?,
-        };
-        self.progress.is_complete = self.download.has_finished_round && self.is_peer_synced;
-        Ok(self.take_output(is_relay_data, now_ms))
+        }
+        Ok(components.take_output(context.now))
     }
 
-    /// Like [`Session::poll_transmit`], but plans and encodes nothing. A host calls it every few seconds while
-    /// it postpones that call, so that the peer does not time out.
+    /// Returns an acknowledgement or a keep-alive, if one is due. It plans and encodes nothing. A host calls it while
+    /// it postpones [`Session::poll_transmit`], which keeps the peer's window open and the peer from timing out.
     pub fn poll_keep_alive(&mut self, now: Time) -> Option<Vec<u8>> {
-        self.take_output(false, now.monotonic_ms)
+        self.components.take_output(now)
     }
 
-    /// What the replica must ingest, in order, before the next call.
+    /// What the replica must ingest, in order, before the next poll.
     pub fn take_deliveries(&mut self) -> Vec<Delivery> {
-        std::mem::take(&mut self.deliveries)
+        std::mem::take(&mut self.components.channel.deliveries)
     }
 
     /// The monotonic time of the next poll, unless something else causes one earlier.
     pub fn next_deadline_ms(&self) -> u64 {
-        self.wake_ms
-            .min(self.last_sent_ms + KEEP_ALIVE_INTERVAL_MS)
-            .min(self.last_received_ms + SILENCE_TIMEOUT_MS)
+        let Channel { wake_ms, link, .. } = &self.components.channel;
+        link.get_keep_alive_ms().min(link.get_timeout_ms().0).min(*wake_ms)
     }
 
     /// How far the session has come, as of the last poll.
     pub fn progress(&self) -> Progress {
-        self.progress
+        let channel = &self.components.channel;
+        Progress { is_uplink: channel.link.is_uplink(), ..channel.progress }
     }
 
-    fn fill_output(&mut self, context: &Context<'_>) -> Result<bool, SessionError> {
-        let has_received_steps = !self.forwarded_steps.is_empty();
-        self.forward_steps(context)?;
-        if has_received_steps {
-            self.wake_ms = context.now.monotonic_ms;
-            return Ok(false);
-        }
-        self.send_gossip(context)?;
-        self.advance_round(context)?;
-        self.serve_request(context)
+    /// Whether encoded frames that the peer's boards need are waiting for the link.
+    pub fn has_urgent_frames(&self) -> bool {
+        self.components.serve.has_urgent_frames()
     }
+}
 
-    fn is_between_archives(&self) -> bool {
-        self.is_archive && self.config.is_peer_archive
-    }
-
-    /// Adds an acknowledgement if one is due.
-    fn take_output(&mut self, is_relay_data: bool, now_ms: u64) -> Option<Vec<u8>> {
-        let is_idle = self.output.is_empty() && now_ms >= self.last_sent_ms + KEEP_ALIVE_INTERVAL_MS;
-        if is_idle || self.received_bytes - self.reported_bytes >= self.download.get_ack_interval() {
-            self.reported_bytes = self.received_bytes;
-            self.send(Message::Ack(self.received_bytes));
-        }
-        if self.output.is_empty() {
-            return None;
-        }
-        self.flow.record_write(self.output.len(), is_relay_data, now_ms);
-        self.last_sent_ms = now_ms;
-        Some(std::mem::take(&mut self.output))
-    }
-
-    fn receive_message(&mut self, message: Message, context: &Context<'_>) -> Result<(), SessionError> {
-        if matches!(message, Message::Hello(_)) == std::mem::replace(&mut self.has_hello, true) {
-            return Err(SessionError::Protocol("Hello must be the first message, and only that"));
+impl Components {
+    fn receive_message(&mut self, mut message: Message, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let (channel, peer) = (&mut self.channel, &mut self.peer);
+        if matches!(message, Message::Hello(_)) == peer.hello.is_some() {
+            return Err(SessionError::Unexpected { message: "Hello", circumstance: "twice, or not first" });
         }
         match message {
-            Message::Hello(hello) => self.receive_hello(&hello, context),
-            Message::UnknownBaseline => {
-                self.baseline = Baseline::default();
-                self.restart_outgoing_sets();
+            Message::Hello(hello) => self.opening.receive_hello(hello, peer, channel),
+            Message::Ack(byte_count) => {
+                if let Some(is_uplink) = channel.link.record_ack(byte_count, inputs.now.monotonic_ms) {
+                    channel.send(Message::LinkMeasured { is_uplink });
+                    self.opening.remember_class(is_uplink, inputs, channel);
+                }
+                channel.sets.record_ack(channel.link.acked_bytes);
             }
-            Message::SummaryRejected(hashes) => {
-                self.summary_attempt.record_rejection(hashes);
-                self.restart_outgoing_sets();
+            Message::LinkMeasured { is_uplink } => {
+                channel.link.record_class(is_uplink);
+                self.opening.remember_class(is_uplink, inputs, channel);
             }
-            Message::Restart => self.reset_incoming_sets(),
-            Message::Inventory(_)
-            | Message::Request(_)
-            | Message::Push(_)
-            | Message::OfferAdopted(_)
-            | Message::CutSummary(_)
-            | Message::ForwardedStep(_)
-                if self.is_ignoring_sets => {}
-            Message::Response(Response::Step(Step { cut: StepCut::Register(_), .. }))
-                if self.is_ignoring_sets =>
-            {
-                return Err(SessionError::Protocol("a step refers to the registers of a rejected baseline"));
+            Message::Notices(notices) => channel.deliveries.push(Delivery::Notices(notices)),
+            Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
+            Message::BaseRejected(mismatch) => {
+                self.opening.receive_rejection(mismatch.as_ref(), channel)?;
+                (self.fetch, self.announce, self.gossip, channel.sent_dots) = Default::default();
+                self.is_unsubscribed = false;
             }
-            Message::CutSummary(summary) => self.receive_summary(&summary, context)?,
-            Message::CutAdopted => self.receive_cut_adoption(),
-            Message::CutOffered(hash) => self.offers.receive(hash),
-            Message::OfferAdopted(hash) => self.incoming.set(Register::Archived, self.offers.get_cut(hash)?),
-            Message::ForwardedStep(step) => self.receive_forwarded_step(*step)?,
-            Message::Notices(notices) => self.deliveries.push(Delivery::Notices(notices)),
-            Message::Inventory(coded) => self.receive_inventory(&coded, &context.view.0)?,
-            Message::Neighbors(coded) => self.receive_neighbors(&coded)?,
-            Message::JoinRequests(requests) => self.receive_join_requests(requests)?,
-            Message::Uplink(uplink) => self.receive_uplink(uplink),
-            Message::Request(coded) => {
-                let request = coded.map_sets(|register, set| self.incoming.decode(register, set))?;
-                self.receive_request(request)?;
+            // The dialer has sent it before it learned of the rejection.
+            _ if !self.opening.has_sets => {}
+            Message::Dots(code) => channel.sets.receive_dots(&code)?,
+            Message::DotsPart(bytes) => {
+                channel.deliveries.push(Delivery::KnownDots(channel.sets.receive_dots_part(&bytes)?))
             }
-            Message::Response(response) => self.receive_response(response)?,
-            Message::Push(bytes) => {
-                let entries = self.get_decoder().decode_frame(&bytes)?;
-                self.deliver_whole_entries(entries, false, false)?;
+            Message::Boards(code) => channel.sets.receive_boards(&code)?,
+            _ => {
+                self.opening.confirm_base();
+                self.retired_set_count += channel.sets.import_sets(&mut message)?;
+                if self.retired_set_count >= MAX_RETIRED_SET_COUNT {
+                    (self.retired_set_count, channel.link.is_ack_due) = (0, true);
+                }
+                self.route_message(message, inputs)?;
             }
-            Message::Receipt(bytes) => {
-                self.record_peer_stores(decode_dot_set(&bytes, &DotSet::new())?, &context.view.0)
-            }
-            Message::Ack(byte_count) => self.flow.record_ack(byte_count, context.now.monotonic_ms),
-            Message::Interrupt => self.receive_interrupt(),
-            Message::Synced => self.is_peer_synced = true,
         }
         Ok(())
     }
 
-    fn receive_hello(&mut self, hello: &Hello, context: &Context<'_>) {
-        self.gossip.is_peer_relaying = hello.relay;
-        self.gossip.peer_notice_digest = Some(hello.notice_digest);
-        self.peer_partial_frame = hello.partial_frame;
-        if let Some(id) = hello.baseline_id {
-            self.load_peer_baseline(id, context);
+    /// Handles a message whose sets are filled in.
+    fn route_message(&mut self, message: Message, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let (channel, peer) = (&mut self.channel, &mut self.peer);
+        match message {
+            Message::Inventory(inventory) => {
+                if self.serve.is_idle() {
+                    peer.known_dots = peer.known_dots.union(&std::mem::take(&mut channel.sent_dots));
+                }
+                receive_inventory(inventory, inputs, peer, channel);
+            }
+            Message::Baseline(sets) => {
+                channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer));
+                self.crew.baseline = Some(sets);
+            }
+            Message::Neighbors([one_hop, two_hops]) => {
+                channel.deliveries.push(Delivery::Neighbors([
+                    BoardSet::default(),
+                    one_hop.set,
+                    two_hops.set,
+                ]));
+            }
+            Message::JoinRequest(wire::JoinRequest { device, version, boards, hop_count }) => {
+                self.gossip.record_join_request(device, version);
+                channel.deliveries.push(Delivery::JoinRequest(JoinRequest {
+                    device,
+                    version,
+                    boards: boards.set,
+                    hop_count,
+                }));
+            }
+            Message::RefillRequest(wire::RefillRequest { archive, time_s, dots }) => {
+                self.gossip.record_refill_request(archive, time_s);
+                let (request, is_direct) =
+                    (RefillRequest { time_s, dots: dots.set }, archive == inputs.config.peer);
+                if inputs.state.neighborhood.accepts_refill_request(archive, &request, is_direct) {
+                    channel.deliveries.push(Delivery::RefillRequest(archive, request));
+                }
+            }
+            Message::Claim(number, claim) => {
+                // The end of the peer's download counts only after this device has fetched its share of it.
+                let is_served = claim.as_ref().is_some_and(|claim| claim.phase == Phase::Served);
+                peer.news_count += u64::from(is_served);
+                inputs.hub.update_link(|link| {
+                    (link.peer_claim, link.is_settled) = (claim, link.is_settled && !is_served)
+                });
+                peer.unconfirmed_claim_number = Some(number);
+            }
+            Message::ClaimSeen(number) => inputs.hub.update_link(|link| link.seen_claim_number = number),
+            Message::Subscribed(is_subscribed) => peer.is_unsubscribed = !is_subscribed,
+            Message::Push(push) => self.announce.receive_push(&push, channel)?,
+            Message::Receipt(bytes) => record_stored_entries(
+                DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?,
+                inputs,
+                channel,
+            ),
+            Message::Synced => self.is_peer_synced = true,
+            Message::Request(stream, request) => {
+                if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &*request {
+                    let span = || inputs.state.archived.difference(from).count_dots();
+                    self.has_long_catch_up =
+                        inputs.state.is_archive && span() >= inputs.get_tuning().min_long_span;
+                }
+                observe_request(stream, &request, inputs, peer, channel);
+                self.serve.receive_request(stream, *request)?;
+            }
+            Message::Cancel(stream) => self.serve.cancel_stream(stream, channel),
+            Message::Response(stream, response) => {
+                if let Some(response) =
+                    self.reassembly.insert_response(stream, response, &mut channel.deliveries)?
+                {
+                    self.fetch.receive_response((stream, response), inputs, channel)?;
+                }
+            }
+            _ => unreachable!("receive_message handles the other messages"),
         }
-        self.send_neighbors(context);
-        self.send_join_requests(context);
+        Ok(())
     }
 
-    fn check_revocation(&self, context: &Context<'_>) -> Result<(), SessionError> {
-        if context.view.is_revoked(self.config.peer) {
-            Err(SessionError::Revoked(self.config.peer))
-        } else {
-            Ok(())
+    /// Completes the deliveries from `first_index` on, which one call of `receive` has made.
+    fn finish_receiving(&mut self, first_index: usize, inputs: &Inputs<'_>) {
+        let (channel, config) = (&mut self.channel, inputs.config);
+        self.fetch.deliver_buffered(channel);
+        channel.deliveries.extend(self.reassembly.take_delivery());
+        self.announce.count_peer_steps(&channel.deliveries[first_index..]);
+        let has_deliveries = channel.deliveries.len() > first_index;
+        // It precedes the entries, so that they are never stored without being adopted.
+        if config.is_peer_archive && !inputs.state.is_archive && has_deliveries {
+            let dots = channel.received_dots.filter_devices(|device| device == config.peer);
+            channel
+                .deliveries
+                .splice(first_index..first_index, (!dots.is_empty()).then_some(Delivery::Adopted(dots)));
         }
+        let download = self.fetch.describe_download(inputs.state.is_archive);
+        // The first report replaces that of an earlier session, which may have ended within a response.
+        if (has_deliveries || self.download.is_some())
+            && (self.download.replace(download) != Some(download)
+                || (has_deliveries && download != Download::Idle))
+        {
+            channel.deliveries.push(Delivery::Download(config.peer, download));
+        }
+        inputs.hub.update_link(|link| link.is_uplink = channel.link.is_uplink());
     }
 
-    fn send(&mut self, message: Message) {
-        write_frame(&mut self.output, &message);
+    fn poll_components(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let (channel, peer) = (&mut self.channel, &mut self.peer);
+        self.opening.send_notices(inputs.state, channel);
+        let may_fetch = self.crew.poll_start(inputs, channel);
+        // On an uplink the first sets are named as late as possible, when the least differs.
+        if !self.opening.has_sets
+            && inputs.config.is_dialer
+            && may_fetch
+            && (!channel.link.is_uplink() || Fetch::take_urgent_turn(inputs, channel))
+        {
+            self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
+        }
+        if self.opening.has_sets {
+            let requests = if may_fetch {
+                self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel)
+            } else {
+                Vec::new()
+            };
+            for (stream, request) in requests {
+                if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &request {
+                    // The request must follow in any case, since its stream counts as open.
+                    let result = self.announce.prepare_request(from, inputs, channel);
+                    channel.deliveries.extend(result.err().map(report_damage).transpose()?);
+                }
+                channel.send(Message::Request(stream, Box::new(request)));
+            }
+            self.poll_announcements(inputs)?;
+            self.poll_responses(inputs)?;
+        }
+        self.report_progress(inputs);
+        Ok(())
     }
 
-    /// Breaks, and asks for a poll at `deadline_ms`, unless that is `None`.
-    fn wait_until(&mut self, deadline_ms: Option<u64>) -> ControlFlow<()> {
-        let Some(deadline_ms) = deadline_ms else { return ControlFlow::Continue(()) };
-        self.wake_ms = self.wake_ms.min(deadline_ms);
-        ControlFlow::Break(())
+    fn poll_announcements(&mut self, inputs: &Inputs<'_>) -> Result<(), StoreError> {
+        let (channel, peer) = (&mut self.channel, &mut self.peer);
+        self.announce.poll_announcements(self.serve.is_serving_urgent(), inputs, peer, channel)?;
+        self.gossip.poll_requests(inputs, peer, channel);
+        let claim = self.gossip.take_changed_claim(inputs, channel);
+        for message in claim.into_iter().chain(peer.unconfirmed_claim_number.take().map(Message::ClaimSeen)) {
+            // A leader needs its followers' cuts, and they need to know what it has got.
+            self.announce.send_inventory(false, inputs, channel)?;
+            channel.send(message);
+        }
+        let is_standby = inputs.hub.lock_scheduler().is_standby(inputs.hub.id, inputs.now.monotonic_ms);
+        if std::mem::replace(&mut self.is_unsubscribed, is_standby) != is_standby {
+            peer.news_count += u64::from(!is_standby);
+            channel.send(Message::Subscribed(!is_standby));
+        }
+        Ok(())
     }
 
-    /// The encoder of whole entries, and the totals that its frames count towards.
-    fn get_encoder(&mut self) -> (&mut dyn FrameEncoder, &mut Progress) {
-        let create_encoder = || self.codec.create_encoder(&self.baseline.create_context(), None);
-        (self.encoder.get_or_insert_with(create_encoder).as_mut(), &mut self.progress)
+    fn poll_responses(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let (channel, peer, config) = (&mut self.channel, &mut self.peer, inputs.config);
+        // Of two devices at most one waits for the other's entries.
+        let takes_uploads = inputs.state.is_archive
+            || (inputs.state.is_gateway() && !config.is_dialer && !config.is_peer_archive);
+        let is_awaiting_urgent = self.fetch.is_awaiting_urgent();
+        let holds = Holds { is_awaiting_urgent, awaits_upload: takes_uploads && is_awaiting_urgent };
+        if let Some(cut) = self.serve.poll_responses(inputs, (peer, holds), channel)? {
+            self.opening.renew_baseline(cut, inputs, peer, channel);
+            if std::mem::take(&mut self.has_long_catch_up) && channel.link.is_uplink() && peer.is_relaying() {
+                send_likely_neighbors(inputs, peer, channel);
+            }
+            // Announcements have waited for the response.
+            channel.wake_ms = inputs.now.monotonic_ms;
+        }
+        if std::mem::take(&mut channel.sets.has_sent_parts) {
+            inputs.hub.count_path(ProtocolPath::SetInParts);
+        }
+        Ok(())
     }
 
-    fn get_decoder(&mut self) -> &mut dyn FrameDecoder {
-        let create_decoder = || {
-            self.codec.create_decoder(&self.peer_baseline.clone().unwrap_or_default().create_context(), None)
+    fn report_progress(&mut self, inputs: &Inputs<'_>) {
+        let (channel, Inputs { state, config, now, .. }) = (&mut self.channel, *inputs);
+        // A leader's download can have brought all that the archive had at the start of this session.
+        let start_s = self
+            .peer
+            .hello
+            .as_ref()
+            .and_then(|hello| hello.archive_time_s)
+            .filter(|_| !channel.progress.is_current);
+        channel.progress.is_current |= start_s.zip(state.get_current_age()).is_some_and(|(start_s, age)| {
+            age.archive == config.peer && age.time_s >= start_s && self.crew.has_followed
+        });
+        if self.fetch.has_finished() && !std::mem::replace(&mut self.has_sent_synced, true) {
+            channel.send(Message::Synced);
+        }
+        channel.progress.is_complete = self.has_sent_synced && self.is_peer_synced;
+        let is_busy = !channel.progress.is_complete || self.fetch.is_awaiting() || !self.serve.is_idle();
+        channel.link.set_busy(is_busy, now.monotonic_ms);
+        let name_count = self.peer.inventory.as_ref().map_or(0, |inventory| inventory.name_count);
+        let is_due = |(met_s, count): (u64, u32)| {
+            met_s.abs_diff(now.wall_s) >= MEETING_INTERVAL_S || count != name_count
         };
-        self.decoder.get_or_insert_with(create_decoder).as_mut()
+        if channel.progress.is_current
+            && !self.fetch.is_awaiting_urgent()
+            && self.last_meeting.is_none_or(is_due)
+        {
+            self.last_meeting = Some((now.wall_s, name_count));
+            deliver_peer_boards(inputs, &self.peer, channel);
+            channel.deliveries.push(Delivery::Met { peer: config.peer, is_archive: config.is_peer_archive });
+        }
+    }
+
+    /// Adds an acknowledgement if one is due.
+    fn take_output(&mut self, now: Time) -> Option<Vec<u8>> {
+        let channel = &mut self.channel;
+        if let Some(byte_count) = channel.link.take_ack(
+            !channel.output.is_empty(),
+            self.fetch.is_awaiting_urgent(),
+            now.monotonic_ms,
+        ) {
+            channel.send(Message::Ack(byte_count));
+        }
+        (!channel.output.is_empty()).then(|| {
+            channel.link.record_write(
+                channel.output.len(),
+                std::mem::take(&mut channel.is_output_timed),
+                now.monotonic_ms,
+            );
+            std::mem::take(&mut channel.output)
+        })
+    }
+}
+
+fn create_inputs<'a>(config: &'a SessionConfig, hub: &'a Registration, context: &Context<'a>) -> Inputs<'a> {
+    Inputs { view: context.view, state: &context.view.0, store: context.store, now: context.now, config, hub }
+}
+
+fn check_revocation(inputs: &Inputs<'_>) -> Result<(), SessionError> {
+    let peer = inputs.config.peer;
+    if inputs.view.is_revoked(peer) { Err(SessionError::Revoked(peer)) } else { Ok(()) }
+}
+
+/// The delivery that makes the replica forget damaged entries. Any other error ends the session.
+fn report_damage(error: StoreError) -> Result<Delivery, StoreError> {
+    match error {
+        StoreError::DamagedEntries(range) => Ok(Delivery::Damaged(range)),
+        _ => Err(error),
     }
 }

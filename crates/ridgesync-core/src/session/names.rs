@@ -7,17 +7,15 @@ use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
 const NAMES_PER_FRAME: usize = 512;
 const MAX_NAME_FRAME_COUNT: usize = 16;
 
-/// The names of some of `boards`, and whether there are more.
-pub(super) fn encode_names(state: &State, boards: &BoardSet) -> (Vec<Response>, bool) {
+/// The whole response with the names of `boards`, or of the first of them.
+pub(super) fn encode_names(state: &State, boards: &BoardSet) -> Vec<Response> {
     let limit = NAMES_PER_FRAME * MAX_NAME_FRAME_COUNT;
     let names: Vec<(BoardId, &str)> =
         boards.iter().take(limit).map(|board| (board, &*state.names[&board])).collect();
     let compress =
         |names| zstd::bulk::compress(&serialize(&names), 3).expect("compressing in memory cannot fail");
-    (
-        names.chunks(NAMES_PER_FRAME).map(|names| Response::Names(compress(names))).collect(),
-        boards.len() > limit,
-    )
+    let frames = names.chunks(NAMES_PER_FRAME).map(|names| Response::Names(compress(names)));
+    frames.chain([Response::End { has_more: boards.len() > limit }]).collect()
 }
 
 pub(super) fn decode_names(bytes: &[u8]) -> Result<Vec<(BoardId, String)>, DecodeError> {

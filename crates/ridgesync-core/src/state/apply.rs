@@ -64,7 +64,7 @@ impl State {
             graph.insert(entry);
             let is_applied =
                 !shown_reissues.contains(entry.dot) && batch.insert(entry, &self.volatile.active_filter);
-            if !is_applied && unarchived.contains(entry.dot) {
+            if (!is_applied || self.is_gateway()) && unarchived.contains(entry.dot) {
                 custody_bytes += self.count_foreign_bytes(entry);
             }
             // The author of an entry stores its unarchived causal past.

@@ -27,7 +27,7 @@ pub struct KnownCut {
 }
 
 /// Stands in for the dependencies of trimmed entries: each of `dominated` precedes or is one of `heads`.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HeadSummary {
     pub dominated: DotSet,
     pub heads: DotSet,

@@ -3,10 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    BoardLabel, BoardsByDistance, CoalescedStep, JoinRequest, KnownCut, LoadedStep, Origin, Piece, State,
+    Age, BoardLabel, BoardsByDistance, JoinRequest, KnownCut, LoadedStep, Origin, Piece, PreparedBoards, RefillRequest,
+    State, StateTransfer,
 };
 use crate::board_set::Scope;
+use crate::codec::SlotPosition;
 use crate::dot_set::TableExtension;
+use crate::items::Difference;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, SignedNotice};
 
@@ -67,7 +70,14 @@ pub(crate) enum Event {
     /// Entries of earlier runs, in commit order, that no other device is known to store.
     Recovered(Vec<Dot>),
     FloorRaised(DotSet),
-    CoalescedStepApplied(CoalescedStep),
+    TransferStarted(Box<StateTransfer>),
+    TransferExtended(Difference, Option<SlotPosition>),
+    TransferApplied(#[serde(skip)] PreparedBoards),
+    /// Something has overtaken the staged transfer.
+    TransferDropped,
+    AgeLearned(Age, DotSet),
+    DotsLearned(DotSet),
+    RefillRequested(DeviceId, RefillRequest),
     /// These boards were written to the store, ahead of the next save point.
     BoardsSaved(BoardSet),
     BoardLabeled(BoardId, BoardLabel),
@@ -79,6 +89,11 @@ pub(crate) enum Event {
     TableExtended(TableExtension),
     /// Clients no longer see these boards. Joining or leaving one ends that.
     BoardsHidden(BoardSet),
+    /// A gateway starts and stops caching boards. It is one while it has any.
+    GatewayBoardsChanged {
+        join: BoardSet,
+        leave: BoardSet,
+    },
 }
 
 impl State {
@@ -93,7 +108,8 @@ impl State {
             BoardsNamed(_)
             | PieceStaged(..)
             | Installed { .. }
-            | CoalescedStepApplied(_)
+            | TransferApplied(_)
+            | RefillRequested(..)
             | JoinRequested { .. } => self.volatile.update_count += 1,
             CutLearned(_) => self.volatile.step_count += 1,
             _ => {}
@@ -136,14 +152,22 @@ impl State {
             PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
             SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
             FloorRaised(cut) => self.relay_floor = self.relay_floor.union(&cut),
-            CoalescedStepApplied(coalesced_step) => {
-                return self.apply_coalesced_step(&coalesced_step, store).map(Some);
+            TransferStarted(transfer) => self.transfer = Some(transfer.into()),
+            TransferExtended(difference, next) => self.extend_transfer(difference, next),
+            TransferApplied(prepared) => return self.apply_transfer(&prepared, store),
+            TransferDropped => {
+                let is_lost =
+                    self.transfer.take().is_some_and(|transfer| !transfer.archived.is_subset(&self.visible));
+                self.lost_transfer_count += u32::from(is_lost);
             }
+            AgeLearned(age, cut) => self.learn_age(age, cut),
+            DotsLearned(dots) => self.known_dots = self.known_dots.union(&dots),
+            RefillRequested(archive, request) => self.neighborhood.insert_refill_request(archive, request),
             BoardsSaved(boards) => {
                 boards.iter().for_each(|board| _ = self.volatile.unsaved_boards.remove(&board))
             }
             TableExtended(extension) => self.extend_writer_table(extension)?,
-            FoundStale(cut) => self.stale_until = cut,
+            FoundStale(cut) => self.stale_until = self.stale_until.union(&cut),
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {
                     match deadline {
@@ -152,13 +176,17 @@ impl State {
                     };
                 }
             }
-            MilestoneSet { wall_s } => self.milestones.push((wall_s, self.find_evictable())),
+            MilestoneSet { wall_s } => {
+                self.milestones.push((wall_s, self.find_evictable()));
+                self.lost_transfer_count = 0;
+            }
             NoticeLearned(signed) => drop(self.notices.insert(signed.notice, signed)),
             BoardsHidden(boards) => {
                 self.hidden = self.hidden.union(&boards);
                 let removed_boards = boards.intersection(&self.active).iter().collect();
                 return Ok(Some(Change { removed_boards, ..Change::default() }));
             }
+            GatewayBoardsChanged { join, leave } => return Ok(self.change_gateway_boards(&join, &leave)),
             BoardsRebuilt => return self.rebuild_boards(store).map(Some),
             NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
             JoinRequested { request, wall_s } => self.neighborhood.insert_request(request, wall_s),
@@ -225,6 +253,16 @@ impl State {
         Change { replaced_boards: boards.iter().collect(), ..Change::default() }
     }
 
+    fn change_gateway_boards(&mut self, join: &BoardSet, leave: &BoardSet) -> Option<Change> {
+        let own_dependencies = self.own_dependencies.get_or_insert_with(|| self.dependencies.clone()).clone();
+        let change = self.change_replica_set(join, leave);
+        self.hidden = self.active.union(&self.joining);
+        if self.hidden.is_empty() {
+            (self.dependencies, self.own_dependencies) = (own_dependencies, None);
+        }
+        change
+    }
+
     fn change_replica_set(&mut self, join: &BoardSet, leave: &BoardSet) -> Option<Change> {
         self.joining = self.joining.union(join).difference(leave).difference(&self.active);
         let replaced_boards: Vec<BoardId> =
@@ -239,7 +277,7 @@ impl State {
         let origin_id = origin.compute_id();
         self.snapshots.origins.insert(origin_id, origin);
         for board in removed.iter() {
-            if !self.shows_written_off() {
+            if !self.shows_written_off() && !self.is_gateway() {
                 self.snapshots.retained.insert(board, self.create_piece(board, origin_id));
             }
             self.boards.remove(&board);
@@ -263,6 +301,9 @@ impl State {
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {
         self.unshared_boards = BoardSet::default();
         self.meetings.insert(peer, (wall_s, is_archive));
+        if is_archive {
+            self.lost_transfer_count = 0;
+        }
         if self.meetings.len() > MAX_MEETING_COUNT {
             let oldest = self.meetings.iter().min_by_key(|(_, meeting)| **meeting).map(|(device, _)| *device);
             self.meetings.remove(&oldest.expect("meetings is not empty"));

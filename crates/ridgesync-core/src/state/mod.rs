@@ -1,8 +1,8 @@
 //! The durable state of one device. It changes only through [`Event`]s, which the journal records, and
 //! it is cheap to clone, so a clone serves as a reader's snapshot and as the roll-back point.
 
+mod ages;
 mod apply;
-mod coalesced_step;
 mod cuts;
 mod events;
 mod labels;
@@ -11,6 +11,7 @@ mod prepared_boards;
 mod slice_batch;
 mod snapshots;
 mod stored;
+mod transfer;
 mod write_offs;
 mod writer_table;
 
@@ -19,25 +20,29 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use self::ages::Age;
+pub(crate) use self::labels::BoardLabel;
 pub(crate) use self::apply::LoadedStep;
-pub use self::coalesced_step::CoalescedStep;
 pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
-pub(crate) use self::labels::BoardLabel;
-pub use self::neighborhood::JoinRequest;
-pub(crate) use self::neighborhood::{BoardsByDistance, LinkBoards, MAX_REQUEST_COUNT, Neighborhood};
+pub(crate) use self::neighborhood::{BoardsByDistance, Neighborhood};
+pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece};
 pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, take_value};
+pub use self::transfer::StateTransfer;
 pub(crate) use self::write_offs::{create_placeholder, derive_reissued_dot, reissue_entry};
 use crate::board_set::BoardFilter;
 use crate::clock::Clock;
 use crate::coverage::Coverage;
 use crate::dot_set::{TableExtension, WriterTable};
 use crate::items::BoardMap;
-use crate::{BoardId, BoardSet, Cursor, DeviceId, DotRange, DotSet, EntryRef, Notice, SignedNotice};
+use crate::{BoardId, BoardSet, Cursor, DeviceId, DotRange, DotSet, EntryRef, Notice, SignedNotice, Tuning};
+
+/// Snapshots are in memory, so a tablet carries at most this many bytes of them, whatever its relay budget.
+const MAX_CARRIED_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -54,6 +59,8 @@ pub(crate) struct State {
     pub known_cuts: Vec<KnownCut>,
     /// A vector whose causal past includes everything that this device has shown or committed.
     pub dependencies: DotSet,
+    /// On a gateway, `dependencies` as they were before it had hidden boards. What it only relays creates none.
+    pub own_dependencies: Option<DotSet>,
     /// The entries committed here that no other device is known to store, in commit order.
     pub unforwarded: Vec<DotRange>,
     /// An archive's own entries of which this device took the first copy. Like its own, it never evicts
@@ -70,6 +77,13 @@ pub(crate) struct State {
     #[serde(skip)]
     pub board_heads: OrdMap<BoardId, DotSet>,
     pub snapshots: Snapshots,
+    /// The state transfer whose pieces are arriving, and how many in a row were overtaken before their end.
+    pub transfer: Option<Arc<StateTransfer>>,
+    pub lost_transfer_count: u32,
+    /// Cuts that have all that an archive had at some instant, ascending by time.
+    pub ages: Vec<(Age, DotSet)>,
+    /// The parts of a long set that a session has received.
+    pub known_dots: DotSet,
     /// The active boards need snapshots unless the visible cut reaches this cut.
     pub stale_until: DotSet,
     /// The written-off dots whose content the active boards may show. Snapshots must replace those boards.
@@ -138,7 +152,13 @@ pub(crate) struct Volatile {
     pub step_count: u64,
     /// When the neighborhood last grew, in Unix seconds.
     pub neighbors_learned_s: u64,
-    pub link_boards: LinkBoards,
+    pub tuning: Tuning,
+    /// The last state transfer, which the tablets of this device's crew can apply too.
+    pub applied_transfer: Option<Arc<StateTransfer>>,
+    /// The stored entries on the active boards that were not visible when they arrived. `None` until it is counted.
+    pub backlog: Option<DotSet>,
+    /// The memory of the boards and snapshots that this device keeps only for others.
+    pub cached_bytes: u64,
     /// The table that the sets share. The store has it as its extensions.
     pub writer_table: WriterTable,
     pub saved_table_extension_count: u32,
@@ -161,6 +181,7 @@ impl State {
             let filter = if self.is_archive { BoardFilter::All } else { BoardFilter::new(&active) };
             self.volatile.active_filter = Arc::new(filter);
         }
+        self.volatile.backlog = active.is_empty().then(DotSet::new);
         self.active = active;
     }
 
@@ -170,6 +191,35 @@ impl State {
             if self.active.is_subset(&self.hidden) { BoardMap::new() } else { self.boards.clone() };
         self.hidden.iter().for_each(|board| _ = boards.remove(&board));
         self.volatile.client_boards = boards;
+    }
+
+    /// Whether this device keeps its active boards only for the tablets that it meets.
+    pub fn is_gateway(&self) -> bool {
+        self.own_dependencies.is_some()
+    }
+
+    /// Every dot that this device has heard of.
+    pub fn collect_known_dots(&self) -> DotSet {
+        self.archived.union(&self.visible).union(&self.whole).union(&self.known_dots)
+    }
+
+    /// The archived entries on the active boards that are stored and not visible.
+    pub fn collect_archived_backlog(&self) -> DotSet {
+        let backlog = self
+            .volatile
+            .backlog
+            .iter()
+            .map(|dots| dots.difference(&self.visible).intersection(&self.archived));
+        backlog.last().unwrap_or_default()
+    }
+
+    /// How many more archived entries this device would hold back.
+    pub fn get_backlog_limit(&self) -> u32 {
+        if self.is_gateway() {
+            return u32::MAX;
+        }
+        u64::from(self.volatile.tuning.max_backlog_count)
+            .saturating_sub(self.collect_archived_backlog().count_dots()) as u32
     }
 
     pub fn collect_unforwarded(&self) -> DotSet {
@@ -186,9 +236,10 @@ impl State {
         dots.select_device(self.device)
     }
 
-    /// The members of `dots` that this device neither committed nor adopted.
+    /// The members of `dots` that this device has neither committed nor adopted, and that no archive asks for.
     pub fn select_foreign_dots(&self, dots: &DotSet) -> DotSet {
-        dots.filter_devices(|device| device != self.device).difference(&self.adopted)
+        let kept = self.adopted.union(&self.neighborhood.collect_refill_dots(self.device));
+        dots.filter_devices(|device| device != self.device).difference(&kept)
     }
 
     /// What `entry` adds to `foreign_bytes`.
@@ -197,15 +248,16 @@ impl State {
             && entry.dot.writer.device() != self.device
             && !self.adopted.contains(entry.dot)
             && !self.applied_write_offs.contains(entry.dot)
-            && !entry.slices().any(|(board, _)| {
-                self.volatile.active_filter.contains(board) || self.joining.contains(board)
-            });
+            && (self.is_gateway()
+                || !entry.slices().any(|(board, _)| {
+                    self.volatile.active_filter.contains(board) || self.joining.contains(board)
+                }));
         if is_foreign { entry.count_stored_bytes() } else { 0 }
     }
 
-    /// The foreign bytes that count against the relay budget.
+    /// The bytes that count against the relay budget.
     pub fn count_relay_bytes(&self) -> u64 {
-        self.counters.foreign_bytes.saturating_sub(self.counters.custody_bytes)
+        self.counters.foreign_bytes.saturating_sub(self.counters.custody_bytes) + self.volatile.cached_bytes
     }
 
     /// The unused part of the relay budget.
@@ -215,6 +267,17 @@ impl State {
         } else {
             self.volatile.relay_budget_bytes.saturating_sub(self.count_relay_bytes())
         }
+    }
+
+    /// The most bytes of boards and snapshots for other devices. Archived relay data makes room for them.
+    pub fn get_max_cached_bytes(&self) -> u64 {
+        let max_bytes = self.volatile.relay_budget_bytes - self.get_relay_reserve_bytes();
+        if self.is_gateway() { max_bytes } else { max_bytes.min(MAX_CARRIED_BYTES) }
+    }
+
+    /// The part of that which is not used.
+    pub fn count_free_snapshot_bytes(&self) -> u64 {
+        self.get_max_cached_bytes().saturating_sub(self.volatile.cached_bytes)
     }
 
     /// Archived entries outside the neighborhood leave this much of the budget to more urgent relay data.

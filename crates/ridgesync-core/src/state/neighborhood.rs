@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{BoardSet, DeviceId, Stamp};
+use crate::{BoardSet, DeviceId, DotSet, Stamp};
 
 /// Boards are remembered for one to two periods.
 const PERIOD_S: u64 = 3 * 86_400;
@@ -14,14 +14,13 @@ const PERIOD_S: u64 = 3 * 86_400;
 const REQUEST_LIFETIME_S: u64 = 4 * 86_400;
 
 /// The most requests that a device keeps and forwards, the nearest first.
-pub(crate) const MAX_REQUEST_COUNT: usize = 32;
+const MAX_REQUEST_COUNT: usize = 32;
 
 /// The most relays between a joiner and a holder.
 const MAX_HOP_COUNT: u8 = 16;
 
-/// An archive forgets the boards of a link above the first count, and of all links above the second.
-const MAX_LINK_BOARD_COUNT: usize = 4_096;
-const MAX_LINK_COUNT: usize = 1_024;
+/// The most archives whose requests a device keeps.
+const MAX_REFILL_REQUEST_COUNT: usize = 16;
 
 /// Index `n` has the boards of the tablets that are `n + 1` meetings away.
 pub(crate) type BoardsByDistance = [BoardSet; 3];
@@ -35,6 +34,14 @@ pub struct JoinRequest {
     pub(crate) hop_count: u8,
 }
 
+/// The entries that an archive knows to be archived and lacks. An empty set closes its earlier request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RefillRequest {
+    /// Orders the archive's requests: its Unix time, or more.
+    pub(crate) time_s: u64,
+    pub(crate) dots: DotSet,
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Neighborhood {
     pub current: BoardsByDistance,
@@ -42,6 +49,7 @@ pub(crate) struct Neighborhood {
     pub period_start_s: u64,
     /// Each request with the time of its arrival. This device's own has `hop_count` 0.
     pub requests: OrdMap<DeviceId, (JoinRequest, u64)>,
+    pub refill_requests: OrdMap<DeviceId, RefillRequest>,
     /// The result of `collect_requested_boards`, which each poll of a session needs.
     #[serde(skip)]
     requested_boards: OnceLock<BoardSet>,
@@ -98,6 +106,31 @@ impl Neighborhood {
         }
     }
 
+    /// Whether `request` is news. One that comes directly from `archive` is, whatever its time.
+    pub fn accepts_refill_request(
+        &self,
+        archive: DeviceId,
+        request: &RefillRequest,
+        is_direct: bool,
+    ) -> bool {
+        match self.refill_requests.get(&archive) {
+            Some(known) => known.dots != request.dots && (is_direct || request.time_s > known.time_s),
+            None => !request.dots.is_empty() && self.refill_requests.len() < MAX_REFILL_REQUEST_COUNT,
+        }
+    }
+
+    pub fn insert_refill_request(&mut self, archive: DeviceId, request: RefillRequest) {
+        let min_time_s = self.refill_requests.get(&archive).map_or(0, |known| known.time_s.saturating_add(1));
+        self.refill_requests
+            .insert(archive, RefillRequest { time_s: request.time_s.max(min_time_s), ..request });
+    }
+
+    /// The entries that archives other than `excluded` ask for.
+    pub fn collect_refill_dots(&self, excluded: DeviceId) -> DotSet {
+        let requests = self.refill_requests.iter().filter(|(archive, _)| **archive != excluded);
+        requests.fold(DotSet::new(), |dots, (_, request)| dots.union(&request.dots))
+    }
+
     /// The boards of which any device is known to need snapshots.
     pub fn collect_requested_boards(&self) -> BoardSet {
         let collect = || {
@@ -106,25 +139,6 @@ impl Neighborhood {
                 .fold(BoardSet::default(), |boards, (request, _)| boards.union(&request.boards))
         };
         self.requested_boards.get_or_init(collect).clone()
-    }
-}
-
-/// On an archive, the boards of the tablets that have used each slow link. Such tablets are likely to meet.
-#[derive(Clone, Debug, Default)]
-pub(crate) struct LinkBoards(OrdMap<u64, BoardSet>);
-
-impl LinkBoards {
-    pub fn get(&self, link_group: u64) -> Option<&BoardSet> {
-        self.0.get(&link_group)
-    }
-
-    pub fn insert(&mut self, link_group: u64, boards: BoardSet) {
-        let union = self.0.remove(&link_group).map(|known| known.union(&boards));
-        if self.0.len() >= MAX_LINK_COUNT {
-            self.0.clear();
-        }
-        let kept = union.into_iter().chain([boards]).find(|boards| boards.len() <= MAX_LINK_BOARD_COUNT);
-        self.0.extend(kept.map(|boards| (link_group, boards)));
     }
 }
 

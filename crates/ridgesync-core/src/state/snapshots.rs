@@ -87,6 +87,16 @@ impl Snapshots {
         ids.into_iter().map(|id| &self.origins[&id].cut)
     }
 
+    /// The memory of the staged snapshots of `boards`, complete or not.
+    pub fn count_staged_bytes(&self, boards: &BoardSet) -> u64 {
+        boards
+            .iter()
+            .filter_map(|board| self.staged.get(&board))
+            .flatten()
+            .map(|piece| piece.slots.count_bytes())
+            .sum()
+    }
+
     pub fn drop_unused_origins(&mut self) {
         let pieces = self.staged.values().flatten().chain(self.retained.values());
         let used: foldhash::HashSet<u64> = pieces.map(|piece| piece.origin_id).collect();
@@ -139,6 +149,22 @@ impl State {
         self.snapshots
             .list_staged_cuts(&self.active)
             .fold(self.visible.clone(), |joined, cut| joined.union(cut))
+    }
+
+    /// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.
+    pub fn find_blocked_snapshots(&self) -> BoardSet {
+        let is_staged = |board: &_| self.snapshots.get_staged(*board).is_some();
+        let staged: BoardSet = self.list_needed_snapshots().iter().filter(is_staged).collect();
+        let find_blocked = |boards: BoardSet, cut: DotSet| {
+            boards.difference(
+                &self.find_replayable(&boards, &cut).into_iter().map(|(board, _)| board).collect(),
+            )
+        };
+        if staged.is_empty() {
+            return staged;
+        }
+        find_blocked(staged.intersection(&self.joining), self.visible.clone())
+            .union(&find_blocked(staged.intersection(&self.active), self.find_rebase_cut()))
     }
 
     /// For each of `boards` that has one, a complete snapshot that the log can bring to `cut`.

@@ -9,7 +9,7 @@ impl State {
     /// The finished writers of the latest cuts, once there are enough of them to replace the table.
     pub fn find_table_extension(&self) -> Option<TableExtension> {
         let latest_known = self.known_cuts.last().map(|known| &known.cut);
-        let mut cuts = latest_known.into_iter().chain([&self.archived, &self.visible]);
+        let mut cuts = latest_known.into_iter().chain([&self.archived, &self.visible, &self.known_dots]);
         cuts.find_map(|cut| self.volatile.writer_table.find_extension(cut))
     }
 
@@ -31,6 +31,8 @@ impl State {
         [visible, archived, whole, adopted, stale_until, expired, relay_floor, &mut volatile.removed]
             .into_iter()
             .chain(self.milestones.iter_mut().map(|(_, cut)| cut))
+            .chain(self.ages.iter_mut().map(|(_, cut)| cut))
+            .chain([&mut self.known_dots])
             .chain(self.coverage.list_sets_mut())
             .for_each(&mut visit);
         for known in &mut self.known_cuts {

@@ -10,14 +10,14 @@ use crate::fleet::Fleet;
 
 const ARCHIVE: usize = 6;
 
-/// Devices 0 to 2 write conflicting transactions for the archive. Device 3 then accepts coalesced steps.
+/// Devices 0 to 2 write conflicting transactions for the archive. Device 3 then accepts state transfers, and device 4 does not.
 fn create_backlog(min_coalesced_count: u32) -> Fleet {
     let mut fleet = Fleet::new(&["ABC", "ABC", "BC", "AB", "AB", "AB", "*"]);
-    let config = ReplicaConfig {
-        min_coalesced_count: Some(min_coalesced_count),
-        ..ReplicaConfig::new(DeviceId(3), false, 0)
-    };
-    fleet.replicas[3] = Replica::open(config, fleet.replicas[3].store().clone()).unwrap();
+    for (device, min_coalesced_count) in [(3, Some(min_coalesced_count)), (4, None)] {
+        let config =
+            ReplicaConfig { min_coalesced_count, ..ReplicaConfig::new(DeviceId(device as u32), false, 0) };
+        fleet.replicas[device] = Replica::open(config, fleet.replicas[device].store().clone()).unwrap();
+    }
     let boards: Vec<_> = fleet.boards.values().copied().collect();
     for _ in 0..20_000 {
         let random = &mut fleet.random;

@@ -142,13 +142,7 @@ fn a_session_outlasts_a_stall_and_ends_on_a_silent_link() {
     let (view, store) = (fleet.replicas[0].view(), fleet.replicas[0].store());
     let create_context =
         |monotonic_ms| Context { view: &view, store, now: Time { monotonic_ms, ..fleet.now } };
-    let config = SessionConfig {
-        peer: DeviceId(9),
-        is_peer_archive: true,
-        relay: true,
-        round_trip_ms: 700,
-        link_group: 0,
-    };
+    let config = SessionConfig { round_trip_ms: 700, ..SessionConfig::new(DeviceId(9), true, true) };
     let mut session = Session::new(config, &Hub::default(), &create_context(0));
     let mut now_ms = 0;
     let error = loop {
@@ -158,7 +152,7 @@ fn a_session_outlasts_a_stall_and_ends_on_a_silent_link() {
             Err(error) => break error,
         }
     };
-    assert_eq!((error, now_ms), (SessionError::Timeout, 100_000));
+    assert_eq!((error, now_ms), (SessionError::Timeout(100_000), 100_000));
 }
 
 #[test]
@@ -172,5 +166,5 @@ fn a_large_item_resumes_while_its_board_changes() {
         fleet.meet_briefly(joiner, 0, WINDOW_BYTES)
     });
     assert!(window_count > Some(1), "{window_count:?}");
-    assert_eq!(fleet.hash_board(joiner, 'X'), fleet.hash_board(0, 'X'));
+    assert_eq!(fleet.hash_board(joiner, 'X'), fleet.hash_board(0, 'X'), "{window_count:?}");
 }

@@ -8,7 +8,7 @@ use ridgesync_core::items::Operation;
 use ridgesync_core::local::{apply_deliveries, run_meeting, run_meeting_over};
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{
-    BoardId, Delivery, DeviceId, Dot, MemoryStore, Replica, ReplicaConfig, ReplicaStatus, Time,
+    BoardId, Delivery, DeviceId, Dot, MemoryStore, Replica, ReplicaConfig, ReplicaStatus, Time, Tuning,
 };
 use serde_json::json;
 
@@ -17,6 +17,8 @@ pub struct Fleet {
     pub boards: BTreeMap<char, BoardId>,
     pub now: Time,
     pub random: ChaCha8Rng,
+    /// For the replicas that are opened from now on.
+    pub tuning: Tuning,
     start_count: u64,
 }
 
@@ -29,6 +31,7 @@ impl Fleet {
             boards: BTreeMap::new(),
             now,
             random: ChaCha8Rng::seed_from_u64(1),
+            tuning: Tuning::default(),
             start_count: 0,
         };
         for replica_set in replica_sets {
@@ -64,12 +67,13 @@ impl Fleet {
         store: MemoryStore,
     ) -> Replica<MemoryStore> {
         self.start_count += 1;
-        Replica::open(ReplicaConfig::new(DeviceId(device as u32), is_archive, self.start_count), store)
-            .unwrap()
+        let config = ReplicaConfig::new(DeviceId(device as u32), is_archive, self.start_count);
+        Replica::open(ReplicaConfig { tuning: self.tuning, ..config }, store).unwrap()
     }
 
     pub fn restart(&mut self, device: usize) {
-        self.replicas[device] = self.open_replica(device, false, self.replicas[device].store().clone());
+        let is_archive = self.replicas[device].view().is_archive();
+        self.replicas[device] = self.open_replica(device, is_archive, self.replicas[device].store().clone());
     }
 
     pub fn change_replica_set(&mut self, device: usize, join: &str, leave: &str) {

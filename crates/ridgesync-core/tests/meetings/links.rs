@@ -7,6 +7,7 @@ use crate::fleet::Fleet;
 
 pub const SATELLITE_ROUND_TRIP_MS: u64 = 700;
 const TICK_MS: u64 = 20;
+const WIFI_BYTES_PER_TICK: usize = 50_000;
 
 pub struct Network {
     pub fleet: Fleet,
@@ -26,6 +27,8 @@ pub struct Link {
     pub byte_count: usize,
     /// Until then the listener sends only keep-alives.
     pub queued_until_ms: u64,
+    /// Whether it delivers at the rate of Wi-Fi, whatever the byte limit of the others.
+    is_local: bool,
 }
 
 impl Link {
@@ -49,8 +52,11 @@ impl Network {
         let sessions = [0, 1].map(|side| {
             let (replica, peer) = (&self.fleet.replicas[devices[side]], devices[1 - side]);
             let (is_peer_archive, peer) = (peer == self.archive, DeviceId(peer as u32));
-            let config =
-                SessionConfig { peer, is_peer_archive, relay: self.relay, round_trip_ms, link_group: 0 };
+            let config = SessionConfig {
+                relay: self.relay,
+                round_trip_ms,
+                ..SessionConfig::new(peer, is_peer_archive, side == 0)
+            };
             let context = Context { view: &replica.view(), store: replica.store(), now: self.fleet.now };
             Session::new(config, &self.hubs[devices[side]], &context)
         });
@@ -60,6 +66,7 @@ impl Network {
             in_flight: Default::default(),
             byte_count: 0,
             queued_until_ms: 0,
+            is_local: round_trip_ms < TICK_MS,
         });
     }
 
@@ -87,12 +94,15 @@ impl Network {
                 for link in &mut self.links {
                     let (replica, session) =
                         (&mut self.fleet.replicas[link.devices[side]], &mut link.sessions[side]);
-                    let length = byte_limit.min(link.in_flight[side].len());
+                    let length = if link.is_local { WIFI_BYTES_PER_TICK } else { byte_limit }
+                        .min(link.in_flight[side].len());
                     let input: Vec<u8> = link.in_flight[side].drain(..length).collect();
                     link.byte_count += length;
-                    session
-                        .receive(&input, &Context { view: &replica.view(), store: replica.store(), now })
-                        .unwrap();
+                    if length > 0 {
+                        session
+                            .receive(&input, &Context { view: &replica.view(), store: replica.store(), now })
+                            .unwrap();
+                    }
                     let mut output = Some(Vec::new());
                     while let Some(bytes) = output {
                         link.in_flight[1 - side].extend(bytes);

@@ -28,7 +28,7 @@ fn open_sessions(fleet: &Fleet, archive: Option<DeviceId>) -> [Session; 2] {
     [0, 1].map(|device| {
         let peer = DeviceId(1 - device as u32);
         let is_peer_archive = archive == Some(peer);
-        let config = SessionConfig { peer, is_peer_archive, relay: true, round_trip_ms: 0, link_group: 0 };
+        let config = SessionConfig::new(peer, is_peer_archive, device == 1);
         let replica = &fleet.replicas[device];
         let context = Context { view: &replica.view(), store: replica.store(), now: fleet.now };
         Session::new(config, &Hub::default(), &context)

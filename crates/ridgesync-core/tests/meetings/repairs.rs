@@ -1,7 +1,7 @@
 //! Which devices write repairs, and when.
 
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Delivery, DeviceId};
+use ridgesync_core::{Delivery, DeviceId, Download};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -92,7 +92,12 @@ fn a_refilling_archive_does_not_repeat_the_repairs_that_are_still_to_arrive() {
     let refilling = fleet.add_device("*");
     assert!(!fleet.meet_briefly(refilling, 0, 60_000));
     // The response of another session ends.
-    apply_deliveries(&mut fleet.replicas[refilling], vec![Delivery::Streaming(false)], fleet.now).unwrap();
+    apply_deliveries(
+        &mut fleet.replicas[refilling],
+        vec![Delivery::Download(DeviceId(1), Download::Idle)],
+        fleet.now,
+    )
+    .unwrap();
     fleet.run_meeting(refilling, 0, true);
     assert_eq!(fleet.get_status(refilling).repair_count, 0);
     assert_eq!(fleet.hash_board(refilling, 'B'), fleet.hash_board(0, 'B'));

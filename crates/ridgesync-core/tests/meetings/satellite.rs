@@ -14,6 +14,7 @@ const TABLETS: [usize; 3] = [2, 3, 4];
 /// The archive has 2,100 entries on A and 100 each on B and C that `TABLETS` lack: about 100 kB on the link.
 fn create_backlog(replica_sets: [&str; 3]) -> Network {
     let mut fleet = Fleet::new(&[&["*", "ABCXY"], &replica_sets[..], &["XY"]].concat());
+    fleet.tuning.min_transfer_gain_bits = 0;
     for index in 0..2_300 {
         let board = ['B', 'C'].get(index % 23).unwrap_or(&'A');
         fleet.create_large_item(AUTHOR, *board, &index.to_string(), 1, 60);
@@ -24,6 +25,7 @@ fn create_backlog(replica_sets: [&str; 3]) -> Network {
         let config = ReplicaConfig { min_coalesced_count: Some(16), ..config };
         fleet.replicas[tablet] = Replica::open(config, fleet.replicas[tablet].store().clone()).unwrap();
     }
+    fleet.restart(ARCHIVE);
     Network::new(fleet, ARCHIVE)
 }
 
@@ -167,7 +169,6 @@ fn a_share_of_repairs_counts_only_after_the_shares_before_it() {
 
 #[test]
 fn a_crew_downloads_its_boards_in_one_response() {
-    // A tablet that does not dial needs ordinary steps from the others.
     for has_offline_mate in [false, true] {
         run_crew_catch_up(has_offline_mate);
     }
@@ -191,7 +192,7 @@ fn run_crew_catch_up(has_offline_mate: bool) {
     let mut logged_count = 0;
     let follower = &network.fleet.replicas[3];
     follower.store().scan_dots(follower.view().visible_cut(), &mut |_| logged_count += 1).unwrap();
-    assert_eq!(logged_count > 2_000, has_offline_mate);
+    assert!(logged_count < 200, "logged_count {logged_count}");
     TABLETS
         .into_iter()
         .zip(replica_sets)
@@ -225,9 +226,9 @@ fn a_live_edit_of_the_archive_starts_no_round_when_it_becomes_archived() {
 }
 
 #[test]
-fn a_short_window_brings_the_boards_of_a_tablet_that_has_used_the_same_link() {
+fn a_short_window_brings_the_boards_of_a_tablet_that_shares_a_board() {
     let [courier, stranger, _] = TABLETS;
-    let mut network = Network::new(Fleet::new(&["*", "ABX", "A", "B"]), ARCHIVE);
+    let mut network = Network::new(Fleet::new(&["*", "ABX", "A", "AB"]), ARCHIVE);
     network.relay = true;
     // Tablets forget whose boards they have seen after two periods.
     for _ in 0..2 {

@@ -127,7 +127,9 @@ fn a_tablet_enrolled_after_expiry_relays_its_neighborhood() {
     let byte_count = fleet.run_meeting(courier, 2, true);
     fleet.run_meeting(1, courier, false);
     assert_eq!(fleet.get_count(1, 'X'), Some(1));
-    assert!(byte_count <= fleet.run_meeting(0, 2, true), "{byte_count}");
+    let idle_byte_count = fleet.run_meeting(0, 2, true);
+    // A request and its response take 12 bytes at least.
+    assert!(byte_count < idle_byte_count + 8, "{byte_count} against {idle_byte_count}");
 }
 
 #[test]
@@ -184,7 +186,7 @@ fn count_cached_values(fleet: &Fleet, device: usize) -> usize {
 
 #[test]
 fn baselines_expire_14_days_after_the_last_meeting_with_their_peer() {
-    let mut fleet = Fleet::new(&["*", "X", "X"]);
+    let mut fleet = Fleet::new(&["X", "X", "*"]);
     let maintain_after = |fleet: &mut Fleet, day_count: u64| {
         fleet.now.wall_s += day_count * 86_400;
         [0, 1, 2].map(|device| {
@@ -193,10 +195,10 @@ fn baselines_expire_14_days_after_the_last_meeting_with_their_peer() {
             count_cached_values(fleet, device)
         })
     };
-    assert_eq!(maintain_after(&mut fleet, 13), [2, 3, 3]);
-    fleet.run_meeting(1, 0, true);
-    fleet.restart(2);
-    assert_eq!(maintain_after(&mut fleet, 2), [1, 1, 0]);
+    assert_eq!(maintain_after(&mut fleet, 13), [2, 2, 2]);
+    fleet.run_meeting(1, 2, true);
+    fleet.restart(0);
+    assert_eq!(maintain_after(&mut fleet, 2), [0, 1, 1]);
 }
 
 #[test]
@@ -204,7 +206,7 @@ fn a_full_tablet_drops_its_baselines_and_still_meets_a_peer_that_names_one() {
     let mut fleet = Fleet::new(&["X", "X"]);
     fleet.replicas[0].release_space().unwrap();
     fleet.flush(0);
-    assert_eq!([0, 1].map(|device| count_cached_values(&fleet, device)), [0, 2]);
+    assert_eq!([0, 1].map(|device| count_cached_values(&fleet, device)), [0, 1]);
     fleet.add(0, "X");
     fleet.add(1, "X");
     fleet.run_meeting(1, 0, true);

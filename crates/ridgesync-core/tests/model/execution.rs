@@ -6,10 +6,10 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::Operation;
-use ridgesync_core::{BoardId, BoardStatus, DeviceId, Dot, Hub, MemoryStore, Replica, ReplicaConfig};
+use ridgesync_core::{BoardId, BoardStatus, DeviceId, Dot, Hub, MemoryStore, Replica, ReplicaConfig, Tuning};
 use serde_json::json;
 
-use crate::network::{Device, Network};
+use crate::network::{Device, METERED_ROUND_TRIP_MS, Network};
 use crate::oracle::{Oracle, Transactions, read_witnesses};
 
 /// More boards than a step names as omitted.
@@ -49,8 +49,17 @@ impl Execution {
             config.relay_budget_bytes = *[0, 2_000, 30_000, 1 << 30, 1 << 30].choose(&mut random).unwrap();
             config.retention_s = *[600, 86_400, 7 * 86_400].choose(&mut random).unwrap();
             config.min_coalesced_count = *[None, Some(1), Some(4)].choose(&mut random).unwrap();
+            config.tuning = Tuning::from_seed(seed);
+            let has_codec = random.random_bool(0.9);
             let replica = Replica::open(config, MemoryStore::new()).unwrap();
-            Device { config, replica, hub: Hub::default(), observed: Transactions::new(), clock_offset_s: 0 }
+            Device {
+                has_codec,
+                config,
+                replica,
+                hub: Hub::default(),
+                observed: Transactions::new(),
+                clock_offset_s: 0,
+            }
         };
         let devices = (0..tablet_count + archive_count).map(create_device).collect();
         let network = Network {
@@ -187,7 +196,11 @@ impl Execution {
         let peer = self.choose_device();
         if peer != device && self.network.connections.len() < 4 {
             let relay = [self.random.random_bool(0.3), self.random.random_bool(0.4)];
-            self.network.connect([device, peer], relay, *[2, 700].choose(&mut self.random).unwrap());
+            self.network.connect(
+                [device, peer],
+                relay,
+                *[2, 2, METERED_ROUND_TRIP_MS, 700].choose(&mut self.random).unwrap(),
+            );
             if self.random.random_bool(0.4) {
                 self.network.complete_last_connection();
                 self.network.connections.pop_if(|_| self.random.random_bool(0.8));

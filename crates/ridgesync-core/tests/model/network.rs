@@ -7,7 +7,12 @@ use ridgesync_core::{
 
 use crate::oracle::{Oracle, Transactions};
 
+/// The dialer declares a link with this round trip metered.
+pub const METERED_ROUND_TRIP_MS: u64 = 40;
+
 pub struct Device {
+    /// Devices that differ in this use the plain encoding.
+    pub has_codec: bool,
     pub config: ReplicaConfig,
     pub replica: Replica<MemoryStore>,
     pub hub: Hub,
@@ -41,11 +46,7 @@ impl Network {
     pub fn settle(&mut self, index: usize, deliveries: Vec<Delivery>) {
         let now = self.get_time(index);
         let device = &mut self.devices[index];
-        for mut delivery in deliveries {
-            // The view is out of date if an earlier one of these deliveries has changed a board.
-            if let Delivery::CoalescedStep(step) = &mut delivery {
-                step.prepare_boards(&device.replica.view());
-            }
+        for delivery in deliveries {
             device.replica.ingest(delivery, now).unwrap();
         }
         loop {
@@ -85,11 +86,11 @@ impl Network {
             let (device, peer) = (&self.devices[devices[side]], devices[1 - side]);
             let is_peer_archive = self.devices[peer].config.is_archive;
             let config = SessionConfig {
-                peer: DeviceId(peer as u32),
-                is_peer_archive,
                 relay: relay[side],
                 round_trip_ms,
-                link_group: 0,
+                is_metered: round_trip_ms == METERED_ROUND_TRIP_MS && side == 0,
+                has_common_codec: device.has_codec == self.devices[peer].has_codec,
+                ..SessionConfig::new(DeviceId(peer as u32), is_peer_archive, side == 0)
             };
             let (view, now) = (device.replica.view(), self.get_time(devices[side]));
             Session::new(config, &device.hub, &Context { view: &view, store: device.replica.store(), now })
@@ -143,10 +144,9 @@ impl Network {
     pub fn step_or_time_out(&mut self, index: usize, side: usize, byte_limit: usize) -> Option<bool> {
         let result = self.step_connection(index, side, byte_limit);
         if let Err(error) = &result {
-            assert_eq!(
-                *error,
-                SessionError::Timeout,
-                "{}: session of {:?}",
+            assert!(
+                matches!(error, SessionError::Timeout(_)),
+                "{}: session of {:?}: {error}",
                 self.label,
                 self.connections[index].devices
             );

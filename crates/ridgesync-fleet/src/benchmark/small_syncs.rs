@@ -33,7 +33,9 @@ pub(super) fn measure_small_syncs(testbed: &Testbed, tablet_names: &[String]) ->
 
     let tasks = tablet.create_tasks(EDIT_COUNT)?;
     let link = archive.open_link(testbed.create_satellite_link(0))?;
-    tablet.client.change_peers(&[PeerConfig { address: link.address().to_string(), relay: false }], &[])?;
+    tablet
+        .client
+        .change_peers(&[PeerConfig { relay: false, ..PeerConfig::new(link.address().to_string()) }], &[])?;
     wait_until(POLL_INTERVAL, || {
         Ok(tablet.client.list_sessions()?.iter().any(|session| session.is_complete))
     })?;

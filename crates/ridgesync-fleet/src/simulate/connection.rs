@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use ridgesync_core::{Delivery, DeviceId, Hub, Session, SessionConfig, SessionError, View};
+use ridgesync_core::{Delivery, DeviceId, Download, Hub, Session, SessionConfig, SessionError, View};
 
 use super::channel::{Flow, Packet, Payload};
 use super::contact::Contact;
@@ -16,9 +16,6 @@ use crate::history::{CatchUp, Traffic};
 
 /// The bytes of each flight: SYN, SYN-ACK, and the three flights of mutual TLS 1.3 (journal/tls.md).
 const HANDSHAKE_LENGTHS: [u64; 5] = [0, 0, 192, 534, 368];
-
-/// The flight with which the listener accepts the connection.
-const CLIENT_HELLO_FLIGHT: usize = 2;
 
 /// The header, content type and authentication tag of a TLS record.
 const RECORD_OVERHEAD: u64 = 22;
@@ -46,6 +43,8 @@ pub struct Connection {
     /// Whether no other connection uses `hub`, so that this one can be served in parallel with others.
     pub has_own_hub: bool,
     session: Option<Box<Session>>,
+    /// The peer of the last session.
+    peer: Option<DeviceId>,
     /// The codec of `session`, unless that is the wire codec.
     codec: Option<SamplingCodec>,
     /// When the dialer connects next.
@@ -89,6 +88,7 @@ impl Connection {
             hub: shared_hub.cloned().unwrap_or_default(),
             has_own_hub: shared_hub.is_none(),
             session: None,
+            peer: None,
             codec: None,
             dial_at: if is_dialer(flow, contact) { dial_at } else { NEVER },
             inbox: VecDeque::new(),
@@ -103,6 +103,11 @@ impl Connection {
             deliveries: Vec::new(),
             error: None,
         }
+    }
+
+    /// What the replica ingests when the connection ends, if it has had a session.
+    pub fn describe_end(&self) -> Option<Delivery> {
+        self.peer.map(|peer| Delivery::Download(peer, Download::Idle))
     }
 
     pub fn has_session(&self) -> bool {
@@ -214,24 +219,19 @@ impl Connection {
 
     fn continue_handshake(&mut self, services: &Services, flight: usize, peer: DeviceId) {
         let (host, contact) = (services.host, self.get_contact(services.host));
-        let links = &host.environment.scenario.links;
-        // The devices behind a shared link have one address, and all others have their own.
-        let link_group =
-            if links[contact.link].shared { contact.link } else { links.len() + self.flow.receiver } as u64;
-        if flight == CLIENT_HELLO_FLIGHT {
-            self.hub.pause_relay_data(link_group, host.create_context(services.view).now);
-        }
         if let Some(&length) = HANDSHAKE_LENGTHS.get(flight + 1) {
             self.send_packet(host, length, Payload::Handshake(flight + 1, host.id));
         }
         if flight + 2 >= HANDSHAKE_LENGTHS.len() {
+            let (environment, is_peer_archive) =
+                (host.environment, host.environment.is_archive(self.flow.receiver));
             let config = SessionConfig {
-                peer,
-                is_peer_archive: host.environment.is_archive(self.flow.receiver),
-                relay: true,
+                is_metered: environment.scenario.links[contact.link].metered,
+                is_courier: environment.scenario.devices[host.index].courier,
                 round_trip_ms: 2 * contact.latency / 1000,
-                link_group,
+                ..SessionConfig::new(peer, is_peer_archive, is_dialer(self.flow, contact))
             };
+            self.peer = Some(peer);
             let mut session = Session::new(config, &self.hub, &host.create_context(services.view));
             if host.environment.sample_interval > 0 {
                 let codec = self.codec.insert(SamplingCodec::new(host.environment.sample_interval));

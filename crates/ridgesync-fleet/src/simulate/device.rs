@@ -97,9 +97,10 @@ impl<'a> Device<'a> {
             connection.cut(&mut self.host);
             !is_silent || !connection.has_session()
         };
-        self.connections.extract_if((index, 0)..=(index, usize::MAX), is_finished).for_each(drop);
-        if self.is_running() && !is_silent && self.connections.is_empty() {
-            self.host.ingest_deliveries(Delivery::end_response(self.host.is_archive(), true));
+        let finished = self.connections.extract_if((index, 0)..=(index, usize::MAX), is_finished);
+        let ends: Vec<Delivery> = finished.filter_map(|(_, connection)| connection.describe_end()).collect();
+        if self.is_running() && !ends.is_empty() {
+            self.host.ingest_deliveries(ends);
         }
         // A fork has no later contact, and its hub can hold a shared history.
         if self.index != self.host.index && self.connections.is_empty() {
@@ -299,7 +300,7 @@ impl<'a> Device<'a> {
             SessionError::Store(StoreError::DamagedEntries(range)) => {
                 self.host.ingest_deliveries(vec![Delivery::Damaged(range)]);
             }
-            SessionError::Store(_) | SessionError::Timeout => {}
+            SessionError::Store(_) | SessionError::Timeout(_) => {}
             error => self.report_error(format_args!("the session with device {} failed: {error}", key.1)),
         }
     }

@@ -2,33 +2,28 @@
 //!
 //! A frame on the link is a placeholder of the right length. Its content travels beside the packets.
 
-use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use foldhash::HashMap;
 use ridgesync_core::codec::{SenderDictionary, StreamContext};
-use ridgesync_core::items::{BoardMap, Difference};
-use ridgesync_core::{DecodeError, DotSet, Entry, EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
+use ridgesync_core::items::BoardMap;
+use ridgesync_core::{DecodeError, Entry, EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
 
 use super::lock;
 
 /// The first frames of a stream, while the models learn fastest, are all encoded.
 const ENCODED_FRAME_COUNT: u32 = 4;
 
-const UNKNOWN_PLACEHOLDER: DecodeError = DecodeError("a placeholder has no content of the expected kind");
+const UNKNOWN_PLACEHOLDER: DecodeError = DecodeError("a placeholder has no content");
 
 /// The first bytes of a stream's placeholder. It wraps around.
 type PlaceholderId = u16;
 
 /// What a placeholder stands for.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Content {
-    Frame(PlaceholderId, Vec<Entry>),
-    /// Only the last frame of a difference has it.
-    Difference(PlaceholderId, Option<Difference>),
-    Cut(PlaceholderId, DotSet),
-    /// Bulk frames arrive in the order of their encoding.
-    Bulk(Vec<Entry>),
+pub struct Content {
+    id: PlaceholderId,
+    entries: Vec<Entry>,
 }
 
 /// The codec of one end of one session. Clones refer to the same state.
@@ -43,8 +38,7 @@ pub struct SamplingCodec {
 struct CodecState {
     last_id: PlaceholderId,
     outgoing: Vec<Content>,
-    incoming: HashMap<PlaceholderId, Content>,
-    incoming_bulk: VecDeque<Vec<Entry>>,
+    incoming: HashMap<PlaceholderId, Vec<Entry>>,
     /// By whether the entries are whole, and by the logarithm of their length. Both change the ratio.
     bulk_samples: HashMap<(bool, u32), Sample>,
 }
@@ -65,10 +59,6 @@ struct SamplingEncoder {
     sample_interval: u32,
     sample: Sample,
     operation_length: usize,
-    /// Until the first frame the receiver has no decoder, and reads cuts in their stateless encoding.
-    has_frame: bool,
-    /// The started difference, with the entry count and the length of each frame that is encoded and not sent.
-    difference: (Difference, VecDeque<(usize, usize)>),
 }
 
 impl SamplingCodec {
@@ -83,32 +73,23 @@ impl SamplingCodec {
 
     /// Accepts the peer's `contents`, before their placeholders arrive.
     pub fn insert_contents(&self, contents: Vec<Content>) {
-        let mut state = lock(&self.state);
-        for content in contents {
-            match content {
-                Content::Frame(id, _) | Content::Difference(id, _) | Content::Cut(id, _) => {
-                    drop(state.incoming.insert(id, content))
-                }
-                Content::Bulk(entries) => state.incoming_bulk.push_back(entries),
-            }
-        }
+        lock(&self.state).incoming.extend(contents.into_iter().map(|content| (content.id, content.entries)));
     }
 
-    fn create_placeholder(
-        &self,
-        length: usize,
-        create_content: impl FnOnce(PlaceholderId) -> Content,
-    ) -> Vec<u8> {
+    fn create_placeholder(&self, length: usize, entries: &[Entry]) -> Vec<u8> {
         let state = &mut *lock(&self.state);
         state.last_id = state.last_id.wrapping_add(1);
-        state.outgoing.push(create_content(state.last_id));
+        state.outgoing.push(Content { id: state.last_id, entries: entries.to_vec() });
         let mut placeholder = state.last_id.to_le_bytes().to_vec();
         placeholder.resize(length.max(placeholder.len()), 0);
         placeholder
     }
 
-    fn take_content(&self, placeholder: &[u8]) -> Option<Content> {
-        lock(&self.state).incoming.remove(&PlaceholderId::from_le_bytes(*placeholder.first_chunk()?))
+    /// Returns `None` for a frame that is no placeholder.
+    fn take_entries(&self, frame: &[u8]) -> Option<Vec<Entry>> {
+        let (id, _) =
+            frame.split_first_chunk().filter(|(_, padding)| padding.iter().all(|byte| *byte == 0))?;
+        lock(&self.state).incoming.remove(&PlaceholderId::from_le_bytes(*id))
     }
 }
 
@@ -125,8 +106,6 @@ impl EntryCodec for SamplingCodec {
             sample_interval: if dictionary.is_some() { 1 } else { self.sample_interval },
             sample: Sample::default(),
             operation_length: 0,
-            has_frame: false,
-            difference: Default::default(),
         })
     }
 
@@ -135,51 +114,39 @@ impl EntryCodec for SamplingCodec {
     }
 
     fn encode_bulk(&self, entries: &[Entry]) -> Vec<u8> {
-        let CodecState { outgoing, bulk_samples, .. } = &mut *lock(&self.state);
-        outgoing.push(Content::Bulk(entries.to_vec()));
+        // The frame of a large entry must be the same in every session, so that its transfer resumes.
+        if entries.len() == 1 {
+            return WireCodec.encode_bulk(entries);
+        }
         let body_length = sum_body_lengths(entries);
         let is_whole = entries.first().is_some_and(|entry| entry.as_ref().is_whole());
-        let sample = bulk_samples.entry((is_whole, body_length.max(1).ilog2())).or_default();
-        // The frame of a large entry must be the same in every session, so that its transfer resumes.
-        if sample.count_frame(1, self.sample_interval) || entries.len() == 1 {
-            let frame = WireCodec.encode_bulk(entries);
-            sample.record_frame(body_length, frame.len(), 0);
-            return frame;
-        }
-        vec![0; sample.extrapolate_length(sample.encoded_length, body_length)]
+        let length = {
+            let samples = &mut lock(&self.state).bulk_samples;
+            let sample = samples.entry((is_whole, body_length.max(1).ilog2())).or_default();
+            if sample.count_frame(1, self.sample_interval) {
+                let length = WireCodec.encode_bulk(entries).len();
+                sample.record_frame(body_length, length, 0);
+                length
+            } else {
+                sample.extrapolate_length(sample.encoded_length, body_length)
+            }
+        };
+        self.create_placeholder(length, entries)
     }
 
-    fn decode_bulk(&self, _: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-        lock(&self.state).incoming_bulk.pop_front().ok_or(UNKNOWN_PLACEHOLDER)
+    fn decode_bulk(&self, frame: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+        self.take_entries(frame).map_or_else(|| WireCodec.decode_bulk(frame), Ok)
     }
 }
 
 impl FrameDecoder for SamplingCodec {
     fn decode_frame(&mut self, placeholder: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-        let Some(Content::Frame(_, entries)) = self.take_content(placeholder) else {
-            return Err(UNKNOWN_PLACEHOLDER);
-        };
-        Ok(entries)
-    }
-
-    fn decode_difference_frame(&mut self, placeholder: &[u8]) -> Result<Option<Difference>, DecodeError> {
-        let Some(Content::Difference(_, difference)) = self.take_content(placeholder) else {
-            return Err(UNKNOWN_PLACEHOLDER);
-        };
-        Ok(difference)
-    }
-
-    fn decode_cut(&mut self, placeholder: &[u8], _: &DotSet) -> Result<DotSet, DecodeError> {
-        let Some(Content::Cut(_, cut)) = self.take_content(placeholder) else {
-            return Err(UNKNOWN_PLACEHOLDER);
-        };
-        Ok(cut)
+        self.take_entries(placeholder).ok_or(UNKNOWN_PLACEHOLDER)
     }
 }
 
 impl FrameEncoder for SamplingEncoder {
     fn encode_frame(&mut self, entries: &[Entry], target_length: usize) -> (usize, Vec<u8>) {
-        self.has_frame = true;
         let sample = &mut self.sample;
         let (entry_count, length, operation_length) =
             if sample.count_frame(ENCODED_FRAME_COUNT, self.sample_interval) {
@@ -191,32 +158,7 @@ impl FrameEncoder for SamplingEncoder {
                 sample.extrapolate_frame(entries, target_length)
             };
         self.operation_length += operation_length;
-        let create_content = |id| Content::Frame(id, entries[..entry_count].to_vec());
-        (entry_count, self.codec.create_placeholder(length, create_content))
-    }
-
-    fn start_difference(&mut self, difference: &Difference, entry_count: usize) {
-        self.encoder.start_difference(difference, entry_count);
-        self.difference.0.clone_from(difference);
-        self.has_frame = true;
-    }
-
-    fn encode_difference_frame(&mut self, target_length: usize) -> Option<(usize, Vec<u8>)> {
-        let (difference, frames) = &mut self.difference;
-        while let Some((entry_count, frame)) = self.encoder.encode_difference_frame(target_length) {
-            frames.push_back((entry_count, frame.len()));
-        }
-        let (entry_count, length) = frames.pop_front()?;
-        let difference = frames.is_empty().then(|| std::mem::take(difference));
-        Some((entry_count, self.codec.create_placeholder(length, |id| Content::Difference(id, difference))))
-    }
-
-    fn encode_cut(&mut self, cut: &DotSet, reference: &DotSet) -> Vec<u8> {
-        let bytes = self.encoder.encode_cut(cut, reference);
-        if !self.has_frame {
-            return bytes;
-        }
-        self.codec.create_placeholder(bytes.len(), |id| Content::Cut(id, cut.clone()))
+        (entry_count, self.codec.create_placeholder(length, &entries[..entry_count]))
     }
 
     fn take_operation_length(&mut self) -> usize {

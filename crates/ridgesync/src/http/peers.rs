@@ -15,8 +15,12 @@ pub(super) async fn sync_with_peer(
     State(state): State<ApiState>,
     JsonBody(request): JsonBody<SyncRequest>,
 ) -> ApiResult<Json<SyncReport>> {
-    let options =
-        SyncOptions { relay: request.relay.unwrap_or(true), names: request.names, live: request.live };
+    let options = SyncOptions {
+        relay: request.relay.unwrap_or(true),
+        names: request.names,
+        live: request.live,
+        ..SyncOptions::default()
+    };
     let meeting = state.node.sync_and_join(&request.address, &request.join, options);
     Ok(Json(state.stop.run_until_cancelled(meeting).await.ok_or(Error::ShutDown)??))
 }

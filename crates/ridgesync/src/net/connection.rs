@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 use super::metered_stream::{ByteCounts, MeteredStream};
@@ -25,7 +25,7 @@ const MAX_HANDSHAKE_LENGTH: u64 = 32 << 10;
 const MAX_UNSENT_LENGTH: u32 = 8 << 10;
 
 /// A dialer that waits in the handshake sends nothing, so only a probe gets the reset of a peer that has lost power.
-/// A session's own keep-alives come sooner than the first probe, and the retries outlast its silence timeout.
+/// Probes end with the handshake, since a session has keep-alives of its own.
 #[cfg(any(target_os = "linux", target_os = "android", target_vendor = "apple"))]
 const TCP_KEEPALIVE: socket2::TcpKeepalive = socket2::TcpKeepalive::new()
     .with_time(Duration::from_secs(12))
@@ -47,6 +47,7 @@ pub(crate) struct Connection {
     pub peer: DeviceInfo,
     pub address: SocketAddr,
     pub round_trip: Duration,
+    pub has_common_codec: bool,
     pub counts: Arc<ByteCounts>,
 }
 
@@ -69,7 +70,8 @@ impl Endpoint {
         Ok(Self { connector, acceptor, trust: identity.trust.clone(), handshake_timeout })
     }
 
-    /// Dials `address`, which is `HOST:PORT`. `connect_timeout` covers only the TCP handshake.
+    /// Dials `address`, which is `HOST:PORT`. `connect_timeout` covers the TCP handshake, and again the peer's first
+    /// byte, since a proxy can accept a connection while its link is down.
     pub(crate) async fn connect(&self, address: &str, connect_timeout: Duration) -> Result<Connection> {
         validate_address(address)?;
         let connect_error = |reason| Error::Connect { address: address.to_owned(), reason };
@@ -77,10 +79,19 @@ impl Endpoint {
             .await
             .map_err(|_| connect_error(format!("no answer in {} s", connect_timeout.as_secs())))?
             .map_err(|cause| connect_error(cause.to_string()))?;
-        self.run_handshake(socket, address, async |stream, address: SocketAddr| {
+        self.run_handshake(socket, address, async |stream: MeteredStream, address: SocketAddr| {
             let start = Instant::now();
-            let stream = self.connector.connect(address.ip().into(), stream).await?;
-            Ok((stream.into(), start.elapsed()))
+            let counts = stream.counts.clone();
+            let wait_for_silence = async {
+                sleep(connect_timeout).await;
+                if counts.get_received() > 0 {
+                    std::future::pending().await
+                }
+            };
+            tokio::select! {
+                stream = self.connector.connect(address.ip().into(), stream) => Ok((stream?.into(), start.elapsed())),
+                () = wait_for_silence => Err(io::Error::other(format!("no answer in {} s", connect_timeout.as_secs()))),
+            }
         })
         .await
     }
@@ -129,13 +140,14 @@ impl Endpoint {
         if state.alpn_protocol().is_none() {
             return Err(Error::Handshake { address, reason: tls::describe_version_mismatch() });
         }
+        let has_common_codec = state.alpn_protocol() == Some(tls::get_codec_name().as_bytes());
         let certificate = state.peer_certificates().and_then(<[_]>::first);
         let peer = certificate.and_then(|certificate| self.trust.parse_device(certificate).ok());
         let peer = peer.expect("the verifier has parsed the peer's certificate");
-        metered_stream.read_limit = u64::MAX;
+        metered_stream.end_handshake();
         let counts = metered_stream.counts.clone();
         let (reader, writer) = tokio::io::split(stream);
-        Ok(Connection { reader, writer, peer, address: socket_address, round_trip, counts })
+        Ok(Connection { reader, writer, peer, address: socket_address, round_trip, has_common_codec, counts })
     }
 }
 

@@ -32,12 +32,20 @@ pub(crate) struct MeteredStream {
     socket: TcpStream,
     pub(super) counts: Arc<ByteCounts>,
     /// Reading fails once this many bytes have been received.
-    pub(super) read_limit: u64,
+    read_limit: u64,
 }
 
 impl MeteredStream {
     pub(super) fn new(socket: TcpStream, read_limit: u64) -> Self {
         Self { socket, counts: Arc::default(), read_limit }
+    }
+
+    /// Lifts the limit on reading, and stops the TCP keepalive probes.
+    pub(super) fn end_handshake(&mut self) {
+        self.read_limit = u64::MAX;
+        if let Err(error) = socket2::SockRef::from(&self.socket).set_keepalive(false) {
+            tracing::debug!(%error, "cannot disable TCP keepalive");
+        }
     }
 
     pub(super) async fn wait_until_readable(&self) -> io::Result<()> {

@@ -61,7 +61,13 @@ pub(super) async fn keep_peer_connected(
     peer: PeerConfig,
     cancellation: CancellationToken,
 ) {
-    let options = SyncOptions { relay: peer.relay, names: false, live: true };
+    let options = SyncOptions {
+        relay: peer.relay,
+        metered: peer.metered,
+        courier: peer.courier,
+        names: false,
+        live: true,
+    };
     let mut delay = MIN_RETRY_DELAY;
     let mut last_error = None;
     loop {

@@ -26,11 +26,10 @@ pub(super) async fn accept_connections(network: Arc<Network>, listener: Listener
 
 async fn start_session(network: Arc<Network>, socket: TcpStream, address: SocketAddr, relay: bool) {
     let start = Instant::now();
-    network.host.pause_relay_data(address);
     match network.endpoint.accept(socket, address).await {
         Ok(connection) => {
             let (options, cancellation) =
-                (SyncOptions { relay, names: false, live: true }, network.shutdown.child_token());
+                (SyncOptions { relay, live: true, ..SyncOptions::default() }, network.shutdown.child_token());
             network.host.spawn_session(connection, SessionKind::Accepted, options, start, cancellation);
         }
         Err(error) => {

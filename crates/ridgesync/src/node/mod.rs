@@ -81,6 +81,7 @@ impl Node {
             relay_budget_bytes: config.relay_budget_bytes,
             retention_s: config.retention_s,
             min_coalesced_count: config.min_coalesced_count,
+            tuning: Default::default(),
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
@@ -237,7 +238,7 @@ impl Node {
     /// It is an error only if no session starts. If the link drops, the report is not `complete`, and every
     /// whole frame has been stored and applied. Dropping the future ends the meeting.
     pub async fn sync(&self, address: &str, relay: bool) -> Result<SyncReport> {
-        self.sync_without_progress(address, SyncOptions { relay, names: false, live: false }).await
+        self.sync_without_progress(address, SyncOptions { relay, ..SyncOptions::default() }).await
     }
 
     pub(crate) async fn sync_without_progress(
@@ -245,7 +246,7 @@ impl Node {
         address: &str,
         options: SyncOptions,
     ) -> Result<SyncReport> {
-        dialer::run_meeting(&self.0.network, address, options, None).await
+        dialer::run_meeting(&self.0.network, address, self.apply_link_settings(address, options), None).await
     }
 
     /// Like [`Node::sync`]. Calls `on_progress` ten times a second, when the boards become current, and last.
@@ -255,7 +256,7 @@ impl Node {
         relay: bool,
         on_progress: impl FnMut(SessionStatus) + Send,
     ) -> Result<SyncReport> {
-        self.sync_with_options(address, SyncOptions { relay, names: false, live: false }, on_progress).await
+        self.sync_with_options(address, SyncOptions { relay, ..SyncOptions::default() }, on_progress).await
     }
 
     /// Like [`Node::sync_with_progress`], and can leave the session open.
@@ -265,7 +266,14 @@ impl Node {
         options: SyncOptions,
         mut on_progress: impl FnMut(SessionStatus) + Send,
     ) -> Result<SyncReport> {
+        let options = self.apply_link_settings(address, options);
         dialer::run_meeting(&self.0.network, address, options, Some(&mut on_progress)).await
+    }
+
+    /// A meeting at the address of a metered live peer uses the same link.
+    fn apply_link_settings(&self, address: &str, options: SyncOptions) -> SyncOptions {
+        let is_metered = self.0.live_peers.lock().get(address).is_some_and(|(peer, _)| peer.metered);
+        SyncOptions { metered: options.metered || is_metered, ..options }
     }
 
     /// Keeps a live session with `peer` until it is removed or the node stops. Replaces a live peer with the

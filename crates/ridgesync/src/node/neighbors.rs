@@ -157,7 +157,7 @@ async fn dial_neighbor(
         {
             Ok(Ok(connection)) if connection.peer.device == device => {
                 let (options, cancellation) =
-                    (SyncOptions { relay: true, names: false, live: true }, cancellation.child_token());
+                    (SyncOptions { live: true, ..SyncOptions::default() }, cancellation.child_token());
                 let session = network.host.spawn_session(
                     connection,
                     SessionKind::Discovered,

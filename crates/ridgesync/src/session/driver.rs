@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgesync_core::{Delivery, SessionError};
+use ridgesync_core::{Delivery, Download, Progress, SessionError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -40,11 +40,7 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     let Connection { mut reader, mut writer, .. } = connection;
     let (peer, address) = (&handle.peer.name, handle.address);
     tracing::debug!(peer, %address, kind = ?handle.kind, "session started");
-    let silence_timeout = match handle.kind {
-        SessionKind::Discovered => host.silence_timeout.min(NEIGHBOR_SILENCE_TIMEOUT),
-        _ => host.silence_timeout,
-    };
-    let (input, output, pump) = build_transport(&mut reader, &mut writer, silence_timeout);
+    let (input, output, pump) = build_transport(&mut reader, &mut writer);
     let end_reason = tokio::select! {
         result = Driver::new(&host, &handle, input, output).run() => result.unwrap_or_else(|error| {
             tracing::warn!(peer, %address, error, "session failed");
@@ -64,8 +60,8 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
 async fn end_interrupted_response(host: &SessionHost, handle: &SessionHandle) {
     let progress = handle.watch_state().borrow().progress;
     if progress.entries_received > 0 && (handle.options.live || !progress.is_complete) {
-        let deliveries = Delivery::end_response(host.is_archive, handle.peer.is_archive);
-        // After a failure the next maintenance does the same.
+        let deliveries = vec![Delivery::Download(handle.peer.device, Download::Idle)];
+        // After a failure the wait times out.
         let _ = host.writer.ingest(deliveries, None).await;
     }
 }
@@ -91,6 +87,8 @@ struct Driver<'a> {
     next_update_time: Instant,
     /// The bytes of the stream, in both directions, when input was last taken.
     byte_count: u64,
+    /// The bytes received when their count was last seen to grow, and that time.
+    last_received: (u64, Instant),
 }
 
 impl<'a> Driver<'a> {
@@ -111,17 +109,18 @@ impl<'a> Driver<'a> {
             is_admitted: handle.peer.is_archive,
             next_update_time: Instant::now(),
             byte_count: 0,
+            last_received: (0, Instant::now()),
         }
     }
 
     /// Returns the reason of an orderly end.
     async fn run(mut self) -> Result<String, String> {
-        let SyncOptions { relay, names, live } = self.handle.options;
+        let SyncOptions { relay, live, .. } = self.handle.options;
         let mut engine = Engine::new(
             self.host.clone(),
             self.handle,
             self.output.clone(),
-            (relay || names) && !self.is_relay_suspended,
+            relay && !self.is_relay_suspended,
         );
         let mut completion = Completion::Incomplete;
         loop {
@@ -151,6 +150,7 @@ impl<'a> Driver<'a> {
             if self.is_relay_suspended && live && !self.published_states.borrow().is_disk_full {
                 return Ok("the disk has space again, so a new session can download relay data".into());
             }
+            let silence_deadline = self.check_silence(outcome.progress)?;
             let next_update_time = self.next_update_time;
             let wait_for_update = async {
                 tokio::select! {
@@ -166,8 +166,9 @@ impl<'a> Driver<'a> {
             };
             tokio::select! {
                 () = self.input.wait_for_bytes() => {}
-                () = self.output.wait_for_backlog_below(engine.backlog_limit), if !is_drained => {}
+                () = self.output.wait_for_backlog_below(engine.get_backlog_limit()), if !is_drained => {}
                 () = sleep(self.host.clock.get_duration_until(outcome.deadline_ms)), if is_drained => {}
+                () = sleep_until(silence_deadline) => {}
                 () = completion.wait_for_deadline() => {}
                 () = wait_for_update => {}
             }
@@ -246,12 +247,36 @@ impl<'a> Driver<'a> {
         if !bytes.is_empty() {
             self.byte_count = self.handle.get_byte_count();
         }
+        let received_count = self.handle.counts.get_received();
+        let has_received = received_count > self.last_received.0 || !bytes.is_empty();
+        if has_received {
+            self.last_received = (received_count, Instant::now());
+        }
         let task = self.host.compute_pool.run(move || {
             let _permits = permits;
-            let outcome = engine.call_session(&bytes, &published, may_transmit);
+            let outcome = engine.call_session(has_received.then_some(&bytes), &published, may_transmit);
             (engine, outcome)
         });
         task.await.ok_or_else(|| "the session panicked".into())
+    }
+
+    /// Fails if nothing has arrived for the node's silence timeout. Returns when to check again.
+    fn check_silence(&self, progress: Progress) -> Result<Instant, String> {
+        let silence_timeout = match self.handle.kind {
+            // An idle uplink has fewer keep-alives, so only the protocol can time it out.
+            _ if progress.is_uplink && progress.is_complete => {
+                return Ok(Instant::now() + self.host.silence_timeout);
+            }
+            SessionKind::Discovered if !progress.is_uplink => {
+                self.host.silence_timeout.min(NEIGHBOR_SILENCE_TIMEOUT)
+            }
+            _ => self.host.silence_timeout,
+        };
+        let (received_count, received_at) = self.last_received;
+        if received_at.elapsed() >= silence_timeout && self.handle.counts.get_received() == received_count {
+            return Err(format!("nothing arrived for {silence_timeout:?}"));
+        }
+        Ok(received_at + silence_timeout)
     }
 
     fn report_error(&self, error: &SessionError) -> String {

@@ -1,32 +1,29 @@
 //! The calls into the protocol, which can take 100 ms or more and so run on the compute pool.
 
-use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use ridgesync_core::{Context, Delivery, Progress, Session, SessionConfig, SessionError};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::transport::Output;
 use super::{SessionHandle, SessionHost};
 use crate::changes::PublishedState;
+use crate::{SessionKind, SyncOptions};
 
 /// A call that has sent this much gives its thread to another session, and looks at its input.
 const MAX_CALL_OUTPUT_LENGTH: usize = 256 << 10;
 
-/// On a slow link, frames are made just in time, so that a more urgent one never
+/// On an uplink, frames are made just in time, so that a more urgent one never
 /// waits behind them. On other links the next frames are made while the last are written.
-const SLOW_LINK_BACKLOG_LIMIT: usize = 1 << 10;
-const FAST_LINK_BACKLOG_LIMIT: usize = 2 * MAX_CALL_OUTPUT_LENGTH;
+const UPLINK_BACKLOG_LIMIT: usize = 1 << 10;
+const LOCAL_LINK_BACKLOG_LIMIT: usize = 2 * MAX_CALL_OUTPUT_LENGTH;
 
 /// A protocol session with the queue that it sends to.
 pub(super) struct Engine {
     host: Arc<SessionHost>,
     config: SessionConfig,
-    is_live: bool,
     output: Output,
     /// Created by the first call.
     session: Option<Session>,
-    pub backlog_limit: usize,
 }
 
 /// What one call did.
@@ -42,33 +39,48 @@ pub(super) struct CallOutcome {
 
 impl Engine {
     pub(super) fn new(host: Arc<SessionHost>, handle: &SessionHandle, output: Output, relay: bool) -> Self {
-        let round_trip_ms = handle.round_trip.as_millis() as u64;
-        let link_group = compute_link_group(handle.address);
-        let (peer, is_peer_archive) = (handle.peer.device, handle.peer.is_archive);
-        let config = SessionConfig { peer, is_peer_archive, relay, round_trip_ms, link_group };
-        let backlog_limit = if config.is_slow() { SLOW_LINK_BACKLOG_LIMIT } else { FAST_LINK_BACKLOG_LIMIT };
-        Self { host, config, is_live: handle.options.live, output, session: None, backlog_limit }
+        let SyncOptions { names, live, metered, courier, .. } = handle.options;
+        let config = SessionConfig {
+            relay,
+            is_courier: courier,
+            names,
+            is_metered: metered,
+            is_live: live,
+            has_common_codec: handle.has_common_codec,
+            round_trip_ms: handle.round_trip.as_millis() as u64,
+            ..SessionConfig::new(
+                handle.peer.device,
+                handle.peer.is_archive,
+                handle.kind != SessionKind::Accepted,
+            )
+        };
+        Self { host, config, output, session: None }
+    }
+
+    /// The session makes no more frames while this many bytes wait for the kernel.
+    pub(super) fn get_backlog_limit(&self) -> usize {
+        get_backlog_limit(self.session.as_ref().is_none_or(|session| session.progress().is_uplink))
     }
 
     /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
-    /// the queue is full. Otherwise it only acknowledges the input.
+    /// the queue is full. Otherwise it only acknowledges the input, which is empty if only a part of a TLS record
+    /// has arrived.
     pub(super) fn call_session(
         &mut self,
-        input: &[u8],
+        input: Option<&[u8]>,
         published: &PublishedState,
         may_transmit: bool,
     ) -> CallOutcome {
         let context = Context { view: &published.view, store: &published.reader, now: self.host.clock.now() };
         let mut session = self.take_session(&context);
-        let mut result =
-            if input.is_empty() { Ok(false) } else { session.receive(input, &context).map(|()| false) };
+        let mut result = input.map_or(Ok(false), |bytes| session.receive(bytes, &context).map(|()| false));
         let mut deliveries = session.take_deliveries();
         let mut output_length = 0;
         while may_transmit
             && matches!(result, Ok(false))
             && deliveries.is_empty()
             && output_length < MAX_CALL_OUTPUT_LENGTH
-            && self.output.get_backlog() < self.backlog_limit
+            && self.output.get_backlog() < get_backlog_limit(session.progress().is_uplink)
         {
             let context = Context { now: self.host.clock.now(), ..context };
             result = session.poll_transmit(&context).map(|frame| {
@@ -81,7 +93,7 @@ impl Engine {
         }
         if !may_transmit
             && result.is_ok()
-            && let Some(frame) = session.poll_ack(context.now)
+            && let Some(frame) = session.poll_keep_alive(context.now)
         {
             self.output.send_frame(frame);
         }
@@ -111,21 +123,14 @@ impl Engine {
     }
 
     fn take_session(&mut self, context: &Context<'_>) -> Session {
-        let create_session = || {
-            Session::new(self.config, &self.host.hub, context)
-                .with_codec(self.host.codec.clone())
-                .with_live(self.is_live)
-        };
+        let create_session =
+            || Session::new(self.config, &self.host.hub, context).with_codec(self.host.codec.clone());
         self.session.take().unwrap_or_else(create_session)
     }
 }
 
-/// Peers with one IP address probably share a link.
-pub(super) fn compute_link_group(address: SocketAddr) -> u64 {
-    match address.ip().to_canonical() {
-        IpAddr::V4(ip) => xxh3_64(&ip.octets()),
-        IpAddr::V6(ip) => xxh3_64(&ip.octets()),
-    }
+fn get_backlog_limit(is_uplink: bool) -> usize {
+    if is_uplink { UPLINK_BACKLOG_LIMIT } else { LOCAL_LINK_BACKLOG_LIMIT }
 }
 
 impl Drop for Engine {

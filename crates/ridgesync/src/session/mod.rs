@@ -7,7 +7,6 @@ mod parallel_codec;
 mod registry;
 mod transport;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -40,7 +39,6 @@ pub(crate) struct SessionHost {
     pub registry: SessionRegistry,
     pub tasks: TaskTracker,
     pub silence_timeout: Duration,
-    is_archive: bool,
     codec: Arc<ParallelCodec>,
     hub: Hub,
     hub_version: watch::Sender<u64>,
@@ -73,7 +71,6 @@ impl SessionHost {
             registry: SessionRegistry::default(),
             tasks: TaskTracker::new(),
             silence_timeout,
-            is_archive,
             codec: Arc::new(ParallelCodec::new(planner_count)),
             hub: Hub::default(),
             hub_version: watch::Sender::new(0),
@@ -97,11 +94,6 @@ impl SessionHost {
         let handle = self.registry.register(&connection, kind, options, start, cancellation);
         self.tasks.spawn(driver::run_session(self.clone(), connection, handle.clone()));
         handle
-    }
-
-    /// Makes room on the link for a handshake with `address`.
-    pub(crate) fn pause_relay_data(&self, address: SocketAddr) {
-        self.hub.pause_relay_data(engine::compute_link_group(address), self.clock.now());
     }
 
     /// Wakes the other sessions if one has changed what they share.

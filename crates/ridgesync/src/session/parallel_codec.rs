@@ -44,10 +44,6 @@ impl EntryCodec for ParallelCodec {
         self.map_parts(&entries, byte_count, validate_part).into_iter().collect::<Result<(), _>>()?;
         Ok(entries)
     }
-
-    fn is_resumable(&self) -> bool {
-        WireCodec.is_resumable()
-    }
 }
 
 impl ParallelCodec {

@@ -23,8 +23,9 @@ pub(crate) struct SessionHandle {
     pub(super) options: SyncOptions,
     pub(super) address: SocketAddr,
     pub(super) round_trip: Duration,
+    pub(super) has_common_codec: bool,
     start: Instant,
-    counts: Arc<ByteCounts>,
+    pub(super) counts: Arc<ByteCounts>,
     state: watch::Sender<SessionState>,
 }
 
@@ -178,6 +179,7 @@ impl SessionRegistry {
             options,
             address: connection.address,
             round_trip: connection.round_trip,
+            has_common_codec: connection.has_common_codec,
             start,
             counts: connection.counts.clone(),
             state: watch::Sender::default(),

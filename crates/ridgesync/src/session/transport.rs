@@ -5,11 +5,9 @@
 
 use std::convert::Infallible;
 use std::io::ErrorKind;
-use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
-use tokio::time::timeout;
 
 use crate::net::{Stream, describe_error};
 
@@ -90,7 +88,6 @@ impl Output {
 pub(super) fn build_transport<'a>(
     reader: &'a mut ReadHalf<Stream>,
     writer: &'a mut WriteHalf<Stream>,
-    silence_timeout: Duration,
 ) -> (Input, Output, impl Future<Output = Infallible> + 'a) {
     let (read_sender, reads) = mpsc::channel(MAX_QUEUED_READ_COUNT);
     let (frames, mut frame_receiver) = mpsc::unbounded_channel::<Vec<u8>>();
@@ -100,7 +97,7 @@ pub(super) fn build_transport<'a>(
         let read_all = async {
             let mut buffer = Vec::with_capacity(READ_LENGTH);
             loop {
-                let read = read_once(reader, &mut buffer, silence_timeout).await;
+                let read = read_once(reader, &mut buffer).await;
                 let is_last = read.is_err();
                 if read_sender.send(read).await.is_err() || is_last {
                     break;
@@ -121,16 +118,11 @@ pub(super) fn build_transport<'a>(
     (Input { reads, bytes: Vec::new(), end_reason: None }, output, pump)
 }
 
-async fn read_once(
-    reader: &mut ReadHalf<Stream>,
-    buffer: &mut Vec<u8>,
-    silence_timeout: Duration,
-) -> Result<Vec<u8>, String> {
+async fn read_once(reader: &mut ReadHalf<Stream>, buffer: &mut Vec<u8>) -> Result<Vec<u8>, String> {
     buffer.clear();
-    match timeout(silence_timeout, reader.read_buf(buffer)).await {
-        Ok(Ok(1..)) => Ok(buffer.clone()),
-        Ok(Err(error)) if error.kind() != ErrorKind::UnexpectedEof => Err(describe_error(&error)),
-        Ok(_) => Err(CONNECTION_CLOSED.into()),
-        Err(_) => Err(format!("nothing arrived for {silence_timeout:?}")),
+    match reader.read_buf(buffer).await {
+        Ok(1..) => Ok(buffer.clone()),
+        Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(describe_error(&error)),
+        _ => Err(CONNECTION_CLOSED.into()),
     }
 }

@@ -112,7 +112,7 @@ async fn a_live_meeting_outlasts_its_report() {
     let fleet = Fleet::new();
     let (a, b, board) = fleet.start_pair("a", "b").await;
     let mut last_status = None;
-    let options = SyncOptions { relay: true, names: false, live: true };
+    let options = SyncOptions { live: true, ..SyncOptions::default() };
     let report =
         b.sync_with_options(&get_address(&a), options, |status| last_status = Some(status)).await.unwrap();
     assert!(report.complete && report.current_after_bytes.is_some() && last_status.unwrap().is_complete);

@@ -1,102 +1,160 @@
-//! Sends each set as a difference from one that both sides already have, so that a session's cost follows what
-//! differs (journal/writers-and-vectors.md).
-//!
-//! Each direction of a session has a few `registers`, which both sides update in message order. They start from
-//! a `baseline` that both stored in an earlier session. A tablet whose archived cut has since moved through other
-//! peers names it to an archive by one of its `offers`, or by a `summary`.
+//! How a session names sets: each travels once, coded against one that both sides have, and is then an id.
 
-mod baseline;
-mod offers;
-mod registers;
-mod summary;
+mod base;
+mod coding;
+mod table;
 
-pub(super) use self::baseline::{Baseline, BaselineId, load_baselines, store_baselines};
-pub(super) use self::offers::Offers;
-pub(super) use self::registers::{CodedSet, Register, Registers};
-pub(super) use self::summary::{BucketHashes, CutSummary, SummaryAttempt};
-use super::wire::{Message, StepCut};
-use super::{Context, Session, SessionError};
-use crate::DotSet;
-use crate::peer_cache::Direction;
-use crate::state::{State, serialize};
+pub(super) use self::base::{Baseline, BaselineHint, Proposer, resolve_base};
+pub(super) use self::coding::{Encoding, WireSet, decode_heads, encode_heads};
+use self::table::SetTable;
+use super::config::SessionError;
+use super::wire::{Message, SetCode, SetRef, SetVisitor, write_frame};
+use crate::{BoardSet, DecodeError, DeviceId, DotSet};
 
-/// A step's cut of at most this many bytes is not coded a second time to find a shorter form.
-const MAX_SHORT_CUT_LENGTH: usize = 64;
+/// The parts of a long set each have this fraction of the ranges at which it is divided.
+const PART_COUNT_DIVISOR: usize = 8;
 
-impl Session {
-    /// Starts the incoming registers from the baseline `id` that the peer's `Hello` names.
-    pub(super) fn load_peer_baseline(&mut self, id: BaselineId, context: &Context<'_>) {
-        let mut baselines = load_baselines(context.store, Direction::Incoming, self.config.peer);
-        self.peer_baseline = baselines.find(|baseline| baseline.compute_id() == id);
-        match self.peer_baseline {
-            Some(_) => self.reset_incoming_sets(),
-            None => self.reject_sets(Message::UnknownBaseline),
+/// The set tables of one session.
+#[derive(Debug)]
+pub(super) struct Sets {
+    dots: SetTable<DotSet>,
+    boards: SetTable<BoardSet>,
+    encoding: Encoding,
+    /// See [`Tuning::max_set_range_count`](crate::Tuning::max_set_range_count).
+    max_range_count: usize,
+    /// The union of the parts that the peer has sent of its next dot set.
+    parts: DotSet,
+    pub has_sent_parts: bool,
+}
+
+impl Sets {
+    pub fn new(base: &Baseline<DotSet>, encoding: Encoding, max_range_count: usize) -> Self {
+        Self {
+            dots: SetTable::new(&[&base.cut]),
+            boards: SetTable::new(&[&base.scope, &base.directory]),
+            encoding,
+            max_range_count,
+            parts: DotSet::new(),
+            has_sent_parts: false,
         }
     }
 
-    /// Before the first inventory, puts the archived cut into an archive's register without listing its writers.
-    pub(super) fn introduce_archived_cut(&mut self, state: &State) {
-        // A rejection voids the outstanding request, so that must have been sent after the summary.
-        if self.is_archive || !self.config.is_peer_archive || self.download.outstanding.is_some() {
-            return;
+    /// Appends `message` to `output`, after those of its sets that the tables lack. `output` starts at the stream
+    /// offset `offset`.
+    pub fn write_message(&mut self, mut message: Message, output: &mut Vec<u8>, offset: u64) {
+        message.visit_sets(&mut Exporter { sets: self, output });
+        write_frame(output, &message);
+        let end_offset = offset + output.len() as u64;
+        self.dots.trim_sent(end_offset);
+        self.boards.trim_sent(end_offset);
+    }
+
+    /// Fills in the sets of `message`. Returns how many sets the peer keeps for this side until an acknowledgement.
+    pub fn import_sets(&mut self, message: &mut Message) -> Result<usize, SessionError> {
+        let mut importer = Importer { sets: self, result: Ok(()) };
+        message.visit_sets(&mut importer);
+        importer.result.map(|()| self.dots.trim_received() + self.boards.trim_received())
+    }
+
+    pub fn receive_dots(&mut self, code: &SetCode) -> Result<(), SessionError> {
+        self.dots.push_received(code, &std::mem::take(&mut self.parts), self.encoding)
+    }
+
+    /// Returns the dots of the part.
+    pub fn receive_dots_part(&mut self, bytes: &[u8]) -> Result<DotSet, DecodeError> {
+        let part = DotSet::decode(bytes, &DotSet::new(), self.encoding)?;
+        self.parts = self.parts.union(&part);
+        Ok(part)
+    }
+
+    pub fn receive_boards(&mut self, code: &SetCode) -> Result<(), SessionError> {
+        self.boards.push_received(code, &BoardSet::default(), self.encoding)
+    }
+
+    pub fn record_ack(&mut self, acked_bytes: u64) {
+        self.dots.record_ack(acked_bytes);
+        self.boards.record_ack(acked_bytes);
+    }
+}
+
+struct Exporter<'a> {
+    sets: &'a mut Sets,
+    output: &'a mut Vec<u8>,
+}
+
+impl Exporter<'_> {
+    /// Sends `added` in parts by device.
+    fn write_parts(&mut self, added: &DotSet) {
+        let (mut first_device, mut range_count) = (DeviceId(0), 0);
+        let mut devices = added.count_ranges_by_device().peekable();
+        while let Some((device, count)) = devices.next() {
+            range_count += count;
+            if range_count >= self.sets.max_range_count / PART_COUNT_DIVISOR || devices.peek().is_none() {
+                let part = added.filter_devices(|other| (first_device..=device).contains(&other));
+                write_frame(self.output, &Message::DotsPart(part.encode(&DotSet::new(), self.sets.encoding)));
+                (first_device, range_count) = (DeviceId(device.0.saturating_add(1)), 0);
+            }
         }
-        let (cut, reference) = (&state.archived, self.outgoing.get(Register::Cut));
-        if let Some(hash) = self.offers.find_hash(cut) {
-            self.outgoing.set(Register::Archived, cut);
-            self.send(Message::OfferAdopted(hash));
-        } else if let Some(cut) = self.summary_attempt.select_vector(cut, reference) {
-            self.send(Message::CutSummary(CutSummary::new(&cut, reference)));
-            self.outgoing.set(Register::Archived, &cut);
+        self.sets.has_sent_parts = true;
+    }
+}
+
+impl SetVisitor for Exporter<'_> {
+    fn visit_dots(&mut self, dots: &mut SetRef<DotSet>) {
+        dots.id = self.sets.dots.find_id(dots).unwrap_or_else(|| {
+            let (reference_id, mut reference) = self.sets.dots.find_nearest(dots);
+            let added = dots.difference(&reference);
+            if added.count_ranges() > self.sets.max_range_count {
+                self.write_parts(&added);
+                reference = reference.union(&added);
+            }
+            let difference = dots.encode(&reference, self.sets.encoding);
+            write_frame(self.output, &Message::Dots(SetCode { reference_id, difference }));
+            self.sets.dots.push_sent(dots.set.clone())
+        });
+    }
+
+    fn visit_cut(&mut self, cut: &mut SetRef<DotSet>) {
+        self.visit_dots(cut);
+    }
+
+    fn visit_boards(&mut self, boards: &mut SetRef<BoardSet>) {
+        boards.id = self.sets.boards.find_id(boards).unwrap_or_else(|| {
+            let (reference_id, reference) = self.sets.boards.find_nearest(boards);
+            let difference = boards.encode(&reference, self.sets.encoding);
+            write_frame(self.output, &Message::Boards(SetCode { reference_id, difference }));
+            self.sets.boards.push_sent(boards.set.clone())
+        });
+    }
+}
+
+struct Importer<'a> {
+    sets: &'a Sets,
+    result: Result<(), SessionError>,
+}
+
+impl Importer<'_> {
+    fn fill<Set>(&mut self, target: &mut SetRef<Set>, set: Result<Set, SessionError>) {
+        match set {
+            Ok(set) => *target = set.into(),
+            Err(error) => self.result = Err(error),
+        }
+    }
+}
+
+impl SetVisitor for Importer<'_> {
+    fn visit_dots(&mut self, dots: &mut SetRef<DotSet>) {
+        self.fill(dots, self.sets.dots.get_set(dots.id));
+    }
+
+    fn visit_cut(&mut self, cut: &mut SetRef<DotSet>) {
+        self.visit_dots(cut);
+        if !cut.is_vector() {
+            self.result = Err(DecodeError("a cut is not a version vector").into());
         }
     }
 
-    pub(super) fn receive_summary(
-        &mut self,
-        summary: &CutSummary,
-        context: &Context<'_>,
-    ) -> Result<(), SessionError> {
-        if !self.is_archive {
-            return Err(SessionError::Protocol("only an archive takes a CutSummary"));
-        }
-        match summary.expand(self.incoming.get(Register::Cut), &context.view.0, context.store)? {
-            Ok(cut) => self.incoming.set(Register::Archived, &cut),
-            Err(hashes) => self.reject_sets(Message::SummaryRejected(hashes)),
-        }
-        Ok(())
-    }
-
-    /// Puts the last `cut` of a response into its register, and returns the shorter of `growth` and that form.
-    pub(super) fn register_last_cut(&mut self, cut: &DotSet, growth: StepCut) -> StepCut {
-        let get_length = |form: &StepCut| serialize(form).len();
-        // A peer asks for other boards only once it has accepted an inventory, and so has these registers.
-        if self.upload.is_serving_own || !self.is_slow || get_length(&growth) <= MAX_SHORT_CUT_LENGTH {
-            self.outgoing.set(Register::Reached, cut);
-            return growth;
-        }
-        std::cmp::min_by_key(
-            growth,
-            StepCut::Register(self.outgoing.encode(Register::Reached, cut)),
-            get_length,
-        )
-    }
-
-    /// The peer has ignored the coded sets and pushes since it rejected one, so they start from `baseline` again.
-    pub(super) fn restart_outgoing_sets(&mut self) {
-        (self.outgoing, self.encoder) = (Registers::from_baseline(&self.baseline), None);
-        self.send(Message::Restart);
-        self.gossip.forget_sent_inventory();
-        self.suspend_response();
-        self.download.cancel_request();
-    }
-
-    /// The peer's coded sets and pushes start from `peer_baseline`.
-    pub(super) fn reset_incoming_sets(&mut self) {
-        self.incoming = self.peer_baseline.as_ref().map(Registers::from_baseline).unwrap_or_default();
-        (self.decoder, self.is_ignoring_sets) = (None, false);
-    }
-
-    fn reject_sets(&mut self, rejection: Message) {
-        self.is_ignoring_sets = true;
-        self.send(rejection);
+    fn visit_boards(&mut self, boards: &mut SetRef<BoardSet>) {
+        self.fill(boards, self.sets.boards.get_set(boards.id));
     }
 }

@@ -1,6 +1,6 @@
 //! Creating an archive's forks, and merging what they have received.
 
-use ridgesync_core::{Delivery, DeviceId};
+use ridgesync_core::{Delivery, DeviceId, Download};
 
 use super::{Host, open_replica};
 use crate::history::Traffic;
@@ -26,7 +26,7 @@ impl<'a> Host<'a> {
 
     /// Repairs what is due, and returns the host of the fork with `device_index`.
     pub fn create_fork(&mut self, device_index: usize) -> Self {
-        self.ingest_deliveries(vec![Delivery::Streaming(false)]);
+        self.ingest_deliveries(vec![Delivery::Download(DeviceId::MAX, Download::Idle)]);
         let seed = self.environment.derive_seed((device_index, 0));
         let replica = self.replica.fork(self.replica.store().fork(), seed);
         // The receipt for the repairs reaches only the fork. Without it, later responses would all repeat them.
@@ -42,7 +42,7 @@ impl<'a> Host<'a> {
     }
 
     pub fn merge_fork(&mut self, mut log: ForkLog) {
-        log.deliveries.push(Delivery::Streaming(false));
+        log.deliveries.push(Delivery::Download(DeviceId::MAX, Download::Idle));
         self.ingest_deliveries(log.deliveries);
         log.traffic.into_iter().for_each(|traffic| self.record_traffic(traffic));
         self.record_read();

@@ -226,11 +226,6 @@ impl EventLoop {
         }
         if let Some(job) = self.current_jobs.front_mut() {
             self.needs_advance = true;
-            if let Some(Delivery::CoalescedStep(step)) = job.units.front_mut()
-                && step.prepare_boards(&self.publisher.get_state().view)
-            {
-                return Ok(());
-            }
             match job.units.pop_front() {
                 Some(delivery) => self.ingest(delivery)?,
                 None => self.staged_replies.extend(self.current_jobs.pop_front().map(|job| job.reply)),

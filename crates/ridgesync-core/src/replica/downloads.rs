@@ -1,0 +1,80 @@
+//! What sessions are in the middle of: responses that repairs and joins wait for, and the staged state transfer.
+
+use std::collections::BTreeMap;
+
+use super::Replica;
+use crate::codec::{DifferencePiece, SlotPosition};
+use crate::delivery::Download;
+use crate::state::{Event, PreparedBoards};
+use crate::store::{Store, StoreError};
+use crate::{DeviceId, Time};
+
+/// A response that has delivered nothing for this long counts as interrupted.
+const DOWNLOAD_TIMEOUT_MS: u64 = 30_000;
+
+#[derive(Debug, Default)]
+pub(super) struct Downloads {
+    /// For each peer, its open response and the monotonic time until which more of that is expected.
+    open: BTreeMap<DeviceId, (Download, u64)>,
+    /// The boards of the staged transfer that have been applied to copies, and the id of that transfer.
+    prepared: (PreparedBoards, u64),
+}
+
+impl Downloads {
+    pub fn record_download(&mut self, peer: DeviceId, download: Download, now: Time) {
+        self.open.retain(|other, (_, deadline_ms)| *other != peer && now.monotonic_ms < *deadline_ms);
+        if download != Download::Idle {
+            self.open.insert(peer, (download, now.monotonic_ms + DOWNLOAD_TIMEOUT_MS));
+        }
+    }
+
+    /// Lets joins go ahead of the open responses, until those deliver more.
+    pub fn release_joins(&mut self) {
+        self.open.values_mut().for_each(|(download, _)| *download = Download::Other);
+    }
+
+    /// Whether a response that is at least as urgent as `download` is still arriving.
+    pub fn is_open(&self, download: Download, now: Time) -> bool {
+        self.open.values().any(|(open, deadline_ms)| *open >= download && now.monotonic_ms < *deadline_ms)
+    }
+}
+
+impl<S: Store> Replica<S> {
+    /// Stages `piece` if it continues the staged transfer. Two sessions can deliver the same one.
+    pub(super) fn stage_transfer_piece(
+        &mut self,
+        transfer_id: u64,
+        start: &SlotPosition,
+        piece: DifferencePiece,
+    ) -> Result<(), StoreError> {
+        let Some(transfer) = self.state.transfer.as_ref() else { return Ok(()) };
+        let is_in_range = |(board, _): &(_, _)| *board >= start.board && transfer.scope.contains(*board);
+        if transfer.next.as_ref() != Some(start)
+            || transfer.compute_id() != transfer_id
+            || !piece.difference.iter().all(is_in_range)
+        {
+            return Ok(());
+        }
+        self.record(Event::TransferExtended(piece.difference, piece.next))
+    }
+
+    /// Does one unit of work on the staged transfer, and returns whether there was any.
+    pub(super) fn advance_transfer(&mut self) -> Result<bool, StoreError> {
+        let Some(transfer) = self.state.transfer.clone() else { return Ok(false) };
+        let id = transfer.compute_id();
+        if self.downloads.prepared.1 != id {
+            self.downloads.prepared = (PreparedBoards::default(), id);
+        }
+        let event = if !self.state.can_apply_transfer(&transfer, &self.store)? {
+            self.downloads.prepared = Default::default();
+            Event::TransferDropped
+        } else if transfer.prepare_boards(&mut self.downloads.prepared.0, &self.state) {
+            return Ok(true);
+        } else if transfer.next.is_none() {
+            Event::TransferApplied(std::mem::take(&mut self.downloads.prepared).0)
+        } else {
+            return Ok(false);
+        };
+        self.record(event).map(|()| true)
+    }
+}

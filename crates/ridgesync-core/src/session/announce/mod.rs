@@ -1,0 +1,217 @@
+//! What a device tells a peer unasked: its inventory, new entries, receipts and its neighbors' needs.
+
+mod neighbors;
+mod push;
+
+pub(super) use self::neighbors::{NeighborGossip, send_likely_neighbors};
+use self::push::Pushes;
+use super::channel::{Channel, Inputs, Peer};
+use super::link::IDLE_KEEP_ALIVE_INTERVAL_MS;
+use super::sets::{Encoding, WireSet};
+use super::wire::{Inventory, Message, Push};
+use crate::state::State;
+use crate::store::StoreError;
+use crate::{DecodeError, Delivery, DotSet, View};
+
+/// The least time since the last inventory, by [`Urgency`], on a local link and on an uplink. The last is below the
+/// keep-alive interval of an idle uplink, so that one message serves for both.
+const LOCAL_INTERVALS_MS: [u64; 3] = [500, 5_000, 5_000];
+const UPLINK_INTERVALS_MS: [u64; 3] = [5_000, 30_000, IDLE_KEEP_ALIVE_INTERVAL_MS - 1_000];
+
+/// An archive sends an inventory at least this often, which renews the age of the peer's boards.
+const AGE_INTERVAL_MS: u64 = UPLINK_INTERVALS_MS[2];
+
+/// How soon the peer should learn of a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Urgency {
+    /// It may be on the peer's boards.
+    Boards,
+    /// It is relay data that the peer wants.
+    Relay,
+    /// It is knowledge about archives, or history that the peer may not want.
+    Background,
+}
+
+#[derive(Default)]
+pub(super) struct Announce {
+    sent_inventory: Option<Inventory>,
+    last_inventory_ms: u64,
+    /// The state up to which changes have been pushed, or have made an inventory due.
+    checked_view: Option<View>,
+    due: Option<Urgency>,
+    /// The step count at the last inventory, plus the steps from the peer since, which are no news to it.
+    known_step_count: u64,
+    pushes: Pushes,
+}
+
+impl Announce {
+    /// Sends what the peer needs before it plans a response on the active boards from the cut `from`.
+    pub fn prepare_request(
+        &mut self,
+        from: &DotSet,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        if self.sent_inventory.is_none() && inputs.config.is_peer_archive {
+            self.pushes.upload_early(from, inputs, channel)?;
+        }
+        self.send_inventory(false, inputs, channel)
+    }
+
+    /// Tells the peer what has changed since the last call. While `is_serving_urgent`, the response may have the same
+    /// entries, or the causal past of new ones.
+    pub fn poll_announcements(
+        &mut self,
+        is_serving_urgent: bool,
+        inputs: &Inputs<'_>,
+        peer: &mut Peer,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        if self.sent_inventory.is_none() {
+            self.send_inventory(false, inputs, channel)?;
+        }
+        self.acknowledge_entries(inputs, peer, channel)?;
+        if is_serving_urgent || (!inputs.config.is_live && channel.progress.is_complete) {
+            return Ok(());
+        }
+        if let Some(previous) = self.checked_view.take_if(|view| !view.is_same(inputs.view)) {
+            self.checked_view = Some(inputs.view.clone());
+            let urgency = self.announce_changes(&previous.0, inputs, peer, channel)?;
+            self.due = self.due.into_iter().chain(urgency).min();
+        }
+        let intervals_ms = if channel.link.is_uplink() { UPLINK_INTERVALS_MS } else { LOCAL_INTERVALS_MS };
+        let interval_ms = match self.due {
+            Some(_) if peer.is_unsubscribed => Some(AGE_INTERVAL_MS),
+            // Only data can measure the link.
+            Some(Urgency::Background) if !channel.link.is_known_uplink() => {
+                Some(intervals_ms[Urgency::Relay as usize])
+            }
+            Some(urgency) => Some(intervals_ms[urgency as usize]),
+            None => inputs.state.is_archive.then_some(AGE_INTERVAL_MS),
+        };
+        if interval_ms
+            .is_some_and(|interval_ms| !channel.wait_until(self.last_inventory_ms + interval_ms, inputs.now))
+        {
+            let has_news = self.due.take().is_some();
+            self.last_inventory_ms = inputs.now.monotonic_ms;
+            self.send_inventory(has_news, inputs, channel)?;
+        }
+        Ok(())
+    }
+
+    /// Sends the inventory if it has changed or there is news.
+    pub fn send_inventory(
+        &mut self,
+        has_news: bool,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        let state = inputs.state;
+        if self.checked_view.is_none() {
+            (self.checked_view, self.last_inventory_ms) =
+                (Some(inputs.view.clone()), inputs.now.monotonic_ms);
+        }
+        let step_count = state.volatile.step_count;
+        let mut inventory = Inventory {
+            archived: state.archived.clone().into(),
+            visible: state.visible.clone().into(),
+            stored: state.archived.union(&state.whole).into(),
+            directory: (!state.is_archive || inputs.config.is_peer_archive)
+                .then(|| state.directory.clone().into()),
+            name_count: state.directory.len() as u32,
+            age: state.find_age(&state.archived, inputs.store, inputs.now.wall_s)?,
+            ..Inventory::default()
+        };
+        let has_steps = std::mem::replace(&mut self.known_step_count, step_count) != step_count;
+        if self.sent_inventory.replace(inventory.clone()).as_ref() != Some(&inventory)
+            || has_news
+            || has_steps
+        {
+            (inventory.has_news, inventory.has_steps) = (has_news, has_steps);
+            channel.send(Message::Inventory(inventory));
+        }
+        Ok(())
+    }
+
+    /// Steps from the peer are no news to it.
+    pub fn count_peer_steps(&mut self, deliveries: &[Delivery]) {
+        self.known_step_count +=
+            deliveries.iter().filter(|delivery| matches!(delivery, Delivery::Cut(_))).count() as u64;
+    }
+
+    pub fn receive_push(&mut self, push: &Push, channel: &mut Channel) -> Result<(), DecodeError> {
+        self.pushes.receive_push(push, channel)
+    }
+
+    /// Reports which of the peer's own entries are now stored, and asks for what pushed entries wait for.
+    fn acknowledge_entries(
+        &mut self,
+        inputs: &Inputs<'_>,
+        peer: &mut Peer,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        let (state, received) = (inputs.state, std::mem::take(&mut channel.received_dots));
+        if received.is_empty() {
+            return Ok(());
+        }
+        peer.known_dots = peer.known_dots.union(&received);
+        peer.news_count += u64::from(self.pushes.is_any_held_back(inputs)?);
+        let mut stored =
+            received.filter_devices(|device| device == inputs.config.peer).intersection(&state.whole);
+        // An upload that precedes the peer's inventory is confirmed once, at its end.
+        if state.is_archive
+            && peer.inventory.is_some()
+            && !received.is_subset(&state.archived.difference(&state.visible))
+        {
+            self.send_inventory(false, inputs, channel)?;
+            stored = stored.difference(&state.archived);
+        }
+        if !stored.is_empty() {
+            channel.send(Message::Receipt(stored.encode(&DotSet::new(), Encoding::Plain)));
+        }
+        Ok(())
+    }
+
+    /// Pushes the entries that are new since `previous`, if they are few. Returns how soon to announce the rest.
+    fn announce_changes(
+        &mut self,
+        previous: &State,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<Option<Urgency>, StoreError> {
+        let state = inputs.state;
+        let entries =
+            self.pushes.push_entries(&state.whole.difference(&previous.whole), inputs, peer, channel)?;
+        // A step on other boards leaves the visible cut as it was, and can be what the peer waits for.
+        let is_ahead =
+            || !state.visible.is_subset(&peer.visible.union(&peer.known_dots.difference(&state.archived)));
+        let steps = (state.volatile.step_count != previous.volatile.step_count
+            && state.volatile.step_count != self.known_step_count)
+            .then(|| if is_ahead() { Urgency::Boards } else { Urgency::Relay });
+        let updates = (state.volatile.update_count != previous.volatile.update_count).then(|| {
+            // An archive's updates are names. A tablet's are snapshots and state transfers too.
+            if state.is_archive { Urgency::Relay } else { Urgency::Boards }
+        });
+        let has_archived = state.archived != previous.archived
+            && !state.archived.is_subset(&self.collect_peer_archived(peer));
+        let knowledge = (has_archived
+            || state.ages.last().map(|(age, _)| age) != previous.ages.last().map(|(age, _)| age))
+        .then_some(Urgency::Background)
+        .filter(|_| !inputs.config.is_peer_archive || has_archived);
+        // The author of an entry waits to see it archived.
+        let confirmation = (has_archived
+            && !state
+                .archived
+                .difference(&previous.archived)
+                .filter_devices(|device| device == inputs.config.peer)
+                .is_empty())
+        .then_some(Urgency::Boards);
+        Ok([entries, steps, updates, knowledge, confirmation].into_iter().flatten().min())
+    }
+
+    fn collect_peer_archived(&self, peer: &Peer) -> DotSet {
+        let inventories = self.sent_inventory.iter().chain(&peer.inventory);
+        inventories.fold(DotSet::new(), |union, inventory| union.union(&inventory.archived))
+    }
+}

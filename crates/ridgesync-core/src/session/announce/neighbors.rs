@@ -1,0 +1,167 @@
+//! What relays are told about other devices: their boards, their open requests, and this device's download.
+
+use std::collections::BTreeMap;
+
+use crate::session::channel::{Channel, Inputs, Peer};
+use crate::session::wire::{self, Claim, Message};
+use crate::{BoardSet, DeviceId, DotSet, Stamp, View};
+
+/// Unless they have grown, the boards of neighbors are sent only to a peer that has not been met for this long.
+const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
+
+/// An archive takes two tablets to be near each other if they share one in this many of the first one's boards.
+const MIN_SHARED_DIVISOR: usize = 8;
+
+/// It names at most this many times a tablet's number of boards as those of its likely neighbors.
+const MAX_LIKELY_BOARDS_FACTOR: usize = 6;
+
+/// An archive tells a peer what it has lost at most this often.
+const REFILL_INTERVAL_MS: u64 = 60_000;
+
+#[derive(Default)]
+pub struct NeighborGossip {
+    checked_view: Option<View>,
+    /// When the neighborhood had last grown, as of the last look at it.
+    neighbors_learned_s: Option<u64>,
+    sent_neighbors: Option<[BoardSet; 2]>,
+    /// The versions of the requests that the peer has sent or been sent.
+    join_versions: BTreeMap<DeviceId, Stamp>,
+    refill_times_s: BTreeMap<DeviceId, u64>,
+    /// On an archive, the lost entries that the peer has been told about, and when.
+    sent_refill: Option<(DotSet, u64)>,
+    sent_claim: Option<Claim>,
+}
+
+impl NeighborGossip {
+    pub fn poll_requests(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        if !peer.is_relaying()
+            || inputs.config.is_peer_archive
+            || peer.inventory.is_none()
+            || self.checked_view.replace(inputs.view.clone()).is_some_and(|view| view.is_same(inputs.view))
+        {
+            return;
+        }
+        if inputs.state.is_archive {
+            return self.send_lost_entries(inputs, channel);
+        }
+        self.send_neighbors(inputs, channel);
+        let neighborhood = &inputs.state.neighborhood;
+        for (request, _) in
+            neighborhood.requests.values().filter(|(request, _)| request.device != inputs.config.peer)
+        {
+            if self.record_join_request(request.device, request.version) {
+                let crate::state::JoinRequest { device, version, ref boards, hop_count } = *request;
+                channel.send(Message::JoinRequest(wire::JoinRequest {
+                    device,
+                    version,
+                    boards: boards.clone().into(),
+                    hop_count,
+                }));
+            }
+        }
+        for (&archive, request) in &neighborhood.refill_requests {
+            if self.record_refill_request(archive, request.time_s) {
+                let dots = request.dots.clone().into();
+                channel.send(Message::RefillRequest(wire::RefillRequest {
+                    archive,
+                    time_s: request.time_s,
+                    dots,
+                }));
+            }
+        }
+    }
+
+    /// Records that the peer has this version of a join request, and returns whether that is new.
+    pub fn record_join_request(&mut self, device: DeviceId, version: Stamp) -> bool {
+        self.join_versions.insert(device, version) != Some(version)
+    }
+
+    pub fn record_refill_request(&mut self, archive: DeviceId, time_s: u64) -> bool {
+        self.refill_times_s.insert(archive, time_s) != Some(time_s)
+    }
+
+    /// This device's claim, if the peer is a tablet on a local link and has not been told.
+    pub fn take_changed_claim(&mut self, inputs: &Inputs<'_>, channel: &Channel) -> Option<Message> {
+        if channel.link.is_uplink() || inputs.config.is_peer_archive || inputs.state.is_archive {
+            return None;
+        }
+        let (number, claim) = inputs.hub.lock_scheduler().get_claim(inputs.now.monotonic_ms);
+        (self.sent_claim != claim).then(|| {
+            self.sent_claim.clone_from(&claim);
+            Message::Claim(number, claim)
+        })
+    }
+
+    /// Tells a tablet which boards this device's neighbors store.
+    fn send_neighbors(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let state = inputs.state;
+        let learned_s = state.volatile.neighbors_learned_s;
+        let is_checked =
+            self.neighbors_learned_s.replace(learned_s) == Some(learned_s) && learned_s != inputs.now.wall_s;
+        if is_checked {
+            return;
+        }
+        let one_hop = state.neighborhood.get_boards(0);
+        let boards = [one_hop.clone(), state.neighborhood.get_boards(1).union(&one_hop)];
+        let is_informed = |(met_s, _): &(u64, bool)| {
+            *met_s >= learned_s && met_s.abs_diff(inputs.now.wall_s) < NEIGHBORS_INTERVAL_S
+        };
+        let is_known = match self.sent_neighbors.replace(boards.clone()) {
+            Some(sent) => sent == boards,
+            None => boards[1].is_empty() || state.meetings.get(&inputs.config.peer).is_some_and(is_informed),
+        };
+        if !is_known {
+            channel.send(Message::Neighbors(boards.map(Into::into)));
+        }
+    }
+
+    /// Asks relays for the entries that this archive knows to be archived and lacks, unless another archive is there
+    /// to supply them.
+    fn send_lost_entries(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let Inputs { state, now, .. } = *inputs;
+        let dots = if inputs.hub.has_archive_session() {
+            DotSet::new()
+        } else {
+            state.archived.difference(&state.whole)
+        };
+        let is_due = match &self.sent_refill {
+            Some((sent, sent_ms)) => {
+                *sent != dots
+                    && (sent.is_empty()
+                        || dots.is_empty()
+                        || now.monotonic_ms >= sent_ms + REFILL_INTERVAL_MS)
+            }
+            None => true,
+        };
+        if is_due {
+            self.sent_refill = Some((dots.clone(), now.monotonic_ms));
+            channel.send(Message::RefillRequest(wire::RefillRequest {
+                archive: state.device,
+                time_s: now.wall_s,
+                dots: dots.into(),
+            }));
+        }
+    }
+}
+
+/// After a long catch-up on an uplink, an archive names the boards of the tablets that the peer will probably meet:
+/// those with which it shares the most boards. The peer has not met all of them yet.
+pub fn send_likely_neighbors(inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+    let own_count = peer.active.len();
+    let mut others: Vec<(usize, BoardSet)> =
+        inputs.hub.lock_replica_sets().values().map(|boards| (0, boards.clone())).collect();
+    others
+        .iter_mut()
+        .for_each(|(shared_count, boards)| *shared_count = boards.intersection(&peer.active).len());
+    others.retain(|(shared_count, _)| *shared_count > own_count / MIN_SHARED_DIVISOR);
+    others.sort_by_key(|(shared_count, _)| std::cmp::Reverse(*shared_count));
+    let mut boards = peer.subscribed_boards.clone();
+    for (_, other) in others {
+        boards = Some(boards.union(&other))
+            .filter(|union| union.len() <= MAX_LIKELY_BOARDS_FACTOR * own_count)
+            .unwrap_or(boards);
+    }
+    if boards != peer.subscribed_boards {
+        channel.send(Message::Neighbors([boards.clone().into(), boards.into()]));
+    }
+}

@@ -1,0 +1,154 @@
+//! Whole entries that are sent unasked.
+
+use super::Urgency;
+use crate::board_set::BoardFilter;
+use crate::session::channel::{Channel, Inputs, Peer};
+use crate::session::frames::{EntryReader, EntryWriter, is_large};
+use crate::session::wire::{Message, Push};
+use crate::store::StoreError;
+use crate::{DecodeError, Dot, DotSet, Entry};
+
+/// Up to this many unforwarded entries go to an archive before it has answered, which saves a round trip.
+const MAX_EARLY_UPLOAD_COUNT: u64 = 8_192;
+
+/// On an uplink, all unarchived entries of the request's cut go ahead if their bodies have at most this many bytes.
+/// The archive may have them from others, but a response can start only once it has.
+const MAX_SPECULATIVE_UPLOAD_LENGTH: usize = 1 << 20;
+
+/// Above this many new entries, the peer is taken to want some without a look at their boards.
+const MAX_INSPECTED_COUNT: u64 = 4_096;
+
+#[derive(Default)]
+pub struct Pushes {
+    writer: EntryWriter,
+    reader: EntryReader,
+    /// The entries that the peer has pushed since the last poll.
+    received: DotSet,
+}
+
+impl Pushes {
+    /// Sends an archive the entries of the cut `from` that it probably lacks.
+    pub fn upload_early(
+        &mut self,
+        from: &DotSet,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        let Inputs { state, store, config, .. } = *inputs;
+        let read_entries = |dots: &DotSet| {
+            let mut entries = Vec::new();
+            if dots.count_dots() <= MAX_EARLY_UPLOAD_COUNT {
+                store.scan_dots(dots, &mut |entry| {
+                    entries.extend(entry.is_whole().then(|| entry.to_entry()))
+                })?;
+            }
+            Ok::<_, StoreError>(entries)
+        };
+        let (unarchived, unforwarded) = (from.difference(&state.archived), state.collect_unforwarded());
+        // A response that was interrupted has followed an upload.
+        let is_resumed = state.transfer.is_some()
+            || !state.find_covered(&state.active).difference(&state.whole).is_subset(from);
+        let mut entries = Vec::new();
+        if channel.link.is_uplink() && !is_resumed {
+            entries =
+                read_entries(&unarchived.filter_devices(|device| device != config.peer).union(&unforwarded))?;
+        }
+        if entries.is_empty()
+            || entries.iter().map(|entry| entry.body.len()).sum::<usize>() > MAX_SPECULATIVE_UPLOAD_LENGTH
+        {
+            entries = read_entries(&unforwarded)?;
+        }
+        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+        entries.truncate(entries.iter().take_while(|entry| !is_large(entry)).count());
+        self.send_entries(&entries, true, channel);
+        Ok(())
+    }
+
+    /// Pushes those of the `new` entries that the peer wants and lacks, if they are few and it knows of their causal
+    /// past. Returns how soon to announce the others.
+    pub fn push_entries(
+        &mut self,
+        new: &DotSet,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<Option<Urgency>, StoreError> {
+        let Inputs { state, store, config, .. } = *inputs;
+        let known = peer.known_dots.union(&peer.visible).union(&channel.sent_dots);
+        let unknown = new.difference(&known);
+        // The peer can have heard of an archived entry that it has not got.
+        let mut urgency = (unknown != *new
+            && !new.difference(&channel.sent_dots).intersection(&state.archived).is_empty()
+            && !config.is_peer_archive)
+            .then(|| if new.is_subset(&peer.visible) { Urgency::Background } else { Urgency::Relay });
+        if unknown.count_dots() > MAX_INSPECTED_COUNT {
+            return Ok(Some(Urgency::Boards));
+        }
+        let takes_history = peer.is_relaying()
+            && (!channel.link.is_uplink() || peer.hello.as_ref().is_some_and(|hello| hello.is_courier));
+        let filter =
+            if config.is_peer_archive { BoardFilter::All } else { BoardFilter::new(&peer.subscribed_boards) };
+        let mut wanted = Vec::new();
+        store.scan_dots(&unknown, &mut |entry| {
+            if filter.is_touched_by(entry) || config.is_peer_archive {
+                wanted.push((entry.to_entry(), Urgency::Boards));
+            } else if takes_history || (peer.is_relaying() && !state.archived.contains(entry.dot)) {
+                wanted.push((entry.to_entry(), Urgency::Relay));
+            } else {
+                urgency = urgency.or(Some(Urgency::Background));
+            }
+        })?;
+        wanted.sort_unstable_by_key(|(entry, _)| (entry.stamp, entry.dot));
+        let is_pushing = !peer.is_unsubscribed && wanted.len() <= inputs.get_tuning().max_push_count;
+        let mut pushed: Vec<Entry> = Vec::new();
+        for (entry, entry_urgency) in wanted {
+            // Without its causal past, an entry would wait at the peer even after every copy of that is lost.
+            let predecessor =
+                (entry.dot.sequence > 1).then(|| Dot { sequence: entry.dot.sequence - 1, ..entry.dot });
+            let is_known = |dot: Dot| known.contains(dot) || pushed.iter().any(|earlier| earlier.dot == dot);
+            if is_pushing
+                && !is_large(&entry)
+                && entry.as_ref().dependencies().chain(predecessor).all(is_known)
+            {
+                pushed.push(entry);
+            } else {
+                urgency = urgency.into_iter().chain([entry_urgency]).min();
+            }
+        }
+        self.send_entries(&pushed, false, channel);
+        Ok(urgency)
+    }
+
+    pub fn receive_push(&mut self, push: &Push, channel: &mut Channel) -> Result<(), DecodeError> {
+        let entries = self.reader.decode_frame(&push.frame, channel)?;
+        if push.ends_encoder {
+            self.reader = EntryReader::default();
+        }
+        self.received = self.received.union(&entries.iter().map(|entry| entry.dot).collect());
+        channel.deliver_entries(entries, false);
+        Ok(())
+    }
+
+    /// Whether an entry that the peer has pushed since the last call is on the active boards, and not shown.
+    pub fn is_any_held_back(&mut self, inputs: &Inputs<'_>) -> Result<bool, StoreError> {
+        let (state, mut is_held_back) = (inputs.state, false);
+        let waiting = std::mem::take(&mut self.received).difference(&state.visible);
+        inputs.store.scan_dots(&waiting, &mut |entry| {
+            is_held_back |= state.volatile.active_filter.is_touched_by(entry)
+        })?;
+        Ok(is_held_back)
+    }
+
+    /// With `ends_encoder`, both sides free their models afterwards.
+    fn send_entries(&mut self, mut entries: &[Entry], ends_encoder: bool, channel: &mut Channel) {
+        while !entries.is_empty() {
+            let (entry_count, frame) = self.writer.encode_frame(entries, true, channel);
+            entries = &entries[entry_count..];
+            channel.is_output_timed = true;
+            channel.send(Message::Push(Push { frame, ends_encoder: ends_encoder && entries.is_empty() }));
+        }
+        if ends_encoder {
+            self.writer = EntryWriter::default();
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! What the components of a session share: its inputs for one call, what it knows of the peer, and its outputs.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+
+use super::codec::{EntryCodec, FrameDecoder, FrameEncoder};
+use super::config::{Progress, SessionConfig};
+use super::hub::Registration;
+use super::link::Link;
+use super::sets::{Baseline, Encoding, Sets};
+use super::wire::{Hello, Inventory, Message};
+use crate::codec::StreamContext;
+use crate::state::State;
+use crate::store::StoreReader;
+use crate::{BoardSet, Delivery, Dot, DotSet, Entry, Time, Tuning, View};
+
+/// What a component reads during one call.
+#[derive(Clone, Copy)]
+pub(super) struct Inputs<'a> {
+    pub view: &'a View,
+    pub state: &'a State,
+    pub store: &'a dyn StoreReader,
+    pub now: Time,
+    pub config: &'a SessionConfig,
+    pub hub: &'a Registration,
+}
+
+impl Inputs<'_> {
+    pub fn get_tuning(&self) -> &Tuning {
+        &self.state.volatile.tuning
+    }
+
+    /// Whether this side downloads relay data.
+    pub fn is_relaying(&self) -> bool {
+        self.state.is_archive || (self.config.relay && self.state.volatile.relay_budget_bytes > 0)
+    }
+}
+
+/// What the peer has said about itself.
+#[derive(Debug, Default)]
+pub(super) struct Peer {
+    pub hello: Option<Hello>,
+    pub inventory: Option<Inventory>,
+    /// The dots of its inventories, and the whole entries that the session has carried in either direction.
+    pub known_dots: DotSet,
+    /// The visible cut that it has, or will have once it has applied the last response.
+    pub visible: DotSet,
+    /// Its active boards, and those together with the boards of the tablets that it downloads for.
+    pub active: BoardSet,
+    pub subscribed_boards: BoardSet,
+    /// Counts the reasons to ask it again, and the inventories that reported steps.
+    pub news_count: u64,
+    pub steps_count: u64,
+    pub is_gateway: bool,
+    pub is_unsubscribed: bool,
+    /// The number of its claim, until this side has confirmed it.
+    pub unconfirmed_claim_number: Option<u32>,
+}
+
+impl Peer {
+    /// Whether it downloads relay data.
+    pub fn is_relaying(&self) -> bool {
+        self.hello.as_ref().is_some_and(|hello| hello.relay)
+    }
+}
+
+/// The outputs of a session, and the state of its link.
+pub(super) struct Channel {
+    pub link: Link,
+    pub sets: Sets,
+    pub encoding: Encoding,
+    pub codec: Arc<dyn EntryCodec>,
+    /// What both sides know before a stream of whole entries: the cut and the scope of the base.
+    entry_context: (DotSet, BoardSet),
+    pub output: Vec<u8>,
+    /// Whether `output` has data of a response, which the peer acknowledges promptly.
+    pub is_output_timed: bool,
+    pub deliveries: Vec<Delivery>,
+    /// The whole entries that have arrived since the last poll.
+    pub received_dots: DotSet,
+    /// The whole entries that have been encoded since the peer's last inventory.
+    pub sent_dots: DotSet,
+    /// The trimmed entries of the current round, which can arrive again whole.
+    pub trimmed_dots: HashSet<Dot>,
+    pub progress: Progress,
+    /// The earliest time at which something that waits can continue.
+    pub wake_ms: u64,
+}
+
+impl Channel {
+    pub fn new(link: Link, encoding: Encoding, codec: Arc<dyn EntryCodec>) -> Self {
+        Self {
+            link,
+            sets: Sets::new(&Baseline::default(), encoding, usize::MAX),
+            encoding,
+            codec,
+            entry_context: Default::default(),
+            output: Vec::new(),
+            is_output_timed: false,
+            deliveries: Vec::new(),
+            received_dots: DotSet::new(),
+            sent_dots: DotSet::new(),
+            trimmed_dots: HashSet::default(),
+            progress: Progress::default(),
+            wake_ms: 0,
+        }
+    }
+
+    /// Starts the set tables with `base`.
+    pub fn start_sets(&mut self, base: Baseline<DotSet>, tuning: &Tuning) {
+        self.sets = Sets::new(&base, self.encoding, tuning.max_set_range_count);
+        self.entry_context = (base.cut, base.scope);
+    }
+
+    pub fn send(&mut self, message: Message) {
+        self.sets.write_message(message, &mut self.output, self.link.sent_bytes);
+    }
+
+    /// `operation_length` is the encoded length of their slices.
+    pub fn count_sent(&mut self, entries: &[Entry], operation_length: usize) {
+        self.progress.count_sent(entries.len(), operation_length);
+        let whole = entries.iter().filter(|entry| entry.as_ref().is_whole());
+        self.sent_dots = self.sent_dots.union(&whole.map(|entry| entry.dot).collect());
+    }
+
+    pub fn count_received(&mut self, entries: &[Entry]) {
+        let mut whole_dots = Vec::new();
+        for entry in entries {
+            let is_new = if entry.as_ref().is_whole() {
+                whole_dots.push(entry.dot);
+                !self.trimmed_dots.remove(&entry.dot)
+            } else {
+                self.trimmed_dots.insert(entry.dot)
+            };
+            self.progress.entries_received += u64::from(is_new);
+        }
+        self.received_dots = self.received_dots.union(&whole_dots.into_iter().collect());
+    }
+
+    /// Delivers whole `entries`, outside the relay budget if they are needed.
+    pub fn deliver_entries(&mut self, entries: Vec<Entry>, is_needed: bool) {
+        self.count_received(&entries);
+        match (self.deliveries.last_mut(), is_needed) {
+            (Some(Delivery::NeededEntries(batch)), true) | (Some(Delivery::Entries(batch)), false) => {
+                batch.extend(entries)
+            }
+            (_, true) => self.deliveries.push(Delivery::NeededEntries(entries)),
+            (_, false) => self.deliveries.push(Delivery::Entries(entries)),
+        }
+    }
+
+    /// Returns whether `deadline_ms` is still to come, and if so asks for a poll then.
+    pub fn wait_until(&mut self, deadline_ms: u64, now: Time) -> bool {
+        let is_waiting = now.monotonic_ms < deadline_ms;
+        if is_waiting {
+            self.wake_ms = self.wake_ms.min(deadline_ms);
+        }
+        is_waiting
+    }
+
+    /// An encoder for a stream of whole entries.
+    pub fn create_encoder(&self) -> Box<dyn FrameEncoder> {
+        self.codec.create_encoder(&create_stream_context(&self.entry_context.0, &self.entry_context.1), None)
+    }
+
+    pub fn create_decoder(&self) -> Box<dyn FrameDecoder> {
+        self.codec.create_decoder(&create_stream_context(&self.entry_context.0, &self.entry_context.1), None)
+    }
+}
+
+pub(super) fn create_stream_context(from: &DotSet, scope: &BoardSet) -> StreamContext {
+    StreamContext { from: from.clone(), boards: scope.iter().collect() }
+}

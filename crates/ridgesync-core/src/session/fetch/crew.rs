@@ -1,0 +1,160 @@
+//! Tablets that share a local network and an uplink download once: one leads, and serves the others.
+//!
+//! A tablet announces a claim on its local links, and leads once each peer has confirmed it. A confirmation follows
+//! that peer's own claim on the same connection, so of two simultaneous claims each side sees the other's in time.
+
+use crate::ProtocolPath;
+use crate::session::channel::{Channel, Inputs};
+use crate::session::hub::{Crew, LinkState};
+use crate::session::sets::BaselineHint;
+use crate::session::wire::{BaselineSets, Claim, Phase};
+
+/// A tablet leads after this long although a local peer has not confirmed its claim, or still has data for it.
+const CLAIM_TIMEOUT_MS: u64 = 500;
+
+/// A follower asks for itself after this long although the leader still has data for it.
+const FORWARDING_TIMEOUT_MS: u64 = 15_000;
+
+/// A leader whose uplink has been silent for this long withdraws its claim.
+const LEADER_SILENCE_MS: u64 = 15_000;
+
+/// This device's part in the first download of one session on an uplink.
+#[derive(Debug, Default)]
+pub struct CrewRole {
+    /// The announced phase, and since when.
+    phase: Option<(Phase, u64)>,
+    /// Since when a follower has known that its leader is served.
+    forwarding_start_ms: Option<u64>,
+    has_started: bool,
+    pub has_followed: bool,
+    /// Whether a local peer had the uplink's relay data when this session started.
+    has_relay_leader: bool,
+    /// The baseline of that peer, and this session's own.
+    pub leader_baseline: Option<BaselineHint>,
+    pub baseline: Option<BaselineSets>,
+}
+
+impl CrewRole {
+    /// Whether the session may make its first request.
+    pub fn poll_start(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        if !channel.link.is_uplink() || inputs.state.is_archive {
+            self.set_phase(None, inputs);
+            self.has_started = true;
+        } else if !self.has_started {
+            self.has_started = self.elect_leader(inputs, channel);
+        } else if let Some((Phase::Downloading, since_ms)) = self.phase
+            && !channel
+                .wait_until(channel.link.get_last_received_ms().max(since_ms) + LEADER_SILENCE_MS, inputs.now)
+        {
+            self.set_phase(None, inputs);
+        }
+        self.has_started
+    }
+
+    /// Lets the followers go on.
+    pub fn finish_download(&mut self, inputs: &Inputs<'_>) {
+        if self.phase.is_some_and(|(phase, _)| phase == Phase::Downloading) {
+            self.set_phase(Some(Phase::Served), inputs);
+        }
+    }
+
+    /// The local peers whose boards this device downloads: all if it relays, and otherwise those that wait for it.
+    pub fn list_followers(&self, inputs: &Inputs<'_>) -> Vec<LinkState> {
+        let mut members = if self.phase.is_some() { collect_crew(inputs).members } else { Vec::new() };
+        let is_waiting =
+            |member: &LinkState| matches!(get_phase(member, inputs), Some(Phase::Following | Phase::Claimed));
+        members.retain(|member| inputs.is_relaying() || is_waiting(member));
+        members
+    }
+
+    /// Whether a local peer downloads the uplink's relay data, so that this device gets it from there.
+    pub fn is_relay_delegated(&self, inputs: &Inputs<'_>) -> bool {
+        self.has_relay_leader && find_relay_leader(&collect_crew(inputs), inputs)
+    }
+
+    fn elect_leader(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        let (crew, now) = (collect_crew(inputs), inputs.now);
+        let is_leader = |member: &LinkState| match get_phase(member, inputs) {
+            Some(Phase::Downloading) => true,
+            Some(Phase::Claimed) => member.peer < inputs.state.device,
+            _ => false,
+        };
+        if crew.members.iter().any(is_leader) {
+            if self.set_phase(Some(Phase::Following), inputs) {
+                self.has_followed = true;
+                inputs.hub.count_path(ProtocolPath::LeaderFollowed);
+            }
+            channel.wait_until(crew.departure_ms, now);
+            return false;
+        }
+        let served = crew.members.iter().find(|member| get_phase(member, inputs) == Some(Phase::Served));
+        self.has_relay_leader = find_relay_leader(&crew, inputs);
+        self.leader_baseline = served.and_then(|member| {
+            let claim = member.peer_claim.as_ref().filter(|claim| claim.peer == inputs.config.peer)?;
+            Some((member.peer, claim.baseline.as_ref()?.into()))
+        });
+        if let (Some(leader), Some((Phase::Following, _))) = (served, self.phase) {
+            // The leader has served all followers, so they check for themselves at the same time.
+            let start_ms = *self.forwarding_start_ms.get_or_insert(now.monotonic_ms);
+            let is_waiting = !leader.is_settled && channel.wait_until(start_ms + FORWARDING_TIMEOUT_MS, now);
+            return !is_waiting && self.set_phase(None, inputs);
+        }
+        if inputs.state.count_free_relay_bytes() == 0 {
+            self.set_phase(None, inputs);
+            return true;
+        }
+        self.set_phase(Some(Phase::Claimed), inputs);
+        let crew = collect_crew(inputs);
+        // Without relaying, a peer's other boards join the request only if it has dialed too.
+        let is_ready = |member: &LinkState| {
+            member.is_settled
+                && (inputs.is_relaying()
+                    || member.peer_claim.is_some()
+                    || member.peer_active.is_subset(&inputs.state.active))
+        };
+        let claimed_ms = self.phase.map_or(0, |(_, since_ms)| since_ms);
+        let is_confirmed = crew.has_seen_claim && crew.members.iter().all(is_ready);
+        (is_confirmed || !channel.wait_until(claimed_ms + CLAIM_TIMEOUT_MS, now))
+            && self.set_phase(Some(Phase::Downloading), inputs)
+    }
+
+    /// Returns whether the phase has changed.
+    fn set_phase(&mut self, phase: Option<Phase>, inputs: &Inputs<'_>) -> bool {
+        let has_changed = self.phase.map(|(phase, _)| phase) != phase;
+        if has_changed {
+            self.phase = phase.map(|phase| (phase, inputs.now.monotonic_ms));
+            let claim = phase.map(|phase| Claim {
+                peer: inputs.config.peer,
+                is_peer_archive: inputs.config.is_peer_archive,
+                phase,
+                relay: inputs.is_relaying(),
+                baseline: self.baseline.clone(),
+            });
+            inputs.hub.update_link(|link| link.claim = claim);
+        }
+        has_changed
+    }
+}
+
+fn collect_crew(inputs: &Inputs<'_>) -> Crew {
+    inputs.hub.lock_scheduler().collect_crew(inputs.now.monotonic_ms)
+}
+
+/// The phase of `member`'s download, if that is from this session's peer. Any two archives count as one peer.
+fn get_phase(member: &LinkState, inputs: &Inputs<'_>) -> Option<Phase> {
+    let config = inputs.config;
+    let is_same_peer =
+        |claim: &&Claim| claim.peer == config.peer || (claim.is_peer_archive && config.is_peer_archive);
+    member.peer_claim.as_ref().filter(is_same_peer).map(|claim| claim.phase)
+}
+
+fn find_relay_leader(crew: &Crew, inputs: &Inputs<'_>) -> bool {
+    let is_relaying = |member: &LinkState| member.peer_claim.as_ref().is_some_and(|claim| claim.relay);
+    // A courier wants more than a leader downloads, and a gateway serves tablets that the leader never meets.
+    !inputs.config.is_courier
+        && !inputs.state.is_gateway()
+        && crew
+            .members
+            .iter()
+            .any(|member| get_phase(member, inputs) == Some(Phase::Served) && is_relaying(member))
+}

@@ -1,0 +1,383 @@
+//! Asks the peer for what this device needs, and turns the responses into deliveries.
+//!
+//! All requests that do not depend on each other are open at once. The urgent streams and those of relay data each
+//! have their own rounds, so news on the active boards never waits for a long response of relay data.
+
+mod crew;
+mod needs;
+mod receiver;
+mod relay_requests;
+mod requests;
+mod snapshots;
+mod steps;
+mod transfer;
+
+use std::collections::BTreeMap;
+
+pub(super) use self::crew::CrewRole;
+use self::needs::{
+    ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
+};
+use self::needs::{Round, SNAPSHOTS, STREAMS, UNARCHIVED};
+use self::receiver::{OpenStream, Outcome};
+use self::relay_requests::{create_relay_request, is_history_metered};
+use self::requests::{Situation, create_urgent_request};
+use super::channel::{Channel, Inputs, Peer};
+use super::config::SessionError;
+use super::wire::{CatchUp, Purpose, Request, Response, Stream};
+use crate::delivery::Download;
+use crate::{BoardSet, Delivery, ProtocolPath};
+
+/// Indices of the two rounds, and of their turns in the scheduler.
+const URGENT: usize = 0;
+const RELAY: usize = 1;
+
+/// On an uplink, a snapshot that a local peer may have is asked for after this long at the latest.
+const LOCAL_SNAPSHOT_TIMEOUT_MS: u64 = 3_000;
+
+/// A live session replaces a blocked snapshot again after the first of these intervals, and after four times as long
+/// each time, up to the second.
+const REFRESH_INTERVALS_MS: (u64, u64) = (10_000, 300_000);
+
+/// A session that may have lost its turn to another checks this often.
+const TURN_CHECK_INTERVAL_MS: u64 = 1_000;
+
+#[derive(Default)]
+pub(super) struct Fetch {
+    streams: BTreeMap<Stream, OpenStream>,
+    /// The streams that have ended, until their deliveries are in the view.
+    ended: Vec<(Stream, OpenStream)>,
+    rounds: [Option<Round>; 2],
+    /// Whether a round of each kind has ever had nothing left to ask for.
+    has_finished: [bool; 2],
+    /// The peer's count of inventories with steps when it was last asked for the whole neighborhood.
+    steps_count: u64,
+    announced_scope: Option<BoardSet>,
+    /// The boards whose staged snapshots this session has asked to replace, when it may again, and the interval.
+    refreshed_boards: BoardSet,
+    refresh_ms: (u64, u64),
+}
+
+impl Fetch {
+    pub fn has_finished(&self) -> bool {
+        self.has_finished == [true; 2]
+    }
+
+    pub fn is_awaiting(&self) -> bool {
+        !self.streams.is_empty()
+    }
+
+    pub fn is_awaiting_urgent(&self) -> bool {
+        self.streams.keys().next().is_some_and(|stream| stream.is_urgent())
+    }
+
+    /// What repairs and joins must wait for.
+    pub fn describe_download(&self, is_archive: bool) -> Download {
+        let mut started = self.streams.iter().filter(|(_, open)| open.has_data).map(|(stream, _)| *stream);
+        match started.next() {
+            Some(ACTIVE) => Download::ActiveBoards,
+            Some(stream) if is_archive || stream.is_urgent() => Download::Other,
+            _ => Download::Idle,
+        }
+    }
+
+    pub fn receive_response(
+        &mut self,
+        (stream, response): (Stream, Response),
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), SessionError> {
+        let open = self.streams.get_mut(&stream).ok_or(SessionError::UnexpectedResponse(stream.0))?;
+        open.receive_response((stream, response), inputs, channel)?;
+        if open.outcome.has_more.is_some() {
+            channel.link.end_response();
+            // A join that this peer has served does not wait for the catch-up of another session.
+            if matches!(stream, SNAPSHOTS | GAPS) && open.has_data {
+                channel.deliveries.push(Delivery::JoinServed);
+            }
+            self.ended.extend(self.streams.remove_entry(&stream));
+        }
+        Ok(())
+    }
+
+    /// Hands over what the receivers have buffered.
+    pub fn deliver_buffered(&mut self, channel: &mut Channel) {
+        self.streams.values_mut().for_each(|open| open.deliver_buffered(&mut channel.deliveries));
+    }
+
+    /// Whether the session may make urgent requests. If so, it holds the turn.
+    pub fn take_urgent_turn(inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        take_turn(URGENT, inputs, channel)
+    }
+
+    /// Returns the requests that are due. The caller sends them.
+    pub fn poll_requests(
+        &mut self,
+        inputs: &Inputs<'_>,
+        (peer, crew): (&Peer, &mut CrewRole),
+        channel: &mut Channel,
+    ) -> Vec<(Stream, Request)> {
+        for (stream, open) in std::mem::take(&mut self.ended) {
+            self.conclude_stream(stream, &open, inputs, channel);
+        }
+        self.cancel_streams(inputs, channel);
+        if !self.refreshed_boards.is_empty() && !channel.wait_until(self.refresh_ms.0, inputs.now) {
+            self.refreshed_boards = BoardSet::default();
+            self.rounds[URGENT].iter_mut().for_each(|round| round.news_count = u64::MAX);
+        }
+        let mut requests = Vec::new();
+        for index in [URGENT, RELAY] {
+            self.start_round(index, inputs, peer, channel);
+            if self.rounds[index].as_ref().is_some_and(|round| !round.is_listed) {
+                requests.extend(self.list_requests(index, inputs, (peer, crew), channel));
+            }
+            if self.is_idle(index) {
+                self.has_finished[index] = true;
+                inputs.hub.lock_scheduler().release_turn(inputs.hub.id, index, inputs.now.monotonic_ms);
+            }
+        }
+        if self.has_finished[URGENT] {
+            channel.progress.is_current = true;
+            crew.finish_download(inputs);
+        }
+        if !channel.link.is_uplink() {
+            self.publish_progress(inputs, peer);
+        }
+        requests
+    }
+
+    /// Whether the round `index` has nothing open and nothing left to ask for.
+    fn is_idle(&self, index: usize) -> bool {
+        self.rounds[index].as_ref().is_some_and(|round| round.is_listed)
+            && !self.streams.keys().any(|stream| get_round_index(*stream) == index)
+            && (index == URGENT || self.has_finished[URGENT])
+    }
+
+    /// Starts the first round, or a further one if the last is over and there is a reason.
+    fn start_round(&mut self, index: usize, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        let (state, is_idle) = (inputs.state, self.has_finished[index] && self.is_idle(index));
+        // A meeting ends with its first rounds, or steady updates would keep it incomplete.
+        let may_continue = inputs.config.is_live || !channel.progress.is_complete && index == URGENT;
+        let previous = self.rounds[index].as_ref();
+        if previous.is_some() && !(is_idle && may_continue) {
+            return;
+        }
+        let demand = Demand::new(state, index == URGENT);
+        if previous.is_some_and(|round| (round.news_count, &round.demand) == (peer.news_count, &demand)) {
+            return;
+        }
+        let mut round = Round {
+            start_ms: inputs.now.monotonic_ms,
+            news_count: peer.news_count,
+            demand,
+            ..Round::default()
+        };
+        if index == RELAY {
+            channel.trimmed_dots.retain(|_| previous.is_none());
+            // On a local link the last stream brings the whole entries, so only steps make the neighborhood worth
+            // asking for again.
+            let has_steps = std::mem::replace(&mut self.steps_count, peer.steps_count) != peer.steps_count;
+            if !has_steps && !channel.link.is_uplink() && state.count_spare_relay_bytes() > 0 {
+                round.served_boards = previous.map(|round| round.served_boards.clone()).unwrap_or_default();
+            }
+        }
+        self.rounds[index] = Some(round);
+    }
+
+    fn list_requests(
+        &mut self,
+        index: usize,
+        inputs: &Inputs<'_>,
+        (peer, crew): (&Peer, &CrewRole),
+        channel: &mut Channel,
+    ) -> Vec<(Stream, Request)> {
+        let followers = crew.list_followers(inputs);
+        let deferred_boards = self.list_deferred_boards(index, inputs, channel);
+        let takes_relay_data = inputs.is_relaying() && !crew.is_relay_delegated(inputs);
+        let is_allowed =
+            |stream| index == URGENT || takes_relay_data || (stream == NAMES && inputs.config.names);
+        let mut requests = Vec::new();
+        for &stream in STREAMS[index].iter().filter(|stream| is_allowed(**stream)) {
+            let open_streams: Vec<Stream> = self.streams.keys().copied().collect();
+            let situation = Situation {
+                inputs: *inputs,
+                peer,
+                link: &channel.link,
+                round: self.rounds[index].as_ref().expect("the caller has started the round"),
+                open_streams: &open_streams,
+                crew: &followers,
+                deferred_boards: &deferred_boards,
+                refreshed_boards: &self.refreshed_boards,
+                announced_scope: self.announced_scope.as_ref(),
+            };
+            let create_request = if index == URGENT { create_urgent_request } else { create_relay_request };
+            let Some(request) =
+                (!situation.is_open(stream)).then(|| create_request(stream, &situation)).flatten()
+            else {
+                continue;
+            };
+            if !take_turn(index, inputs, channel) {
+                return requests;
+            }
+            self.open_stream(stream, &request, inputs);
+            requests.push((stream, request));
+        }
+        // Most needs follow from the peer's inventory.
+        let round = self.rounds[index].as_mut().expect("the caller has started the round");
+        round.is_listed = peer.inventory.is_some() && deferred_boards.is_empty();
+        requests
+    }
+
+    /// On an uplink, the needed boards that a local peer shows and has not been asked for.
+    fn list_deferred_boards(&self, index: usize, inputs: &Inputs<'_>, channel: &mut Channel) -> BoardSet {
+        let round = self.rounds[index].as_ref().filter(|_| index == URGENT && channel.link.is_uplink());
+        let Some(round) = round.filter(|round| !round.demand.needed_boards.is_empty()) else {
+            return BoardSet::default();
+        };
+        let members = inputs.hub.lock_scheduler().collect_crew(inputs.now.monotonic_ms).members;
+        let offered = members.iter().map(|member| member.peer_active.difference(&member.asked_boards));
+        let boards = offered
+            .fold(BoardSet::default(), |all, boards| all.union(&boards))
+            .intersection(&inputs.state.joining);
+        let is_waiting =
+            !boards.is_empty() && channel.wait_until(round.start_ms + LOCAL_SNAPSHOT_TIMEOUT_MS, inputs.now);
+        if is_waiting { boards } else { BoardSet::default() }
+    }
+
+    fn open_stream(&mut self, stream: Stream, request: &Request, inputs: &Inputs<'_>) {
+        let round = self.rounds[get_round_index(stream)].as_mut().expect("a round has made the request");
+        let count = round.count_requests(stream) + 1;
+        round.asked.insert(stream, Asked { request: request.clone(), count, is_repeated: false });
+        let path = match request {
+            Request::CatchUp(CatchUp { scope, purpose: Purpose::Active(active), .. }) => {
+                self.announced_scope = Some(scope.set.clone());
+                (!active.crew_scope.is_empty()).then_some(ProtocolPath::CrewScope)
+            }
+            Request::Snapshots(request) => {
+                round.snapshot_boards = round.snapshot_boards.union(&request.boards);
+                let is_staged = |board: &_| inputs.state.snapshots.get_staged(*board).is_some();
+                let replaced: BoardSet = request.boards.iter().filter(is_staged).collect();
+                if !replaced.is_empty() {
+                    let interval_ms =
+                        (4 * self.refresh_ms.1).clamp(REFRESH_INTERVALS_MS.0, REFRESH_INTERVALS_MS.1);
+                    self.refresh_ms = (inputs.now.monotonic_ms + interval_ms, interval_ms);
+                    self.refreshed_boards = self.refreshed_boards.union(&replaced);
+                }
+                (stream == CARRIED_SNAPSHOTS).then_some(ProtocolPath::SnapshotsCarried)
+            }
+            _ => (stream == REFILL).then_some(ProtocolPath::RefillCarried),
+        };
+        path.into_iter().for_each(|path| inputs.hub.count_path(path));
+        self.streams.insert(stream, OpenStream::new(request.clone(), inputs.view.clone()));
+    }
+
+    /// Cancels the streams that another session serves, and those that the link no longer carries.
+    fn cancel_streams(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let now_ms = inputs.now.monotonic_ms;
+        for (stream, open) in self.streams.iter_mut().filter(|(_, open)| !open.outcome.is_cancelled) {
+            let is_from_tablet = !inputs.config.is_peer_archive && inputs.state.is_gateway();
+            let is_unwanted = match *stream {
+                ARCHIVED => is_history_metered(inputs, &channel.link) || !inputs.is_relaying(),
+                CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
+                NAMES => false,
+                stream => !stream.is_urgent() && !inputs.is_relaying(),
+            };
+            open.was_local = !channel.link.is_uplink();
+            if is_unwanted
+                || inputs.hub.lock_scheduler().has_lost_turn(inputs.hub.id, get_round_index(*stream), now_ms)
+            {
+                inputs.hub.count_path(ProtocolPath::StreamCancelled);
+                open.cancel(*stream, channel);
+                // The turn is free, so that a repeated request waits for the other session.
+                inputs.hub.lock_scheduler().release_turn(inputs.hub.id, get_round_index(*stream), now_ms);
+            }
+        }
+    }
+
+    /// Records what the response on `stream` has achieved. The view has all of its deliveries.
+    fn conclude_stream(
+        &mut self,
+        stream: Stream,
+        open: &OpenStream,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) {
+        let (state, before) = (inputs.state, &open.view.0);
+        let Outcome { has_more, is_cancelled, is_stale, ref reached, .. } = open.outcome;
+        self.rounds.iter_mut().flatten().for_each(|round| round.is_listed = false);
+        let round = self.rounds[get_round_index(stream)].as_mut().expect("a round has made the request");
+        let has_progress = state.whole != before.whole
+            || state.visible != before.visible
+            || state.volatile.update_count != before.volatile.update_count;
+        let is_continued = has_more == Some(true) && has_progress && !is_cancelled;
+        let has_failed = match &open.request {
+            _ if is_cancelled => true,
+            Request::CatchUp(request) if stream == ACTIVE => {
+                // Another session or a change of the boards has overtaken the response, or entries that it skipped
+                // have been evicted.
+                reached.as_ref().is_some_and(|(cut, _)| !cut.is_subset(&state.visible))
+                    || (is_stale && !state.needs_rebase() && !state.visible.is_subset(&request.from))
+            }
+            _ => false,
+        };
+        match (&open.request, reached) {
+            (Request::Snapshots(request), _) if is_cancelled || is_continued => {
+                round.snapshot_boards = round.snapshot_boards.difference(&request.boards);
+            }
+            (Request::CatchUp(_), Some((_, scope))) if !has_failed && stream != GAPS => {
+                round.served_boards = round.served_boards.union(scope);
+            }
+            _ => {}
+        }
+        let asked = round.asked.get_mut(&stream).expect("the round has made the request");
+        asked.count -= u32::from(is_continued);
+        asked.is_repeated = is_continued || (has_failed && asked.count < MAX_REQUEST_COUNT);
+        let is_repeated = asked.is_repeated;
+        if stream == ACTIVE && !is_repeated && !state.needs_rebase() {
+            channel.progress.is_current = true;
+            inputs.hub.lock_scheduler().is_dictionary_suspect = false;
+        }
+        // Snapshots from any session can end the staleness at an older cut than the peer has.
+        if before.needs_rebase() && !state.needs_rebase() && stream != ACTIVE && stream.is_urgent() {
+            round.asked.entry(ACTIVE).and_modify(|asked| asked.is_repeated = asked.count < MAX_REQUEST_COUNT);
+        }
+    }
+
+    /// Tells the sessions on uplinks how far this local one has come.
+    fn publish_progress(&self, inputs: &Inputs<'_>, peer: &Peer) {
+        let round = self.rounds[URGENT]
+            .as_ref()
+            .filter(|round| self.is_idle(URGENT) && round.news_count == peer.news_count);
+        let is_settled = round.is_some() && !self.streams.contains_key(&UNARCHIVED);
+        let has_asked = !inputs.state.is_gateway()
+            || self.rounds[RELAY].as_ref().is_some_and(|relay| {
+                let is_current =
+                    round.is_some_and(|round| round.demand.needed_boards == relay.demand.needed_boards);
+                is_current && relay.is_listed && !self.streams.contains_key(&CARRIED_SNAPSHOTS)
+            });
+        inputs.hub.update_link(|link| {
+            link.is_settled = is_settled;
+            if let Some(round) = round.filter(|_| has_asked) {
+                link.asked_boards = round.demand.needed_boards.clone();
+            }
+        });
+    }
+}
+
+fn get_round_index(stream: Stream) -> usize {
+    if stream.is_urgent() { URGENT } else { RELAY }
+}
+
+/// Whether the session has the turn `index`. If not, it is polled again when that may have changed.
+fn take_turn(index: usize, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+    let now_ms = inputs.now.monotonic_ms;
+    let result = inputs.hub.lock_scheduler().request_turn(inputs.hub.id, index, now_ms);
+    match result {
+        Ok(true) => inputs.hub.count_path(ProtocolPath::TurnTakenOver),
+        Ok(false) => {}
+        Err(deadline_ms) => {
+            _ = channel.wait_until(deadline_ms.min(now_ms + TURN_CHECK_INTERVAL_MS), inputs.now)
+        }
+    }
+    result.is_ok()
+}

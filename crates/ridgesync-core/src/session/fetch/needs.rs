@@ -1,0 +1,111 @@
+//! What a device asks a peer for. Each need has a stream, whose number is its priority.
+
+use std::collections::BTreeMap;
+
+use crate::BoardSet;
+use crate::session::wire::{Request, Stream};
+use crate::state::State;
+
+/// The steps or the state transfer on the active boards.
+pub const ACTIVE: Stream = Stream(0);
+/// Unarchived entries that must be held whole: on a tablet, those of the snapshots that replace its boards; on an
+/// archive, those that the peer shows.
+pub const CUSTODY: Stream = Stream(1);
+/// The snapshots that this device needs.
+pub const SNAPSHOTS: Stream = Stream(2);
+/// The slices that those snapshots lack.
+pub const GAPS: Stream = Stream(3);
+/// On an uplink, the boards of the tablets on this device's local links.
+pub const CREW_BOARDS: Stream = Stream(4);
+/// This device's own entries, which a restored disk lacks.
+pub const OWN_ENTRIES: Stream = Stream(5);
+
+pub const UNARCHIVED: Stream = Stream(16);
+/// The entries that an archive has lost.
+pub const REFILL: Stream = Stream(17);
+/// The boards of the tablets met in the last days, and those of the tablets that these have met.
+pub const ONE_HOP_BOARDS: Stream = Stream(18);
+pub const MULTI_HOP_BOARDS: Stream = Stream(19);
+/// The snapshots that other devices ask for.
+pub const CARRIED_SNAPSHOTS: Stream = Stream(20);
+pub const NAMES: Stream = Stream(21);
+/// All other archived entries.
+pub const ARCHIVED: Stream = Stream(22);
+
+/// The urgent streams and those of relay data, in the order of their requests.
+pub const STREAMS: [&[Stream]; 2] = [
+    &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
+    &[UNARCHIVED, REFILL, ONE_HOP_BOARDS, MULTI_HOP_BOARDS, CARRIED_SNAPSHOTS, NAMES, ARCHIVED],
+];
+
+/// The most requests on one stream in a round, apart from those that continue a response. Steady changes of the
+/// state would otherwise keep a meeting incomplete.
+pub const MAX_REQUEST_COUNT: u32 = 4;
+
+/// One pass through the needs of the urgent streams, or through those of relay data.
+#[derive(Debug, Default)]
+pub struct Round {
+    pub start_ms: u64,
+    /// What had caused the round: the peer's news, and this device's demand.
+    pub news_count: u64,
+    pub demand: Demand,
+    /// Whether the needs have been listed since the round's start and the end of its last response.
+    pub is_listed: bool,
+    pub asked: BTreeMap<Stream, Asked>,
+    /// The boards whose snapshots have been asked for, and those for which the peer has sent all steps that it has.
+    pub snapshot_boards: BoardSet,
+    pub served_boards: BoardSet,
+}
+
+/// The requests of a round on one stream.
+#[derive(Debug)]
+pub struct Asked {
+    pub request: Request,
+    pub count: u32,
+    /// Whether the last response was incomplete, or could not be applied.
+    pub is_repeated: bool,
+}
+
+impl Round {
+    /// Whether `stream` has had no request yet, or its last must be repeated.
+    pub fn is_due(&self, stream: Stream) -> bool {
+        self.asked.get(&stream).is_none_or(|asked| asked.is_repeated)
+    }
+
+    pub fn count_requests(&self, stream: Stream) -> u32 {
+        self.asked.get(&stream).map_or(0, |asked| asked.count)
+    }
+
+    pub fn get_request(&self, stream: Stream) -> Option<&Request> {
+        self.asked.get(&stream).map(|asked| &asked.request)
+    }
+}
+
+/// What starts a new round when it changes.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Demand {
+    active: BoardSet,
+    /// The boards of which this device needs snapshots, and those of which other devices do.
+    pub needed_boards: BoardSet,
+    requested_boards: BoardSet,
+    /// The boards of the tablets that it has met.
+    one_hop_boards: BoardSet,
+}
+
+impl Demand {
+    pub fn new(state: &State, is_urgent: bool) -> Self {
+        if state.is_archive {
+            return Self::default();
+        }
+        let mut demand = Self {
+            active: state.active.clone(),
+            needed_boards: state.list_needed_snapshots(),
+            ..Self::default()
+        };
+        if !is_urgent {
+            demand.requested_boards = state.neighborhood.collect_requested_boards();
+            demand.one_hop_boards = state.neighborhood.get_boards(0);
+        }
+        demand
+    }
+}

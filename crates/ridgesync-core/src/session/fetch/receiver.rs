@@ -1,0 +1,167 @@
+//! One open request, and the state of its response.
+
+use super::snapshots::SnapshotReceiver;
+use super::steps::StepReceiver;
+use super::transfer::TransferReceiver;
+use crate::session::channel::{Channel, Inputs};
+use crate::session::config::SessionError;
+use crate::session::frames::EntryReader;
+use crate::session::names::decode_names;
+use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
+use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
+
+pub struct OpenStream {
+    pub request: Request,
+    /// The state from which the request was made.
+    pub view: View,
+    receiver: Receiver,
+    whole_entries: EntryReader,
+    /// Whether any entries or slots have arrived.
+    pub has_data: bool,
+    /// Whether the link was local at the last poll.
+    pub was_local: bool,
+    pub outcome: Outcome,
+}
+
+#[derive(Default)]
+pub struct Outcome {
+    /// Set by `End`.
+    pub has_more: Option<bool>,
+    pub is_cancelled: bool,
+    /// Whether the rest of the response is discarded, since a frame could not be decoded.
+    is_undecodable: bool,
+    pub is_stale: bool,
+    /// The cut that the complete response reaches, and the boards that it serves.
+    pub reached: Option<(DotSet, BoardSet)>,
+}
+
+enum Receiver {
+    None,
+    Steps(Box<StepReceiver>),
+    Transfer(Box<TransferReceiver>),
+    Snapshots(Box<SnapshotReceiver>),
+}
+
+impl OpenStream {
+    pub fn new(request: Request, view: View) -> Self {
+        let (receiver, whole_entries, outcome) = (Receiver::None, EntryReader::default(), Outcome::default());
+        Self { request, view, receiver, whole_entries, has_data: false, was_local: false, outcome }
+    }
+
+    /// The responses that are on their way are still used.
+    pub fn cancel(&mut self, stream: Stream, channel: &mut Channel) {
+        if !std::mem::replace(&mut self.outcome.is_cancelled, true) {
+            channel.send(Message::Cancel(stream));
+        }
+    }
+
+    pub fn receive_response(
+        &mut self,
+        (stream, response): (Stream, Response),
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), SessionError> {
+        if let Response::End { has_more } = response {
+            self.deliver_buffered(&mut channel.deliveries);
+            (self.outcome.has_more, self.receiver) = (Some(has_more), Receiver::None);
+            return Ok(());
+        }
+        if self.outcome.is_undecodable {
+            return Ok(());
+        }
+        let has_frame = response.get_frame().is_some();
+        self.has_data |= has_frame;
+        let uses_dictionary = match &self.receiver {
+            Receiver::Steps(receiver) => receiver.uses_dictionary,
+            Receiver::Transfer(receiver) => receiver.uses_dictionary,
+            _ => false,
+        };
+        match self.receive_content((stream, response), inputs, channel) {
+            // The two sides' boards can differ at the same cut, for example after a write-off.
+            Err(SessionError::Malformed(_)) if has_frame && uses_dictionary => {
+                inputs.hub.lock_scheduler().is_dictionary_suspect = true;
+                inputs.hub.count_path(ProtocolPath::DictionaryFailed);
+                self.outcome.is_undecodable = true;
+                self.cancel(stream, channel);
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    pub fn deliver_buffered(&mut self, deliveries: &mut Vec<Delivery>) {
+        match &mut self.receiver {
+            Receiver::Steps(receiver) => receiver.deliver_entries(deliveries),
+            Receiver::Snapshots(receiver) => receiver.deliver_pieces(deliveries),
+            Receiver::Transfer(_) | Receiver::None => {}
+        }
+    }
+
+    fn receive_content(
+        &mut self,
+        (stream, response): (Stream, Response),
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), SessionError> {
+        let state = &self.view.0;
+        match (response, &self.request, &mut self.receiver) {
+            (Response::Stale(cut), Request::CatchUp(request), _) => {
+                if matches!(request.purpose, Purpose::Active(_)) {
+                    inputs.hub.count_path(ProtocolPath::FoundStale);
+                    self.outcome.is_stale = true;
+                    channel.deliveries.push(Delivery::Stale(cut.set));
+                } else if inputs.config.is_peer_archive {
+                    channel.deliveries.push(Delivery::Expired(cut.set));
+                }
+            }
+            (Response::Steps(steps), Request::CatchUp(request), receiver @ Receiver::None) => {
+                expect_entries(request, steps.entry_count, channel);
+                *receiver = Receiver::Steps(Box::new(StepReceiver::new(steps, request, state)?));
+            }
+            (Response::Transfer(transfer), Request::CatchUp(request), receiver @ Receiver::None) => {
+                expect_entries(request, transfer.entry_count, channel);
+                let started = TransferReceiver::new(transfer, request, state, channel)?;
+                *receiver =
+                    Receiver::Transfer(Box::new(started.ok_or(SessionError::UnexpectedResponse(stream.0))?));
+            }
+            (Response::Snapshots(run), Request::Snapshots(_), receiver) => {
+                if let Receiver::Snapshots(previous) = receiver {
+                    previous.deliver_pieces(&mut channel.deliveries);
+                }
+                *receiver =
+                    Receiver::Snapshots(Box::new(SnapshotReceiver::new(run, &mut channel.deliveries)?));
+            }
+            (Response::Entries(frame), _, Receiver::Steps(receiver)) => {
+                receiver.receive_whole_entries(&frame, channel)?
+            }
+            (Response::Entries(frame), Request::Entries(_), _)
+            | (Response::Entries(frame), _, Receiver::Transfer(_)) => {
+                let entries = self.whole_entries.decode_frame(&frame, channel)?;
+                channel.deliver_entries(entries, stream.is_urgent());
+            }
+            (Response::StepEntries(frame), _, Receiver::Steps(receiver)) => {
+                receiver.receive_entries(&frame, channel)?
+            }
+            (Response::Step(step), _, Receiver::Steps(receiver)) => {
+                self.outcome.reached = step.is_last.then(|| (step.cut.set.clone(), receiver.scope.clone()));
+                receiver.receive_step(step, &mut channel.deliveries)?;
+            }
+            (Response::Slots(frame), _, Receiver::Transfer(receiver)) => {
+                self.outcome.reached = receiver.receive_slots(&frame, channel)?;
+            }
+            (Response::BoardHeads(rows), _, Receiver::Snapshots(receiver)) => receiver.receive_heads(rows)?,
+            (Response::Slots(frame), _, Receiver::Snapshots(receiver)) => receiver.receive_slots(&frame)?,
+            (Response::Names(bytes), Request::Names(_), _) => {
+                channel.deliveries.push(Delivery::Names(decode_names(&bytes)?))
+            }
+            _ => return Err(SessionError::UnexpectedResponse(stream.0)),
+        }
+        Ok(())
+    }
+}
+
+fn expect_entries(request: &CatchUp, entry_count: u64, channel: &mut Channel) {
+    if matches!(request.purpose, Purpose::Active(_)) {
+        channel.progress.expected_entries = channel.progress.entries_received.saturating_add(entry_count);
+    }
+}

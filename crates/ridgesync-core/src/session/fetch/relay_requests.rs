@@ -1,0 +1,219 @@
+//! The requests for relay data: what other devices need from this one.
+
+use std::collections::BTreeMap;
+
+use super::needs::{
+    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, MULTI_HOP_BOARDS, NAMES, ONE_HOP_BOARDS, REFILL,
+    UNARCHIVED,
+};
+use super::requests::{
+    Situation, collect_boards, request_entries, request_needed_snapshots, request_snapshots,
+};
+use crate::session::channel::Inputs;
+use crate::session::wire::{CatchUp, Entries, Inventory, Purpose, Request, Stream};
+use crate::state::{Piece, State};
+use crate::{BoardSet, DotSet};
+
+/// The next request on the `stream` of relay data, if the peer has anything to add to it.
+pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
+    let Situation { inputs: Inputs { state, config, .. }, link, round, .. } = *situation;
+    let inventory = situation.peer.inventory.as_ref()?;
+    match stream {
+        NAMES if round.is_due(stream) => request_names(situation, inventory),
+        UNARCHIVED if round.is_due(stream) => {
+            let unarchived = inventory.stored.difference(&inventory.archived);
+            request_entries(
+                unarchived.difference(&state.whole).difference(&state.relay_floor),
+                count_claimable_bytes(state),
+            )
+        }
+        // Earlier streams make some of these entries unnecessary, and measure the link.
+        ARCHIVED if round.is_due(stream) && situation.open_streams.iter().all(|open| *open == NAMES) => {
+            request_archived_entries(situation, inventory)
+        }
+        _ if state.is_archive => None,
+        REFILL if round.is_due(stream) => {
+            let dots = state.neighborhood.collect_refill_dots(config.peer).intersection(&inventory.archived);
+            request_entries(dots.difference(&state.whole), count_claimable_bytes(state))
+        }
+        ONE_HOP_BOARDS | MULTI_HOP_BOARDS => {
+            request_neighborhood(stream, &select_neighborhood(stream, situation)?, &DotSet::new(), situation)
+        }
+        CARRIED_SNAPSHOTS => {
+            let takes_own = state.is_gateway() && !config.is_peer_archive && !link.is_uplink();
+            takes_own
+                .then(|| request_needed_snapshots(situation))
+                .flatten()
+                .or_else(|| request_carried_snapshots(situation))
+        }
+        _ => None,
+    }
+}
+
+/// Whether a link leaves out the archived entries that neither this device nor its neighborhood needs.
+pub fn is_history_metered(inputs: &Inputs<'_>, link: &crate::session::link::Link) -> bool {
+    link.is_known_uplink() && !inputs.state.is_archive && !inputs.config.is_courier
+}
+
+/// The bytes for entries that may be the only copy. Archived relay data is evicted to make room for them.
+fn count_claimable_bytes(state: &State) -> u64 {
+    let can_evict = !state.find_evictable().is_subset(&state.relay_floor);
+    state.count_free_relay_bytes().max(if can_evict { state.get_relay_reserve_bytes() } else { 0 })
+}
+
+fn request_names(situation: &Situation<'_>, inventory: &Inventory) -> Option<Request> {
+    let state = situation.inputs.state;
+    match &inventory.directory {
+        Some(directory) => {
+            let boards = directory.difference(&state.directory);
+            (!boards.is_empty()).then(|| Request::Names(Some(boards.into())))
+        }
+        // The names that only this device has hide as many of the archive's.
+        None => (inventory.name_count as usize != state.directory.len() || situation.round.news_count == 0)
+            .then_some(Request::Names(None)),
+    }
+}
+
+fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) -> Option<Request> {
+    let state = situation.inputs.state;
+    if state.is_archive {
+        return request_entries(inventory.archived.difference(&state.whole), u64::MAX);
+    }
+    let (excluded, byte_limit) = (state.whole.union(&state.relay_floor), state.count_spare_relay_bytes());
+    let is_useful = byte_limit > 0 && !inventory.archived.is_subset(&excluded);
+    let entries = Entries {
+        dots: excluded.into(),
+        is_exclusion: true,
+        byte_limit,
+        backlog_limit: state.get_backlog_limit(),
+    };
+    (is_useful && !is_history_metered(&situation.inputs, situation.link)).then_some(Request::Entries(entries))
+}
+
+/// The boards of `stream`, unless its request must wait or the link has no use for them.
+fn select_neighborhood(stream: Stream, situation: &Situation<'_>) -> Option<BoardSet> {
+    let Situation { inputs: Inputs { state, .. }, link, .. } = *situation;
+    let neighborhood = &state.neighborhood;
+    let one_hop = neighborhood.get_boards(0).union(&neighborhood.collect_requested_boards());
+    let multi_hop = neighborhood.get_boards(1).union(&neighborhood.get_boards(2)).difference(&one_hop);
+    // The urgent responses change the coverage of these boards.
+    let urgent_boards = if state.is_gateway() {
+        state.active.clone()
+    } else {
+        state.active.union(&collect_boards(situation.crew))
+    };
+    let has_urgent_stream = situation.open_streams.first().is_some_and(|open| open.is_urgent());
+    if !link.is_uplink() {
+        // Each request costs the peer a scan of its log, which on a local link outweighs the bytes.
+        return (stream == ONE_HOP_BOARDS && !has_urgent_stream)
+            .then(|| one_hop.union(&multi_hop).union(&state.active));
+    }
+    if stream == MULTI_HOP_BOARDS {
+        return Some(multi_hop.difference(&urgent_boards).difference(&state.joining));
+    }
+    // The history of boards that this device has as state is worth a second download only for another crew, which
+    // needs it together with that of its other boards. A gateway has all of a crew's boards as state, or none.
+    let serves_other_crews = !state.is_gateway() && !one_hop.union(&multi_hop).is_subset(&urgent_boards);
+    let boards =
+        if serves_other_crews { one_hop.union(&state.active) } else { one_hop.difference(&urgent_boards) };
+    (!has_urgent_stream).then_some(boards)
+}
+
+/// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut. Nobody needs the entries
+/// of the cut `floor`.
+pub fn request_neighborhood(
+    stream: Stream,
+    boards: &BoardSet,
+    floor: &DotSet,
+    situation: &Situation<'_>,
+) -> Option<Request> {
+    let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
+    let (boards, request_count) = (boards.difference(&round.served_boards), round.count_requests(stream));
+    if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.count_free_relay_bytes() == 0 {
+        return None;
+    }
+    let floor = floor.union(&state.relay_floor);
+    let goal = situation.peer.inventory.as_ref()?.archived.difference(&floor);
+    // An archive moves on during a round. Reaching the active boards' cut is what lets this device serve others.
+    let is_reached = config.is_peer_archive && situation.has_active_response() && !state.needs_rebase();
+    let goal = if is_reached { goal.intersection(&state.visible) } else { goal };
+    let mut classes = state.coverage.partition(&boards, &state.whole);
+    classes.retain(|(_, covered)| !goal.is_subset(covered));
+    let is_last_request = request_count + 1 == MAX_REQUEST_COUNT;
+    let (boards, covered) = if is_last_request {
+        classes
+            .iter()
+            .cloned()
+            .reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))?
+    } else {
+        classes.iter().max_by_key(|(boards, _)| boards.len())?.clone()
+    };
+    let covered = covered.union(&floor);
+    let from = state.join_known_cuts(&floor, &covered);
+    let covered = covered.intersection(&state.archived).union(&from);
+    let surplus_counts = if is_last_request && !config.is_peer_archive {
+        count_surpluses(&classes, &state.archived.difference(&covered))
+    } else {
+        Vec::new()
+    };
+    let purpose = Purpose::Neighborhood { surplus_counts, backlog_limit: state.get_backlog_limit() };
+    Some(Request::CatchUp(CatchUp {
+        scope: boards.into(),
+        from: from.into(),
+        covered: covered.into(),
+        purpose,
+    }))
+}
+
+/// For each board of `classes`, in ascending order, how many of `dots` its class covers.
+fn count_surpluses(classes: &[(BoardSet, DotSet)], dots: &DotSet) -> Vec<u64> {
+    let mut counts = BTreeMap::new();
+    for (boards, covered) in classes {
+        counts.extend(boards.iter().zip(std::iter::repeat(covered.intersection(dots).count_dots())));
+    }
+    counts.into_values().collect()
+}
+
+/// Asks for the snapshots of the nearest open join request that lacks any, or has only outdated ones.
+fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
+    let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
+    let snapshots = &state.snapshots;
+    // A snapshot is of use only while the history after it can be had, and the entries that its heads name.
+    let recent_cut = state
+        .milestones
+        .iter()
+        .nth_back(1)
+        .map_or(state.relay_floor.clone(), |(_, cut)| cut.union(&state.relay_floor));
+    let available = state.archived.union(&state.whole);
+    let is_outdated =
+        |piece: &Piece| !recent_cut.is_subset(snapshots.get_cut(piece)) || !piece.heads.is_subset(&available);
+    let mut requests: Vec<_> = state.neighborhood.requests.values().map(|(request, _)| request).collect();
+    requests.retain(|request| request.hop_count > 0 && request.device != config.peer);
+    let hop_count = |boards: &BoardSet| {
+        requests
+            .iter()
+            .filter(|request| !request.boards.intersection(boards).is_empty())
+            .map(|request| request.hop_count)
+            .min()
+    };
+    let requested =
+        requests.iter().fold(BoardSet::default(), |boards, request| boards.union(&request.boards));
+    let candidates =
+        requested.difference(&state.active).difference(&state.joining).difference(&round.snapshot_boards);
+    let is_missing = |board: &_| match snapshots.get_staged(*board) {
+        Some(pieces) => !situation.refreshed_boards.contains(*board) && pieces.iter().any(is_outdated),
+        None => true,
+    };
+    let missing: BoardSet = candidates.iter().filter(is_missing).collect();
+    let nearest = hop_count(&missing)?;
+    let nearest = requests.iter().filter(|request| request.hop_count == nearest);
+    let boards = missing
+        .intersection(&nearest.fold(BoardSet::default(), |boards, request| boards.union(&request.boards)));
+    let held_boards: BoardSet =
+        boards.iter().filter(|board| snapshots.get_staged(*board).is_some()).collect();
+    let held_cut =
+        snapshots.list_staged_cuts(&held_boards).fold(DotSet::new(), |union, cut| union.union(cut));
+    let held_cut = held_cut.intersection(&state.archived);
+    let byte_limit = state.count_free_snapshot_bytes() + snapshots.count_staged_bytes(&held_boards);
+    request_snapshots(state, &boards, (held_boards, held_cut), byte_limit)
+}

@@ -1,0 +1,257 @@
+//! The requests for what this device's own boards need. They are functions of the state and of the round so far.
+
+use super::needs::{ACTIVE, CREW_BOARDS, CUSTODY, GAPS, MAX_REQUEST_COUNT, OWN_ENTRIES, Round, SNAPSHOTS};
+use super::relay_requests::request_neighborhood;
+use crate::session::channel::{Inputs, Peer};
+use crate::session::hub::LinkState;
+use crate::session::link::Link;
+use crate::session::sets::encode_heads;
+use crate::session::wire::{
+    ActiveBoards, CatchUp, Entries, Purpose, Request, Snapshots, Stream, TransferSets,
+};
+use crate::state::{Piece, State};
+use crate::{BoardSet, DotSet};
+
+/// After this many state transfers were overtaken before their end, a tablet asks for steps, which keep what arrives.
+const MAX_LOST_TRANSFER_COUNT: u32 = 2;
+
+/// What the choice of a request depends on.
+pub struct Situation<'a> {
+    pub inputs: Inputs<'a>,
+    pub peer: &'a Peer,
+    pub link: &'a Link,
+    pub round: &'a Round,
+    /// The open streams, ascending.
+    pub open_streams: &'a [Stream],
+    /// On an uplink: the tablets on the local links for which this device downloads.
+    pub crew: &'a [LinkState],
+    /// The boards whose snapshots are not asked for: a local peer may have them.
+    pub deferred_boards: &'a BoardSet,
+    /// The boards whose staged snapshots this session has lately asked to replace.
+    pub refreshed_boards: &'a BoardSet,
+    /// The scope of the last request on the active boards, in any round.
+    pub announced_scope: Option<&'a BoardSet>,
+}
+
+impl Situation<'_> {
+    pub fn is_open(&self, stream: Stream) -> bool {
+        self.open_streams.contains(&stream)
+    }
+
+    /// Whether the boards of the state are final for this round, so that other requests can build on their cut.
+    pub fn has_active_response(&self) -> bool {
+        !self.is_open(ACTIVE)
+    }
+}
+
+/// The next request on the urgent `stream`, if the peer has anything to add to it.
+pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
+    let Situation { inputs: Inputs { state, .. }, peer, round, .. } = *situation;
+    if state.is_archive {
+        let inventory = peer.inventory.as_ref().filter(|_| stream == CUSTODY && round.is_due(stream))?;
+        let shown = inventory.stored.difference(&inventory.archived).intersection(&peer.visible);
+        return request_entries(shown.difference(&state.whole), u64::MAX);
+    }
+    let has_snapshots = situation.has_active_response() && !situation.is_open(SNAPSHOTS);
+    let keep_if_new = |request: &Request| {
+        round.count_requests(stream) < MAX_REQUEST_COUNT && round.get_request(stream) != Some(request)
+    };
+    match stream {
+        ACTIVE => is_active_request_due(situation).then(|| request_active_boards(situation)),
+        CUSTODY if has_snapshots && state.needs_rebase() => {
+            let added = state.find_rebase_cut().difference(&state.visible);
+            request_entries(added.difference(&state.archived).difference(&state.whole), u64::MAX)
+                .filter(keep_if_new)
+        }
+        GAPS if has_snapshots => request_gaps(state, &peer.visible).filter(keep_if_new),
+        // A gateway takes snapshots from tablets as relay data.
+        SNAPSHOTS if !state.is_gateway() || situation.inputs.config.is_peer_archive => {
+            request_needed_snapshots(situation).or_else(|| request_other_snapshots(situation))
+        }
+        CREW_BOARDS if situation.has_active_response() && !state.is_gateway() => {
+            let cuts = situation.crew.iter().map(|member| member.peer_visible.clone());
+            let floor = cuts.reduce(|left, right| left.intersection(&right))?.intersection(&state.archived);
+            request_neighborhood(stream, &collect_boards(situation.crew), &floor, situation)
+        }
+        OWN_ENTRIES if round.is_due(stream) && situation.has_active_response() => {
+            let own = state.select_own_dots(&peer.inventory.as_ref()?.stored);
+            request_entries(own.difference(&state.whole), u64::MAX)
+        }
+        _ => None,
+    }
+}
+
+pub fn collect_boards<'a>(members: impl IntoIterator<Item = &'a LinkState>) -> BoardSet {
+    members.into_iter().fold(BoardSet::default(), |boards, member| boards.union(&member.peer_active))
+}
+
+pub fn request_entries(dots: DotSet, byte_limit: u64) -> Option<Request> {
+    let is_useful = !dots.is_empty() && byte_limit > 0;
+    let entries = Entries { dots: dots.into(), is_exclusion: false, byte_limit, backlog_limit: u32::MAX };
+    is_useful.then_some(Request::Entries(entries))
+}
+
+fn is_active_request_due(situation: &Situation<'_>) -> bool {
+    let Situation { inputs: Inputs { state, .. }, round, .. } = *situation;
+    let required = state.find_required_dots();
+    let Some(Request::CatchUp(CatchUp { purpose: Purpose::Active(last), .. })) = round.get_request(ACTIVE)
+    else {
+        // The request also tells the peer which boards to announce.
+        let stored = situation.peer.inventory.as_ref().map(|inventory| &inventory.stored);
+        return situation.announced_scope != Some(&state.active)
+            || !required.is_empty()
+            || stored.is_none_or(|stored| !stored.is_subset(&state.visible.union(&state.whole)));
+    };
+    let lacks_heads = !required.is_subset(&last.required) && !situation.is_open(SNAPSHOTS);
+    round.is_due(ACTIVE) || (lacks_heads && round.count_requests(ACTIVE) < MAX_REQUEST_COUNT)
+}
+
+fn request_active_boards(situation: &Situation<'_>) -> Request {
+    let Inputs { state, hub, .. } = situation.inputs;
+    // Without boards nothing is covered in particular, and `find_covered` would name every known cut.
+    let covered = if state.active.is_empty() { DotSet::new() } else { state.find_covered(&state.active) };
+    // The inventory already names the unarchived entries.
+    let covered = covered.difference(&state.whole.difference(&state.archived));
+    let resumption = state.transfer.as_ref().and_then(|transfer| {
+        let sets = TransferSets {
+            base: transfer.base.clone().into(),
+            archived: transfer.archived.clone().into(),
+            cut: transfer.cut.clone().into(),
+            scope: transfer.scope.clone().into(),
+        };
+        Some((sets, transfer.next.clone()?))
+    });
+    let (crew_scope, from) =
+        select_crew(situation, &covered).unwrap_or((BoardSet::default(), state.visible.clone()));
+    // A gateway serves its boards' history, which a state transfer would not give it.
+    let allows_transfer = !state.is_gateway()
+        && !state.shows_written_off()
+        && state.lost_transfer_count < MAX_LOST_TRANSFER_COUNT;
+    let purpose = ActiveBoards {
+        is_gateway: state.is_gateway(),
+        crew_scope: crew_scope.into(),
+        required: state.find_required_dots().into(),
+        dependencies: encode_heads(&state.dependencies, &from),
+        write_off_digest: state.compute_write_off_digest(),
+        allows_dictionary: !hub.lock_scheduler().is_dictionary_suspect && !state.shows_written_off(),
+        min_transfer_count: state.volatile.min_coalesced_count.filter(|_| allows_transfer),
+        resumption,
+    };
+    Request::CatchUp(CatchUp {
+        scope: state.active.clone().into(),
+        covered: from.union(&covered).into(),
+        from: from.into(),
+        purpose: Purpose::Active(Box::new(purpose)),
+    })
+}
+
+/// The boards of the crew that join the first request to an archive, and a cut that includes the crew's. One response
+/// sends a move between two members' boards by reference. It may at most double in scope.
+fn select_crew(situation: &Situation<'_>, covered: &DotSet) -> Option<(BoardSet, DotSet)> {
+    let Inputs { state, config, .. } = situation.inputs;
+    let is_level = |member: &&LinkState| {
+        let (own, other) = (&state.visible, &member.peer_visible);
+        own.difference(other)
+            .union(&other.intersection(&state.archived).difference(own))
+            .is_subset(&state.whole)
+            && !member.peer_active.is_subset(&state.active)
+    };
+    let members: Vec<&LinkState> = situation.crew.iter().filter(is_level).collect();
+    let boards = collect_boards(members.iter().copied()).difference(&state.active);
+    let is_joined = config.is_peer_archive
+        && situation.announced_scope.is_none()
+        && !state.is_gateway()
+        && (1..=state.active.len()).contains(&boards.len())
+        && covered.difference(&state.visible).is_subset(&state.find_covered(&boards));
+    // The entries that only a member shows go to the archive first, so that the response does not repeat them.
+    let cuts = members
+        .iter()
+        .map(|member| &member.peer_visible)
+        .filter(|cut| cut.difference(&state.visible).is_subset(&state.whole));
+    is_joined.then(|| (boards, cuts.fold(state.visible.clone(), |union, cut| union.union(cut))))
+}
+
+/// Asks for the needed snapshots that are not staged.
+pub fn request_needed_snapshots(situation: &Situation<'_>) -> Option<Request> {
+    let Situation { inputs: Inputs { state, .. }, round, .. } = *situation;
+    // The response on the active boards may make their snapshots unnecessary.
+    let needed =
+        if situation.has_active_response() { state.list_needed_snapshots() } else { state.joining.clone() };
+    let boards = needed.difference(&round.snapshot_boards).difference(situation.deferred_boards);
+    let boards = boards.iter().filter(|board| state.snapshots.get_staged(*board).is_none()).collect();
+    request_own_snapshots(state, boards)
+}
+
+/// Asks again where a staged snapshot is still blocked: its holder may have been lost with its entries.
+fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
+    let Situation { inputs: Inputs { state, .. }, peer, .. } = *situation;
+    if [ACTIVE, CUSTODY, GAPS].into_iter().any(|stream| situation.is_open(stream)) {
+        return None;
+    }
+    // A peer that shows the missing heads, and could not serve them, has only later ones.
+    let is_ahead =
+        |piece: &Piece| !piece.heads.is_subset(&state.visible) && piece.heads.is_subset(&peer.visible);
+    let is_replaceable =
+        |board: &_| state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead);
+    let blocked: BoardSet = state.find_blocked_snapshots().iter().filter(is_replaceable).collect();
+    request_own_snapshots(
+        state,
+        blocked.union(&find_boards_without_custody(state)).difference(situation.refreshed_boards),
+    )
+}
+
+fn request_own_snapshots(state: &State, boards: BoardSet) -> Option<Request> {
+    // After a write-off a snapshot at the same cut differs from the board.
+    let held_cut = if state.shows_written_off() { DotSet::new() } else { state.visible.clone() };
+    let byte_limit = if state.is_gateway() {
+        state.count_free_snapshot_bytes() + state.snapshots.count_staged_bytes(&boards)
+    } else {
+        u64::MAX
+    };
+    request_snapshots(state, &boards, (boards.intersection(&state.active), held_cut), byte_limit)
+}
+
+/// `held` is the boards of which this device has a state, and a cut of that.
+pub fn request_snapshots(
+    state: &State,
+    boards: &BoardSet,
+    held: (BoardSet, DotSet),
+    byte_limit: u64,
+) -> Option<Request> {
+    let get_resume_id = |board| Some((board, state.snapshots.get_resume_id(board)?.to_owned()));
+    (!boards.is_empty() && byte_limit > 0).then(|| {
+        Request::Snapshots(Snapshots {
+            boards: boards.clone().into(),
+            held_cut: if held.0.is_empty() { DotSet::new() } else { held.1 }.into(),
+            held_boards: held.0.into(),
+            resume_ids: boards.iter().filter_map(get_resume_id).collect(),
+            byte_limit,
+        })
+    })
+}
+
+fn request_gaps(state: &State, peer_visible: &DotSet) -> Option<Request> {
+    let boards = state.find_blocked_snapshots();
+    let from =
+        state.snapshots.list_staged_cuts(&boards).cloned().reduce(|left, right| left.intersection(&right))?;
+    let covered = state.find_covered(&boards).union(&from);
+    // A snapshot that waits only for its heads has no gap.
+    let has_gap =
+        state.needs_rebase() || !state.visible.is_subset(&covered) || !peer_visible.is_subset(&covered);
+    let request =
+        CatchUp { scope: boards.into(), from: from.into(), covered: covered.into(), purpose: Purpose::Gaps };
+    has_gap.then_some(Request::CatchUp(request))
+}
+
+/// The active boards whose staged snapshot includes unarchived entries that the log lacks. The stream `CUSTODY` has
+/// asked for those, and they may have been lost with the snapshot's holder.
+fn find_boards_without_custody(state: &State) -> BoardSet {
+    if !state.needs_rebase() {
+        return BoardSet::default();
+    }
+    let held = state.visible.union(&state.archived).union(&state.whole);
+    let lacks_entries = |piece: &Piece| !state.snapshots.get_cut(piece).is_subset(&held);
+    let is_blocked =
+        |board: &_| state.snapshots.get_staged(*board).is_some_and(|pieces| pieces.iter().any(lacks_entries));
+    state.active.iter().filter(is_blocked).collect()
+}

@@ -1,0 +1,93 @@
+//! Receives snapshots: state transfers from the empty cut, which the replica stages board by board.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::codec::TransferContext;
+use crate::items::{BoardMap, BoardState};
+use crate::session::frames::SlotReader;
+use crate::session::sets::decode_heads;
+use crate::session::wire::{Frame, SnapshotRun};
+use crate::state::{Origin, Piece};
+use crate::{BoardId, DecodeError, Delivery, MAX_BOARD_NAME_LENGTH};
+
+pub struct SnapshotReceiver {
+    origin: Origin,
+    origin_id: u64,
+    reader: SlotReader,
+    /// The boards whose heads have not arrived, and the ranges of those that the run has in part.
+    later_boards: VecDeque<BoardId>,
+    ranges: BTreeMap<BoardId, (String, Option<String>)>,
+    /// The boards whose heads have arrived, each with the range that its slots have not reached.
+    open_pieces: VecDeque<(BoardId, Piece)>,
+    /// What has not been handed to the replica.
+    pieces: Vec<(BoardId, Piece)>,
+    names: Vec<(BoardId, String)>,
+}
+
+impl SnapshotReceiver {
+    pub fn new(run: SnapshotRun, deliveries: &mut Vec<Delivery>) -> Result<Self, DecodeError> {
+        if run.ranges.iter().any(|(_, start, end)| end.as_ref().is_some_and(|end| end <= start)) {
+            return Err(DecodeError("a snapshot has an empty range of item ids"));
+        }
+        deliveries.push(Delivery::Archived(run.archived.set));
+        let origin = Origin { cut: run.cut.set, stamp: run.stamp, write_offs: run.write_offs.set };
+        let context = TransferContext { boards: run.boards.iter().collect(), ..TransferContext::default() };
+        Ok(Self {
+            origin_id: origin.compute_id(),
+            origin,
+            reader: SlotReader::new(context, BoardMap::default()),
+            later_boards: run.boards.iter().collect(),
+            ranges: run.ranges.into_iter().map(|(board, start, end)| (board, (start, end))).collect(),
+            open_pieces: VecDeque::new(),
+            pieces: Vec::new(),
+            names: Vec::new(),
+        })
+    }
+
+    pub fn receive_heads(&mut self, rows: Vec<(Option<String>, Vec<u8>)>) -> Result<(), DecodeError> {
+        for (name, heads) in rows {
+            let board =
+                self.later_boards.pop_front().ok_or(DecodeError("snapshots have more heads than boards"))?;
+            let (start, end) = self.ranges.remove(&board).unwrap_or_default();
+            let heads = decode_heads(&heads, &self.origin.cut)?;
+            let piece = Piece { origin_id: self.origin_id, heads, start, end, slots: BoardState::default() };
+            self.open_pieces.push_back((board, piece));
+            self.names
+                .extend(name.filter(|name| name.len() <= MAX_BOARD_NAME_LENGTH).map(|name| (board, name)));
+        }
+        Ok(())
+    }
+
+    pub fn receive_slots(&mut self, frame: &Frame) -> Result<(), DecodeError> {
+        let decoded = self.reader.decode_frame(frame)?;
+        let mut differences = decoded.difference.iter().peekable();
+        let is_reached =
+            |(board, _): &mut (BoardId, Piece)| decoded.next.as_ref().is_none_or(|next| *board <= next.board);
+        while let Some((board, mut piece)) = self.open_pieces.pop_front_if(is_reached) {
+            if let Some((_, bytes)) = differences.next_if(|(other, _)| *other == board) {
+                piece.slots.apply_difference(board, bytes);
+                piece.slots = piece.slots.select_range(&piece.start, piece.end.as_deref());
+            }
+            if decoded.next.as_ref().is_none_or(|next| board < next.board) {
+                self.pieces.push((board, piece));
+                continue;
+            }
+            // The board continues in the next frame, after the last slot of this one.
+            let mut rest = Piece { slots: BoardState::default(), ..piece.clone() };
+            if let Some(last_slot) = piece.slots.slots().last() {
+                rest.start = format!("{}\0", last_slot.id());
+                self.pieces.push((board, Piece { end: Some(rest.start.clone()), ..piece }));
+            }
+            self.open_pieces.push_front((board, rest));
+            break;
+        }
+        differences.next().map_or(Ok(()), |_| Err(DecodeError("the slots of a snapshot precede its heads")))
+    }
+
+    pub fn deliver_pieces(&mut self, deliveries: &mut Vec<Delivery>) {
+        if !self.pieces.is_empty() {
+            deliveries.push(Delivery::Names(std::mem::take(&mut self.names)));
+            deliveries.push(Delivery::Snapshots(self.origin.clone(), std::mem::take(&mut self.pieces)));
+        }
+    }
+}

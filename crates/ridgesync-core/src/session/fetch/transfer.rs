@@ -1,0 +1,103 @@
+//! Receives a state transfer on the active boards. The replica stages each piece on disk.
+
+use crate::codec::{SlotPosition, TransferContext};
+use crate::session::channel::Channel;
+use crate::session::frames::SlotReader;
+use crate::session::sets::decode_heads;
+use crate::session::wire::{CatchUp, Frame, Purpose, Transfer};
+use crate::state::{HeadSummary, State, StateTransfer};
+use crate::{BoardSet, DecodeError, Delivery, DotSet};
+
+pub struct TransferReceiver {
+    pub uses_dictionary: bool,
+    reader: SlotReader,
+    transfer_id: u64,
+    cut: DotSet,
+    scope: BoardSet,
+    /// Where the next piece starts, or `None` after the last.
+    position: Option<SlotPosition>,
+    /// The entries that the transfer stands for, and those of them that count as received.
+    entry_counts: (u64, u64),
+}
+
+impl TransferReceiver {
+    /// `state` is the one from which the request was made. Returns `None` if that allows no transfer.
+    pub fn new(
+        header: Transfer,
+        request: &CatchUp,
+        state: &State,
+        channel: &mut Channel,
+    ) -> Result<Option<Self>, DecodeError> {
+        let Purpose::Active(active) = &request.purpose else { return Ok(None) };
+        let Transfer { sets, start, stamp, uses_dictionary, .. } = header;
+        if !sets.base.is_subset(&sets.cut) || !sets.archived.is_subset(&sets.cut) {
+            return Err(DecodeError("a transfer's cut does not contain its base and its archived part"));
+        }
+        let dominated = if header.follows_dependencies {
+            decode_heads(&active.dependencies, &request.from)?
+        } else {
+            DotSet::new()
+        };
+        let context = TransferContext {
+            boards: sets.scope.iter().collect(),
+            dictionary_boards: sets
+                .scope
+                .intersection(&request.scope)
+                .iter()
+                .filter(|_| uses_dictionary)
+                .collect(),
+            start: start.clone(),
+        };
+        let transfer = StateTransfer {
+            summary: HeadSummary { dominated, heads: decode_heads(&header.heads, &sets.cut)?, stamp },
+            base: sets.base.set,
+            archived: sets.archived.set,
+            cut: sets.cut.set,
+            scope: sets.scope.set,
+            write_off_digest: active.write_off_digest,
+            age: header.age,
+            entry_count: header.entry_count,
+            next: Some(SlotPosition::default()),
+            ..StateTransfer::default()
+        };
+        let receiver = Self {
+            uses_dictionary,
+            reader: SlotReader::new(context, state.boards.clone()),
+            transfer_id: transfer.compute_id(),
+            cut: transfer.cut.clone(),
+            scope: transfer.scope.clone(),
+            position: Some(start.clone()),
+            entry_counts: (header.entry_count, 0),
+        };
+        if start == SlotPosition::default() {
+            channel.deliveries.push(Delivery::Archived(transfer.archived.clone()));
+            channel.deliveries.push(Delivery::TransferStarted(Box::new(transfer)));
+        }
+        Ok(Some(receiver))
+    }
+
+    /// Returns the cut and the scope after the last piece.
+    pub fn receive_slots(
+        &mut self,
+        frame: &Frame,
+        channel: &mut Channel,
+    ) -> Result<Option<(DotSet, BoardSet)>, DecodeError> {
+        let start = self.position.take().ok_or(DecodeError("slots follow the last piece of a transfer"))?;
+        let piece = self.reader.decode_frame(frame)?;
+        if piece.next.as_ref().is_some_and(|next| *next < start) {
+            return Err(DecodeError("a piece of a transfer ends before its start"));
+        }
+        self.position.clone_from(&piece.next);
+        // Slots do not say which entries they stand for, so progress follows the boards.
+        let board_count = self
+            .scope
+            .iter()
+            .take_while(|board| piece.next.as_ref().is_none_or(|next| *board < next.board))
+            .count();
+        let (total_count, counted) = &mut self.entry_counts;
+        let count = (*total_count).min(u32::MAX.into()) * board_count as u64 / self.scope.len().max(1) as u64;
+        channel.progress.entries_received += count - std::mem::replace(counted, count);
+        channel.deliveries.push(Delivery::TransferPiece { transfer_id: self.transfer_id, start, piece });
+        Ok(self.position.is_none().then(|| (self.cut.clone(), self.scope.clone())))
+    }
+}

@@ -1,0 +1,201 @@
+//! Cuts entries and differences into frames: compact ones for uplinks, and bulk ones for local links and large values.
+
+use bytes::Bytes;
+
+use super::channel::Channel;
+use super::codec::{FrameDecoder, FrameEncoder};
+use super::sets::Encoding;
+use super::wire::Frame;
+use crate::codec::{
+    DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
+    decode_bulk_piece, encode_bulk_piece,
+};
+use crate::items::BoardMap;
+use crate::{BoardId, DecodeError, Entry};
+
+/// An entry or a slot above this length gets a bulk frame of its own, which is the same from every peer.
+pub(super) const LARGE_VALUE_LENGTH: usize = 24 << 10;
+
+/// The compact frames of a response double from the first length to the second, so that a short window brings one.
+/// With frames of twice that, the window of a 20 kB/s link stays at two, which use three quarters of it.
+const COMPACT_FRAME_LENGTHS: (usize, usize) = (1 << 10, 4 << 10);
+
+/// The uncompressed length of a bulk frame on an uplink.
+const MIN_BULK_FRAME_LENGTH: usize = 16 << 10;
+
+/// The usual length of an entry's header in a bulk frame, before compression.
+const BULK_HEADER_LENGTH: u64 = 5;
+
+/// The uncompressed length of the next frame if it is to be a bulk frame. A local link gets those unless
+/// `prefers_compact`.
+pub(super) fn choose_bulk_length(channel: &Channel, prefers_compact: bool) -> Option<usize> {
+    let length = channel.link.get_bulk_frame_length();
+    match channel.encoding {
+        Encoding::Plain => Some(length.unwrap_or(MIN_BULK_FRAME_LENGTH)),
+        Encoding::Compact => length.filter(|_| !prefers_compact),
+    }
+}
+
+pub(super) fn is_large(entry: &Entry) -> bool {
+    entry.body.len() > LARGE_VALUE_LENGTH
+}
+
+/// The target length of a response's compact frames.
+#[derive(Default)]
+pub(super) struct FrameLength(usize);
+
+impl FrameLength {
+    fn take_next(&mut self) -> usize {
+        self.0 = (2 * self.0).clamp(COMPACT_FRAME_LENGTHS.0, COMPACT_FRAME_LENGTHS.1);
+        self.0
+    }
+}
+
+/// Encodes the compact frames of one stream of entries.
+pub(super) struct CompactWriter(Box<dyn FrameEncoder>, FrameLength);
+
+impl CompactWriter {
+    pub fn new(encoder: Box<dyn FrameEncoder>) -> Self {
+        Self(encoder, FrameLength::default())
+    }
+
+    /// Encodes a prefix of `entries`, which is not empty, and returns its length. A large entry gets a bulk frame.
+    pub fn encode_frame(&mut self, entries: &[Entry], channel: &mut Channel) -> (usize, Frame) {
+        let frame_length = self.1.take_next();
+        // No entry takes less than a byte, so looking further ahead would be wasted.
+        match entries.iter().take(frame_length).take_while(|entry| !is_large(entry)).count() {
+            0 => encode_bulk_entries(entries, 0, channel),
+            small_count => {
+                let (entry_count, bytes) = self.0.encode_frame(&entries[..small_count], frame_length);
+                channel.count_sent(&entries[..entry_count], self.0.take_operation_length());
+                (entry_count, Frame::Compact(bytes))
+            }
+        }
+    }
+}
+
+/// Encodes a prefix of `entries`, which is not empty, with about `frame_length` bytes of bodies. Returns its length.
+pub(super) fn encode_bulk_entries(
+    entries: &[Entry],
+    frame_length: usize,
+    channel: &mut Channel,
+) -> (usize, Frame) {
+    let mut length = 0;
+    let has_room = |entry: &&Entry| {
+        length += entry.body.len();
+        length - entry.body.len() < frame_length && !is_large(entry)
+    };
+    let entries = &entries[..entries.iter().take_while(has_room).count().max(1)];
+    let bytes = channel.codec.encode_bulk(entries);
+    // Operations count as their share of the uncompressed entries.
+    let slices = entries.iter().flat_map(|entry| entry.as_ref().slices());
+    let slice_length: u64 = slices.map(|(_, slice)| slice.len() as u64).sum();
+    let plain_length: u64 = entries.iter().map(|entry| entry.body.len() as u64 + BULK_HEADER_LENGTH).sum();
+    channel.count_sent(entries, (bytes.len() as u64 * slice_length / plain_length) as usize);
+    (entries.len(), Frame::Bulk(bytes))
+}
+
+/// Encodes a stream of whole entries, in the form that suits the link at each frame.
+#[derive(Default)]
+pub(super) struct EntryWriter(Option<CompactWriter>);
+
+impl EntryWriter {
+    /// Encodes a prefix of `entries`, which is not empty, and returns its length.
+    pub fn encode_frame(
+        &mut self,
+        entries: &[Entry],
+        prefers_compact: bool,
+        channel: &mut Channel,
+    ) -> (usize, Frame) {
+        match choose_bulk_length(channel, prefers_compact) {
+            Some(frame_length) => encode_bulk_entries(entries, frame_length, channel),
+            None => self
+                .0
+                .get_or_insert_with(|| CompactWriter::new(channel.create_encoder()))
+                .encode_frame(entries, channel),
+        }
+    }
+}
+
+/// The other end of an [`EntryWriter`].
+#[derive(Default)]
+pub(super) struct EntryReader(Option<Box<dyn FrameDecoder>>);
+
+impl EntryReader {
+    pub fn decode_frame(&mut self, frame: &Frame, channel: &Channel) -> Result<Vec<Entry>, DecodeError> {
+        let entries = match frame {
+            Frame::Bulk(bytes) => channel.codec.decode_bulk(bytes)?,
+            Frame::Compact(bytes) => {
+                self.0.get_or_insert_with(|| channel.create_decoder()).decode_frame(bytes)?
+            }
+        };
+        check_whole(entries)
+    }
+}
+
+pub(super) fn check_whole(entries: Vec<Entry>) -> Result<Vec<Entry>, DecodeError> {
+    let is_whole = entries.iter().all(|entry| entry.as_ref().is_whole());
+    is_whole.then_some(entries).ok_or(DecodeError("a trimmed entry arrived outside a step"))
+}
+
+/// Encodes the slots of a state transfer or of snapshots.
+pub(super) enum SlotWriter {
+    Compact(Box<DifferenceEncoder>, FrameLength),
+    Bulk(PieceSplitter, usize),
+}
+
+impl SlotWriter {
+    /// `dictionary` has the sender's boards, and the entries in them that the receiver does not show.
+    pub fn new(
+        context: &TransferContext,
+        source: impl Iterator<Item = (BoardId, Bytes)> + Send + Sync + 'static,
+        dictionary: (BoardMap, &[Entry]),
+        bulk_length: Option<usize>,
+    ) -> Self {
+        match bulk_length {
+            Some(length) => Self::Bulk(PieceSplitter::new(source, &context.start), length),
+            None => Self::Compact(
+                Box::new(DifferenceEncoder::new(context, source, dictionary.0, dictionary.1)),
+                FrameLength::default(),
+            ),
+        }
+    }
+
+    /// The next frame, if any, and the position of the one after it.
+    pub fn encode_frame(&mut self, channel: &mut Channel) -> Option<(Frame, Option<SlotPosition>)> {
+        let (frame, next) = match self {
+            Self::Compact(encoder, length) => {
+                (Frame::Compact(encoder.encode_frame(length.take_next())?), encoder.position().cloned())
+            }
+            Self::Bulk(splitter, length) => {
+                let piece = splitter.take_piece(*length)?;
+                (Frame::Bulk(encode_bulk_piece(&piece)), piece.next)
+            }
+        };
+        channel.progress.count_sent(0, frame.as_bytes().len());
+        Some((frame, next))
+    }
+}
+
+/// The other end of a [`SlotWriter`].
+pub(super) struct SlotReader {
+    context: TransferContext,
+    dictionary: BoardMap,
+    decoder: Option<Box<DifferenceDecoder>>,
+}
+
+impl SlotReader {
+    pub fn new(context: TransferContext, dictionary: BoardMap) -> Self {
+        Self { context, dictionary, decoder: None }
+    }
+
+    pub fn decode_frame(&mut self, frame: &Frame) -> Result<DifferencePiece, DecodeError> {
+        match frame {
+            Frame::Bulk(bytes) => decode_bulk_piece(bytes),
+            Frame::Compact(bytes) => {
+                let create_decoder = || DifferenceDecoder::new(&self.context, self.dictionary.clone()).into();
+                self.decoder.get_or_insert_with(create_decoder).decode_frame(bytes)
+            }
+        }
+    }
+}

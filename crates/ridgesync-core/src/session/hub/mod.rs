@@ -1,0 +1,106 @@
+//! What the sessions of one device share.
+
+mod paths;
+mod repair_claims;
+mod scheduler;
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+pub use self::paths::ProtocolPath;
+pub(super) use self::repair_claims::RepairClaims;
+pub(super) use self::scheduler::{Crew, LinkState, Scheduler};
+use super::history::SharedHistory;
+use crate::{BoardSet, DeviceId};
+
+/// Coordinates the sessions of one device. Clones share their state.
+#[derive(Clone, Debug, Default)]
+pub struct Hub(Arc<Shared>);
+
+#[derive(Debug, Default)]
+struct Shared {
+    last_session_id: AtomicU64,
+    /// On an archive, its sessions with other archives.
+    archive_session_count: AtomicU64,
+    scheduler: Mutex<Scheduler>,
+    history: Mutex<SharedHistory>,
+    repair_claims: Mutex<RepairClaims>,
+    /// On an archive, the active boards of each tablet that has asked it since its start.
+    replica_sets: Mutex<BTreeMap<DeviceId, BoardSet>>,
+    path_counts: [AtomicU64; ProtocolPath::ALL.len()],
+}
+
+impl Hub {
+    /// Changes whenever the device's other sessions must be polled.
+    pub fn version(&self) -> u64 {
+        lock(&self.0.scheduler).version
+    }
+
+    /// How often the sessions have taken `path`.
+    pub fn get_path_count(&self, path: ProtocolPath) -> u64 {
+        self.0.path_counts[path as usize].load(Ordering::Relaxed)
+    }
+
+    pub(super) fn register(&self, is_between_archives: bool) -> Registration {
+        self.0.archive_session_count.fetch_add(is_between_archives.into(), Ordering::Relaxed);
+        let id = self.0.last_session_id.fetch_add(1, Ordering::Relaxed) + 1;
+        Registration { hub: self.clone(), id, is_between_archives }
+    }
+}
+
+/// One session's handle. Dropping it releases what the session has claimed.
+#[derive(Debug)]
+pub(super) struct Registration {
+    hub: Hub,
+    pub id: u64,
+    is_between_archives: bool,
+}
+
+impl Registration {
+    pub fn lock_scheduler(&self) -> MutexGuard<'_, Scheduler> {
+        lock(&self.hub.0.scheduler)
+    }
+
+    pub fn lock_history(&self) -> MutexGuard<'_, SharedHistory> {
+        lock(&self.hub.0.history)
+    }
+
+    pub fn lock_repair_claims(&self) -> MutexGuard<'_, RepairClaims> {
+        lock(&self.hub.0.repair_claims)
+    }
+
+    pub fn lock_replica_sets(&self) -> MutexGuard<'_, BTreeMap<DeviceId, BoardSet>> {
+        lock(&self.hub.0.replica_sets)
+    }
+
+    pub fn has_archive_session(&self) -> bool {
+        self.hub.0.archive_session_count.load(Ordering::Relaxed) > 0
+    }
+
+    pub fn count_path(&self, path: ProtocolPath) {
+        self.hub.0.path_counts[path as usize].fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn get_path_count(&self, path: ProtocolPath) -> u64 {
+        self.hub.get_path_count(path)
+    }
+
+    /// Changes this session's row in the scheduler, if it has one.
+    pub fn update_link(&self, update: impl FnOnce(&mut LinkState)) {
+        self.lock_scheduler().update_link(self.id, update);
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.hub.0.archive_session_count.fetch_sub(self.is_between_archives.into(), Ordering::Relaxed);
+        self.lock_scheduler().remove_link(self.id);
+        self.lock_repair_claims().remove_session(self.id);
+    }
+}
+
+/// The shared values only steer the sessions, so a panic in one session leaves them usable.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

@@ -1,0 +1,63 @@
+//! The named paths of the protocol. Operators see their counts, and the randomized tests must reach each.
+
+macro_rules! define_paths {
+    ($($(#[doc = $doc:literal])+ $name:ident = $label:literal,)+) => {
+        /// Something that a session does only under some conditions.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+        #[non_exhaustive]
+        pub enum ProtocolPath {
+            $($(#[doc = $doc])+ $name,)+
+        }
+
+        impl ProtocolPath {
+            /// Every path.
+            pub const ALL: [Self; [$($label),+].len()] = [$(Self::$name),+];
+
+            /// Its name in metrics.
+            pub fn label(self) -> &'static str {
+                match self {
+                    $(Self::$name => $label,)+
+                }
+            }
+        }
+    };
+}
+
+define_paths! {
+    /// A response on a peer's active boards spanned many archived entries.
+    LongCatchUp = "long_catch_up",
+    /// A state transfer was sent from its start.
+    TransferStarted = "transfer_started",
+    /// An interrupted state transfer was continued.
+    TransferResumed = "transfer_resumed",
+    /// A state transfer that this device had received was passed on.
+    TransferForwarded = "transfer_forwarded",
+    /// A request included the boards of other tablets on the local network.
+    CrewScope = "crew_scope",
+    /// A session waited for another tablet's download.
+    LeaderFollowed = "leader_followed",
+    /// A session cancelled a stream, since another session serves it or the link has become an uplink.
+    StreamCancelled = "stream_cancelled",
+    /// A session asked although another one had the turn and was silent.
+    TurnTakenOver = "turn_taken_over",
+    /// A listener lacked the dialer's baseline.
+    BaselineUnknown = "baseline_unknown",
+    /// A listener found another cut for the dialer's counts.
+    BaseMismatch = "base_mismatch",
+    /// A response failed its checksum against this device's boards, and was requested again without them.
+    DictionaryFailed = "dictionary_failed",
+    /// A long set was sent in parts.
+    SetInParts = "set_in_parts",
+    /// A peer no longer had the history that the active boards lack.
+    FoundStale = "found_stale",
+    /// Snapshots were requested for other devices.
+    SnapshotsCarried = "snapshots_carried",
+    /// An archive sent repairs ahead of a response.
+    RepairsHandedOver = "repairs_handed_over",
+    /// An archive left repairs out of a response.
+    RepairsDeferred = "repairs_deferred",
+    /// Relay data was left out, since the peer would hold too much of it back.
+    BacklogWithheld = "backlog_withheld",
+    /// Entries were requested for an archive that has lost them.
+    RefillCarried = "refill_carried",
+}

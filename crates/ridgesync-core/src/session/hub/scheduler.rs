@@ -1,0 +1,209 @@
+//! Decides which of a tablet's sessions downloads, so that nothing arrives twice.
+//!
+//! Sessions of one link class take turns, separately for urgent and for relay data. An archive has no rows here: each
+//! of its peers has other entries.
+
+use std::collections::BTreeMap;
+
+use crate::session::wire::{Claim, Phase};
+use crate::{BoardSet, DeviceId, DotSet};
+
+/// A session with an open request loses its turn after this long without a byte.
+const STALL_MS: u64 = 4_000;
+
+/// A waiting session keeps its position for this long after its last poll, or after the turn became free.
+const WAITER_LIFETIME_MS: u64 = 500;
+
+/// A local peer that has been silent for this long has left. It sends a keep-alive every 10 s.
+const DEPARTURE_MS: u64 = 15_000;
+
+/// The claim of a finished session stays this long, for tablets that dial a little later.
+const FINISHED_CLAIM_LIFETIME_MS: u64 = 60_000;
+
+#[derive(Debug, Default)]
+pub struct Scheduler {
+    pub version: u64,
+    links: BTreeMap<u64, LinkState>,
+    /// The time of each link's last received byte, and that of the first since it was last silent.
+    activity: BTreeMap<u64, (u64, u64)>,
+    last_release_ms: u64,
+    /// Counts the changes of this device's claim.
+    claim_number: u32,
+    finished_claim: Option<(Claim, u64)>,
+    /// Set after a dictionary failed its checksum, until a catch-up without one completes.
+    pub is_dictionary_suspect: bool,
+}
+
+/// What one session tells the others.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct LinkState {
+    pub peer: DeviceId,
+    pub is_peer_archive: bool,
+    pub is_uplink: bool,
+    /// For urgent and for relay data.
+    pub turns: [Turn; 2],
+    /// On an uplink, this device's download.
+    pub claim: Option<Claim>,
+    /// On a local link: the peer's active boards and visible cut,
+    pub peer_active: BoardSet,
+    pub peer_visible: DotSet,
+    /// the boards of which the peer has been asked for snapshots,
+    pub asked_boards: BoardSet,
+    /// the peer's download, the number of this device's claim that it has seen,
+    pub peer_claim: Option<Claim>,
+    pub seen_claim_number: u32,
+    /// and whether this device has fetched what the peer has announced.
+    pub is_settled: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Turn {
+    #[default]
+    Idle,
+    /// Waiting since the first time, and last polled at the second.
+    Waiting(u64, u64),
+    /// Requests have been open since this time.
+    Holding(u64),
+}
+
+/// The tablets on the local links, as an uplink session to one peer sees them.
+#[derive(Debug, Default)]
+pub struct Crew {
+    pub members: Vec<LinkState>,
+    /// Whether each has seen this device's latest claim.
+    pub has_seen_claim: bool,
+    /// When the first of them counts as departed.
+    pub departure_ms: u64,
+}
+
+impl Scheduler {
+    pub fn insert_link(&mut self, id: u64, link: LinkState, now_ms: u64) {
+        self.links.insert(id, link);
+        self.activity.insert(id, (now_ms, now_ms));
+    }
+
+    pub fn update_link(&mut self, id: u64, update: impl FnOnce(&mut LinkState)) {
+        let Some(link) = self.links.get_mut(&id) else { return };
+        let before = link.clone();
+        update(link);
+        self.claim_number = self.claim_number.wrapping_add(u32::from(link.claim != before.claim));
+        // Only a session that waits for a turn or follows a claim reads the rows without cause of its own.
+        let has_changed = *link != before;
+        let has_reader = link.claim != before.claim || self.has_reader(id);
+        self.version += u64::from(has_changed && has_reader);
+    }
+
+    pub fn remove_link(&mut self, id: u64) {
+        let (Some(link), Some((last_ms, _))) = (self.links.remove(&id), self.activity.remove(&id)) else {
+            return;
+        };
+        if let Some(claim) = link.claim {
+            self.finished_claim =
+                (claim.phase == Phase::Served).then_some((claim, last_ms + FINISHED_CLAIM_LIFETIME_MS));
+            self.claim_number = self.claim_number.wrapping_add(1);
+        }
+        self.version += 1;
+    }
+
+    pub fn record_received(&mut self, id: u64, now_ms: u64) {
+        if let Some((last_ms, streaming_since_ms)) = self.activity.get_mut(&id)
+            && now_ms >= std::mem::replace(last_ms, now_ms) + STALL_MS
+        {
+            *streaming_since_ms = now_ms;
+            self.version += u64::from(self.links.values().filter(|link| link.is_uplink).count() > 1);
+        }
+    }
+
+    /// Gives session `id` the turn `index` if it is free, and returns whether another holder is silent. Otherwise
+    /// returns the time at which to ask again.
+    pub fn request_turn(&mut self, id: u64, index: usize, now_ms: u64) -> Result<bool, u64> {
+        let since_ms = match self.links.get(&id).map(|link| link.turns[index]) {
+            None | Some(Turn::Holding(_)) => return Ok(false),
+            Some(Turn::Waiting(since_ms, _)) => since_ms,
+            Some(Turn::Idle) => now_ms,
+        };
+        let get_deadline_ms = |(other_id, turn): (u64, Turn)| match turn {
+            Turn::Holding(start_ms) => Some(self.get_stall_ms(other_id, start_ms)),
+            Turn::Waiting(other_since_ms, polled_ms) if (other_since_ms, other_id) < (since_ms, id) => {
+                Some(polled_ms.max(self.last_release_ms) + WAITER_LIFETIME_MS)
+            }
+            _ => None,
+        };
+        let deadline_ms =
+            self.list_rivals(id, index).filter_map(get_deadline_ms).max().filter(|ms| now_ms < *ms);
+        let is_taken_over = self.list_rivals(id, index).any(|(_, turn)| matches!(turn, Turn::Holding(_)));
+        let turn = &mut self.links.get_mut(&id).expect("the link was found above").turns[index];
+        *turn = if deadline_ms.is_some() { Turn::Waiting(since_ms, now_ms) } else { Turn::Holding(now_ms) };
+        deadline_ms.map_or(Ok(is_taken_over), Err)
+    }
+
+    pub fn release_turn(&mut self, id: u64, index: usize, now_ms: u64) {
+        if self.links.get(&id).is_some_and(|link| link.turns[index] != Turn::Idle) {
+            self.last_release_ms = now_ms;
+            self.update_link(id, |link| link.turns[index] = Turn::Idle);
+        }
+    }
+
+    /// Whether session `id` holds the turn `index` together with another session that has been receiving for longer.
+    pub fn has_lost_turn(&self, id: u64, index: usize, now_ms: u64) -> bool {
+        let rank_holder = |(id, turn): (u64, Turn)| {
+            let (Turn::Holding(start_ms), (last_ms, streaming_since_ms)) = (turn, self.activity[&id]) else {
+                return None;
+            };
+            let is_streaming = last_ms > start_ms && now_ms < last_ms + STALL_MS;
+            is_streaming.then_some((streaming_since_ms.max(start_ms), id))
+        };
+        let own_rank = self.links.get(&id).and_then(|link| rank_holder((id, link.turns[index])));
+        own_rank
+            .is_some_and(|own| self.list_rivals(id, index).filter_map(rank_holder).any(|other| other < own))
+    }
+
+    /// Whether an earlier session on an uplink to an archive is working, so that session `id` needs no pushes.
+    pub fn is_standby(&self, id: u64, now_ms: u64) -> bool {
+        let is_archive_uplink = |link: &LinkState| link.is_uplink && link.is_peer_archive;
+        let is_stalled = |id, link: &LinkState| matches!(link.turns[0], Turn::Holding(ms) if now_ms >= self.get_stall_ms(id, ms));
+        self.links.get(&id).is_some_and(is_archive_uplink)
+            && self.links.range(..id).any(|(id, link)| is_archive_uplink(link) && !is_stalled(*id, link))
+    }
+
+    /// This device's most advanced claim, with its number.
+    pub fn get_claim(&self, now_ms: u64) -> (u32, Option<Claim>) {
+        let claims = self.links.values().filter_map(|link| link.claim.as_ref());
+        let rank_claim = |claim: &&Claim| (claim.phase != Phase::Served, claim.phase as u8);
+        let finished =
+            self.finished_claim.as_ref().filter(|(_, end_ms)| now_ms < *end_ms).map(|(claim, _)| claim);
+        (self.claim_number, claims.max_by_key(rank_claim).or(finished).cloned())
+    }
+
+    pub fn collect_crew(&self, now_ms: u64) -> Crew {
+        let mut crew = Crew { has_seen_claim: true, departure_ms: u64::MAX, ..Crew::default() };
+        for (id, link) in self.links.iter().filter(|(_, link)| !link.is_uplink && !link.is_peer_archive) {
+            let departure_ms = self.activity[id].0 + DEPARTURE_MS;
+            if now_ms < departure_ms {
+                crew.has_seen_claim &= link.seen_claim_number == self.claim_number;
+                crew.departure_ms = crew.departure_ms.min(departure_ms);
+                crew.members.push(link.clone());
+            }
+        }
+        crew
+    }
+
+    /// The turn `index` of the other sessions of the same link class.
+    fn list_rivals(&self, id: u64, index: usize) -> impl Iterator<Item = (u64, Turn)> {
+        let is_uplink = self.links.get(&id).map(|link| link.is_uplink);
+        let rivals = self
+            .links
+            .iter()
+            .filter(move |(other_id, link)| **other_id != id && Some(link.is_uplink) == is_uplink);
+        rivals.map(move |(id, link)| (*id, link.turns[index]))
+    }
+
+    fn get_stall_ms(&self, id: u64, start_ms: u64) -> u64 {
+        self.activity[&id].0.max(start_ms) + STALL_MS
+    }
+
+    fn has_reader(&self, writer_id: u64) -> bool {
+        let is_waiting = |link: &LinkState| link.turns.iter().any(|turn| matches!(turn, Turn::Waiting(..)));
+        self.links.iter().any(|(id, link)| *id != writer_id && (link.is_uplink || is_waiting(link)))
+    }
+}

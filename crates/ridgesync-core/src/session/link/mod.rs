@@ -1,0 +1,228 @@
+//! The class of a session's link, its window, and the timers that detect a silent peer.
+
+mod meter;
+#[cfg(test)]
+mod tests;
+mod window;
+
+use std::collections::VecDeque;
+
+use self::meter::{MIN_LOCAL_BYTES_PER_S, RateMeter};
+use self::window::{Sample, Window};
+use super::config::SessionConfig;
+
+/// The keep-alive interval while a request is open or the link is local, and that of an idle uplink.
+const KEEP_ALIVE_INTERVAL_MS: u64 = 10_000;
+pub const IDLE_KEEP_ALIVE_INTERVAL_MS: u64 = 160_000;
+
+/// A session ends when a keep-alive is this late. A satellite stall can last 70 s.
+const SILENCE_MARGIN_MS: u64 = 90_000;
+
+/// A receiver acknowledges after this many bytes, which is less than the smallest window, and at the end of a response.
+pub const ACK_INTERVAL_BYTES: u64 = 3 << 10;
+
+/// The same during an urgent response on a link whose class is known, since no window limits that.
+const URGENT_ACK_INTERVAL_BYTES: u64 = 32 << 10;
+
+/// Shorter writes are not timed, since the peer's CPU time would outweigh their time on the link.
+const MIN_TIMED_LENGTH: u64 = 1 << 10;
+
+/// The peer's CPU time for the first write after a pause, which is not counted as time on the link.
+const PROCESSING_ALLOWANCE_MS: u64 = 25;
+
+/// The bytes that the round trip of a TLS handshake carries, at least.
+const HANDSHAKE_LENGTH: u64 = 700;
+
+/// From this window on, a local link is limited by CPU time rather than by bytes.
+const MIN_BULK_WINDOW_BYTES: u64 = 64 << 10;
+const MAX_BULK_FRAME_LENGTH: usize = 512 << 10;
+
+#[derive(Debug)]
+pub struct Link {
+    is_metered: bool,
+    /// Whether the link is an uplink by the latest measurement of either side.
+    measured: Option<bool>,
+    /// The class until then: a link between a tablet and an archive is an uplink, and any other is local.
+    presumed: bool,
+    meter: RateMeter,
+    window: Window,
+    min_round_trip_ms: u64,
+    /// The timed writes that are not acknowledged.
+    in_flight: VecDeque<TimedWrite>,
+    pub sent_bytes: u64,
+    pub acked_bytes: u64,
+    last_ack_ms: u64,
+    received_bytes: u64,
+    reported_bytes: u64,
+    /// Whether the next write has an acknowledgement, whatever the number of bytes since the last.
+    pub is_ack_due: bool,
+    last_received_ms: u64,
+    last_sent_ms: u64,
+    /// Since when a request in either direction has been open without interruption.
+    busy_since_ms: Option<u64>,
+}
+
+#[derive(Debug)]
+struct TimedWrite {
+    end_offset: u64,
+    sent_ms: u64,
+    unacked_bytes: u64,
+}
+
+impl Link {
+    pub fn new(config: &SessionConfig, is_archive: bool, now_ms: u64) -> Self {
+        // A short round trip proves a high rate, and a long one proves nothing.
+        let is_fast = HANDSHAKE_LENGTH * 1_000 >= MIN_LOCAL_BYTES_PER_S * config.round_trip_ms;
+        let presumed = is_archive != config.is_peer_archive && !is_fast;
+        Self {
+            is_metered: config.is_metered,
+            measured: None,
+            presumed,
+            meter: RateMeter::default(),
+            window: Window::new(presumed || config.is_metered),
+            min_round_trip_ms: config.round_trip_ms,
+            in_flight: VecDeque::new(),
+            sent_bytes: 0,
+            acked_bytes: 0,
+            last_ack_ms: now_ms,
+            received_bytes: 0,
+            reported_bytes: 0,
+            is_ack_due: false,
+            last_received_ms: now_ms,
+            last_sent_ms: now_ms,
+            busy_since_ms: Some(now_ms),
+        }
+    }
+
+    /// Whether the link is treated as scarce and shared.
+    pub fn is_uplink(&self) -> bool {
+        self.is_metered || self.measured.unwrap_or(self.presumed)
+    }
+
+    /// Whether that is declared or measured. Only then is the fleet's archived history left out.
+    pub fn is_known_uplink(&self) -> bool {
+        self.is_metered || self.measured == Some(true)
+    }
+
+    /// Whether the link has been measured as local.
+    pub fn is_known_local(&self) -> bool {
+        !self.is_metered && self.measured == Some(false)
+    }
+
+    pub fn declare_metered(&mut self) {
+        self.is_metered = true;
+        self.window = Window::new(true);
+    }
+
+    /// Adopts a measurement, and returns whether it is news.
+    pub fn record_class(&mut self, is_uplink: bool) -> bool {
+        self.measured.replace(is_uplink) != Some(is_uplink)
+    }
+
+    pub fn get_min_round_trip_ms(&self) -> u64 {
+        self.min_round_trip_ms
+    }
+
+    pub fn get_last_received_ms(&self) -> u64 {
+        self.last_received_ms
+    }
+
+    /// Whether relay data may be written.
+    pub fn is_window_open(&self) -> bool {
+        self.sent_bytes - self.acked_bytes < self.window.window_bytes
+    }
+
+    /// The length of a bulk frame, or `None` if the link is slow enough to be worth the compact encoding.
+    pub fn get_bulk_frame_length(&self) -> Option<usize> {
+        let window_bytes = self.window.window_bytes;
+        (!self.is_uplink() && window_bytes >= MIN_BULK_WINDOW_BYTES)
+            .then(|| (window_bytes as usize / 4).min(MAX_BULK_FRAME_LENGTH))
+    }
+
+    pub fn record_received(&mut self, length: usize, now_ms: u64) {
+        self.received_bytes += length as u64;
+        self.last_received_ms = now_ms;
+    }
+
+    /// The byte count to acknowledge, if an acknowledgement is due. `is_urgent` says that an urgent response is open.
+    pub fn take_ack(&mut self, has_output: bool, is_urgent: bool, now_ms: u64) -> Option<u64> {
+        let is_known = self.is_metered || self.measured.is_some();
+        let interval_bytes =
+            if is_urgent && is_known { URGENT_ACK_INTERVAL_BYTES } else { ACK_INTERVAL_BYTES };
+        let is_due = std::mem::take(&mut self.is_ack_due)
+            || self.received_bytes - self.reported_bytes >= interval_bytes
+            || (!has_output && now_ms >= self.get_keep_alive_ms());
+        is_due.then(|| {
+            self.reported_bytes = self.received_bytes;
+            self.received_bytes
+        })
+    }
+
+    /// Makes an acknowledgement due if the peer has timed any of the bytes since the last.
+    pub fn end_response(&mut self) {
+        self.is_ack_due |= self.received_bytes - self.reported_bytes >= MIN_TIMED_LENGTH;
+    }
+
+    /// `is_timed` says that the peer acknowledges the write promptly.
+    pub fn record_write(&mut self, length: usize, is_timed: bool, now_ms: u64) {
+        self.sent_bytes += length as u64;
+        self.last_sent_ms = now_ms;
+        if is_timed && length as u64 >= MIN_TIMED_LENGTH {
+            let unacked_bytes = self.sent_bytes - self.acked_bytes;
+            self.in_flight.push_back(TimedWrite {
+                end_offset: self.sent_bytes,
+                sent_ms: now_ms,
+                unacked_bytes,
+            });
+        }
+    }
+
+    /// Returns whether the link is an uplink, if this acknowledgement changes the measured class.
+    pub fn record_ack(&mut self, acked_bytes: u64, now_ms: u64) -> Option<bool> {
+        let acked_bytes = acked_bytes.clamp(self.acked_bytes, self.sent_bytes);
+        let new_bytes = acked_bytes - std::mem::replace(&mut self.acked_bytes, acked_bytes);
+        let first_sent_ms = self.in_flight.front()?.sent_ms;
+        let acked_count = self.in_flight.partition_point(|write| write.end_offset <= acked_bytes);
+        let last_write = self.in_flight.drain(..acked_count).next_back();
+        if let Some(write) = last_write {
+            let delay_ms = now_ms.saturating_sub(write.sent_ms);
+            self.min_round_trip_ms = self.min_round_trip_ms.min(delay_ms);
+            let sample = Sample {
+                unacked_bytes: write.unacked_bytes,
+                acked_bytes: new_bytes,
+                delay_ms,
+                min_round_trip_ms: self.min_round_trip_ms,
+            };
+            self.window.record_sample(&sample, self.is_uplink(), now_ms);
+        }
+        let earliest_ack_ms = first_sent_ms + self.min_round_trip_ms + PROCESSING_ALLOWANCE_MS;
+        let busy_ms =
+            now_ms.saturating_sub(std::mem::replace(&mut self.last_ack_ms, now_ms).max(earliest_ack_ms));
+        self.meter.record_ack(new_bytes, busy_ms).filter(|is_uplink| self.record_class(*is_uplink))
+    }
+
+    /// Records whether a request is open in either direction, or the first round is not complete.
+    pub fn set_busy(&mut self, is_busy: bool, now_ms: u64) {
+        self.busy_since_ms = is_busy.then(|| self.busy_since_ms.unwrap_or(now_ms));
+    }
+
+    /// The time at which the session times out, and the length of the silence then.
+    pub fn get_timeout_ms(&self) -> (u64, u64) {
+        let silence_ms = self.get_keep_alive_interval_ms() + SILENCE_MARGIN_MS;
+        let start_ms =
+            self.busy_since_ms.filter(|_| self.is_uplink()).unwrap_or(0).max(self.last_received_ms);
+        (start_ms + silence_ms, silence_ms)
+    }
+
+    pub fn get_keep_alive_ms(&self) -> u64 {
+        self.last_sent_ms + self.get_keep_alive_interval_ms()
+    }
+
+    fn get_keep_alive_interval_ms(&self) -> u64 {
+        if self.is_uplink() && self.busy_since_ms.is_none() {
+            IDLE_KEEP_ALIVE_INTERVAL_MS
+        } else {
+            KEEP_ALIVE_INTERVAL_MS
+        }
+    }
+}

@@ -1,0 +1,73 @@
+use super::*;
+use crate::DeviceId;
+
+const FRAME_LENGTH: u64 = 4_000;
+
+fn create_link(is_peer_archive: bool, round_trip_ms: u64) -> Link {
+    Link::new(
+        &SessionConfig { round_trip_ms, ..SessionConfig::new(DeviceId(1), is_peer_archive, true) },
+        false,
+        0,
+    )
+}
+
+/// Keeps the window full for 300 frames. With `has_loss`, every twelfth frame is retransmitted once. Returns the rate
+/// achieved, in bytes per second.
+fn send_frames(
+    link: &mut Link,
+    now_ms: &mut u64,
+    (bytes_per_s, round_trip_ms): (u64, u64),
+    has_loss: bool,
+) -> u64 {
+    let (start_ms, frame_count) = (*now_ms, 300);
+    let (mut acks, mut busy_until_ms) = (VecDeque::new(), 0);
+    for index in 1..=frame_count {
+        link.record_write(FRAME_LENGTH as usize, true, *now_ms);
+        busy_until_ms = busy_until_ms.max(*now_ms) + FRAME_LENGTH * 1_000 / bytes_per_s;
+        let delay_ms = if has_loss && index % 12 == 0 { 2 * round_trip_ms } else { round_trip_ms };
+        acks.push_back((link.sent_bytes, busy_until_ms + delay_ms));
+        while (!link.is_window_open() || index == frame_count)
+            && let Some((offset, arrival_ms)) = acks.pop_front()
+        {
+            *now_ms = arrival_ms.max(*now_ms);
+            link.record_ack(offset, *now_ms);
+        }
+    }
+    frame_count * FRAME_LENGTH * 1_000 / (*now_ms - start_ms)
+}
+
+#[test]
+fn an_uplink_stays_busy_with_and_without_loss() {
+    for (has_loss, min_rate) in [(false, 19_500), (true, 16_000)] {
+        let rate = send_frames(&mut create_link(true, 700), &mut 0, (20_000, 700), has_loss);
+        assert!(rate >= min_rate, "rate {rate} with has_loss {has_loss}");
+    }
+}
+
+#[test]
+fn the_window_shrinks_with_the_rate() {
+    let (mut link, mut now_ms) = (create_link(true, 700), 0);
+    for bytes_per_s in [100_000, 20_000] {
+        send_frames(&mut link, &mut now_ms, (bytes_per_s, 700), false);
+        let window_ms = link.window.window_bytes * 1_000 / bytes_per_s;
+        assert!((700..=1_050).contains(&window_ms), "window_ms {window_ms} at bytes_per_s {bytes_per_s}");
+    }
+}
+
+#[test]
+fn the_class_follows_the_rate_whatever_the_round_trip_and_the_peer() {
+    for (is_peer_archive, round_trip_ms) in [(true, 2), (true, 40), (true, 700), (false, 2), (false, 700)] {
+        let (mut link, mut now_ms) = (create_link(is_peer_archive, round_trip_ms), 0);
+        for (bytes_per_s, expected) in [(20_000, true), (2_000_000, false), (20_000, true)] {
+            send_frames(&mut link, &mut now_ms, (bytes_per_s, round_trip_ms), false);
+            assert_eq!(link.measured, Some(expected), "{bytes_per_s} B/s at {round_trip_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn one_pause_of_the_peer_does_not_make_a_local_link_an_uplink() {
+    let mut link = create_link(false, 2);
+    link.record_write(60_000, true, 0);
+    assert_eq!((link.record_ack(60_000, 5_000), link.is_uplink()), (None, false));
+}

@@ -1,0 +1,63 @@
+//! Flow control, which keeps relay data out of the queues on the path.
+//!
+//! The window reacts to delay, so relay data also yields to other devices' catch-ups on a shared link. On a local
+//! link it follows the delay itself. On an uplink it follows the highest recent delivery rate, because there a lost
+//! packet delays everything behind it as a queue would (journal/lossy-links.md).
+
+use std::collections::VecDeque;
+
+/// Data may wait in queues for this long, or for half a round trip if that is longer.
+const TARGET_QUEUE_DELAY_MS: u64 = 300;
+
+/// A delivery rate counts for this long, which spans the recovery from a lost packet.
+const RATE_LIFETIME_MS: u64 = 10_000;
+
+const MIN_WINDOW_BYTES: u64 = 8 << 10;
+const MAX_WINDOW_BYTES: u64 = 16 << 20;
+const INITIAL_UPLINK_WINDOW_BYTES: u64 = 16 << 10;
+const INITIAL_LOCAL_WINDOW_BYTES: u64 = 64 << 10;
+
+#[derive(Debug)]
+pub struct Window {
+    pub window_bytes: u64,
+    /// The times and values of the recent delivery rates that no later one exceeds, in bytes per second.
+    peak_rates: VecDeque<(u64, u64)>,
+}
+
+/// The acknowledgement of one write.
+pub struct Sample {
+    /// The bytes that were not acknowledged when it was sent, itself included.
+    pub unacked_bytes: u64,
+    /// The bytes that the acknowledgement adds.
+    pub acked_bytes: u64,
+    pub delay_ms: u64,
+    pub min_round_trip_ms: u64,
+}
+
+impl Window {
+    pub fn new(is_uplink: bool) -> Self {
+        let window_bytes = if is_uplink { INITIAL_UPLINK_WINDOW_BYTES } else { INITIAL_LOCAL_WINDOW_BYTES };
+        Self { window_bytes, peak_rates: VecDeque::new() }
+    }
+
+    pub fn record_sample(&mut self, sample: &Sample, is_uplink: bool, now_ms: u64) {
+        let round_trip_ms = sample.min_round_trip_ms;
+        let target_delay_ms = round_trip_ms + TARGET_QUEUE_DELAY_MS.max(round_trip_ms / 2);
+        let window_bytes = if is_uplink {
+            let peak_rate = self.record_rate(sample.unacked_bytes * 1_000 / sample.delay_ms.max(1), now_ms);
+            peak_rate * target_delay_ms / 1_000
+        } else if sample.delay_ms <= target_delay_ms {
+            self.window_bytes + sample.acked_bytes
+        } else {
+            self.window_bytes.saturating_sub(sample.acked_bytes / 2)
+        };
+        self.window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
+    /// Returns the highest rate within `RATE_LIFETIME_MS`.
+    fn record_rate(&mut self, rate: u64, now_ms: u64) -> u64 {
+        self.peak_rates.retain(|&(at_ms, peak_rate)| peak_rate > rate && now_ms < at_ms + RATE_LIFETIME_MS);
+        self.peak_rates.push_back((now_ms, rate));
+        self.peak_rates[0].1
+    }
+}

@@ -1,0 +1,173 @@
+//! The start of a session: `Hello`, notices, and the agreement on the first sets.
+
+use super::channel::{Channel, Inputs, Peer};
+use super::config::SessionError;
+use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
+use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
+use crate::peer_cache::CacheKey;
+use crate::state::{State, compute_hash};
+use crate::{DotSet, ProtocolPath};
+
+/// A live session renews its baseline this often.
+const BASELINE_INTERVAL_MS: u64 = 600_000;
+
+#[derive(Default)]
+pub(super) struct Opening {
+    /// Whether the set tables have started: on the dialer from its proposal on, and on the listener once it accepts.
+    pub has_sets: bool,
+    /// On the dialer, until the listener has shown that it accepts.
+    proposer: Option<Proposer>,
+    /// The digest of the notices that the peer is known to have.
+    peer_notice_digest: Option<u32>,
+    next_baseline_ms: u64,
+    /// The round trip of an earlier session with the peer, if that was measured as an uplink.
+    remembered_round_trip_ms: Option<u64>,
+}
+
+impl Opening {
+    pub fn start(inputs: &Inputs<'_>, partial_frame: Option<(u64, u32)>, channel: &mut Channel) -> Self {
+        let Inputs { state, store, config, now, .. } = *inputs;
+        channel.send(Message::Hello(Hello {
+            features: 0,
+            relay: inputs.is_relaying(),
+            is_courier: config.is_courier,
+            is_metered: config.is_metered,
+            notice_digest: compute_notice_digest(state),
+            partial_frame,
+            archive_time_s: state.is_archive.then_some(now.wall_s),
+        }));
+        // The same peer at about the same round trip is probably behind the same link, which saves measuring it again.
+        let remembered_ms: Option<u64> =
+            config.is_dialer.then(|| CacheKey::UplinkRoundTrip(config.peer).load_value(store)).flatten();
+        if remembered_ms.is_some_and(|round_trip_ms| {
+            channel.link.is_uplink() && 2 * config.round_trip_ms >= round_trip_ms
+        }) {
+            channel.link.record_class(true);
+            channel.send(Message::LinkMeasured { is_uplink: true });
+        }
+        Self { remembered_round_trip_ms: remembered_ms, ..Self::default() }
+    }
+
+    pub fn receive_hello(&mut self, hello: Hello, peer: &mut Peer, channel: &mut Channel) {
+        if hello.is_metered {
+            channel.link.declare_metered();
+        }
+        self.peer_notice_digest = Some(hello.notice_digest);
+        peer.hello = Some(hello);
+    }
+
+    /// Stores a new measurement of the link for the next session.
+    pub fn remember_class(&mut self, is_uplink: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
+        if inputs.config.is_dialer && is_uplink != self.remembered_round_trip_ms.is_some() {
+            let (key, round_trip_ms) =
+                (CacheKey::UplinkRoundTrip(inputs.config.peer), channel.link.get_min_round_trip_ms());
+            self.remembered_round_trip_ms = is_uplink.then_some(round_trip_ms);
+            channel.deliveries.push(if is_uplink {
+                key.store_value(&round_trip_ms)
+            } else {
+                key.remove_value()
+            });
+        }
+    }
+
+    /// Sends the notices if the peer may lack any. They precede everything that is built from the same view.
+    pub fn send_notices(&mut self, state: &State, channel: &mut Channel) {
+        let digest = compute_notice_digest(state);
+        if self.peer_notice_digest.is_some_and(|known| known != digest) {
+            self.peer_notice_digest = Some(digest);
+            channel.send(Message::Notices(state.notices.values().cloned().collect()));
+        }
+    }
+
+    /// On the dialer, sends `Base`. `leader_baseline` is that of a tablet whose download this device has got.
+    pub fn propose_base(
+        &mut self,
+        leader_baseline: Option<BaselineHint>,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) {
+        let Inputs { state, store, config, .. } = *inputs;
+        let proposer = self.proposer.get_or_insert_with(|| {
+            let own_baseline =
+                || Some((state.device, Baseline::load_all(store, config.peer).into_iter().next()?));
+            // Without an archive, the peer probably knows most of the visible cut.
+            let cut = if state.archived.is_empty() && !config.is_peer_archive {
+                &state.visible
+            } else {
+                &state.archived
+            };
+            Proposer::new(state, cut.clone(), leader_baseline.or_else(own_baseline))
+        });
+        let (base, sets) = proposer.propose_base(channel.encoding);
+        channel.send(Message::Base(base));
+        channel.start_sets(sets, inputs.get_tuning());
+        self.has_sets = true;
+    }
+
+    pub fn receive_base(
+        &mut self,
+        base: &Base,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), SessionError> {
+        if inputs.config.is_dialer || self.has_sets {
+            return Err(SessionError::Unexpected {
+                message: "Base",
+                circumstance: "from the listener, or after an accepted one",
+            });
+        }
+        match resolve_base(base, inputs.state, inputs.store, channel.encoding)? {
+            Ok(sets) => {
+                channel.start_sets(sets, inputs.get_tuning());
+                self.has_sets = true;
+            }
+            Err(mismatch) => {
+                inputs.hub.count_path(if mismatch.is_some() {
+                    ProtocolPath::BaseMismatch
+                } else {
+                    ProtocolPath::BaselineUnknown
+                });
+                channel.send(Message::BaseRejected(mismatch));
+            }
+        }
+        Ok(())
+    }
+
+    /// Afterwards the dialer must start again, with a new proposal.
+    pub fn receive_rejection(
+        &mut self,
+        mismatch: Option<&Mismatch>,
+        channel: &Channel,
+    ) -> Result<(), SessionError> {
+        let proposer = self.proposer.as_mut().filter(|_| std::mem::take(&mut self.has_sets));
+        match proposer.map(|proposer| proposer.record_rejection(mismatch, channel.encoding)).transpose()? {
+            Some(true) => Ok(()),
+            _ => Err(SessionError::Unexpected {
+                message: "BaseRejected",
+                circumstance: "without a base to reject",
+            }),
+        }
+    }
+
+    /// The listener has sent a message that needs the base.
+    pub fn confirm_base(&mut self) {
+        self.proposer = None;
+    }
+
+    /// On the listener, stores the cut of a response on the dialer's active boards as a baseline, if one is due.
+    pub fn renew_baseline(&mut self, cut: DotSet, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        if inputs.config.is_dialer || inputs.now.monotonic_ms < self.next_baseline_ms {
+            return;
+        }
+        self.next_baseline_ms = inputs.now.monotonic_ms + BASELINE_INTERVAL_MS;
+        let directory =
+            peer.inventory.as_ref().and_then(|inventory| inventory.directory.clone()).unwrap_or_default();
+        let sets = BaselineSets { cut: cut.into(), scope: peer.active.clone().into(), directory };
+        channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer));
+        channel.send(Message::Baseline(sets));
+    }
+}
+
+fn compute_notice_digest(state: &State) -> u32 {
+    if state.notices.is_empty() { 0 } else { compute_hash(&state.notices.keys().collect::<Vec<_>>()) as u32 }
+}

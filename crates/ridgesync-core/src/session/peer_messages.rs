@@ -1,0 +1,78 @@
+//! Turns what the peer says about itself and about other devices into deliveries.
+
+use super::channel::{Channel, Inputs, Peer};
+use super::wire::{CatchUp, Inventory, Purpose, Request, Stream};
+use crate::{BoardSet, Delivery, DotSet};
+
+pub(super) fn receive_inventory(
+    inventory: Inventory,
+    inputs: &Inputs<'_>,
+    peer: &mut Peer,
+    channel: &mut Channel,
+) {
+    let state = inputs.state;
+    if !inventory.archived.is_subset(&state.archived) {
+        channel.deliveries.push(Delivery::Archived(inventory.archived.set.clone()));
+    }
+    let age = inventory.age.filter(|age| state.accepts_age(*age, &inventory.archived));
+    channel.deliveries.extend(age.map(|age| Delivery::Age(age, inventory.archived.set.clone())));
+    record_stored_entries(inventory.stored.set.clone(), inputs, channel);
+    // An archive chooses its requests from the inventory alone.
+    peer.news_count += u64::from(peer.inventory.is_some() && (inventory.has_news || state.is_archive));
+    peer.steps_count += u64::from(inventory.has_steps);
+    peer.known_dots = inventory.stored.union(&peer.known_dots);
+    peer.visible = inventory.visible.union(&peer.visible);
+    peer.inventory = Some(inventory);
+    inputs.hub.update_link(|link| link.peer_visible = peer.visible.clone());
+}
+
+/// Tells the replica which of its unforwarded entries have a second copy, now that the peer stores `dots`.
+pub(super) fn record_stored_entries(mut dots: DotSet, inputs: &Inputs<'_>, channel: &mut Channel) {
+    if inputs.state.is_archive {
+        let stored = &mut inputs.hub.lock_repair_claims().stored_elsewhere;
+        stored.insert_all(&inputs.state.select_own_dots(&dots));
+        dots = stored.clone();
+    }
+    if inputs.state.find_forwarded(&dots).is_some() {
+        channel.deliveries.push(Delivery::PeerStores(dots));
+    }
+}
+
+/// Learns the peer's boards from its request.
+pub(super) fn observe_request(
+    stream: Stream,
+    request: &Request,
+    inputs: &Inputs<'_>,
+    peer: &mut Peer,
+    channel: &mut Channel,
+) {
+    let Request::CatchUp(CatchUp { scope, from, purpose, .. }) = request else { return };
+    match purpose {
+        Purpose::Active(active) => {
+            let is_new = std::mem::replace(&mut peer.active, scope.set.clone()) != **scope;
+            let previous = if is_new { BoardSet::default() } else { peer.subscribed_boards.clone() };
+            peer.subscribed_boards = previous.union(scope).union(&active.crew_scope);
+            peer.visible = from.union(&peer.visible);
+            inputs.hub.update_link(|link| link.peer_active = scope.set.clone());
+            if is_new && inputs.state.is_archive {
+                inputs.hub.lock_replica_sets().insert(inputs.config.peer, scope.set.clone());
+            }
+            peer.is_gateway = active.is_gateway;
+            deliver_peer_boards(inputs, peer, channel);
+        }
+        Purpose::Neighborhood { .. } if stream.is_urgent() => {
+            peer.subscribed_boards = peer.subscribed_boards.union(scope)
+        }
+        Purpose::Neighborhood { .. } | Purpose::Gaps => {}
+    }
+}
+
+/// Adds the peer's boards to the neighborhood, which forgets them after some days.
+pub(super) fn deliver_peer_boards(inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+    // The boards of a gateway are those of the tablets that it has met.
+    let mut boards: [BoardSet; 3] = Default::default();
+    boards[usize::from(peer.is_gateway)] = peer.active.clone();
+    if inputs.is_relaying() && !inputs.state.is_archive && !inputs.state.neighborhood.is_known(&boards) {
+        channel.deliveries.push(Delivery::Neighbors(boards));
+    }
+}

@@ -1,0 +1,310 @@
+//! Plans the response to `CatchUp`: the largest cut that this device covers, and the entries up to it.
+
+use foldhash::HashSet;
+
+use super::backlog::Backlog;
+use super::repairs::RepairShare;
+use crate::board_set::BoardFilter;
+use crate::causality::Walker;
+use crate::session::channel::{Inputs, Peer};
+use crate::session::config::SessionError;
+use crate::session::history::History;
+use crate::session::sets::decode_heads;
+use crate::session::wire::{ActiveBoards, CatchUp, Purpose};
+use crate::state::{Age, State};
+use crate::store::StoreError;
+use crate::{BoardId, BoardSet, DotSet, Entry, ProtocolPath, Stamp};
+
+/// An archive shares its history from this long catch-up on. For a single one, reading only the scope is cheaper.
+const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
+
+/// The cuts and the boards of a response.
+pub struct Plan<'a> {
+    pub inputs: Inputs<'a>,
+    pub request: &'a CatchUp,
+    /// Present if the scope is the requester's active boards.
+    pub active: Option<&'a ActiveBoards>,
+    /// The requester's pending dependencies.
+    pub dependencies: DotSet,
+    pub base: DotSet,
+    pub target: DotSet,
+    pub scope: BoardSet,
+    /// The dots for which this device has every slice on `scope`.
+    pub covered: DotSet,
+    /// The unarchived entries that the requester has whole, or gets ahead of the response.
+    pub peer_whole: DotSet,
+    pub repairs: RepairShare,
+    /// A cut whose history the requester lacks, and cannot get from this device.
+    pub lost_cut: Option<DotSet>,
+}
+
+/// The entries of a response, as far as the log is read for it.
+#[derive(Default)]
+pub struct Selection {
+    /// Whole if they are not archived, and otherwise trimmed to the scope. They are in stamp order.
+    pub entries: Vec<Entry>,
+    /// If the sender's boards are used, the other entries on the scope that they show above the base.
+    pub unsent: Vec<Entry>,
+    pub history: History,
+    /// The dots of which `history` has every stored entry, on the scope or not.
+    pub complete_dots: DotSet,
+}
+
+impl<'a> Plan<'a> {
+    pub fn new(inputs: Inputs<'a>, request: &'a CatchUp, peer: &Peer) -> Result<Self, SessionError> {
+        let state = inputs.state;
+        let active = if let Purpose::Active(active) = &request.purpose { Some(&**active) } else { None };
+        let base =
+            if active.is_some() { request.from.set.clone() } else { request.from.union(&state.expired) };
+        // Only a request on the active boards follows an inventory. Each device creates its own placeholders.
+        let inventory = peer.inventory.as_ref().filter(|_| active.is_some());
+        let unarchived = inventory.map(|inventory| inventory.stored.difference(&inventory.archived));
+        let peer_whole = unarchived.unwrap_or_default().union(&state.applied_write_offs);
+        let mut plan = Self {
+            inputs,
+            request,
+            active,
+            dependencies: active
+                .map_or(Ok(DotSet::new()), |active| decode_heads(&active.dependencies, &request.from))?,
+            target: base.clone(),
+            base,
+            scope: active.map_or(request.scope.set.clone(), |active| request.scope.union(&active.crew_scope)),
+            covered: DotSet::new(),
+            peer_whole,
+            repairs: RepairShare::default(),
+            lost_cut: None,
+        };
+        plan.choose_scope(peer)?;
+        Ok(plan)
+    }
+
+    /// Sets `target` to the largest cut that this device covers and the requester needs.
+    pub fn choose_target(&mut self) -> Result<(), StoreError> {
+        let Inputs { state, store, hub, .. } = self.inputs;
+        // An archive has all history, but past the retention period snapshots are smaller.
+        let prefers_snapshots =
+            state.is_archive && !self.scope.is_empty() && !state.expired.is_subset(&self.base);
+        if self.active.is_some() && state.is_archive && !prefers_snapshots {
+            let is_long = self.is_long();
+            if is_long {
+                hub.count_path(ProtocolPath::LongCatchUp);
+            }
+            let shows_share = state.select_own_dots(&self.collect_known()).is_subset(&self.base);
+            self.repairs =
+                RepairShare::new(&self.inputs, &self.base.union(&self.peer_whole), is_long, shows_share)?;
+            self.peer_whole = self.peer_whole.union(&self.repairs.handed_over);
+        }
+        let known = self.collect_known();
+        let adds_nothing =
+            self.active.is_none() && self.covered.intersection(&state.archived).is_subset(&known);
+        if !prefers_snapshots && !adds_nothing {
+            let joined = state.join_known_cuts(&self.base, &self.covered.union(&known));
+            let walkable = if self.active.is_some() {
+                state.whole.clone()
+            } else {
+                state.whole.intersection(&state.archived)
+            };
+            let reachable = Walker::default()
+                .walk(store, &joined, &walkable, u64::MAX)?
+                .difference(&self.repairs.deferred);
+            let checked = if self.active.is_some() { &self.base } else { &reachable };
+            let required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
+            let filter = BoardFilter::new(&self.request.scope);
+            self.target =
+                state.select_needed_cut(store, checked, &self.base, &reachable, &filter, &required)?;
+        }
+        let reached = if self.active.is_some() { &self.target } else { &self.request.from };
+        self.lost_cut =
+            Some(self.find_lost_cut()).filter(|cut| !self.scope.is_empty() && !cut.is_subset(reached));
+        Ok(())
+    }
+
+    /// Whether the response spans so many archived entries that it can take seconds on an uplink.
+    pub fn is_long(&self) -> bool {
+        self.inputs.state.archived.difference(&self.base).count_dots()
+            >= self.inputs.get_tuning().min_long_span
+    }
+
+    /// The dots whose slices on the scope the requester has.
+    pub fn collect_known(&self) -> DotSet {
+        self.request.covered.union(&self.base).union(&self.peer_whole)
+    }
+
+    /// Whether this device can derive the scope's boards at any cut between `base` and its own.
+    pub fn has_boards(&self) -> bool {
+        let state = self.inputs.state;
+        self.active.is_some_and(|active| active.write_off_digest == state.compute_write_off_digest())
+            && !self.scope.is_empty()
+            && !state.shows_written_off()
+            && self.target.union(&self.request.from).is_subset(&state.visible)
+            && (state.is_archive || self.scope.is_subset(&state.active))
+            && state.visible.difference(&self.base).is_subset(&self.covered)
+    }
+
+    /// Reads the entries up to `target`, without those of `skipped`. The ones outside `archived` are whole.
+    pub fn select_entries(
+        &self,
+        archived: &DotSet,
+        skipped: &DotSet,
+        has_boards: bool,
+    ) -> Result<Selection, StoreError> {
+        let Inputs { state, store, .. } = self.inputs;
+        let (added, mut selection) = (self.target.difference(&self.base), Selection::default());
+        let whole = added.difference(archived).difference(&self.peer_whole);
+        store.scan_dots(&whole, &mut |entry| selection.entries.push(entry.to_entry()))?;
+        let trimmed = added.intersection(archived).difference(skipped);
+        let is_needed = !added.is_empty() && (self.active.is_some() || !trimmed.is_empty());
+        if is_needed && !self.scope.is_empty() {
+            let filter = BoardFilter::new(&self.scope);
+            let later = if has_boards { state.visible.difference(&self.base) } else { added.clone() };
+            // The base of a neighborhood request can be days before what the requester lacks. A tablet reads only
+            // what it sends, at the cost of steps that end only at known cuts.
+            let is_reading_all =
+                self.active.is_some() || added.count_dots() < self.inputs.get_tuning().min_long_span;
+            if is_reading_all || state.is_archive {
+                selection.complete_dots = if is_reading_all { later.clone() } else { trimmed.clone() };
+                selection.history = self.read_history(&selection.complete_dots, &filter)?;
+            } else {
+                selection.history = History::read_scope(store, &trimmed, &filter)?;
+            }
+            selection.entries.extend(selection.history.select_entries(&trimmed, &filter));
+            if has_boards {
+                selection.unsent =
+                    selection.history.select_entries(&later.difference(&trimmed).difference(&whole), &filter);
+            }
+        }
+        selection.entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+        Ok(selection)
+    }
+
+    /// The boards outside the scope on which the archived entries of the response may have slices, if they are few.
+    pub fn find_omitted_boards(&self, selection: &Selection) -> Option<BoardSet> {
+        let (state, added) = (self.inputs.state, self.target.difference(&self.base));
+        if added.is_empty() || self.scope.is_empty() || !added.is_subset(&selection.complete_dots) {
+            return None;
+        }
+        let (filter, max_count) =
+            (BoardFilter::new(&self.scope), self.inputs.get_tuning().max_omitted_board_count);
+        let mut boards =
+            state.coverage.find_gap_boards(&added, &state.whole)?.difference(&self.scope).iter().collect();
+        selection.history.collect_other_boards(
+            &added.intersection(&state.archived),
+            &filter,
+            &mut boards,
+            max_count,
+        );
+        (boards.len() <= max_count).then(|| boards.into_iter().collect())
+    }
+
+    /// Heads of `cut` that follow the entries of `selection` and the requester's dependencies, with at least their
+    /// latest stamp.
+    pub fn find_heads(&self, selection: &Selection, cut: &DotSet) -> (DotSet, Stamp) {
+        let state = self.inputs.state;
+        let entries = || selection.entries.iter().filter(|entry| cut.contains(entry.dot));
+        let delivered = DotSet::from_prefixes(entries().map(|entry| entry.dot));
+        let candidates = if delivered.is_empty() { delivered } else { delivered.union(&self.dependencies) };
+        let (heads, stamp) = state.summarize_heads(candidates, cut);
+        let heads = selection.history.reduce_heads(&heads, &self.base);
+        // Trimmed entries have no dependencies to reduce by, but this device's own follow all that it shows.
+        let own_heads = state.dependencies.union(&self.dependencies);
+        if own_heads.count_ranges() < heads.count_ranges()
+            && self.scope.is_subset(&state.active)
+            && own_heads.is_subset(cut)
+            && cut.is_subset(&state.visible.union(&self.base))
+        {
+            return (own_heads, state.counters.clock.latest);
+        }
+        (heads, entries().fold(stamp, |latest, entry| latest.max(entry.stamp)))
+    }
+
+    /// The latest time at which an archive had nothing outside `cut`.
+    pub fn find_age(&self, cut: &DotSet) -> Result<Option<Age>, StoreError> {
+        self.inputs.state.find_age(cut, self.inputs.store, self.inputs.now.wall_s)
+    }
+
+    /// Narrows the scope of a neighborhood request to the boards on which this device is furthest ahead.
+    fn choose_scope(&mut self, peer: &Peer) -> Result<(), StoreError> {
+        let state = self.inputs.state;
+        if let Purpose::Neighborhood { surplus_counts, backlog_limit } = &self.request.purpose {
+            let classes = list_leading_classes(state, &self.scope, &self.collect_known(), surplus_counts);
+            let allowed =
+                Backlog::new(self.inputs, peer, *backlog_limit).restrict_boards(&collect_boards(&classes))?;
+            let boards = select_best_boards(classes, &allowed);
+            if boards.is_empty() {
+                return Ok(());
+            }
+            self.scope = boards;
+        }
+        self.covered = state.find_covered(&self.scope);
+        Ok(())
+    }
+
+    /// The cut below which the requester needs snapshots from this device, or from one that this device meets.
+    fn find_lost_cut(&self) -> DotSet {
+        let state = self.inputs.state;
+        if self.active.is_none()
+            || state.is_archive
+            || state.volatile.relay_budget_bytes == 0 && !self.scope.is_subset(&state.active)
+        {
+            state.expired.clone()
+        } else if self.scope.is_subset(&state.active) {
+            state.find_evictable()
+        } else {
+            state.relay_floor.clone()
+        }
+    }
+
+    /// The entries of `dots`, with at least their slices on the boards of `filter` and those that
+    /// `find_omitted_boards` needs.
+    fn read_history(&self, dots: &DotSet, filter: &BoardFilter) -> Result<History, StoreError> {
+        let Inputs { state, store, hub, .. } = self.inputs;
+        let is_shared =
+            state.is_archive && hub.get_path_count(ProtocolPath::LongCatchUp) >= MIN_SHARING_CATCH_UP_COUNT;
+        let mut history =
+            if is_shared { hub.lock_history().load(state, store, dots)? } else { History::default() };
+        let (mut omitted, max_count) =
+            (HashSet::<BoardId>::default(), self.inputs.get_tuning().max_omitted_board_count);
+        history.read_missing(store, dots, |dot, board| {
+            let is_new = omitted.len() <= max_count && !omitted.contains(&board);
+            filter.contains(board) || (is_new && state.archived.contains(dot) && omitted.insert(board))
+        })?;
+        Ok(history)
+    }
+}
+
+/// The classes of `scope` on which this device is ahead of the receiver, each with the dots beyond `known`.
+///
+/// Steps on other boards would bring nothing, and yet make the receiver announce steps, so two tablets could
+/// exchange them for ever.
+fn list_leading_classes(
+    state: &State,
+    scope: &BoardSet,
+    known: &DotSet,
+    surplus_counts: &[u64],
+) -> Vec<(BoardSet, DotSet)> {
+    let mut classes = state.coverage.partition(scope, &state.whole);
+    let missing = state.archived.difference(known);
+    classes.retain_mut(|(boards, dots)| {
+        *dots = dots.intersection(&missing);
+        let new_count = dots.count_dots();
+        let current =
+            scope.iter().zip(surplus_counts).filter(|(_, surplus_count)| **surplus_count >= new_count);
+        *boards = boards.difference(&current.map(|(board, _)| board).collect());
+        new_count > 0 && !boards.is_empty()
+    });
+    classes
+}
+
+/// Of the `allowed` boards, those that have the dots of the class with the most boards times dots.
+fn select_best_boards(mut classes: Vec<(BoardSet, DotSet)>, allowed: &BoardSet) -> BoardSet {
+    let score_class = |(boards, dots): &&(BoardSet, DotSet)| {
+        dots.count_dots().saturating_mul(boards.intersection(allowed).len() as u64)
+    };
+    let (_, best) = classes.iter().max_by_key(score_class).cloned().unwrap_or_default();
+    classes.retain(|(_, dots)| best.is_subset(dots));
+    collect_boards(&classes).intersection(allowed)
+}
+
+fn collect_boards(classes: &[(BoardSet, DotSet)]) -> BoardSet {
+    classes.iter().fold(BoardSet::default(), |all, (boards, _)| all.union(boards))
+}

@@ -1,0 +1,168 @@
+//! Sends snapshots: state transfers from the empty cut.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::source::Source;
+use crate::codec::TransferContext;
+use crate::items::BoardMap;
+use crate::session::channel::Channel;
+use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
+use crate::session::sets::encode_heads;
+use crate::session::wire::{Response, SnapshotRun, Snapshots};
+use crate::state::{Origin, Piece, State};
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardId, DotSet};
+
+pub struct SnapshotSource {
+    parts: VecDeque<Part>,
+    origins: BTreeMap<u64, Origin>,
+    archived: DotSet,
+    /// The current run, with its parts whose heads have not been sent.
+    run: Option<(SlotWriter, VecDeque<Part>)>,
+    has_more: bool,
+}
+
+/// A range of one board's item ids.
+struct Part {
+    board: BoardId,
+    name: Option<String>,
+    piece: Piece,
+    /// Whether it is a single large item. Other writes to the board do not change its frame, so its chunks resume.
+    is_large: bool,
+}
+
+impl SnapshotSource {
+    /// Serves each board from the active board, or else from a snapshot that this device keeps.
+    pub fn new(state: &State, request: &Snapshots) -> Self {
+        let resume_ids: BTreeMap<BoardId, &String> =
+            request.resume_ids.iter().map(|(board, id)| (*board, id)).collect();
+        let own_origin = state.create_origin();
+        let own_origin_id = own_origin.compute_id();
+        let mut origins: BTreeMap<u64, Origin> = state.snapshots.origins.clone().into_iter().collect();
+        origins.insert(own_origin_id, own_origin);
+        let adds_entries =
+            |origin: &Origin| !origin.cut.intersection(&state.archived).is_subset(&request.held_cut);
+        let is_newer: BTreeMap<u64, bool> = origins
+            .iter()
+            .map(|(id, origin)| (*id, request.held_cut.is_empty() || adds_entries(origin)))
+            .collect();
+        let (mut boards, mut free_bytes, mut has_more) = (Vec::new(), request.byte_limit, false);
+        for board in request.boards.iter() {
+            let is_held = request.held_boards.contains(board);
+            // An archive that has not heard of a board of which the peer has a state knows it to be empty.
+            let mut pieces = if state.active.contains(board) || (state.is_archive && is_held) {
+                // Until it has new snapshots, a tablet may show the effects of written-off entries.
+                Vec::from_iter((!state.shows_written_off()).then(|| state.create_piece(board, own_origin_id)))
+            } else {
+                let kept = state.snapshots.list_complete(board);
+                kept.max_by_key(|kept| state.snapshots.get_cut(&kept[0]).count_dots())
+                    .unwrap_or_default()
+                    .to_vec()
+            };
+            if let Some(&resume_id) = resume_ids.get(&board) {
+                pieces.retain(|piece| piece.end.as_ref().is_none_or(|end| end > resume_id));
+                pieces.iter_mut().take(1).for_each(|piece| piece.start.clone_from(resume_id));
+            }
+            if pieces.is_empty() || (is_held && !pieces.iter().any(|piece| is_newer[&piece.origin_id])) {
+                continue;
+            }
+            let length = pieces.iter().map(|piece| piece.slots.count_bytes()).sum();
+            match free_bytes.checked_sub(length) {
+                Some(remaining_bytes) => free_bytes = remaining_bytes,
+                None => {
+                    has_more = true;
+                    continue;
+                }
+            }
+            boards.push((board, pieces));
+        }
+        boards.sort_by_key(|(_, pieces)| pieces[0].origin_id);
+        let mut parts = VecDeque::new();
+        for (board, pieces) in boards {
+            let mut name = state.names.get(&board).map(|name| name.to_string());
+            for (piece, is_large) in pieces.into_iter().flat_map(isolate_large_items) {
+                parts.push_back(Part { board, name: name.take(), piece, is_large });
+            }
+        }
+        Self { parts, origins, archived: state.archived.clone(), run: None, has_more }
+    }
+
+    /// Starts a run with the next parts that share an origin and ascend by board.
+    fn start_run(&mut self, channel: &Channel) -> Option<Response> {
+        let mut parts = VecDeque::from([self.parts.pop_front()?]);
+        while let Some(part) = self.parts.pop_front_if(|next| {
+            let last = &parts[parts.len() - 1];
+            !last.is_large
+                && !next.is_large
+                && last.piece.origin_id == next.piece.origin_id
+                && last.board < next.board
+        }) {
+            parts.push_back(part);
+        }
+        let origin = &self.origins[&parts[0].piece.origin_id];
+        let partial = parts.iter().filter(|part| !part.piece.start.is_empty() || part.piece.end.is_some());
+        let context = TransferContext {
+            boards: parts.iter().map(|part| part.board).collect(),
+            ..TransferContext::default()
+        };
+        let run = SnapshotRun {
+            cut: origin.cut.clone().into(),
+            archived: origin.cut.intersection(&self.archived).into(),
+            stamp: origin.stamp,
+            write_offs: origin.write_offs.clone().into(),
+            boards: context.boards.iter().copied().collect::<crate::BoardSet>().into(),
+            ranges: partial
+                .map(|part| (part.board, part.piece.start.clone(), part.piece.end.clone()))
+                .collect(),
+        };
+        let pieces: Vec<_> = parts.iter().map(|part| (part.board, part.piece.clone())).collect();
+        let source = pieces.into_iter().map(|(board, piece)| {
+            (board, piece.slots.select_range(&piece.start, piece.end.as_deref()).to_difference(board).into())
+        });
+        let bulk_length = if parts[0].is_large {
+            Some(usize::MAX)
+        } else {
+            choose_bulk_length(channel, !channel.link.is_known_local())
+        };
+        self.run = Some((SlotWriter::new(&context, source, (BoardMap::default(), &[]), bulk_length), parts));
+        Some(Response::Snapshots(run))
+    }
+}
+
+impl Source for SnapshotSource {
+    fn produce_responses(
+        &mut self,
+        _: &dyn StoreReader,
+        channel: &mut Channel,
+    ) -> Result<Vec<Response>, StoreError> {
+        if let Some((writer, parts)) = &mut self.run
+            && let Some((frame, next)) = writer.encode_frame(channel)
+        {
+            let begun_count =
+                parts.partition_point(|part| next.as_ref().is_none_or(|next| part.board <= next.board));
+            let describe_part = |part: Part| {
+                (part.name, encode_heads(&part.piece.heads, &self.origins[&part.piece.origin_id].cut))
+            };
+            let heads: Vec<_> = parts.drain(..begun_count).map(describe_part).collect();
+            let heads = (!heads.is_empty()).then_some(Response::BoardHeads(heads));
+            return Ok(heads.into_iter().chain([Response::Slots(frame)]).collect());
+        }
+        Ok(vec![self.start_run(channel).unwrap_or(Response::End { has_more: self.has_more })])
+    }
+}
+
+/// Divides `piece` so that each large item has a range of its own. Returns each range with whether it is such a one.
+fn isolate_large_items(mut piece: Piece) -> Vec<(Piece, bool)> {
+    let slots = piece.slots.select_range(&piece.start, piece.end.as_deref());
+    let mut ranges = Vec::new();
+    for slot in slots.slots().filter(|slot| slot.as_bytes().len() > LARGE_VALUE_LENGTH) {
+        for (end, is_large) in [(slot.id().to_owned(), false), (format!("{}\0", slot.id()), true)] {
+            if piece.start < end {
+                ranges.push((Piece { end: Some(end.clone()), ..piece.clone() }, is_large));
+                piece.start = end;
+            }
+        }
+    }
+    ranges.extend((piece.end.as_ref() != Some(&piece.start)).then_some((piece, false)));
+    ranges
+}

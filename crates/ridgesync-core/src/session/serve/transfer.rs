@@ -1,0 +1,269 @@
+//! Sends a state transfer: the net effect of the archived entries on the requester's boards, after the unarchived ones.
+//!
+//! It is a function of its two cuts, so any device that has the boards and their history can continue it.
+
+use super::plan::{Plan, Selection};
+use super::source::Source;
+use crate::board_set::BoardFilter;
+use crate::codec::{SlotPosition, TransferContext};
+use crate::items::{BoardMap, Difference, coalesce_entries};
+use crate::session::channel::{Channel, Inputs};
+use crate::session::frames::{EntryWriter, SlotWriter, choose_bulk_length};
+use crate::session::sets::encode_heads;
+use crate::session::wire::{Response, Transfer, TransferSets};
+use crate::store::{StoreError, StoreReader};
+use crate::{DotSet, Entry, Stamp};
+
+/// An entry that a later one overwrites counts as this many bits in the estimate of a transfer's gain.
+const OVERWRITTEN_ENTRY_BITS: f64 = 16.0;
+
+pub struct TransferSource {
+    /// The whole entries that have not been sent, in stamp order.
+    entries: Vec<Entry>,
+    entry_writer: EntryWriter,
+    slot_writer: SlotWriter,
+    entry_count: usize,
+    has_more: bool,
+}
+
+type Started = Option<(Box<dyn Source>, Transfer)>;
+
+impl TransferSource {
+    /// A transfer of `selection`, unless it would save too little. Then `selection` is as it was.
+    pub fn start(
+        plan: &Plan<'_>,
+        selection: &mut Selection,
+        channel: &Channel,
+    ) -> Result<Started, StoreError> {
+        let Inputs { state, store, .. } = plan.inputs;
+        let cut = limit_cut(plan, selection);
+        let archived = cut.intersection(&state.archived);
+        let (difference, entry_count, entry_length) = compute_difference(plan, selection, &archived);
+        let difference_length: usize = difference.iter().map(|(_, bytes)| bytes.len()).sum();
+        // Dots take the bits that tell the writers apart, and only the last value of a field travels.
+        let overwritten_share = 1.0 - (difference_length as f64 / entry_length.max(1) as f64).min(1.0);
+        let writer_bits = (cut.difference(&plan.base).count_ranges() as f64).log2();
+        if writer_bits + OVERWRITTEN_ENTRY_BITS * overwritten_share
+            < plan.inputs.get_tuning().min_transfer_gain_bits.into()
+        {
+            return Ok(None);
+        }
+        let (heads, stamp) = plan.find_heads(selection, &cut);
+        let header = Transfer {
+            heads: encode_heads(&heads, &cut),
+            stamp,
+            follows_dependencies: !heads.is_empty(),
+            age: plan.find_age(&cut)?,
+            entry_count: entry_count as u64,
+            ..create_header(plan, [&plan.base, &archived, &cut])
+        };
+        let mut entries = read_entries(store, &plan.repairs.handed_over)?;
+        entries.extend(
+            selection
+                .entries
+                .iter()
+                .filter(|entry| entry.as_ref().is_whole() && cut.contains(entry.dot))
+                .cloned(),
+        );
+        Ok(Some(Self::create(
+            plan,
+            (header, difference),
+            entries,
+            Some(selection),
+            cut != plan.target,
+            channel,
+        )))
+    }
+
+    /// The rest of the transfer that the requester has staged, if this device can compute it.
+    pub fn resume(plan: &Plan<'_>, channel: &Channel) -> Result<Started, StoreError> {
+        let Some((sets, start)) = plan.active.and_then(|active| active.resumption.as_ref()) else {
+            return Ok(None);
+        };
+        let Inputs { state, .. } = plan.inputs;
+        let plan = Plan {
+            base: sets.base.set.clone(),
+            target: sets.cut.set.clone(),
+            scope: sets.scope.set.clone(),
+            covered: state.find_covered(&sets.scope),
+            peer_whole: plan.collect_known(),
+            dependencies: DotSet::new(),
+            repairs: Default::default(),
+            lost_cut: None,
+            ..*plan
+        };
+        let whole = sets.cut.difference(&sets.archived).difference(&sets.base).difference(&plan.peer_whole);
+        if !plan.has_boards() || !sets.base.is_subset(&sets.cut) || !whole.is_subset(&state.whole) {
+            return Ok(None);
+        }
+        let selection = plan.select_entries(&sets.archived, &state.applied_write_offs, true)?;
+        let (difference, entry_count, _) = compute_difference(&plan, &selection, &sets.archived);
+        let (heads, stamp) = if *start == SlotPosition::default() {
+            plan.find_heads(&selection, &sets.cut)
+        } else {
+            Default::default()
+        };
+        let header = Transfer {
+            sets: sets.clone(),
+            start: start.clone(),
+            heads: encode_heads(&heads, &sets.cut),
+            stamp,
+            entry_count: entry_count as u64,
+            ..create_header(&plan, [&DotSet::new(); 3])
+        };
+        let entries = selection.entries.iter().filter(|entry| entry.as_ref().is_whole()).cloned().collect();
+        Ok(Some(Self::create(&plan, (header, difference), entries, Some(&selection), true, channel)))
+    }
+
+    /// The transfer that this device has applied last, if it brings the requester forward.
+    pub fn forward(plan: &Plan<'_>, channel: &Channel) -> Result<Started, StoreError> {
+        let Inputs { state, store, .. } = plan.inputs;
+        let (Some(kept), Some(active)) = (&state.volatile.applied_transfer, plan.active) else {
+            return Ok(None);
+        };
+        let (from, coalesced) = (&plan.request.from, kept.archived.difference(&kept.base));
+        let (shown, whole) = (coalesced.intersection(from), kept.cut.difference(&coalesced).difference(from));
+        let mut is_applicable = active.min_transfer_count.is_some()
+            && active.write_off_digest == kept.write_off_digest
+            && !plan.scope.is_empty()
+            && plan.scope.is_subset(&kept.scope)
+            && !coalesced.is_subset(from)
+            && shown.union(&whole).is_subset(&state.whole);
+        if is_applicable {
+            let filter = BoardFilter::new(&plan.scope);
+            store.scan_dots(&shown, &mut |entry| is_applicable &= !filter.is_touched_by(entry))?;
+        }
+        if !is_applicable {
+            return Ok(None);
+        }
+        let header = Transfer {
+            heads: encode_heads(&kept.summary.heads, &kept.cut),
+            // The heads can include this device's own dependencies, whose stamps the first sender did not read.
+            stamp: kept.summary.stamp.max(state.counters.clock.latest),
+            age: kept.age,
+            entry_count: kept.entry_count,
+            uses_dictionary: false,
+            ..create_header(plan, [&kept.base, &kept.archived, &kept.cut])
+        };
+        let difference =
+            kept.difference.iter().filter(|(board, _)| plan.scope.contains(*board)).cloned().collect();
+        let entries = read_entries(store, &whole.difference(&plan.peer_whole))?;
+        Ok(Some(Self::create(plan, (header, difference), entries, None, kept.cut != state.visible, channel)))
+    }
+
+    /// `selection` has the entries that the sender's boards show above the base, if the header uses a dictionary.
+    fn create(
+        plan: &Plan<'_>,
+        (header, difference): (Transfer, Difference),
+        mut entries: Vec<Entry>,
+        selection: Option<&Selection>,
+        has_more: bool,
+        channel: &Channel,
+    ) -> (Box<dyn Source>, Transfer) {
+        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+        let shown = header.sets.scope.intersection(&plan.request.scope);
+        let context = TransferContext {
+            boards: header.sets.scope.iter().collect(),
+            dictionary_boards: shown.iter().filter(|_| header.uses_dictionary).collect(),
+            start: header.start.clone(),
+        };
+        let shown_entries = selection
+            .filter(|_| header.uses_dictionary)
+            .into_iter()
+            .flat_map(|selection| selection.entries.iter().chain(&selection.unsent));
+        let later: Vec<Entry> =
+            shown_entries.filter(|entry| !plan.request.from.contains(entry.dot)).cloned().collect();
+        let dictionary = (collect_boards(plan, &context.dictionary_boards), &later[..]);
+        let bulk_length = choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local());
+        let source = Self {
+            entries,
+            entry_writer: EntryWriter::default(),
+            slot_writer: SlotWriter::new(&context, difference.into_iter(), dictionary, bulk_length),
+            entry_count: header.entry_count as usize,
+            has_more,
+        };
+        (Box::new(source), header)
+    }
+}
+
+impl Source for TransferSource {
+    fn produce_responses(
+        &mut self,
+        _: &dyn StoreReader,
+        channel: &mut Channel,
+    ) -> Result<Vec<Response>, StoreError> {
+        if !self.entries.is_empty() {
+            let (entry_count, frame) = self.entry_writer.encode_frame(&self.entries, true, channel);
+            self.entries.drain(..entry_count);
+            return Ok(vec![Response::Entries(frame)]);
+        }
+        self.entry_writer = EntryWriter::default();
+        let Some((frame, next)) = self.slot_writer.encode_frame(channel) else {
+            return Ok(vec![Response::End { has_more: self.has_more }]);
+        };
+        channel.progress.count_sent(if next.is_none() { self.entry_count } else { 0 }, 0);
+        Ok(vec![Response::Slots(frame)])
+    }
+}
+
+fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transfer {
+    let scope = plan.scope.clone().into();
+    Transfer {
+        sets: TransferSets {
+            base: base.clone().into(),
+            archived: archived.clone().into(),
+            cut: cut.clone().into(),
+            scope,
+        },
+        start: SlotPosition::default(),
+        heads: Vec::new(),
+        stamp: Stamp::default(),
+        follows_dependencies: false,
+        age: None,
+        uses_dictionary: plan.active.is_some_and(|active| active.allows_dictionary),
+        entry_count: 0,
+    }
+}
+
+/// The target, or a lower cut if the entries up to that are more than the requester should stage at once.
+fn limit_cut(plan: &Plan<'_>, selection: &Selection) -> DotSet {
+    let (added, mut length) = (plan.target.difference(&plan.base), 0);
+    let excess = selection.entries.iter().skip(1).find(|entry| {
+        length += entry.body.len();
+        length > plan.inputs.get_tuning().max_transfer_length
+    });
+    // Dependencies have lower stamps, so the entries below any stamp are closed under them.
+    match excess.filter(|_| added.is_subset(&plan.inputs.state.whole)) {
+        Some(entry) => {
+            plan.base.union(&selection.history.find_vector_before(&added, (entry.stamp, entry.dot)))
+        }
+        None => plan.target.clone(),
+    }
+}
+
+/// The net effect of the entries of `archived`, with their number and their length.
+fn compute_difference(
+    plan: &Plan<'_>,
+    selection: &Selection,
+    archived: &DotSet,
+) -> (Difference, usize, usize) {
+    let (coalesced, later): (Vec<&Entry>, Vec<&Entry>) =
+        selection.entries.iter().partition(|entry| archived.contains(entry.dot));
+    let (entry_count, length) = (coalesced.len(), coalesced.iter().map(|entry| entry.body.len()).sum());
+    let boards = collect_boards(plan, &plan.scope.iter().collect::<Vec<_>>());
+    (coalesce_entries(coalesced, later.into_iter().chain(&selection.unsent), &boards), entry_count, length)
+}
+
+/// An archive knows a board that it has not heard of to be empty.
+pub fn collect_boards(plan: &Plan<'_>, boards: &[crate::BoardId]) -> BoardMap {
+    boards
+        .iter()
+        .map(|board| (*board, plan.inputs.state.boards.get(board).cloned().unwrap_or_default()))
+        .collect()
+}
+
+pub fn read_entries(store: &dyn StoreReader, dots: &DotSet) -> Result<Vec<Entry>, StoreError> {
+    let mut entries = Vec::new();
+    store.scan_dots(dots, &mut |entry| entries.push(entry.to_entry()))?;
+    Ok(entries)
+}

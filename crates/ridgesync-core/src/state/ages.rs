@@ -1,0 +1,66 @@
+//! How fresh a cut is: the latest time at which an archive had nothing outside it.
+
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::store::{StoreError, StoreReader};
+use crate::{DeviceId, DotSet};
+
+/// Besides the age of the visible cut, a device keeps this many later ones, whose cuts it relays or still awaits.
+const LATER_AGE_COUNT: usize = 2;
+
+/// An instant in the life of an archive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Age {
+    /// The archive.
+    pub archive: DeviceId,
+    /// Unix seconds by its clock, but no later than the clock of any device that has passed it on.
+    pub time_s: u64,
+}
+
+impl State {
+    /// The latest instant at which an archive had nothing outside the visible cut. An archive itself has none.
+    pub fn get_current_age(&self) -> Option<Age> {
+        self.ages.iter().rfind(|(_, cut)| cut.is_subset(&self.visible)).map(|(age, _)| *age)
+    }
+
+    /// The latest instant at which an archive had nothing outside `cut`, as far as this device knows.
+    pub fn find_age(
+        &self,
+        cut: &DotSet,
+        store: &dyn StoreReader,
+        wall_s: u64,
+    ) -> Result<Option<Age>, StoreError> {
+        if !self.is_archive {
+            return Ok(self.ages.iter().rfind(|(_, known)| known.is_subset(cut)).map(|(age, _)| *age));
+        }
+        // Only for its own entries does an archive know since when it has had them.
+        let (missing, mut time_s) = (self.visible.difference(cut), wall_s);
+        if self.select_own_dots(&missing) != missing {
+            return Ok(None);
+        }
+        let first_dots: DotSet = missing.ranges().map(|range| range.first_dot()).collect();
+        store.scan_dots(&first_dots, &mut |entry| {
+            time_s = time_s.min(entry.stamp.seconds().saturating_sub(1))
+        })?;
+        Ok(Some(Age { archive: self.device, time_s }))
+    }
+
+    /// Whether it is news that `cut` has all that an archive had at `age`.
+    pub fn accepts_age(&self, age: Age, cut: &DotSet) -> bool {
+        let implies_it = |(known_age, known_cut): &(Age, DotSet)| {
+            known_age.time_s >= age.time_s && (known_cut.is_subset(&self.visible) || known_cut.is_subset(cut))
+        };
+        !self.is_archive && !self.ages.iter().any(implies_it)
+    }
+
+    pub(super) fn learn_age(&mut self, age: Age, cut: DotSet) {
+        self.ages.retain(|(known_age, known_cut)| known_age.time_s > age.time_s || !cut.is_subset(known_cut));
+        self.ages.insert(self.ages.partition_point(|(known, _)| known.time_s <= age.time_s), (age, cut));
+        let current_index = self.ages.iter().rposition(|(_, cut)| cut.is_subset(&self.visible));
+        self.ages.drain(..current_index.unwrap_or(0));
+        let first_later_index = usize::from(current_index.is_some());
+        self.ages
+            .drain(first_later_index..self.ages.len().saturating_sub(LATER_AGE_COUNT).max(first_later_index));
+    }
+}

@@ -1,0 +1,68 @@
+//! The thresholds that choose between the protocol's paths.
+
+/// The defaults suit a fleet of thousands. No promise depends on them, so randomized tests draw small ones, which let a
+/// small fleet reach every [`ProtocolPath`](crate::ProtocolPath).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tuning {
+    /// A response that spans this many archived entries is long: it can take seconds on an uplink.
+    pub min_long_span: u64,
+    /// The bytes of the first step of a response.
+    pub first_step_length: usize,
+    /// A state transfer must save about this many bits for each entry that it stands for.
+    pub min_transfer_gain_bits: u8,
+    /// A state transfer stands for at most this many bytes of entries.
+    pub max_transfer_length: usize,
+    /// Steps name the boards that they omit up to this count, so that the receiver covers all others.
+    pub max_omitted_board_count: usize,
+    /// Up to this many new entries are pushed. More are announced, and the peer asks for those that it lacks.
+    pub max_push_count: usize,
+    /// A dialer names its cut by counts if its baseline lacks this many writers.
+    pub min_summary_writer_count: usize,
+    /// A set that adds more ranges than this to its reference travels in parts, which the receiver stores.
+    pub max_set_range_count: usize,
+    /// A device asks for no relay data that would make it hold back more archived entries. It drops them all if they
+    /// exceed this by half.
+    pub max_backlog_count: u32,
+    /// One tablet's upload causes fewer repair entries than this. An archive divides more among its sessions.
+    pub max_undivided_repair_count: usize,
+}
+
+impl Default for Tuning {
+    fn default() -> Self {
+        Self {
+            min_long_span: 2_048,
+            first_step_length: 8 << 10,
+            min_transfer_gain_bits: 8,
+            max_transfer_length: 32 << 20,
+            max_omitted_board_count: 256,
+            max_push_count: 64,
+            min_summary_writer_count: 512,
+            max_set_range_count: 16_384,
+            max_backlog_count: 3_000,
+            max_undivided_repair_count: 48,
+        }
+    }
+}
+
+impl Tuning {
+    /// Each threshold is its default or a small value, as the bits of `seed` say.
+    pub fn from_seed(seed: u64) -> Self {
+        let default = Self::default();
+        let bits = xxhash_rust::xxh3::xxh3_64(&seed.to_le_bytes());
+        let choose = |index: u32, values: [usize; 3]| {
+            [values[0], values[1], values[1], values[2]][(bits >> (2 * index) & 3) as usize]
+        };
+        Self {
+            min_long_span: choose(0, [1, 8, default.min_long_span as usize]) as u64,
+            first_step_length: choose(1, [1, 256, default.first_step_length]),
+            min_transfer_gain_bits: choose(2, [2, 0, default.min_transfer_gain_bits.into()]) as u8,
+            max_transfer_length: choose(3, [512, default.max_transfer_length, 4_096]),
+            max_omitted_board_count: choose(4, [0, 4, default.max_omitted_board_count]),
+            max_push_count: choose(5, [0, default.max_push_count, 2]),
+            min_summary_writer_count: choose(6, [3, 0, default.min_summary_writer_count]),
+            max_set_range_count: choose(7, [1, 4, default.max_set_range_count]),
+            max_backlog_count: choose(8, [2, default.max_backlog_count as usize, 16]) as u32,
+            max_undivided_repair_count: choose(9, [0, 1, default.max_undivided_repair_count]),
+        }
+    }
+}
