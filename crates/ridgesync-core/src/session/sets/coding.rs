@@ -28,7 +28,7 @@ pub trait WireSet: Clone + Default + PartialEq {
     fn decode(bytes: &[u8], reference: &Self, encoding: Encoding) -> Result<Self, DecodeError>;
 }
 
-/// An added range usually brings a writer's id, and takes this many times the bytes of a removed one.
+/// An added range usually brings a writer's id, and takes this many times the bytes of a device that loses dots.
 const ADDED_RANGE_COST: usize = 3;
 
 impl WireSet for DotSet {
@@ -42,7 +42,7 @@ impl WireSet for DotSet {
 
     fn estimate_cost(&self, reference: &Self) -> usize {
         ADDED_RANGE_COST * self.difference(reference).count_ranges()
-            + reference.difference(self).count_ranges()
+            + reference.difference(self).count_devices()
     }
 
     fn encode(&self, reference: &Self, encoding: Encoding) -> Vec<u8> {
@@ -51,8 +51,9 @@ impl WireSet for DotSet {
         }
         let mut output = Vec::new();
         for dots in [self.difference(reference), reference.difference(self)] {
-            let rows =
-                dots.ranges().map(|range| (range.writer.0, range.first.into(), range.last - range.first));
+            let rows = dots
+                .ranges()
+                .map(|range| (encode_writer(range.writer), range.first.into(), range.last - range.first));
             write_rows(&mut output, rows);
         }
         output
@@ -66,7 +67,7 @@ impl WireSet for DotSet {
         let mut read_dots = || -> Result<Self, DecodeError> {
             let create_range = |(writer, first, extra_count): Row| {
                 let first = u32::try_from(first).ok()?;
-                Some(DotRange { writer: WriterId(writer), first, last: first.checked_add(extra_count)? })
+                Some(DotRange { writer: decode_writer(writer), first, last: first.checked_add(extra_count)? })
                     .filter(|range| range.is_valid())
             };
             let ranges = read_rows(&mut reader)?.into_iter().map(create_range);
@@ -171,6 +172,15 @@ pub fn decode_heads(bytes: &[u8], cut: &DotSet) -> Result<DotSet, DecodeError> {
     Ok(DotSet::from_prefixes(heads))
 }
 
+/// Keys ascend like the writers: the device, and then the 40 bits that tell its runs apart.
+fn encode_writer(writer: WriterId) -> u64 {
+    u64::from(writer.device().0) << 40 | writer.run()
+}
+
+fn decode_writer(key: u64) -> WriterId {
+    WriterId::from_run(DeviceId((key >> 40) as u32), key & ((1 << 40) - 1))
+}
+
 /// A key, a first value, and the number of further values.
 type Row = (u64, u64, u32);
 
@@ -199,8 +209,9 @@ mod tests {
     use super::*;
 
     fn generate_dots() -> impl Strategy<Value = DotSet> {
-        let dot = (0..4u32, 0..4u32, 1..30u32)
-            .prop_map(|(device, nonce, sequence)| Dot::new(WriterId::new(DeviceId(device), nonce), sequence));
+        let dot = (0..4u32, 0..4u32, 1..30u32).prop_map(|(device, nonce, sequence)| {
+            Dot::new(WriterId::from_ordinal(DeviceId(device), nonce, (3 - nonce).into()), sequence)
+        });
         prop::collection::vec(dot, 0..200).prop_map(DotSet::from_iter)
     }
 
