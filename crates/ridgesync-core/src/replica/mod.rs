@@ -1,8 +1,8 @@
 //! The single writer of one device's state.
 
 mod advance;
-mod board_updates;
 mod backlog;
+mod board_updates;
 mod downloads;
 mod eviction;
 mod gateway;

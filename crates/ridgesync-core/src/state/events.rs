@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Age, BoardLabel, BoardsByDistance, JoinRequest, KnownCut, LoadedStep, Origin, Piece, PreparedBoards, RefillRequest,
-    State, StateTransfer,
+    Age, BoardLabel, BoardsByDistance, JoinRequest, KnownCut, LoadedStep, Origin, Piece, PreparedBoards,
+    RefillRequest, State, StateTransfer,
 };
 use crate::board_set::Scope;
 use crate::codec::SlotPosition;

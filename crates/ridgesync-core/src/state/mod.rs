@@ -21,11 +21,11 @@ use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
 pub use self::ages::Age;
-pub(crate) use self::labels::BoardLabel;
 pub(crate) use self::apply::LoadedStep;
 pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
+pub(crate) use self::labels::BoardLabel;
 pub(crate) use self::neighborhood::{BoardsByDistance, Neighborhood};
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
