@@ -40,10 +40,13 @@ impl State {
             return Ok(None);
         }
         let first_dots: DotSet = missing.ranges().map(|range| range.first_dot()).collect();
+        let mut has_times = true;
         store.scan_dots(&first_dots, &mut |entry| {
-            time_s = time_s.min(entry.stamp.seconds().saturating_sub(1))
+            // After a clock that was ahead, a stamp is no time.
+            has_times &= entry.stamp.seconds() <= wall_s;
+            time_s = time_s.min(entry.stamp.seconds().saturating_sub(1));
         })?;
-        Ok(Some(Age { archive: self.device, time_s }))
+        Ok(has_times.then_some(Age { archive: self.device, time_s }))
     }
 
     /// Whether it is news that `cut` has all that an archive had at `age`.

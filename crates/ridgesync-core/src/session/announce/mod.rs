@@ -189,10 +189,10 @@ impl Announce {
         let steps = (state.volatile.step_count != previous.volatile.step_count
             && state.volatile.step_count != self.known_step_count)
             .then(|| if is_ahead() { Urgency::Boards } else { Urgency::Relay });
-        let updates = (state.volatile.update_count != previous.volatile.update_count).then(|| {
-            // An archive's updates are names. A tablet's are snapshots and state transfers too.
-            if state.is_archive { Urgency::Relay } else { Urgency::Boards }
-        });
+        // An archive's updates are names. A tablet's are snapshots and state transfers too.
+        let update_urgency = if state.is_archive { Urgency::Relay } else { Urgency::Boards };
+        let updates =
+            (state.volatile.update_count != previous.volatile.update_count).then_some(update_urgency);
         let has_archived = state.archived != previous.archived
             && !state.archived.is_subset(&self.collect_peer_archived(peer));
         let knowledge = (has_archived
