@@ -1,24 +1,22 @@
-//! The wire encodings of dot sets, entries and snapshots. See `docs/codec.md`.
+//! The wire encodings of dot sets, entries and differences. See `docs/codec.md`.
 //!
 //! Every encoding is lossless and deterministic. Every decoder takes untrusted bytes: it does not panic, its
 //! output is bounded, and it is unusable after an error. Decoded entries still need [`EntryRef::validate`].
 //!
 //! From the bottom up: `entropy`; `text`, `models` and `writers`, which code one column each; `knowledge`, the state
-//! that they share; `entries`, `difference` and `snapshot`, which combine them; and `stream`, which cuts frames. Each
+//! that they share; `entries` and `transfer`, which combine them; and `stream`, which cuts entries into frames. Each
 //! model is written once for both directions, so any change to one changes the wire format.
 //!
 //! [`EntryRef::validate`]: crate::EntryRef::validate
 
 mod bulk;
 mod columns;
-mod difference;
 mod dot_sets;
 mod entries;
 mod entropy;
 mod knowledge;
 mod limits;
 mod models;
-mod snapshot;
 mod stream;
 mod stream_context;
 #[cfg(test)]
@@ -39,7 +37,6 @@ pub use dot_sets::{
     decode_board_set, decode_device_counts, decode_dot_set, encode_board_set, encode_device_counts,
     encode_dot_set,
 };
-pub use snapshot::{SnapshotDecoder, SnapshotEncoder};
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary};
 pub use stream_context::StreamContext;
 pub use transfer::{

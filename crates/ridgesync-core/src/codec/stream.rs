@@ -3,8 +3,6 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::columns::{Column, ColumnBits};
-use super::difference::{DifferenceModel, DifferenceSource};
-use super::dot_sets::{decode_with_predictor, encode_with_predictor};
 use super::entries::{EntryModel, SourceEntry};
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::numbers::BitModel;
@@ -13,8 +11,8 @@ use super::knowledge::dictionary::Dictionary;
 use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
 use super::stream_context::StreamContext;
 use crate::entry::split_bodies;
-use crate::items::{BoardMap, Difference};
-use crate::{DecodeError, Dot, DotSet, Entry, EntryRef, Stamp};
+use crate::items::BoardMap;
+use crate::{DecodeError, Dot, Entry, EntryRef, Stamp};
 
 /// An encoder loads every board at the start, and so finds the items that have left them, if it will send at
 /// least this many entries for each.
@@ -72,45 +70,6 @@ impl EntryEncoder {
         )
     }
 
-    /// Starts to encode `difference`, which is on the scope and stands for `entry_count` entries. No entry may be
-    /// encoded before its last frame.
-    pub fn start_difference(&mut self, difference: &Difference, entry_count: usize) {
-        self.0.priming_length += difference.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
-        let source = DifferenceSource::new(difference, entry_count, &self.0.model.knowledge);
-        self.0.difference = Some(Box::new((DifferenceModel::default(), source)));
-    }
-
-    /// Encodes the next part of the started difference in about `target_length` bytes, and adds to `bits` what each
-    /// column took. Returns its share of the entry count and the frame, or `None` after the last frame.
-    pub fn encode_difference_frame(
-        &mut self,
-        target_length: usize,
-        bits: Option<&mut ColumnBits>,
-    ) -> Option<(usize, Vec<u8>)> {
-        let count_entries = |stream: &Stream| Some(stream.difference.as_ref()?.1.count_remaining_entries());
-        let entry_count = count_entries(&self.0)?;
-        let mut encoder = Encoder::new();
-        let result = match bits {
-            Some(bits) => {
-                self.0.code_difference_frame(&mut MeteredEncoder::new(&mut encoder, bits), target_length)
-            }
-            None => self.0.code_difference_frame(&mut encoder, target_length),
-        };
-        result.expect("DifferenceModel keeps every modelled slot within the decoder's limits");
-        Some((entry_count - count_entries(&self.0).unwrap_or(0), encoder.finish()))
-    }
-
-    /// Encodes the cut that the entries so far reach, in fewer bytes than [`encode_dot_set`](super::encode_dot_set).
-    /// `reference` should have those entries and the previous cut. The receiver must call
-    /// [`EntryDecoder::decode_cut`] at the same point of the stream. Before the first entry, the two functions
-    /// are interchangeable with the stateless ones.
-    pub fn encode_cut(&mut self, cut: &DotSet, reference: &DotSet) -> Vec<u8> {
-        let writers = &mut self.0.model.writers;
-        let bytes = encode_with_predictor(cut, reference, &|device| writers.predict_growth(device));
-        writers.record_cut(cut);
-        bytes
-    }
-
     /// The bytes that operations have taken in the frames since the last call: all but dots, stamps,
     /// dependencies and framing.
     pub fn take_operation_length(&mut self) -> usize {
@@ -144,24 +103,6 @@ impl EntryDecoder {
         bodies.shrink_to_fit();
         Ok(split_bodies(headers, bodies.into()))
     }
-
-    /// Decodes the next frame of a difference, and returns the validated difference after its last frame.
-    pub fn decode_difference_frame(&mut self, bytes: &[u8]) -> Result<Option<Difference>, DecodeError> {
-        let mut stream = self.0.take().ok_or(FAILED_STREAM)?;
-        let mut decoder = Decoder::new(bytes);
-        let difference = stream.code_difference_frame(&mut decoder, 0)?;
-        decoder.finish()?;
-        self.0 = Some(stream);
-        Ok(difference)
-    }
-
-    /// Reverses [`EntryEncoder::encode_cut`], given the same `reference`.
-    pub fn decode_cut(&mut self, bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
-        let writers = &mut self.0.as_mut().ok_or(FAILED_STREAM)?.model.writers;
-        let cut = decode_with_predictor(bytes, reference, &|device| writers.predict_growth(device))?;
-        writers.record_cut(&cut);
-        Ok(cut)
-    }
 }
 
 /// What an encoder and a decoder keep in step.
@@ -176,8 +117,6 @@ struct Stream {
     operation_bit_count: usize,
     /// By whether the frame has an entry yet.
     has_entry: [BitModel; 2],
-    /// The difference whose last frame is still to come.
-    difference: Option<Box<(DifferenceModel, DifferenceSource)>>,
 }
 
 /// A coded frame. Only a decoder fills the vectors.
@@ -201,7 +140,6 @@ impl Stream {
             priming_length: 0,
             operation_bit_count: 0,
             has_entry,
-            difference: None,
         }
     }
 
@@ -211,9 +149,6 @@ impl Stream {
         entries: &[Entry],
         target_length: usize,
     ) -> Result<Frame, DecodeError> {
-        if !C::IS_ENCODER && self.difference.is_some() {
-            return Err(DecodeError("a frame of entries interrupts a difference"));
-        }
         self.code_priming(coder)?;
         let (mut frame, mut source) = (Frame::default(), SourceEntry::default());
         let (mut content_length, mut checksum) = (0, 0);
@@ -249,23 +184,6 @@ impl Stream {
             frame.entry_count += 1;
         }
         self.code_checksum(coder, checksum).map(|()| frame)
-    }
-
-    /// A decoder returns the difference that the frame completes.
-    fn code_difference_frame<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        target_length: usize,
-    ) -> Result<Option<Difference>, DecodeError> {
-        self.code_priming(coder)?;
-        let (model, source) = &mut **self.difference.get_or_insert_default();
-        if model.limit_memory(&self.model.knowledge) {
-            self.model = EntryModel::new(&self.context, self.model.knowledge.dictionary.take());
-        }
-        let checksum = model.code_frame(coder, (source, target_length), &mut self.model.knowledge)?;
-        self.code_checksum(coder, checksum)?;
-        let complete = self.difference.take_if(|difference| difference.0.is_complete);
-        Ok(complete.map(|difference| difference.0.into_difference(&self.model.knowledge)))
     }
 
     /// Primes the models in the first frame.

@@ -161,11 +161,6 @@ impl Dictionary {
         })
     }
 
-    /// The tallies of the receiver's slot of `key` on `board`, if it has one.
-    pub fn get_tallies(&self, board: BoardId, key: ItemKey<'_>) -> Option<Tallies> {
-        Some(undo_later_slices(self.boards.get(&board)?.get_slot_by_key(key)?, self.later.get(&board))?.0)
-    }
-
     /// What this side knows of the receiver's content of the item `key` on `board`.
     pub fn get_base(&self, board: BoardId, key: ItemKey<'_>) -> Base<'_> {
         let slot = self.boards.get(&board).and_then(|state| state.get_slot_by_key(key));

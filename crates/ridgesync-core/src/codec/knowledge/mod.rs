@@ -8,7 +8,7 @@ pub mod slots;
 use foldhash::HashMap;
 
 use self::dictionary::{Dictionary, hash_key};
-use self::priming::{UnchangedSlots, code_priming};
+use self::priming::code_priming;
 use self::slots::{BOARD_MEMORY, SlotClass, SlotIndex, SlotTable};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::models::boards::{BoardIndex, BoardModel};
@@ -27,8 +27,6 @@ pub struct Knowledge {
     pub values: ValueModel,
     /// The receiver's boards.
     pub dictionary: Option<Dictionary>,
-    /// What priming has told of them.
-    pub unchanged_slots: UnchangedSlots,
     /// Only an encoder fills it: by the hash of an item key, the last board that the item is known to have left.
     departures: HashMap<u64, BoardIndex>,
     /// The part of the slot table that came from the dictionary. An encoder loads more boards than a decoder.
@@ -96,8 +94,7 @@ impl Knowledge {
     /// Calls [`code_priming`] if there is a dictionary.
     pub fn code_priming<C: Coder>(&mut self, coder: &mut C, sent_length: usize) -> Result<(), DecodeError> {
         let Some(dictionary) = &self.dictionary else { return Ok(()) };
-        self.unchanged_slots =
-            code_priming(coder, (dictionary, self.boards.scope()), sent_length, &mut self.values)?;
+        code_priming(coder, (dictionary, self.boards.scope()), sent_length, &mut self.values)?;
         Ok(())
     }
 

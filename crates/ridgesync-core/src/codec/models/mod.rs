@@ -3,7 +3,6 @@
 pub mod addresses;
 pub mod births;
 pub mod boards;
-pub mod counters;
 pub mod id_patterns;
 pub mod item_keys;
 pub mod item_stamps;

@@ -55,7 +55,7 @@ struct FieldValues {
     tags: [BitModel; 8],
     integers: IntegerModel,
     decimal_places: NumberModel,
-    amounts: [SignedModel; 3],
+    amounts: [SignedModel; 2],
 }
 
 /// What an amount is.
@@ -65,8 +65,6 @@ pub enum AmountKind {
     Delta,
     /// The count in a create.
     Initial,
-    /// The sum of a counter's additions.
-    Sum,
 }
 
 impl ValueModel {

@@ -1,15 +1,12 @@
 //! Mutation fuzzing: every decoder returns, with bounded output, whatever its input.
 
-use rand::seq::{IndexedMutRandom, IndexedRandom};
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use super::differences::Step;
 use super::history::{History, get_case_count};
-use super::snapshots::encode_pieces;
-use crate::codec::{SnapshotDecoder, decode_bulk, decode_dot_set, encode_bulk, encode_dot_set};
+use crate::codec::{decode_bulk, decode_dot_set, encode_bulk, encode_dot_set};
 use crate::entry::MAX_ENTRY_LENGTH;
-use crate::items::BoardState;
 use crate::{DotSet, Entry};
 
 const MUTATION_COUNT: usize = 40;
@@ -44,39 +41,6 @@ fn changed_frames_give_an_error_or_bounded_entries() {
                 frames.iter().map_while(|frame| decoder.decode_frame(frame).ok()).flatten().collect();
             assert!(decoded.iter().all(|entry| entry.body.len() <= MAX_ENTRY_LENGTH));
             assert!(!uses_dictionary || catch_up.sent.starts_with(&decoded), "the checksum missed a change");
-        }
-    }
-}
-
-#[test]
-fn changed_difference_frames_give_an_error_or_the_same_difference() {
-    for seed in 0..get_case_count(40) {
-        let mut history = History::generate(seed, 150);
-        let step = Step::draw(&mut history);
-        let frames = step.encode_frames(400);
-        for _ in 0..MUTATION_COUNT {
-            let mut frames = frames.clone();
-            let frame = frames.choose_mut(&mut history.rng).unwrap();
-            *frame = mutate_bytes(frame, &mut history.rng);
-            assert_ne!(step.decode_frames(&frames), Ok(false), "seed {seed}");
-        }
-    }
-}
-
-#[test]
-fn changed_pieces_give_an_error_or_valid_slots() {
-    for seed in 0..get_case_count(40) {
-        println!("seed {seed}");
-        let mut history = History::generate(seed, 100);
-        let pieces = encode_pieces(&history.build_boards(history.cuts.last().unwrap()), 400);
-        for _ in 0..MUTATION_COUNT {
-            let mut pieces = pieces.clone();
-            let index = history.rng.random_range(0..pieces.len());
-            pieces[index].1 = mutate_bytes(&pieces[index].1, &mut history.rng);
-            let mut decoder = SnapshotDecoder::new();
-            for state in pieces.iter().map_while(|(board, piece)| decoder.decode_piece(*board, piece).ok()) {
-                assert_eq!(BoardState::from_bytes(&state.to_bytes()), Ok(state));
-            }
         }
     }
 }

@@ -4,7 +4,6 @@ mod differences;
 mod history;
 mod malformed;
 mod models;
-mod snapshots;
 mod stateless;
 mod streams;
 mod transfers;

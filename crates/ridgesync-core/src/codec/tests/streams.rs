@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::history::{CatchUp, History, get_case_count};
 use super::stateless::generate_arbitrary_entries;
-use crate::codec::{Column, ColumnBits, encode_dot_set};
+use crate::codec::{Column, ColumnBits};
 use crate::items::{BoardMap, Operation, Value, apply_entry, build_slices};
 use crate::{BoardId, DeviceId, Dot, DotSet, Entry, Stamp, WriterId};
 
@@ -55,28 +55,6 @@ fn entries_with_changed_bytes_round_trip() {
             entry.body = super::malformed::mutate_bytes(&entry.body, &mut history.rng).into();
         }
         CatchUp { sent, ..CatchUp::default() }.assert_round_trip(false, 500);
-    }
-}
-
-#[test]
-fn cuts_round_trip_between_frames() {
-    for seed in 0..get_case_count(50) {
-        let mut history = History::generate(seed, 100);
-        let catch_up = history.draw_catch_up();
-        let (mut encoder, mut decoder) = (catch_up.create_encoder(true), catch_up.create_decoder(true));
-        let mut remaining = &catch_up.sent[..];
-        while !remaining.is_empty() {
-            let [cut, reference] = [(); 2].map(|()| history.cuts.choose(&mut history.rng).unwrap());
-            let bytes = encoder.encode_cut(cut, reference);
-            if remaining.len() == catch_up.sent.len() {
-                assert_eq!(bytes, encode_dot_set(cut, reference), "seed {seed}");
-            } else {
-                assert_eq!(decoder.decode_cut(&bytes, reference).as_ref(), Ok(cut), "seed {seed}");
-            }
-            let (count, frame) = encoder.encode_frame(remaining, 100);
-            assert_eq!(decoder.decode_frame(&frame).unwrap(), remaining[..count], "seed {seed}");
-            remaining = &remaining[count..];
-        }
     }
 }
 

@@ -34,8 +34,6 @@ pub struct WriterModel {
     previous_author: Option<WriterIndex>,
     /// The entries so far. It serves as a clock that slows down when the fleet does.
     entry_count: u64,
-    /// The last cut that the stream stated, and the value of `entry_count` at that point.
-    last_cut: (DotSet, u64),
     /// Over the devices' first entries: the sums of the skipped sequence numbers, and of the clock times the
     /// entry count in `from`. Their ratio is how long `from` took, on this clock.
     first_gap_sums: (f32, f32),
@@ -81,12 +79,6 @@ impl Device {
         self.skipped_sum = self.skipped_sum * RATE_DECAY + skipped_count as f32;
         self.elapsed_sum = self.elapsed_sum * RATE_DECAY + (clock - self.clock) as f32;
         (self.count, self.clock) = (self.count.saturating_add(skipped_count), clock);
-    }
-
-    fn advance_to_cut(&mut self, (cut, clock): &(DotSet, u64)) {
-        self.runs.iter_mut().for_each(|run| run.sequence = cut.get_prefix_length(run.id).max(run.sequence));
-        let count = cut.get_device(self.id).count_dots().min(u32::MAX.into()) as u32;
-        self.advance(*clock, count.saturating_sub(self.count));
     }
 }
 
@@ -171,19 +163,6 @@ impl WriterModel {
         Ok(())
     }
 
-    /// The expected number of entries of the device `id` since its last one in the stream, if it has had one.
-    pub fn predict_growth(&self, id: DeviceId) -> Option<f32> {
-        self.indices.get(&id).map(|&index| self.predict_gap(&self.devices[index as usize]))
-    }
-
-    /// Records that every writer had reached `cut` after the entries so far.
-    pub fn record_cut(&mut self, cut: &DotSet) {
-        if self.entry_count > 0 {
-            self.last_cut = (cut.clone(), self.entry_count);
-            self.devices.iter_mut().for_each(|device| device.advance_to_cut(&self.last_cut));
-        }
-    }
-
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
         self.devices.len() * 200 + self.cell_count * 16
@@ -218,8 +197,7 @@ impl WriterModel {
         role.frequencies.add(count, UNIT * 3 / 4);
         context.observe(count);
         let (id, initial_count) = self.new_devices.code(coder, id, &self.from)?;
-        let mut device = Device { id, initial_count, count: initial_count, ..Device::default() };
-        device.advance_to_cut(&self.last_cut);
+        let device = Device { id, initial_count, count: initial_count, ..Device::default() };
         self.devices.push(device);
         self.indices.insert(id, count);
         Ok(count)
@@ -239,12 +217,11 @@ impl WriterModel {
         if let Some(run_index) = model.code_known(coder, id, device)? {
             return Ok(run_index);
         }
-        let known =
-            if self.last_cut.0.is_empty() { &self.from } else { &self.last_cut.0 }.get_device(device.id);
+        let known = self.from.get_device(device.id);
         let previous =
             device.runs.last().map(|run| run.id).or_else(|| known.get_last_dot().map(|dot| dot.writer));
         let id = model.ids.code(coder, id, previous, known)?.writer;
-        let sequence = self.from.get_prefix_length(id).max(self.last_cut.0.get_prefix_length(id));
+        let sequence = self.from.get_prefix_length(id);
         device.run_index = device.runs.len();
         device.runs.push(Run { id, sequence, dependency_sequence: 0 });
         self.cell_count += 1;
