@@ -3,7 +3,8 @@
 use smallvec::SmallVec;
 
 use super::{
-    BoardMap, BoardState, Difference, Effect, Location, SliceOperation, Slot, SlotDifference, parse_slice,
+    BoardMap, BoardState, Difference, Effect, Location, SliceOperation, Slot, SlotDifference, find_wall_s,
+    parse_slice,
 };
 use crate::{BoardId, Entry, Stamp};
 
@@ -13,19 +14,27 @@ type StampedOperation<'a> = (Option<Stamp>, SliceOperation<'a>);
 /// The net effect of `entries`, which are in causal order, on those of their boards that `boards` has.
 ///
 /// `boards` is the result of applying a base, `entries` and `later_entries`. Every addition to a counter takes the
-/// greatest stamp of `entries`, since no merge depends on its own.
+/// latest time of `entries`, since no merge depends on its own.
 pub fn coalesce_entries<'a>(
     entries: impl IntoIterator<Item = &'a Entry>,
     later_entries: impl IntoIterator<Item = &'a Entry>,
     boards: &BoardMap,
 ) -> Difference {
-    let entries = entries.into_iter().map(|entry| (Some(entry.stamp), entry));
+    let mut latest = Stamp(0);
+    let entries = entries.into_iter().map(|entry| {
+        let wall_s = find_wall_s(entry.as_ref());
+        latest = latest.max(if wall_s == entry.stamp.seconds() {
+            entry.stamp
+        } else {
+            Stamp::from_seconds(wall_s)
+        });
+        (Some(entry.stamp), entry)
+    });
     let mut slices = Vec::new();
     for (stamp, entry) in entries.chain(later_entries.into_iter().map(|entry| (None, entry))) {
         slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, stamp, slice)));
     }
     slices.sort_by_key(|(board, ..)| *board);
-    let latest = slices.iter().filter_map(|(_, stamp, _)| *stamp).max().unwrap_or_default();
     let (mut difference, mut operations) = (Difference::new(), Vec::new());
     for slices in slices.chunk_by(|left, right| left.0 == right.0) {
         let (board, stamp, _) = slices[0];
@@ -54,7 +63,7 @@ fn coalesce_board(
             let counters = difference.change.counters.iter_mut();
             counters
                 .filter(|counter| counter.changed != counter.initial_stamp)
-                .for_each(|counter| counter.changed = latest);
+                .for_each(|counter| counter.changed = counter.changed.max(latest));
             difference.write(board, &mut output);
         }
     }

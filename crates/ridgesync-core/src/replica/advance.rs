@@ -66,6 +66,7 @@ impl<S: Store> Replica<S> {
                 || replica.advance_transfer()?
                 || replica.install_snapshots(now)?
                 || replica.extend_visible_cut()?
+                || replica.repair_orphans(now)?
                 || replica.repair_slots(now)?
                 || replica.leave_kept_boards()?;
             replica.state.counters.clock.compare(now.wall_s);

@@ -21,7 +21,7 @@ use self::advance::Frontier;
 use self::downloads::Downloads;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
-use crate::items::{ConflictId, OperationError, TaskIndex};
+use crate::items::{BoardMap, ConflictId, OperationError, TaskIndex};
 use crate::state::{Event, State, compute_hash};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Tuning, View, WriterId};
@@ -158,6 +158,8 @@ pub struct Replica<S> {
     /// The boards that may have slots that became due, or stopped being due.
     unchecked_boards: BoardSet,
     task_index: TaskIndex,
+    /// The boards as they were last searched for orphaned slots.
+    searched_boards: BoardMap,
     /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
     has_unchecked_changes: bool,
     downloads: Downloads,
@@ -191,6 +193,7 @@ impl<S: Store> Replica<S> {
             draw_count: 0,
             next_board_counter: 0,
             frontier: Frontier::default(),
+            searched_boards: BoardMap::new(),
             task_index: TaskIndex::new(config.is_archive),
             has_unchecked_changes: true,
             downloads: Downloads::default(),
@@ -251,6 +254,7 @@ impl<S: Store> Replica<S> {
             self.frontier = Frontier::default();
             self.unchecked_boards = self.state.active.clone();
             self.has_unchecked_changes = true;
+            self.searched_boards.clear();
             if let StoreError::DamagedEntries(range) = error {
                 self.damaged.push(*range);
             }

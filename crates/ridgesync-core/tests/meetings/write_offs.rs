@@ -1,7 +1,10 @@
 //! Entries that archives have lost, and what a write-off does to the copies that survive.
 
+use ridgesync_core::items::Value;
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{Delivery, Dot, MissingTransactions, Notice, SignedNotice, TransactionState};
+
+use serde_json::json;
 
 use crate::fleet::Fleet;
 
@@ -128,4 +131,61 @@ fn an_archive_whose_copy_was_damaged_rebuilds_its_boards() {
     fleet.run_meeting(other_archive, ARCHIVE, true);
     let counts = |device| ['X', 'Y'].map(|board| fleet.get_count(device, board));
     assert_eq!([counts(ARCHIVE), counts(other_archive)], [[Some(1), Some(0)]; 2]);
+}
+
+#[test]
+fn later_edits_survive_the_write_off_of_the_create_or_the_move_that_they_follow() {
+    let mut fleet = Fleet::new(&["XYZ", "XY", "*"]);
+    let [x, y, z] = ['X', 'Y', 'Z'].map(|board| fleet.boards[&board]);
+    fleet.commit(
+        AUTHOR,
+        json!([{"op": "create", "board": z, "item": "moved", "fields": {"title": "Cut line"}}]),
+    );
+    fleet.meet_all();
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let lost = fleet.commit(
+        AUTHOR,
+        json!([
+            {"op": "create", "board": x, "item": "water", "counters": {"count": 500}},
+            {"op": "create", "board": x, "item": "new", "fields": {"title": "Lay hose"}},
+            {"op": "move", "board": z, "item": "moved", "to": y},
+        ]),
+    );
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.commit(
+        TABLET,
+        json!([
+            {"op": "add", "board": x, "item": "water", "counter": "count", "delta": 200},
+            {"op": "set", "board": x, "item": "new", "fields": {"status": "done"}},
+            {"op": "set", "board": y, "item": "moved", "fields": {"status": "done"}},
+        ]),
+    );
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, false));
+    let get_item = |fleet: &Fleet, device: usize, board, id| {
+        fleet.replicas[device].view().boards()[&board].get_item(board, id)
+    };
+    let list_fields = |fleet: &Fleet, device, board, id| {
+        get_item(fleet, device, board, id).map(|item| item.fields.into_values().collect::<Vec<_>>())
+    };
+    let build_texts =
+        |texts: &[&str]| Some(texts.iter().map(|text| Value::Text((*text).into())).collect::<Vec<_>>());
+    for device in [TABLET, ARCHIVE] {
+        assert_eq!(get_item(&fleet, device, x, "water").unwrap().counters["count"], 200);
+        assert_eq!(list_fields(&fleet, device, x, "new"), build_texts(&["done"]));
+        assert_eq!(list_fields(&fleet, device, y, "moved"), None);
+    }
+    assert_eq!(list_fields(&fleet, ARCHIVE, z, "moved"), build_texts(&["done", "Cut line"]));
+
+    // The author was only offline.
+    fleet.meet_all();
+    for device in [AUTHOR, TABLET, ARCHIVE] {
+        assert_eq!(get_item(&fleet, device, x, "water").unwrap().counters["count"], 700);
+        assert_eq!(list_fields(&fleet, device, x, "new"), build_texts(&["done", "Lay hose"]));
+        assert_eq!(list_fields(&fleet, device, y, "moved"), build_texts(&["done", "Cut line"]));
+    }
+    assert_eq!(list_fields(&fleet, ARCHIVE, z, "moved"), None);
 }

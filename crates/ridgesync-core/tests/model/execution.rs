@@ -188,7 +188,8 @@ impl Execution {
             (self.network.oracle.create_operations(&boards, &payload), self.network.get_time(device));
         let author = &mut self.network.devices[device];
         self.dots.push(author.replica.commit(&operations, None, now).unwrap());
-        let index = self.network.oracle.record_commit(&boards, &author.observed);
+        let time_s = (author.clock_offset_s == 0).then_some(now.wall_s);
+        let index = self.network.oracle.record_commit(&boards, &author.observed, time_s);
         author.observed.insert(index);
     }
 

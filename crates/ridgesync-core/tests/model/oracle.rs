@@ -15,6 +15,8 @@ pub type Transactions = BTreeSet<usize>;
 pub struct Oracle {
     /// The boards and the causal past of each transaction.
     transactions: Vec<(Vec<BoardId>, Transactions)>,
+    /// The commit time of each transaction, in seconds, or `None` if its author's clock was wrong.
+    times_s: Vec<Option<u64>>,
     /// Set for executions with write-offs, in which only the counts are checked in every state.
     pub is_order_lost: bool,
 }
@@ -33,7 +35,8 @@ impl Oracle {
     }
 
     /// Records the transaction of the last `create_operations`, whose author had observed `past`.
-    pub fn record_commit(&mut self, boards: &[BoardId], past: &Transactions) -> usize {
+    pub fn record_commit(&mut self, boards: &[BoardId], past: &Transactions, time_s: Option<u64>) -> usize {
+        self.times_s.push(time_s);
         self.transactions.push((boards.to_vec(), past.clone()));
         self.transactions.len() - 1
     }
@@ -77,7 +80,18 @@ impl Oracle {
                     successor, None,
                     "{label}: transaction {last} wins against a successor on {board}"
                 );
+                self.check_time_order(*last as usize, witnesses, label);
             }
+        }
+    }
+
+    /// No transaction of `witnesses` is later than `winner`, unless that one is or follows a write of the same field by a
+    /// wrong clock.
+    fn check_time_order(&self, winner: usize, witnesses: &Transactions, label: &str) {
+        let mut overwritten = self.transactions[winner].1.intersection(witnesses);
+        if self.times_s[winner].is_some() && overwritten.all(|index| self.times_s[*index].is_some()) {
+            let later = witnesses.iter().find(|index| self.times_s[**index] > self.times_s[winner]);
+            assert_eq!(later, None, "{label}: transaction {winner} wins against a later one");
         }
     }
 

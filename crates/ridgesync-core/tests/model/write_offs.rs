@@ -81,6 +81,14 @@ impl Execution {
         for device in survivors {
             let replica = &self.network.devices[device].replica;
             let status = replica.view().get_status(replica.store()).unwrap();
+            for (board, witnesses) in read_witnesses(&replica.view()) {
+                let has_supply = replica.view().boards()[&board].get_item(board, "supply").is_some();
+                assert!(
+                    has_supply || witnesses.is_empty(),
+                    "{}: the additions on {board} are hidden",
+                    self.network.label
+                );
+            }
             assert_eq!(status.held_back_count, 0, "{}, device {device}: {status:?}", self.network.label);
         }
     }

@@ -27,8 +27,8 @@ use super::columns::ColumnBits;
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use super::knowledge::dictionary::Dictionary;
-use crate::items::BoardMap;
-use crate::{BoardId, DecodeError, Entry};
+use crate::items::{BoardMap, find_wall_s};
+use crate::{BoardId, DecodeError, Entry, Stamp};
 
 /// The bytes of slots that a board outside the dictionary is assumed to have. It bounds only the effort of priming.
 const ASSUMED_BOARD_LENGTH: usize = 8 << 10;
@@ -72,7 +72,8 @@ impl DifferenceEncoder {
         let board_length = (entry_length + joined_count * ASSUMED_BOARD_LENGTH) / context.boards.len().max(1);
         let remaining_count = context.boards.iter().filter(|&&board| board >= context.start.board).count();
         // A wrong clock can put a few stamps far ahead.
-        let mut stamps: Vec<_> = later_entries.iter().map(|entry| entry.stamp).collect();
+        let mut stamps: Vec<_> =
+            later_entries.iter().map(|entry| Stamp::from_seconds(find_wall_s(entry.as_ref()))).collect();
         let origin = stamps.len().checked_sub(1).map(|last| *stamps.select_nth_unstable(last - last / 4).1);
         let splitter = PieceSplitter::new(source, &context.start);
         let source = Source { splitter, expected_length: board_length * remaining_count, origin };
