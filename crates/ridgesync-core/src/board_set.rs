@@ -1,35 +1,77 @@
 //! Sets of boards.
 
-use foldhash::HashSet;
-use serde::{Deserialize, Serialize};
+use std::ops::Range;
 
-use crate::{BoardId, DecodeError, Dot, DotSet, EntryRef, WriterId};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-const COUNTER_BITS: u32 = 24;
-const COUNTER_MASK: u64 = (1 << COUNTER_BITS) - 1;
+use crate::range_list::{KeyedRange, RangeList, append_ranks, append_selection};
+use crate::{BoardId, DeviceId, EntryRef};
 
-/// The most boards in a set from a peer: 50 times a fleet of 20,000.
-const MAX_BOARD_COUNT: u64 = 1 << 20;
+/// The boards of one creator from `first` to `last`, inclusive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct BoardRange {
+    pub first: BoardId,
+    pub last: BoardId,
+}
 
-/// A set of boards. A device numbers its boards consecutively, so the set is kept, and sent, as the
-/// ranges of a [`DotSet`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BoardSet(DotSet);
+impl BoardRange {
+    /// The board of `creator` with `counter` and the next `extra_count`, unless that exceeds the bounds of an id.
+    pub fn new(creator: DeviceId, counter: u64, extra_count: u64) -> Option<Self> {
+        let last_counter =
+            counter.checked_add(extra_count).filter(|last| last >> BoardId::COUNTER_BITS == 0)?;
+        let range = Self { first: BoardId::new(creator, counter), last: BoardId::new(creator, last_counter) };
+        (creator <= DeviceId::MAX).then_some(range)
+    }
+}
+
+impl KeyedRange for BoardRange {
+    type Key = DeviceId;
+
+    #[inline]
+    fn key(self) -> DeviceId {
+        self.first.creator()
+    }
+
+    #[inline]
+    fn first(self) -> u64 {
+        self.first.counter()
+    }
+
+    #[inline]
+    fn last(self) -> u64 {
+        self.last.counter()
+    }
+
+    #[inline]
+    fn with_bounds(self, first: u64, last: u64) -> Self {
+        Self { first: BoardId::new(self.key(), first), last: BoardId::new(self.key(), last) }
+    }
+
+    #[inline]
+    fn precedes(self, other: Self) -> bool {
+        self.last < other.first
+    }
+}
+
+/// A set of boards. A device numbers the boards of one run consecutively, so the set is kept as ranges. Cloning is O(1).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct BoardSet(RangeList<BoardRange>);
 
 impl BoardSet {
     /// Whether `board` is in the set.
+    #[inline]
     pub fn contains(&self, board: BoardId) -> bool {
-        self.0.contains(to_dot(board))
+        self.0.find_including(BoardRange { first: board, last: board }).is_some()
     }
 
     /// Every board, ascending.
     pub fn iter(&self) -> impl Iterator<Item = BoardId> + '_ {
-        self.0.iter().map(|dot| BoardId(dot.writer.0 << COUNTER_BITS | u64::from(dot.sequence - 1)))
+        self.0.iter().flat_map(|range| (range.first.0..=range.last.0).map(BoardId))
     }
 
     /// The number of boards.
     pub fn len(&self) -> usize {
-        self.0.count_dots() as usize
+        usize::try_from(self.0.count_members()).unwrap_or(usize::MAX)
     }
 
     /// Whether the set has no board.
@@ -57,28 +99,64 @@ impl BoardSet {
         Self(self.0.difference(&other.0))
     }
 
-    pub(crate) fn as_dots(&self) -> &DotSet {
+    pub(crate) fn from_ranges(ranges: impl IntoIterator<Item = BoardRange>) -> Self {
+        Self(ranges.into_iter().collect())
+    }
+
+    pub(crate) fn ranges(&self) -> &[BoardRange] {
         &self.0
     }
 
-    /// The inverse of `as_dots`, for a set from a peer.
-    pub(crate) fn from_dots(dots: DotSet) -> Result<Self, DecodeError> {
-        let is_valid = dots.count_dots() <= MAX_BOARD_COUNT
-            && dots.last_dots().all(|dot| {
-                dot.writer.0 <= u64::MAX >> COUNTER_BITS && u64::from(dot.sequence - 1) <= COUNTER_MASK
-            });
-        is_valid.then_some(Self(dots)).ok_or(DecodeError("board set is invalid or exceeds MAX_BOARD_COUNT"))
+    /// The indices in [`BoardSet::iter`] of the boards of `subset`: ascending, and not adjacent.
+    pub(crate) fn find_ranks(&self, subset: &Self) -> Vec<Range<u64>> {
+        let (mut ranks, mut subset, mut offset) = (Vec::new(), subset.ranges(), 0);
+        for &range in self.ranges() {
+            offset += append_ranks(range, offset, &mut subset, &mut ranks);
+        }
+        ranks
+    }
+
+    /// Reverses [`BoardSet::find_ranks`].
+    pub(crate) fn select_ranks(&self, mut ranks: &[Range<u64>]) -> Self {
+        let (mut selected, mut offset) = (Vec::new(), 0);
+        for &range in self.ranges() {
+            offset += append_selection(range, offset, &mut ranks, &mut selected);
+        }
+        Self::from_ranges(selected)
     }
 }
 
 impl FromIterator<BoardId> for BoardSet {
     fn from_iter<Boards: IntoIterator<Item = BoardId>>(boards: Boards) -> Self {
-        Self(boards.into_iter().map(to_dot).collect())
+        Self::from_ranges(boards.into_iter().map(|board| BoardRange { first: board, last: board }))
     }
 }
 
-fn to_dot(board: BoardId) -> Dot {
-    Dot::new(WriterId(board.0 >> COUNTER_BITS), (board.0 & COUNTER_MASK) as u32 + 1)
+/// For each range, the distance of its first id from the previous range's last, and its number of further boards.
+impl Serialize for BoardSet {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut previous = BoardId(0);
+        serializer.collect_seq(self.0.iter().map(|&BoardRange { first, last }| {
+            (first.0 - std::mem::replace(&mut previous, last).0, last.0 - first.0)
+        }))
+    }
+}
+
+impl<'de> Deserialize<'de> for BoardSet {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let mut previous = BoardId(0);
+        let create_range = |(distance, extra_count): (u64, u64)| {
+            let first = BoardId(previous.0.wrapping_add(distance));
+            let range = BoardRange::new(first.creator(), first.counter(), extra_count).ok_or_else(|| {
+                de::Error::custom(format_args!(
+                    "the {extra_count} boards after {first} exceed its creator's ids"
+                ))
+            })?;
+            previous = range.last;
+            Ok(range)
+        };
+        Vec::deserialize(deserializer)?.into_iter().map(create_range).collect::<Result<_, _>>().map(Self)
+    }
 }
 
 /// A set of boards, or all boards but a set. The second form includes boards that do not exist yet.
@@ -130,24 +208,36 @@ impl Scope {
     }
 }
 
-/// A membership test that is fast enough to run on every slice of a log scan.
+/// The bits of a [`BoardFilter`]'s bitmap.
+const BITMAP_LENGTH: usize = 1 << 15;
+
+/// A bitmap of more boards would reject too few others to be worth building.
+const MAX_BITMAP_BOARD_COUNT: usize = BITMAP_LENGTH / 4;
+
+/// A membership test that is fast enough to run on every slice of a log scan, and is built in bounded time.
 #[derive(Clone, Debug)]
 pub(crate) enum BoardFilter {
     All,
-    Only(HashSet<BoardId>),
+    /// Most slices are on other boards, which the bitmap rejects before the set is searched.
+    Only(BoardSet, Box<[u64; BITMAP_LENGTH / 64]>),
 }
 
 impl BoardFilter {
     pub fn new(boards: &BoardSet) -> Self {
-        Self::Only(boards.iter().collect())
+        let mut bitmap = Box::new([0; BITMAP_LENGTH / 64]);
+        if boards.len() > MAX_BITMAP_BOARD_COUNT {
+            bitmap.fill(u64::MAX);
+        } else {
+            boards.iter().map(get_bit_index).for_each(|index| bitmap[index / 64] |= 1 << (index % 64));
+        }
+        Self::Only(boards.clone(), bitmap)
     }
 
     #[inline]
     pub fn contains(&self, board: BoardId) -> bool {
-        match self {
-            Self::All => true,
-            Self::Only(boards) => boards.contains(&board),
-        }
+        let Self::Only(boards, bitmap) = self else { return true };
+        let index = get_bit_index(board);
+        bitmap[index / 64] >> (index % 64) & 1 == 1 && boards.contains(board)
     }
 
     /// Whether `entry` has a slice on one of the boards.
@@ -159,6 +249,12 @@ impl BoardFilter {
 
 impl Default for BoardFilter {
     fn default() -> Self {
-        Self::Only(HashSet::default())
+        Self::new(&BoardSet::default())
     }
+}
+
+/// Each creator's counter starts at a random value, so the low bits are uniform.
+#[inline]
+fn get_bit_index(board: BoardId) -> usize {
+    board.0 as usize % BITMAP_LENGTH
 }

@@ -166,7 +166,8 @@ impl FromStr for Dot {
 pub struct BoardId(pub u64);
 
 impl BoardId {
-    const COUNTER_BITS: u32 = 40;
+    /// The width of the counter.
+    pub const COUNTER_BITS: u32 = 40;
 
     /// Combines `creator` and the low 40 bits of `counter`.
     pub fn new(creator: DeviceId, counter: u64) -> Self {
@@ -176,6 +177,11 @@ impl BoardId {
     /// The device that created the board.
     pub fn creator(self) -> DeviceId {
         DeviceId((self.0 >> Self::COUNTER_BITS) as u32)
+    }
+
+    /// What tells this board from its creator's others.
+    pub fn counter(self) -> u64 {
+        self.0 & ((1 << Self::COUNTER_BITS) - 1)
     }
 }
 

@@ -1,6 +1,6 @@
 //! Sets of numbers under keys, as sorted ranges. Sets of dots and sets of boards are built on them.
 
-use std::ops::Deref;
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 /// The numbers from `first` to `last`, inclusive, under one key. Both are below `u64::MAX`.
@@ -11,6 +11,11 @@ pub(crate) trait KeyedRange: Copy + Eq {
     fn first(self) -> u64;
     fn last(self) -> u64;
     fn with_bounds(self, first: u64, last: u64) -> Self;
+
+    #[inline]
+    fn count_members(self) -> u64 {
+        self.last() - self.first() + 1
+    }
 
     #[inline]
     fn precedes(self, other: Self) -> bool {
@@ -58,7 +63,7 @@ impl<R: KeyedRange> RangeList<R> {
 
     /// The total length of the ranges.
     pub fn count_members(&self) -> u64 {
-        self.iter().map(|range| range.last() - range.first() + 1).sum()
+        self.iter().map(|range| range.count_members()).sum()
     }
 
     pub fn filter(&self, predicate: impl FnMut(&R) -> bool) -> Self {
@@ -214,6 +219,43 @@ pub(crate) fn split_while<'a, T>(elements: &mut &'a [T], predicate: impl Fn(&T) 
         length += elements[length..elements.len().min(length + step - 1)].partition_point(predicate);
     }
     elements.split_off(..length).expect("length is within elements")
+}
+
+/// Appends the ranks of the overlap of `segment`, which starts at rank `offset`, with `subset`. Returns its length.
+pub(crate) fn append_ranks<R: KeyedRange>(
+    segment: R,
+    offset: u64,
+    subset: &mut &[R],
+    ranks: &mut Vec<Range<u64>>,
+) -> u64 {
+    split_while(subset, |range| range.precedes(segment));
+    for range in subset.iter().take_while(|range| !segment.precedes(**range)) {
+        let start = offset + range.first().max(segment.first()) - segment.first();
+        let end = offset + range.last().min(segment.last()) + 1 - segment.first();
+        match ranks.last_mut() {
+            Some(previous) if previous.end == start => previous.end = end,
+            _ => ranks.push(start..end),
+        }
+    }
+    segment.count_members()
+}
+
+/// Appends the parts of `segment`, which starts at rank `offset`, that have `ranks`. Returns its length.
+pub(crate) fn append_selection<R: KeyedRange>(
+    segment: R,
+    offset: u64,
+    ranks: &mut &[Range<u64>],
+    output: &mut Vec<R>,
+) -> u64 {
+    let length = segment.count_members();
+    split_while(ranks, |interval| interval.end <= offset);
+    for interval in ranks.iter().take_while(|interval| interval.start < offset + length) {
+        let (start, end) = (interval.start.saturating_sub(offset), (interval.end - offset).min(length));
+        if start < end {
+            output.push(segment.with_bounds(segment.first() + start, segment.first() + end - 1));
+        }
+    }
+    length
 }
 
 /// Appends the normalized `higher`, which must not start before the last element.

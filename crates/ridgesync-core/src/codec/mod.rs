@@ -9,6 +9,7 @@
 //!
 //! [`EntryRef::validate`]: crate::EntryRef::validate
 
+mod board_sets;
 mod bulk;
 mod columns;
 mod dot_sets;
@@ -29,14 +30,12 @@ mod writers;
 /// bulk ones, which never change.
 pub const CODEC_VERSION: u32 = 1;
 
+pub use board_sets::{decode_board_set, encode_board_set};
 pub use bulk::{
     MAX_BULK_ENTRY_COUNT, MAX_BULK_LENGTH, compress_bulk_part, decode_bulk, encode_bulk, encode_bulk_with,
 };
 pub use columns::{Column, ColumnBits};
-pub use dot_sets::{
-    decode_board_set, decode_device_counts, decode_dot_set, encode_board_set, encode_device_counts,
-    encode_dot_set,
-};
+pub use dot_sets::{decode_device_counts, decode_dot_set, encode_device_counts, encode_dot_set};
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary};
 pub use stream_context::StreamContext;
 pub use transfer::{

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::DotRange;
 use super::table::{DeviceTable, Span};
-use crate::range_list::{KeyedRange, split_while};
+use crate::range_list::{KeyedRange, append_ranks, append_selection, split_while};
 use crate::{DeviceId, Dot, WriterId};
 
 /// One device's share of a set. Except for iterating over its ranges, no method reads all of its writers.
@@ -30,8 +30,8 @@ impl<'a> DevicePart<'a> {
     }
 
     pub fn count_dots(self) -> u64 {
-        let in_spans: u64 = self.spans.iter().map(|&span| count_members(span)).sum();
-        in_spans + self.plain.iter().map(|&range| count_members(range)).sum::<u64>()
+        let in_spans: u64 = self.spans.iter().map(|&span| span.count_members()).sum();
+        in_spans + self.plain.iter().map(|&range| range.count_members()).sum::<u64>()
     }
 
     pub fn count_ranges(self) -> usize {
@@ -170,45 +170,4 @@ impl<'a> DevicePart<'a> {
         let (offset, count) = self.table.locate_writer(range.writer);
         range.first == count + 1 && self.find_span(offset + count).is_some()
     }
-}
-
-fn count_members(range: impl KeyedRange) -> u64 {
-    range.last() - range.first() + 1
-}
-
-/// Appends the ranks of the overlap of `segment`, which starts at rank `offset`, with `subset`. Returns its length.
-fn append_ranks<R: KeyedRange>(
-    segment: R,
-    offset: u64,
-    subset: &mut &[R],
-    ranks: &mut Vec<Range<u64>>,
-) -> u64 {
-    split_while(subset, |range| range.precedes(segment));
-    for range in subset.iter().take_while(|range| !segment.precedes(**range)) {
-        let start = offset + range.first().max(segment.first()) - segment.first();
-        let end = offset + range.last().min(segment.last()) + 1 - segment.first();
-        match ranks.last_mut() {
-            Some(previous) if previous.end == start => previous.end = end,
-            _ => ranks.push(start..end),
-        }
-    }
-    count_members(segment)
-}
-
-/// Appends the parts of `segment`, which starts at rank `offset`, that have `ranks`. Returns its length.
-fn append_selection<R: KeyedRange>(
-    segment: R,
-    offset: u64,
-    ranks: &mut &[Range<u64>],
-    output: &mut Vec<R>,
-) -> u64 {
-    let length = count_members(segment);
-    split_while(ranks, |interval| interval.end <= offset);
-    for interval in ranks.iter().take_while(|interval| interval.start < offset + length) {
-        let (start, end) = (interval.start.saturating_sub(offset), (interval.end - offset).min(length));
-        if start < end {
-            output.push(segment.with_bounds(segment.first() + start, segment.first() + end - 1));
-        }
-    }
-    length
 }

@@ -177,7 +177,7 @@ pub(crate) struct Volatile {
 
 impl State {
     pub fn set_active_boards(&mut self, active: BoardSet) {
-        if !self.is_archive || matches!(*self.volatile.active_filter, BoardFilter::Only(_)) {
+        if !self.is_archive || matches!(*self.volatile.active_filter, BoardFilter::Only(..)) {
             let filter = if self.is_archive { BoardFilter::All } else { BoardFilter::new(&active) };
             self.volatile.active_filter = Arc::new(filter);
         }

@@ -8,12 +8,13 @@ mod counts;
 mod division;
 mod writer_ids;
 
+pub(super) use self::counts::RankModel;
 use self::counts::{CountModel, DeviceChange};
 use self::division::DivisionModel;
 pub(super) use self::writer_ids::WriterIdModel;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use crate::dot_set::DeviceCounts;
-use crate::{BoardSet, DecodeError, DeviceId, DotSet};
+use crate::{DecodeError, DeviceId, DotSet};
 
 /// The most ranges that a decoded set may add to its reference, and the most that it may remove.
 const MAX_ADDED_RANGE_COUNT: usize = 1 << 22;
@@ -98,16 +99,6 @@ pub fn decode_device_counts(bytes: &[u8], reference: &DeviceCounts) -> Result<De
     })
 }
 
-/// Encodes `boards` for a peer that knows `reference`. Equal sets take no bytes.
-pub fn encode_board_set(boards: &BoardSet, reference: &BoardSet) -> Vec<u8> {
-    encode_dot_set(boards.as_dots(), reference.as_dots())
-}
-
-/// Reverses [`encode_board_set`], given the same `reference`.
-pub fn decode_board_set(bytes: &[u8], reference: &BoardSet) -> Result<BoardSet, DecodeError> {
-    BoardSet::from_dots(decode_dot_set(bytes, reference.as_dots())?)
-}
-
 /// The change of each device that has a dot in `removed`, a subset of `reference`, or in `added`.
 fn list_changes(reference: &DotSet, removed: &DotSet, added: &DotSet) -> Vec<DeviceChange> {
     let create_removal = |(device, removed)| DeviceChange { device, removed, added_count: 0 };
@@ -125,7 +116,8 @@ fn list_changes(reference: &DotSet, removed: &DotSet, added: &DotSet) -> Vec<Dev
     changes
 }
 
-fn encode_with<T: PartialEq>(
+/// No bytes if `value` equals `reference`, and otherwise at least one.
+pub fn encode_with<T: PartialEq>(
     value: &T,
     reference: &T,
     code: impl FnOnce(&mut Encoder) -> Result<(), DecodeError>,
@@ -141,7 +133,8 @@ fn encode_with<T: PartialEq>(
     bytes
 }
 
-fn decode_with<T: Clone>(
+/// Reverses [`encode_with`].
+pub fn decode_with<T: Clone>(
     bytes: &[u8],
     reference: &T,
     code: impl FnOnce(&mut Decoder<'_>) -> Result<T, DecodeError>,
