@@ -35,12 +35,18 @@ pub(crate) trait KeyedRange: Copy + Eq {
 
 /// Ranges that are sorted, and neither overlapping nor adjacent. Cloning is O(1), and an operation whose result
 /// equals an operand usually shares that operand's memory.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Eq)]
 pub(crate) struct RangeList<R>(Option<Arc<[R]>>);
 
 impl<R> Default for RangeList<R> {
     fn default() -> Self {
         Self(None)
+    }
+}
+
+impl<R: PartialEq> PartialEq for RangeList<R> {
+    fn eq(&self, other: &Self) -> bool {
+        std::ptr::eq(&self[..], &other[..]) || self[..] == other[..]
     }
 }
 

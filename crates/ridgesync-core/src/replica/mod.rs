@@ -175,6 +175,7 @@ impl<S: Store> Replica<S> {
     /// Recovers the last flushed state of `store`, or starts empty.
     pub fn open(config: ReplicaConfig, store: S) -> Result<Self, StoreError> {
         let state = persistence::load_state(&config, &store)?;
+        debug_assert_eq!(state.check_invariants(&state), Ok(()), "after recovery");
         Ok(Self::from_state(config, store, state))
     }
 
@@ -227,11 +228,24 @@ impl<S: Store> Replica<S> {
             replica.has_unchecked_changes = true;
             replica.repair_inconsistent_tasks()?;
             replica.apply_board_updates()?;
+            replica.check_invariants()?;
             replica.write_journal_record()?;
             replica.store.commit()
         })?;
         self.publish_state();
         Ok(std::mem::take(&mut self.changes))
+    }
+
+    /// Refuses a flush that breaks an invariant, so that a defect, or a peer that lies, fails one session or request
+    /// and leaves the stored state right. A violation that the flushed state already has must not block every write.
+    fn check_invariants(&self) -> Result<(), StoreError> {
+        let flushed = &self.flushed.0;
+        match self.state.check_invariants(flushed) {
+            Err(violation) if flushed.check_invariants(flushed).is_ok() => {
+                Err(StoreError::Io(format!("the staged changes break an invariant: {violation}")))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Runs `mutation`, and rolls back to the last flush if it fails.

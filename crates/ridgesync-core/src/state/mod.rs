@@ -6,6 +6,7 @@ mod apply;
 mod cuts;
 mod events;
 mod labels;
+mod invariants;
 mod neighborhood;
 mod prepared_boards;
 mod slice_batch;
