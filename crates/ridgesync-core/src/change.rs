@@ -5,7 +5,6 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::state::{State, compute_hash};
 use crate::{BoardId, BoardSet, DecodeError, Dot, DotSet};
 
 /// One atomic step of the visible state.
@@ -44,17 +43,6 @@ impl Change {
         self.replaced_boards.retain(|&board| !is_hidden.contains(board));
         self.removed_boards.retain(|&board| !was_hidden.contains(board));
         (board_count == 0 || count_boards(&self) > 0).then_some(self)
-    }
-}
-
-impl Cursor {
-    /// The cursor after `change`, which led to `state`. The previous state and the transactions determine the
-    /// boards, except for the replaced ones, which the cut and the write-offs determine.
-    pub(crate) fn advance(self, change: &Change, state: &State) -> Self {
-        let source = (!change.replaced_boards.is_empty())
-            .then(|| (state.visible.last_dots().collect::<Vec<_>>(), state.collect_write_offs()));
-        let summary = (self, &change.transactions, &change.replaced_boards, source, &change.removed_boards);
-        Self { change_count: self.change_count + 1, digest: compute_hash(&summary) as u32 }
     }
 }
 

@@ -16,6 +16,7 @@ mod coverage;
 mod delivery;
 pub mod dot_set;
 pub mod entry;
+mod error;
 pub mod history;
 mod ids;
 pub mod items;
@@ -41,12 +42,13 @@ pub use clock::Time;
 pub use delivery::{Delivery, Download};
 pub use dot_set::{DeviceCounts, DotRange, DotSet};
 pub use entry::{Entry, EntryRef};
+pub use error::ReplicaError;
 pub use ids::{BoardId, DeviceId, Dot, Stamp, WriterId};
 pub use memory_store::MemoryStore;
 pub use notice::{Notice, SignedNotice};
 pub use precondition::Precondition;
 pub use replica::{
-    MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Replica, ReplicaConfig, ReplicaError,
+    MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE, MAX_REQUEST_ID_LENGTH, Replica, ReplicaConfig,
     RequestOutcome,
 };
 pub use session::{

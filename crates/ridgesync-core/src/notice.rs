@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::store::StoreReader;
-use crate::{DeviceId, DotRange, DotSet, ReplicaError, View};
+use crate::{DeviceId, DotRange};
 
 /// An order that the fleet authority signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,26 +46,4 @@ pub struct SignedNotice {
     pub notice: Notice,
     /// The fleet authority's signature of [`Notice::to_bytes`].
     pub signature: Vec<u8>,
-}
-
-impl View {
-    /// Refuses a write-off of `range` unless this device knows that those entries exist, and lacks them all. A
-    /// write-off cannot be withdrawn, and makes the tablets that show the entries take snapshots.
-    pub fn check_write_off(&self, store: &dyn StoreReader, range: DotRange) -> Result<(), ReplicaError> {
-        let (state, first, last) = (&self.0, range.first_dot(), range.last_dot());
-        let unfounded = DotSet::from_iter([range]).difference(&self.find_missing(store)?);
-        let problem = match unfounded.iter().next() {
-            _ if state.notices.contains_key(&Notice::WriteOff { range }) => return Ok(()),
-            // In a fleet without an archive, the devices that wait are the only ones that can tell.
-            _ if !(state.is_archive || (unfounded.is_empty() && state.archived.is_empty())) => {
-                "this device is not an archive".to_owned()
-            }
-            Some(dot) if state.whole.contains(dot) || state.visible.contains(dot) => {
-                format!("this archive has {dot}")
-            }
-            Some(dot) => format!("this archive has no evidence that {dot} exists"),
-            None => return Ok(()),
-        };
-        Err(ReplicaError::InvalidRequest(format!("cannot write off {first} to {last}: {problem}")))
-    }
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::causality::Walker;
 use crate::items::find_wall_s;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, View};
+use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, Notice, ReplicaError, View};
 
 /// The most rows in [`ReplicaStatus::blocked`] and in [`ReplicaStatus::missing`].
 const MAX_BLOCKED_COUNT: usize = 100;
@@ -119,6 +119,26 @@ impl View {
     /// [`ReplicaStatus::held_back_count`] alone.
     pub fn count_held_back(&self, store: &dyn StoreReader) -> Result<u64, StoreError> {
         Ok(self.find_held_back(store)?.0.count)
+    }
+
+    /// Refuses a write-off of `range` unless this device knows that those entries exist, and lacks them all. A
+    /// write-off cannot be withdrawn, and makes the tablets that show the entries take snapshots.
+    pub fn check_write_off(&self, store: &dyn StoreReader, range: DotRange) -> Result<(), ReplicaError> {
+        let (state, first, last) = (&self.0, range.first_dot(), range.last_dot());
+        let unfounded = DotSet::from_iter([range]).difference(&self.find_missing(store)?);
+        let problem = match unfounded.iter().next() {
+            _ if state.notices.contains_key(&Notice::WriteOff { range }) => return Ok(()),
+            // In a fleet without an archive, the devices that wait are the only ones that can tell.
+            _ if !(state.is_archive || (unfounded.is_empty() && state.archived.is_empty())) => {
+                "this device is not an archive".to_owned()
+            }
+            Some(dot) if state.whole.contains(dot) || state.visible.contains(dot) => {
+                format!("this archive has {dot}")
+            }
+            Some(dot) => format!("this archive has no evidence that {dot} exists"),
+            None => return Ok(()),
+        };
+        Err(ReplicaError::InvalidRequest(format!("cannot write off {first} to {last}: {problem}")))
     }
 
     /// The entries that this device neither shows nor holds whole, although peers count them as archived or an

@@ -1,7 +1,8 @@
 //! What local clients change: boards, the replica set and transactions.
 
-use super::{Replica, ReplicaError, RequestOutcome};
+use super::{Replica, RequestOutcome};
 use crate::entry::RequestHash;
+use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
 use crate::items::{Operation, build_slices_at};
 use crate::state::{Event, State};
@@ -167,8 +168,4 @@ impl<S: Store> Replica<S> {
         self.record(Event::Committed(dot))?;
         Ok(dot)
     }
-}
-
-pub(super) fn check_limit(parameter: &'static str, value: usize, limit: usize) -> Result<(), ReplicaError> {
-    if value > limit { Err(ReplicaError::LimitExceeded { parameter, value, limit }) } else { Ok(()) }
 }

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::local_writes::check_limit;
-use super::{Replica, ReplicaError};
+use super::Replica;
 use crate::entry::RequestHash;
+use crate::error::{ReplicaError, check_limit};
 use crate::state::serialize;
 use crate::store::{Store, StoreError, Table};
 use crate::{BoardId, Dot, Entry, WriterId};

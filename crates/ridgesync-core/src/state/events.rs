@@ -11,7 +11,7 @@ use crate::codec::SlotPosition;
 use crate::dot_set::TableExtension;
 use crate::items::Difference;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, DeviceId, Dot, DotRange, DotSet, SignedNotice};
+use crate::{BoardId, BoardSet, Change, Cursor, DeviceId, Dot, DotRange, DotSet, SignedNotice};
 
 /// The most peers whose last meeting is remembered.
 const MAX_MEETING_COUNT: usize = 8_192;
@@ -194,6 +194,19 @@ impl State {
             Met { peer, is_archive, wall_s } => self.record_meeting(peer, is_archive, wall_s),
         }
         Ok(None)
+    }
+
+    /// Moves the cursor past `change`, which led to this state. The previous state and the transactions determine the
+    /// boards, except for the replaced ones, which the cut and the write-offs determine.
+    pub fn advance_cursor(&mut self, change: &Change) -> Cursor {
+        let source = (!change.replaced_boards.is_empty())
+            .then(|| [&self.visible, &self.collect_write_offs()].map(DotSet::compute_hash));
+        let cursor = &mut self.counters.cursor;
+        let summary =
+            (*cursor, &change.transactions, &change.replaced_boards, source, &change.removed_boards);
+        *cursor =
+            Cursor { change_count: cursor.change_count + 1, digest: super::compute_hash(&summary) as u32 };
+        *cursor
     }
 
     /// The last unforwarded entry that, like all before it, is in `stored`.

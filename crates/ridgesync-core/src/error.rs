@@ -1,0 +1,72 @@
+//! Why a replica refuses a local request.
+
+use crate::BoardId;
+use crate::items::{ConflictId, OperationError};
+use crate::store::StoreError;
+
+/// A refused local request. Except for [`ReplicaError::Store`], it changes nothing.
+#[derive(Clone, Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ReplicaError {
+    /// The board is outside the replica set.
+    #[error("board {0} is not in this device's replica set")]
+    BoardNotReplicated(BoardId),
+    /// The board's data has not arrived.
+    #[error("board {0} is joining: its data has not arrived yet")]
+    BoardJoining(BoardId),
+    /// An operation names a closed board.
+    #[error("board {0} is closed: reopen it to change its items")]
+    BoardClosed(BoardId),
+    /// No active board has this conflict.
+    #[error("conflict {0} is on none of this device's boards: it may have been resolved")]
+    ConflictNotFound(ConflictId),
+    /// An operation does not fit its item, or exceeds a limit.
+    #[error(transparent)]
+    Operation(#[from] OperationError),
+    /// A field does not have the value that a [`Precondition`](crate::Precondition) expects.
+    #[error("{0}")]
+    PreconditionFailed(String),
+    /// [`Replica::resolve_request`] has cancelled this `request_id`.
+    #[error("request_id {0:?} was cancelled before this request arrived")]
+    RequestCancelled(String),
+    /// A parameter has an invalid value.
+    #[error("{0}")]
+    InvalidRequest(String),
+    /// A parameter is too large.
+    #[error("{parameter} {value} exceeds the limit {limit}")]
+    LimitExceeded {
+        /// What was measured.
+        parameter: &'static str,
+        /// Its size.
+        value: usize,
+        /// The largest size allowed.
+        limit: usize,
+    },
+    /// The disk failed. Everything since the last flush was rolled back.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl ReplicaError {
+    /// The error code of the HTTP API.
+    pub fn code(&self) -> &'static str {
+        match self {
+            Self::BoardNotReplicated(_) => "board_not_replicated",
+            Self::BoardJoining(_) => "board_joining",
+            Self::BoardClosed(_) => "board_closed",
+            Self::ConflictNotFound(_) => "not_found",
+            Self::Operation(error) => error.code(),
+            Self::PreconditionFailed(_) => "precondition_failed",
+            Self::RequestCancelled(_) => "request_cancelled",
+            Self::InvalidRequest(_) => "invalid_request",
+            Self::LimitExceeded { .. } => "limit_exceeded",
+            Self::Store(StoreError::Full) => "storage_full",
+            Self::Store(_) => "storage_failed",
+        }
+    }
+}
+
+/// Fails if the `value` of `parameter` exceeds `limit`.
+pub(crate) fn check_limit(parameter: &'static str, value: usize, limit: usize) -> Result<(), ReplicaError> {
+    if value > limit { Err(ReplicaError::LimitExceeded { parameter, value, limit }) } else { Ok(()) }
+}
