@@ -40,7 +40,7 @@ pub use board_set::{BoardSet, Scope};
 pub use change::{Change, Cursor};
 pub use clock::Time;
 pub use delivery::{Delivery, Download};
-pub use dot_set::{DeviceCounts, DotRange, DotSet};
+pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
 pub use entry::{Entry, EntryRef};
 pub use error::ReplicaError;
 pub use ids::{BoardId, DeviceId, Dot, Stamp, WriterId};

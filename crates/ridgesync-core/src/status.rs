@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::causality::Walker;
 use crate::items::find_wall_s;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, DeviceId, Dot, DotRange, DotSet, Notice, ReplicaError, View};
+use crate::{BoardId, Cut, DeviceId, Dot, DotRange, DotSet, Notice, ReplicaError, View};
 
 /// The most rows in [`ReplicaStatus::blocked`] and in [`ReplicaStatus::missing`].
 const MAX_BLOCKED_COUNT: usize = 100;
@@ -193,7 +193,7 @@ impl View {
         waiting.truncate(MAX_BLOCKED_COUNT);
         let mut walker = Walker::default();
         let cut = if waiting.is_empty() {
-            DotSet::new()
+            Cut::new()
         } else {
             walker.walk(store, &self.0.visible, &self.0.whole, u64::MAX)?
         };

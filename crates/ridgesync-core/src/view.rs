@@ -154,7 +154,7 @@ impl View {
         let origin_id = origin.compute_id();
         let names = boards.iter().filter_map(|board| Some((*board, state.names.get(board)?.to_string())));
         vec![
-            Delivery::Archived(state.archived.clone()),
+            Delivery::Archived(state.archived.to_dots()),
             Delivery::Cut(KnownCut { cut: state.visible.clone(), summary: None }),
             Delivery::Names(names.collect()),
             Delivery::Snapshots(

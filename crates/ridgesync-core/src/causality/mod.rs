@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 pub(crate) use self::heads::{DependencyGraph, Edge, WriterIndices, push_edges, reduce_heads};
 pub(crate) use self::prefix::select_prefix_by_stamp;
 use crate::store::{StoreError, StoreReader};
-use crate::{Dot, DotRange, DotSet, WriterId};
+use crate::{Cut, Dot, DotRange, DotSet, WriterId};
 
 /// The most entries of one writer whose dependencies are in memory during a walk.
 const READ_AHEAD_COUNT: u32 = 32;
@@ -40,10 +40,10 @@ impl Walker {
     pub fn walk(
         &mut self,
         store: &dyn StoreReader,
-        cut: &DotSet,
+        cut: &Cut,
         whole: &DotSet,
         limit: u64,
-    ) -> Result<DotSet, StoreError> {
+    ) -> Result<Cut, StoreError> {
         let candidates = whole
             .difference(cut)
             .filter_ranges(|range| range.first == cut.get_prefix_length(range.writer) + 1);
@@ -94,7 +94,7 @@ impl Walker {
         let walked = candidates
             .ranges()
             .map(|range| DotRange { last: cursors[&range.writer].remaining.first - 1, ..range });
-        Ok(cut.union(&walked.collect()))
+        Ok(cut.extend(&walked.collect()))
     }
 
     /// A dependency that keeps `waiting`, the next entry of its writer, out of the cut.
@@ -119,11 +119,7 @@ impl Cursor {
 }
 
 /// Returns the cut `base` joined with the causal past of `seeds`, which must be whole outside `base`.
-pub(crate) fn close_cut(
-    store: &dyn StoreReader,
-    base: &DotSet,
-    seeds: &DotSet,
-) -> Result<DotSet, StoreError> {
+pub(crate) fn close_cut(store: &dyn StoreReader, base: &Cut, seeds: &DotSet) -> Result<Cut, StoreError> {
     let mut reached: HashMap<WriterId, u32> = HashMap::default();
     let mut pending: Vec<Dot> = seeds.last_dots().collect();
     while let Some(dot) = pending.pop() {
@@ -134,5 +130,5 @@ pub(crate) fn close_cut(
         }
     }
     Ok(base
-        .union(&DotSet::from_prefixes(reached.into_iter().map(|(writer, length)| Dot::new(writer, length)))))
+        .extend(&DotSet::from_prefixes(reached.into_iter().map(|(writer, length)| Dot::new(writer, length)))))
 }

@@ -4,6 +4,7 @@
 //! a set has one span of table positions for each run of a device's dots, and plain ranges only for the dots that
 //! the table lacks. The size of a cut, and the time of a set operation, then follow the number of devices.
 
+mod cut;
 mod device_counts;
 mod device_part;
 mod range;
@@ -17,6 +18,7 @@ use std::fmt;
 use std::iter::from_fn;
 use std::ops::Range;
 
+pub use self::cut::Cut;
 pub use self::device_counts::DeviceCounts;
 pub(crate) use self::device_part::DevicePart;
 pub use self::range::DotRange;
@@ -111,7 +113,9 @@ impl DotSet {
 
     /// Whether every range starts at 1.
     pub fn is_vector(&self) -> bool {
-        self.devices().all(DevicePart::is_vector)
+        // Most cuts need no look-up in the table.
+        (self.spans.iter().all(|span| span.first == 1) && self.plain.iter().all(|range| range.first == 1))
+            || self.devices().all(DevicePart::is_vector)
     }
 
     /// The number of dots.

@@ -12,8 +12,8 @@ use crate::state::{
 };
 use crate::store::{StoreError, describe_damage};
 use crate::{
-    BoardId, BoardSet, Cursor, DeviceId, Dot, DotRange, DotSet, EntryRef, Notice, Scope, SignedNotice, Stamp,
-    WriterId,
+    BoardId, BoardSet, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, EntryRef, Notice, Scope, SignedNotice,
+    Stamp, WriterId,
 };
 
 /// The present id for the stored id of each origin. An id is a hash of the origin's stored form.
@@ -45,8 +45,8 @@ pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -
     let mut state = State {
         device: DeviceId(stored.device),
         is_archive: stored.is_archive,
-        visible: stored.visible.0,
-        archived: stored.archived.0,
+        visible: stored.visible.into(),
+        archived: stored.archived.into(),
         whole: stored.whole.0,
         coverage: stored.coverage.into_iter().map(|(scope, dots)| (scope.into(), dots.0)).collect(),
         known_cuts: stored.known_cuts.into_iter().map(KnownCut::from).collect(),
@@ -55,12 +55,12 @@ pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -
         adopted: stored.adopted.0,
         active: stored.active.into(),
         joining: stored.joining.into(),
-        stale_until: stored.stale_until.0,
+        stale_until: stored.stale_until.into(),
         written_off: stored.written_off.0,
         repair_deadlines: stored.repair_deadlines.into_iter().map(convert_deadline).collect(),
-        milestones: stored.milestones.into_iter().map(|(wall_s, cut)| (wall_s, cut.0)).collect(),
-        expired: stored.expired.0,
-        relay_floor: stored.relay_floor.0,
+        milestones: stored.milestones.into_iter().map(|(wall_s, cut)| (wall_s, cut.into())).collect(),
+        expired: stored.expired.into(),
+        relay_floor: stored.relay_floor.into(),
         names: stored.names.into_iter().map(|(board, name)| (BoardId(board), name)).collect(),
         directory: stored.directory.into(),
         notices: (stored.notices.into_iter())
@@ -113,7 +113,7 @@ pub(super) fn convert_event(
         SnapshotsDropped { staged, retained } => {
             Event::SnapshotsDropped { staged: staged.into(), retained: retained.into() }
         }
-        FoundStale(cut) => Event::FoundStale(cut.0),
+        FoundStale(cut) => Event::FoundStale(cut.into()),
         RepairsScheduled(deadlines) => Event::RepairsScheduled(
             deadlines
                 .into_iter()
@@ -128,7 +128,7 @@ pub(super) fn convert_event(
         Adopted(dots) => Event::Adopted(dots.0),
         Met { peer, is_archive, wall_s } => Event::Met { peer: DeviceId(peer), is_archive, wall_s },
         Recovered(dots) => Event::Recovered(dots.into_iter().map(Dot::from).collect()),
-        FloorRaised(cut) => Event::FloorRaised(cut.0),
+        FloorRaised(cut) => Event::FloorRaised(cut.into()),
         CoalescedEntriesApplied(step, entries) => {
             stage_step(step, apply_coalesced_entries(&entries, state), state)
         }
@@ -205,7 +205,7 @@ fn convert_snapshots(
 
 fn convert_origin(stored: store3::Origin, state: &State) -> Origin {
     let write_offs = state.applied_write_offs.intersection(&stored.cut.0);
-    Origin { cut: stored.cut.0, stamp: Stamp(stored.stamp), write_offs }
+    Origin { cut: stored.cut.into(), stamp: Stamp(stored.stamp), write_offs }
 }
 
 fn convert_piece(
@@ -237,6 +237,12 @@ impl From<store3::DotRange> for DotRange {
 impl From<Vec<store3::DotRange>> for store3::DotSet {
     fn from(ranges: Vec<store3::DotRange>) -> Self {
         Self(DotSet::from_stored_ranges(ranges))
+    }
+}
+
+impl From<store3::DotSet> for Cut {
+    fn from(stored: store3::DotSet) -> Self {
+        Self::find_within(stored.0)
     }
 }
 
@@ -273,7 +279,7 @@ impl From<store3::Counters> for Counters {
 
 impl From<store3::KnownCut> for KnownCut {
     fn from(stored: store3::KnownCut) -> Self {
-        Self { cut: stored.cut.0, summary: stored.summary.map(HeadSummary::from) }
+        Self { cut: stored.cut.into(), summary: stored.summary.map(HeadSummary::from) }
     }
 }
 

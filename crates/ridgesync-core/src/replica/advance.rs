@@ -7,7 +7,7 @@ use crate::causality::Walker;
 use crate::delivery::Download;
 use crate::state::{Event, JoinRequest, KnownCut, LoadedStep, State};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Dot, DotSet, Time};
+use crate::{BoardId, BoardSet, Cut, Dot, DotSet, Time};
 
 /// The most entries that one call walks, so that a local commit does not wait long.
 const WALK_LIMIT: u64 = 8_192;
@@ -20,7 +20,7 @@ const REQUEST_RENEWAL_S: u64 = 86_400;
 #[derive(Debug, Default)]
 pub(super) struct Frontier {
     /// A cut that could become visible. Its entries outside the visible cut are unarchived relay data.
-    reachable: DotSet,
+    reachable: Cut,
     walker: Walker,
     /// The step count at which every known cut was within `reachable`.
     settled_step_count: Option<u64>,
@@ -32,7 +32,7 @@ pub(super) struct Frontier {
 
 impl Frontier {
     /// The first known cut that adds to the cut `from`, and only entries that the active boards can show.
-    fn find_joinable_cut<'a>(&mut self, state: &'a State, from: &DotSet) -> Option<&'a DotSet> {
+    fn find_joinable_cut<'a>(&mut self, state: &'a State, from: &Cut) -> Option<&'a Cut> {
         let step_count = state.volatile.step_count;
         let new_count = self.settled_step_count.map_or(usize::MAX, |settled| (step_count - settled) as usize);
         self.blocking_dots.retain(|&dot| {
@@ -85,10 +85,10 @@ impl<S: Store> Replica<S> {
             return Ok(true);
         }
         let mut loaded_step = self.frontier.loaded_step.take();
-        let previous = self.frontier.reachable.union(&state.visible);
+        let previous = self.frontier.reachable.join(&state.visible);
         let known_cut = self.frontier.find_joinable_cut(state, &previous);
         let reachable = match known_cut {
-            Some(cut) => previous.union(cut),
+            Some(cut) => previous.join(cut),
             None => self.frontier.walker.walk(&self.store, &previous, &state.whole, WALK_LIMIT)?,
         };
         let added = match state.is_archive {
@@ -132,7 +132,7 @@ impl<S: Store> Replica<S> {
                 self.record(Event::BoardsCreated(unseen)).map(|()| true)
             };
         }
-        let choose_snapshots = |boards: &BoardSet, cut: &DotSet| -> Vec<(BoardId, bool)> {
+        let choose_snapshots = |boards: &BoardSet, cut: &Cut| -> Vec<(BoardId, bool)> {
             let is_retained = |board, pieces| {
                 !state.snapshots.get_staged(board).is_some_and(|staged| std::ptr::eq(staged, pieces))
             };
@@ -161,10 +161,7 @@ impl<S: Store> Replica<S> {
         // The steps that have been requested do not cover these boards, so an activation would hold them all back.
         if boards.is_empty()
             || self.downloads.is_open(Download::ActiveBoards, now)
-            || self
-                .frontier
-                .find_joinable_cut(state, &self.frontier.reachable.union(&state.visible))
-                .is_some()
+            || self.frontier.find_joinable_cut(state, &self.frontier.reachable.join(&state.visible)).is_some()
         {
             Ok(false)
         } else {
@@ -212,10 +209,14 @@ impl<S: Store> Replica<S> {
             .difference(&state.list_needed_snapshots());
         // The heads of an empty board are in every cut, though no archive may know of the board.
         let is_archived = |heads: &DotSet| !heads.is_empty() && heads.is_subset(&state.archived);
+        // An archive creates an empty board from its name, which has had a retention period to spread.
+        let is_expired = |cut: &Cut| !state.expired.is_empty() && cut.is_subset(&state.expired);
         let retained: BoardSet = snapshots
             .retained
             .iter()
-            .filter(|(_, piece)| is_archived(&piece.heads))
+            .filter(|(_, piece)| {
+                is_archived(&piece.heads) || (piece.heads.is_empty() && is_expired(snapshots.get_cut(piece)))
+            })
             .map(|(board, _)| *board)
             .collect();
         let retained = retained.difference(&state.joining);

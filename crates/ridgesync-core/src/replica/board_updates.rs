@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::local_writes::{MAX_BOARD_NAME_LENGTH, check_limit};
-use super::{Replica, ReplicaError};
+use super::Replica;
+use super::local_writes::MAX_BOARD_NAME_LENGTH;
+use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
 use crate::items::{BoardUpdate, ConflictId, build_acceptance};
 use crate::state::{BoardLabel, Event};

@@ -8,7 +8,7 @@ use crate::board_set::Scope;
 use crate::peer_cache::CacheKey;
 use crate::state::{Age, Event};
 use crate::store::{Store, StoreError, Table};
-use crate::{DotSet, Time};
+use crate::{Cut, DotSet, Time};
 
 /// History expires in this many parts per retention period.
 const MILESTONES_PER_RETENTION: u64 = 10;
@@ -33,7 +33,7 @@ impl<S: Store> Replica<S> {
             }
             replica.state.milestones.retain(|(set_s, _)| *set_s <= wall_s.saturating_add(retention_s));
             let is_recent =
-                |(set_s, _): &(u64, DotSet)| set_s.abs_diff(wall_s) < retention_s / MILESTONES_PER_RETENTION;
+                |(set_s, _): &(u64, Cut)| set_s.abs_diff(wall_s) < retention_s / MILESTONES_PER_RETENTION;
             if !replica.state.milestones.last().is_some_and(is_recent)
                 && !replica.state.find_evictable().is_subset(&replica.state.expired)
             {
@@ -143,10 +143,10 @@ impl<S: Store> Replica<S> {
         keys.try_for_each(|key| self.store.put_value(Table::Baselines, &key.to_bytes(), None))
     }
 
-    fn expire_history(&mut self, cut: DotSet) -> Result<(), StoreError> {
+    fn expire_history(&mut self, cut: Cut) -> Result<(), StoreError> {
         let state = &mut self.state;
-        state.expired = state.expired.union(&cut);
-        state.relay_floor = state.relay_floor.union(&cut);
+        state.expired = state.expired.join(&cut);
+        state.relay_floor = state.relay_floor.join(&cut);
         state.milestones.retain(|(_, milestone)| !milestone.is_subset(&state.expired));
         state.known_cuts.retain(|known| !known.cut.is_subset(&state.expired));
         if state.is_archive {
@@ -158,7 +158,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Keeps of the other devices' entries in `cut` only the slices on the active boards.
-    fn trim_to_active_boards(&mut self, cut: &DotSet) -> Result<(), StoreError> {
+    fn trim_to_active_boards(&mut self, cut: &Cut) -> Result<(), StoreError> {
         let state = &self.state;
         let removed = state.select_foreign_dots(cut);
         // A gateway's boards count against the budget, and so does their history.
@@ -175,7 +175,7 @@ impl<S: Store> Replica<S> {
         self.store.put_entries(&kept)?;
         let state = &mut self.state;
         state.coverage.insert(Scope::Only(state.active.clone()), &covered, &state.whole);
-        state.relay_floor = state.relay_floor.union(cut);
+        state.relay_floor = state.relay_floor.join(cut);
         self.finish_removal()
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Replica;
 use crate::state::{Age, Event, JoinRequest, Origin, Piece};
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, Delivery, Dot, DotSet, Entry, EntryRef, SignedNotice, Stamp, Time};
+use crate::{BoardId, Cut, Delivery, Dot, DotSet, Entry, EntryRef, SignedNotice, Stamp, Time};
 
 impl<S: Store> Replica<S> {
     /// Stages `delivery`. Call [`Replica::advance`] afterwards.
@@ -53,9 +53,10 @@ impl<S: Store> Replica<S> {
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::Snapshots(origin, pieces) => self.stage_snapshots(origin, pieces),
             Delivery::Stale(cut) if cut.is_subset(&state.stale_until.union(&state.visible)) => Ok(()),
-            Delivery::Stale(cut) => self.record(Event::FoundStale(cut)),
-            Delivery::Expired(cut) => self
-                .record(Event::FloorRaised(cut.intersection(&state.visible).intersection(&state.archived))),
+            Delivery::Stale(cut) => self.record(Event::FoundStale(Cut::find_within(cut))),
+            Delivery::Expired(cut) => {
+                self.record(Event::FloorRaised(Cut::find_within(cut).meet(&state.find_evictable())))
+            }
             Delivery::Download(peer, download) => {
                 self.downloads.record_download(peer, download, now);
                 Ok(())

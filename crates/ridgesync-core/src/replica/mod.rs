@@ -237,7 +237,7 @@ impl<S: Store> Replica<S> {
             }
             let Some(mut change) = change.hide_boards(&was_hidden, &self.state.hidden) else { return Ok(()) };
             change.cursor = self.state.advance_cursor(&change);
-            change.cut = self.state.visible.clone();
+            change.cut = self.state.visible.to_dots();
             self.changes.push(change);
         }
         Ok(())
@@ -247,7 +247,7 @@ impl<S: Store> Replica<S> {
     /// cut has the lowest dots of each device.
     fn allocate_dot(&mut self) -> Dot {
         let device = self.config.device;
-        let known = [&self.state.visible, &self.state.whole, &self.state.archived].map(DotSet::clone);
+        let known = [&*self.state.visible, &self.state.whole, &self.state.archived].map(DotSet::clone);
         let latest_dots = known.iter().filter_map(|dots| dots.get_device(device).get_last_dot());
         let latest = latest_dots.map(|dot| dot.writer).max().max(self.failed_writer);
         let has_successor =

@@ -96,7 +96,7 @@ impl Opening {
             } else {
                 &state.archived
             };
-            Proposer::new(state, cut.clone(), leader_baseline.or_else(own_baseline))
+            Proposer::new(state, cut.to_dots(), leader_baseline.or_else(own_baseline))
         });
         let (base, sets) = proposer.propose_base(channel.encoding);
         channel.send(Message::Base(base));

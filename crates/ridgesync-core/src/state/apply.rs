@@ -102,14 +102,14 @@ impl State {
     fn collect_step_inputs(&self, added: &DotSet) -> StepInputs {
         StepInputs {
             added: added.clone(),
-            dot_sets: [self.archived.clone(), self.adopted.clone()],
+            dot_sets: [self.archived.to_dots(), self.adopted.clone()],
             board_sets: [self.active.clone(), self.joining.clone()],
         }
     }
 
     fn apply_step(&mut self, step: LoadedStep) -> Option<Change> {
         let LoadedStep { inputs, mut batch, boards, graph, custody_bytes, forwarded, prepared } = step;
-        self.visible = self.visible.union(&inputs.added);
+        self.visible = self.visible.extend(&inputs.added);
         self.counters.custody_bytes += custody_bytes;
         forwarded.into_iter().for_each(|dot| self.mark_forwarded(dot));
         self.archive_visible_entries();
@@ -149,7 +149,7 @@ impl State {
         };
         let installed: BoardSet = boards.iter().map(|(board, _)| *board).collect();
         let filter = BoardFilter::new(&installed);
-        self.visible = self.visible.union(added);
+        self.visible = self.visible.extend(added);
         let mut batches: BTreeMap<u64, SliceBatch> = BTreeMap::new();
         let mut all_heads = Vec::new();
         for choice @ &(board, _) in boards {

@@ -6,7 +6,7 @@ use super::State;
 use crate::board_set::BoardFilter;
 use crate::causality::close_cut;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardSet, DotRange, DotSet, Stamp};
+use crate::{BoardSet, Cut, DotRange, DotSet, Stamp};
 
 /// Above these counts the least useful cut is forgotten, which can delay peers but is safe. The limit
 /// is the upper count for a small fleet, and the lower one from 4,000 devices on.
@@ -21,7 +21,7 @@ const RECENT_CUT_COUNT: usize = 4;
 /// Trimmed and omitted entries have no dependencies here, so a cut can pass them only as a whole.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct KnownCut {
-    pub(crate) cut: DotSet,
+    pub(crate) cut: Cut,
     /// Set on the last step of a stream that left dependencies out.
     pub(crate) summary: Option<HeadSummary>,
 }
@@ -59,7 +59,7 @@ impl State {
     }
 
     /// Every cut that this device knows, roughly ascending.
-    pub fn list_cuts(&self) -> impl DoubleEndedIterator<Item = &DotSet> {
+    pub fn list_cuts(&self) -> impl DoubleEndedIterator<Item = &Cut> {
         let milestones = self.milestones.iter().map(|(_, cut)| cut);
         milestones.chain(self.known_cuts.iter().map(|known| &known.cut)).chain([&self.visible])
     }
@@ -79,10 +79,10 @@ impl State {
     }
 
     /// `from` joined with each known cut that it can be joined with.
-    pub fn join_known_cuts(&self, from: &DotSet, covered: &DotSet) -> DotSet {
+    pub fn join_known_cuts(&self, from: &Cut, covered: &DotSet) -> Cut {
         let joinable = self.find_joinable_dots(from, covered);
         let cuts = self.list_cuts().rev().filter(|cut| cut.is_subset(&joinable));
-        cuts.fold(from.clone(), |joined, cut| joined.union(cut))
+        cuts.fold(from.clone(), |joined, cut| joined.join(cut))
     }
 
     /// The cut between `from` and `reachable` that has every archived entry, and of the unarchived ones
@@ -93,12 +93,12 @@ impl State {
         &self,
         store: &dyn StoreReader,
         checked: &DotSet,
-        from: &DotSet,
-        reachable: &DotSet,
+        from: &Cut,
+        reachable: &Cut,
         filter: &BoardFilter,
         required: &DotSet,
-    ) -> Result<DotSet, StoreError> {
-        let base = from.union(&reachable.intersection(&self.archived));
+    ) -> Result<Cut, StoreError> {
+        let base = from.join(&reachable.meet(&self.archived));
         let mut seeds: Vec<DotRange> = required.intersection(reachable).ranges().collect();
         store.scan_dots(&reachable.difference(checked).difference(&base), &mut |entry| {
             if filter.is_touched_by(entry) {

@@ -11,7 +11,7 @@ use crate::codec::SlotPosition;
 use crate::dot_set::TableExtension;
 use crate::items::Difference;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, Cursor, DeviceId, Dot, DotRange, DotSet, SignedNotice};
+use crate::{BoardId, BoardSet, Change, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, SignedNotice};
 
 /// The most peers whose last meeting is remembered.
 const MAX_MEETING_COUNT: usize = 8_192;
@@ -46,7 +46,7 @@ pub(crate) enum Event {
         staged: BoardSet,
         retained: BoardSet,
     },
-    FoundStale(DotSet),
+    FoundStale(Cut),
     /// A deadline of `None` removes the slot.
     RepairsScheduled(Vec<((BoardId, String), Option<u64>)>),
     MilestoneSet {
@@ -69,7 +69,7 @@ pub(crate) enum Event {
     },
     /// Entries of earlier runs, in commit order, that no other device is known to store.
     Recovered(Vec<Dot>),
-    FloorRaised(DotSet),
+    FloorRaised(Cut),
     TransferStarted(Box<StateTransfer>),
     TransferExtended(Difference, Option<SlotPosition>),
     TransferApplied(#[serde(skip)] PreparedBoards),
@@ -118,7 +118,7 @@ impl State {
             Stored(dots) => self.whole = self.whole.union(&dots),
             Covered(scope, dots) => self.coverage.insert(scope, &dots, &self.whole),
             CutLearned(known) => self.learn_cut(known),
-            Archived(dots) => self.archived = self.archived.union(&dots),
+            Archived(dots) => self.archived = Cut::find_within(self.archived.union(&dots)),
             Adopted(dots) => self.adopted = self.adopted.union(&dots),
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
@@ -151,7 +151,7 @@ impl State {
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
             PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
             SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
-            FloorRaised(cut) => self.relay_floor = self.relay_floor.union(&cut),
+            FloorRaised(cut) => self.relay_floor = self.relay_floor.join(&cut),
             TransferStarted(transfer) => self.transfer = Some(transfer.into()),
             TransferExtended(difference, next) => self.extend_transfer(difference, next),
             TransferApplied(prepared) => return self.apply_transfer(&prepared, store),
@@ -167,7 +167,7 @@ impl State {
                 boards.iter().for_each(|board| _ = self.volatile.unsaved_boards.remove(&board))
             }
             TableExtended(extension) => self.extend_writer_table(extension)?,
-            FoundStale(cut) => self.stale_until = self.stale_until.union(&cut),
+            FoundStale(cut) => self.stale_until = self.stale_until.join(&cut),
             RepairsScheduled(deadlines) => {
                 for (slot, deadline) in deadlines {
                     match deadline {
@@ -200,7 +200,7 @@ impl State {
     /// boards, except for the replaced ones, which the cut and the write-offs determine.
     pub fn advance_cursor(&mut self, change: &Change) -> Cursor {
         let source = (!change.replaced_boards.is_empty())
-            .then(|| [&self.visible, &self.collect_write_offs()].map(DotSet::compute_hash));
+            .then(|| [&*self.visible, &self.collect_write_offs()].map(DotSet::compute_hash));
         let cursor = &mut self.counters.cursor;
         let summary =
             (*cursor, &change.transactions, &change.replaced_boards, source, &change.removed_boards);
@@ -235,7 +235,8 @@ impl State {
     /// An archive's own entry counts as archived only after another device has stored it.
     pub(super) fn archive_visible_entries(&mut self) {
         if self.is_archive {
-            self.archived = self.archived.union(&self.visible.difference(&self.collect_unforwarded()));
+            let forwarded = self.visible.difference(&self.collect_unforwarded());
+            self.archived = Cut::find_within(self.archived.union(&forwarded));
         }
     }
 

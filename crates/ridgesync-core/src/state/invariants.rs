@@ -11,9 +11,6 @@ impl State {
         check_subset("the previous archived cut", &previous.archived, "archived", &self.archived)?;
         check_subset("dependencies", &self.dependencies, "visible", &self.visible)?;
         let added = self.visible.difference(&previous.visible);
-        if let Some(part) = added.devices().find(|part| !self.visible.get_device(part.device()).is_vector()) {
-            return Err(format!("visible has a gap in a writer of device {}", part.device().0));
-        }
         // Custody: an unarchived entry becomes visible only while the log holds it whole.
         let unarchived = added.difference(&self.archived).difference(&self.volatile.removed);
         check_subset("the newly visible, unarchived dots", &unarchived, "whole", &self.whole)?;
@@ -62,39 +59,36 @@ fn check_subset(name: &str, dots: &DotSet, superset_name: &str, superset: &DotSe
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{BoardId, DeviceId, Dot, WriterId};
+    use crate::{BoardId, Cut, DeviceId, Dot, WriterId};
 
     #[test]
     fn each_violation_is_named() {
         let create_dots = |sequences: &[u32]| -> DotSet {
             sequences.iter().map(|&sequence| Dot::new(WriterId::new(DeviceId(1), 5), sequence)).collect()
         };
+        let create_cut = |sequences: &[u32]| Cut::try_from(create_dots(sequences)).unwrap();
         let previous =
-            State { visible: create_dots(&[1]), whole: create_dots(&[1, 2, 4]), ..State::default() };
+            State { visible: create_cut(&[1]), whole: create_dots(&[1, 2, 4]), ..State::default() };
         let check = |change: &dyn Fn(&mut State)| {
             let mut state = previous.clone();
             change(&mut state);
             state.check_invariants(&previous).err().unwrap_or_default()
         };
         let boards = BoardSet::from_iter([BoardId(7)]);
-        assert_eq!(check(&|state| state.visible = create_dots(&[1, 2])), "");
+        assert_eq!(check(&|state| state.visible = create_cut(&[1, 2])), "");
         assert_eq!(
-            check(&|state| state.visible = create_dots(&[])),
+            check(&|state| state.visible = create_cut(&[])),
             "100000005-1 is in the previous visible cut but not in visible"
         );
-        assert_eq!(
-            check(&|state| state.visible = create_dots(&[1, 4])),
-            "visible has a gap in a writer of device 1"
-        );
         assert!(
-            check(&|state| state.visible = create_dots(&[1, 2, 3]))
+            check(&|state| state.visible = create_cut(&[1, 2, 3]))
                 .starts_with("100000005-3 is in the newly visible")
         );
         assert!(
             check(&|state| state.dependencies = create_dots(&[1, 2]))
                 .starts_with("100000005-2 is in dependencies")
         );
-        assert!(check(&|state| state.expired = create_dots(&[1])).starts_with("100000005-1 is in expired"));
+        assert!(check(&|state| state.expired = create_cut(&[1])).starts_with("100000005-1 is in expired"));
         assert!(
             check(&|state| state.unforwarded = create_dots(&[1]).ranges().collect())
                 .starts_with("unforwarded has")

@@ -5,8 +5,8 @@ mod ages;
 mod apply;
 mod cuts;
 mod events;
-mod labels;
 mod invariants;
+mod labels;
 mod neighborhood;
 mod prepared_boards;
 mod slice_batch;
@@ -40,7 +40,9 @@ use crate::clock::Clock;
 use crate::coverage::Coverage;
 use crate::dot_set::{TableExtension, WriterTable};
 use crate::items::BoardMap;
-use crate::{BoardId, BoardSet, Cursor, DeviceId, DotRange, DotSet, EntryRef, Notice, SignedNotice, Tuning};
+use crate::{
+    BoardId, BoardSet, Cursor, Cut, DeviceId, DotRange, DotSet, EntryRef, Notice, SignedNotice, Tuning,
+};
 
 /// Snapshots are in memory, so a tablet carries at most this many bytes of them, whatever its relay budget.
 const MAX_CARRIED_BYTES: u64 = 32 << 20;
@@ -51,9 +53,9 @@ pub(crate) struct State {
     pub is_archive: bool,
 
     /// Each active board shows exactly the slices of the entries in this cut.
-    pub visible: DotSet,
+    pub visible: Cut,
     /// The cut that archives are known to store. Only these entries may be omitted, trimmed or evicted.
-    pub archived: DotSet,
+    pub archived: Cut,
     /// The entries that the log holds whole.
     pub whole: DotSet,
     pub coverage: Coverage,
@@ -86,7 +88,7 @@ pub(crate) struct State {
     /// The parts of a long set that a session has received.
     pub known_dots: DotSet,
     /// The active boards need snapshots unless the visible cut reaches this cut.
-    pub stale_until: DotSet,
+    pub stale_until: Cut,
     /// The written-off dots whose content the active boards may show. Snapshots must replace those boards.
     pub written_off: DotSet,
     /// The written-off dots that the log and the stored snapshots count as empty.
@@ -97,11 +99,11 @@ pub(crate) struct State {
     pub repair_deadlines: OrdMap<(BoardId, String), u64>,
 
     /// The archived part of the visible cut at earlier wall times, oldest first.
-    pub milestones: Vec<(u64, DotSet)>,
+    pub milestones: Vec<(u64, Cut)>,
     /// The history that is past retention. Tablets have dropped it, except for their own entries.
-    pub expired: DotSet,
+    pub expired: Cut,
     /// The relay data that is not fetched again. Includes `expired`.
-    pub relay_floor: DotSet,
+    pub relay_floor: Cut,
 
     pub names: OrdMap<BoardId, Arc<str>>,
     /// The keys of `names`.
@@ -228,8 +230,8 @@ impl State {
     }
 
     /// Custody: only archived entries may leave the log once they are visible.
-    pub fn find_evictable(&self) -> DotSet {
-        self.visible.intersection(&self.archived)
+    pub fn find_evictable(&self) -> Cut {
+        self.visible.meet(&self.archived)
     }
 
     /// The members of `dots` that any run of this device committed.

@@ -5,12 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::items::BoardState;
-use crate::{BoardId, BoardSet, DotSet, Stamp};
+use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};
 
 /// The cut at which a holder took one or more snapshots.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
-    pub(crate) cut: DotSet,
+    pub(crate) cut: Cut,
     /// At least the stamp of each entry in the snapshots.
     pub(crate) stamp: Stamp,
     /// The members of `cut` that the snapshots count as empty.
@@ -19,7 +19,7 @@ pub struct Origin {
 
 impl Origin {
     pub(crate) fn compute_id(&self) -> u64 {
-        super::compute_hash(&(self.cut.compute_hash(), Self { cut: DotSet::new(), ..self.clone() }))
+        super::compute_hash(&(self.cut.compute_hash(), Self { cut: Cut::new(), ..self.clone() }))
     }
 }
 
@@ -76,12 +76,12 @@ impl Snapshots {
         self.get_staged(board).into_iter().chain(self.retained.get(&board).map(std::slice::from_ref))
     }
 
-    pub fn get_cut(&self, piece: &Piece) -> &DotSet {
+    pub fn get_cut(&self, piece: &Piece) -> &Cut {
         &self.origins[&piece.origin_id].cut
     }
 
     /// The distinct cuts of the complete staged snapshots of `boards`.
-    pub fn list_staged_cuts(&self, boards: &BoardSet) -> impl Iterator<Item = &DotSet> {
+    pub fn list_staged_cuts(&self, boards: &BoardSet) -> impl Iterator<Item = &Cut> {
         let pieces = boards.iter().filter_map(|board| self.get_staged(board)).flatten();
         let ids: std::collections::BTreeSet<u64> = pieces.map(|piece| piece.origin_id).collect();
         ids.into_iter().map(|id| &self.origins[&id].cut)
@@ -145,17 +145,17 @@ impl State {
     }
 
     /// The visible cut joined with the cuts of the staged snapshots of the active boards.
-    pub fn find_rebase_cut(&self) -> DotSet {
+    pub fn find_rebase_cut(&self) -> Cut {
         self.snapshots
             .list_staged_cuts(&self.active)
-            .fold(self.visible.clone(), |joined, cut| joined.union(cut))
+            .fold(self.visible.clone(), |joined, cut| joined.join(cut))
     }
 
     /// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.
     pub fn find_blocked_snapshots(&self) -> BoardSet {
         let is_staged = |board: &_| self.snapshots.get_staged(*board).is_some();
         let staged: BoardSet = self.list_needed_snapshots().iter().filter(is_staged).collect();
-        let find_blocked = |boards: BoardSet, cut: DotSet| {
+        let find_blocked = |boards: BoardSet, cut: Cut| {
             boards.difference(
                 &self.find_replayable(&boards, &cut).into_iter().map(|(board, _)| board).collect(),
             )
@@ -168,7 +168,7 @@ impl State {
     }
 
     /// For each of `boards` that has one, a complete snapshot that the log can bring to `cut`.
-    pub fn find_replayable(&self, boards: &BoardSet, cut: &DotSet) -> Vec<(BoardId, &[Piece])> {
+    pub fn find_replayable(&self, boards: &BoardSet, cut: &Cut) -> Vec<(BoardId, &[Piece])> {
         let candidates = boards.iter().filter(|&board| self.snapshots.list_complete(board).next().is_some());
         let mut replayable = Vec::new();
         for (class, covered) in self.coverage.partition(&candidates.collect(), &self.whole) {

@@ -104,7 +104,7 @@ impl State {
         );
         self.dependencies = transfer.summary.replace_dominated(&self.dependencies);
         self.counters.clock.observe(transfer.summary.stamp);
-        self.visible = self.visible.union(&transfer.archived.intersection(&transfer.cut));
+        self.visible = self.visible.extend(&transfer.archived.intersection(&transfer.cut));
         self.apply_entries(&transfer.cut.difference(&self.visible), store)?;
         // The difference has no dots. The pending dependencies follow all of it, so they stand in.
         for (board, _) in transfer.difference.iter().filter(|(board, _)| self.active.contains(*board)) {

@@ -96,7 +96,7 @@ impl State {
         let replaced: DotSet = reissued.intersection(&shown).iter().filter(is_replaced).collect();
         if !replaced.is_empty() {
             let reissues: DotSet = replaced.iter().map(derive_reissued_dot).collect();
-            self.visible = self.visible.union(&reissues);
+            self.visible = self.visible.extend(&reissues);
             // Heads can follow an entry only through a written-off one, whose dependencies now are the reissue's.
             self.dependencies = self.dependencies.union(&reissues);
             for board in self.active.clone().iter() {

@@ -9,8 +9,8 @@ impl State {
     /// The finished writers of the latest cuts, once there are enough of them to replace the table.
     pub fn find_table_extension(&self) -> Option<TableExtension> {
         let latest_known = self.known_cuts.last().map(|known| &known.cut);
-        let mut cuts = latest_known.into_iter().chain([&self.archived, &self.visible, &self.known_dots]);
-        cuts.find_map(|cut| self.volatile.writer_table.find_extension(cut))
+        let cuts = latest_known.into_iter().chain([&self.archived, &self.visible]).map(|cut| &**cut);
+        cuts.chain([&self.known_dots]).find_map(|dots| self.volatile.writer_table.find_extension(dots))
     }
 
     /// Replaces the table, and converts the sets so that the old one is freed.
@@ -26,21 +26,27 @@ impl State {
     /// Visits the sets that can have a range for each writer. A set that is left out here stays correct, but keeps
     /// an old table alive.
     pub fn visit_sets(&mut self, mut visit: impl FnMut(&mut DotSet)) {
-        let Self { visible, archived, whole, adopted, stale_until, expired, relay_floor, volatile, .. } =
-            self;
-        [visible, archived, whole, adopted, stale_until, expired, relay_floor, &mut volatile.removed]
+        [
+            &mut self.visible,
+            &mut self.archived,
+            &mut self.stale_until,
+            &mut self.expired,
+            &mut self.relay_floor,
+        ]
+        .into_iter()
+        .chain(self.milestones.iter_mut().map(|(_, cut)| cut))
+        .for_each(|cut| cut.replace_by_equal(&mut visit));
+        [&mut self.whole, &mut self.adopted, &mut self.known_dots, &mut self.volatile.removed]
             .into_iter()
-            .chain(self.milestones.iter_mut().map(|(_, cut)| cut))
             .chain(self.ages.iter_mut().map(|(_, cut)| cut))
-            .chain([&mut self.known_dots])
             .chain(self.coverage.list_sets_mut())
             .for_each(&mut visit);
         for known in &mut self.known_cuts {
-            visit(&mut known.cut);
+            known.cut.replace_by_equal(&mut visit);
             known.summary.iter_mut().for_each(|summary| visit(&mut summary.dominated));
         }
         for (id, mut origin) in self.snapshots.origins.clone() {
-            visit(&mut origin.cut);
+            origin.cut.replace_by_equal(&mut visit);
             self.snapshots.origins.insert(id, origin);
         }
     }

@@ -12,7 +12,7 @@ use super::requests::{
 use crate::session::channel::Inputs;
 use crate::session::wire::{CatchUp, Entries, Inventory, Purpose, Request, Stream};
 use crate::state::{Piece, State};
-use crate::{BoardSet, DotSet};
+use crate::{BoardSet, Cut, DotSet};
 
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
 pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
@@ -132,7 +132,7 @@ pub fn request_neighborhood(
     if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.count_free_relay_bytes() == 0 {
         return None;
     }
-    let floor = floor.union(&state.relay_floor);
+    let floor = Cut::find_within(floor.union(&state.relay_floor));
     let goal = situation.peer.inventory.as_ref()?.archived.difference(&floor);
     // An archive moves on during a round. Reaching the active boards' cut is what lets this device serve others.
     let is_reached = config.is_peer_archive && situation.has_active_response() && !state.needs_rebase();
@@ -183,7 +183,7 @@ fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
         .milestones
         .iter()
         .nth_back(1)
-        .map_or(state.relay_floor.clone(), |(_, cut)| cut.union(&state.relay_floor));
+        .map_or(state.relay_floor.clone(), |(_, cut)| cut.join(&state.relay_floor));
     let available = state.archived.union(&state.whole);
     let is_outdated =
         |piece: &Piece| !recent_cut.is_subset(snapshots.get_cut(piece)) || !piece.heads.is_subset(&available);

@@ -122,7 +122,7 @@ fn request_active_boards(situation: &Situation<'_>) -> Request {
         Some((sets, transfer.next.clone()?))
     });
     let (crew_scope, from) =
-        select_crew(situation, &covered).unwrap_or((BoardSet::default(), state.visible.clone()));
+        select_crew(situation, &covered).unwrap_or((BoardSet::default(), state.visible.to_dots()));
     // A gateway serves its boards' history, which a state transfer would not give it.
     let allows_transfer = !state.is_gateway()
         && !state.shows_written_off()
@@ -168,7 +168,7 @@ fn select_crew(situation: &Situation<'_>, covered: &DotSet) -> Option<(BoardSet,
         .iter()
         .map(|member| &member.peer_visible)
         .filter(|cut| cut.difference(&state.visible).is_subset(&state.whole));
-    is_joined.then(|| (boards, cuts.fold(state.visible.clone(), |union, cut| union.union(cut))))
+    is_joined.then(|| (boards, cuts.fold(state.visible.to_dots(), |union, cut| union.union(cut))))
 }
 
 /// Asks for the needed snapshots that are not staged.
@@ -202,7 +202,7 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
 
 fn request_own_snapshots(state: &State, boards: BoardSet) -> Option<Request> {
     // After a write-off a snapshot at the same cut differs from the board.
-    let held_cut = if state.shows_written_off() { DotSet::new() } else { state.visible.clone() };
+    let held_cut = if state.shows_written_off() { DotSet::new() } else { state.visible.to_dots() };
     let byte_limit = if state.is_gateway() {
         state.count_free_snapshot_bytes() + state.snapshots.count_staged_bytes(&boards)
     } else {
@@ -232,8 +232,7 @@ pub fn request_snapshots(
 
 fn request_gaps(state: &State, peer_visible: &DotSet) -> Option<Request> {
     let boards = state.find_blocked_snapshots();
-    let from =
-        state.snapshots.list_staged_cuts(&boards).cloned().reduce(|left, right| left.intersection(&right))?;
+    let from = state.snapshots.list_staged_cuts(&boards).cloned().reduce(|left, right| left.meet(&right))?;
     let covered = state.find_covered(&boards).union(&from);
     // A snapshot that waits only for its heads has no gap.
     let has_gap =

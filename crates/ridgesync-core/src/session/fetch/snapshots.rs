@@ -30,7 +30,8 @@ impl SnapshotReceiver {
             return Err(DecodeError("a snapshot has an empty range of item ids"));
         }
         deliveries.push(Delivery::Archived(run.archived.set));
-        let origin = Origin { cut: run.cut.set, stamp: run.stamp, write_offs: run.write_offs.set };
+        let origin =
+            Origin { cut: run.cut.set.try_into()?, stamp: run.stamp, write_offs: run.write_offs.set };
         let context = TransferContext { boards: run.boards.iter().collect(), ..TransferContext::default() };
         Ok(Self {
             origin_id: origin.compute_id(),

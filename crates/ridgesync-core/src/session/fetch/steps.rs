@@ -100,7 +100,7 @@ impl StepReceiver {
         if !archived.intersection(&cut).is_subset(&base) {
             deliveries.push(Delivery::Archived(archived));
             self.deliver_coverage(&cut, deliveries);
-            deliveries.push(Delivery::Cut(KnownCut { cut: cut.clone(), summary }));
+            deliveries.push(Delivery::Cut(KnownCut { cut: cut.clone().try_into()?, summary }));
         }
         deliveries.extend(step.age.map(|age| Delivery::Age(age, cut)));
         Ok(())

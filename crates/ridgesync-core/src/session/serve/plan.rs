@@ -13,7 +13,7 @@ use crate::session::sets::decode_heads;
 use crate::session::wire::{ActiveBoards, CatchUp, Purpose};
 use crate::state::{Age, State};
 use crate::store::StoreError;
-use crate::{BoardId, BoardSet, DotSet, Entry, ProtocolPath, Stamp};
+use crate::{BoardId, BoardSet, Cut, DotSet, Entry, ProtocolPath, Stamp};
 
 /// An archive shares its history from this long catch-up on. For a single one, reading only the scope is cheaper.
 const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
@@ -98,20 +98,20 @@ impl<'a> Plan<'a> {
         let adds_nothing =
             self.active.is_none() && self.covered.intersection(&state.archived).is_subset(&known);
         if !prefers_snapshots && !adds_nothing {
-            let joined = state.join_known_cuts(&self.base, &self.covered.union(&known));
+            let base = Cut::find_within(self.base.clone());
+            let joined = state.join_known_cuts(&base, &self.covered.union(&known));
             let walkable = if self.active.is_some() {
                 state.whole.clone()
             } else {
                 state.whole.intersection(&state.archived)
             };
-            let reachable = Walker::default()
-                .walk(store, &joined, &walkable, u64::MAX)?
-                .difference(&self.repairs.deferred);
-            let checked = if self.active.is_some() { &self.base } else { &reachable };
+            let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
+            let reachable = Cut::find_within(reachable.difference(&self.repairs.deferred));
+            let checked = if self.active.is_some() { &base } else { &reachable };
             let required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
             let filter = BoardFilter::new(&self.request.scope);
             self.target =
-                state.select_needed_cut(store, checked, &self.base, &reachable, &filter, &required)?;
+                state.select_needed_cut(store, checked, &base, &reachable, &filter, &required)?.to_dots();
         }
         let reached = if self.active.is_some() { &self.target } else { &self.request.from };
         self.lost_cut =
@@ -246,11 +246,11 @@ impl<'a> Plan<'a> {
             || state.is_archive
             || state.volatile.relay_budget_bytes == 0 && !self.scope.is_subset(&state.active)
         {
-            state.expired.clone()
+            state.expired.to_dots()
         } else if self.scope.is_subset(&state.active) {
-            state.find_evictable()
+            state.find_evictable().to_dots()
         } else {
-            state.relay_floor.clone()
+            state.relay_floor.to_dots()
         }
     }
 

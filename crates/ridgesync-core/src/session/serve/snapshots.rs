@@ -84,7 +84,7 @@ impl SnapshotSource {
                 parts.push_back(Part { board, name: name.take(), piece, is_large });
             }
         }
-        Self { parts, origins, archived: state.archived.clone(), run: None, has_more }
+        Self { parts, origins, archived: state.archived.to_dots(), run: None, has_more }
     }
 
     /// Starts a run with the next parts that share an origin and ascend by board.

@@ -110,7 +110,7 @@ impl StepSource {
             entries: selection.entries,
             segments,
             base: plan.base.clone(),
-            archived: state.archived.clone(),
+            archived: state.archived.to_dots(),
             history: selection.history,
             last_step,
             encoding,
@@ -213,7 +213,7 @@ fn divide_into_segments(plan: &Plan<'_>, selection: &mut Selection) -> Vec<Segme
     let is_whole = |from: &DotSet, to: &DotSet| to.difference(from).is_subset(&state.whole);
     let needs_known_cuts = selection.entries.len() > 1 && !is_whole(&plan.base, target);
     let (mut segments, mut previous) = (Vec::new(), plan.base.clone());
-    for known in state.list_cuts().filter(|_| needs_known_cuts).chain([target]) {
+    for known in state.list_cuts().filter(|_| needs_known_cuts).map(|cut| &**cut).chain([target]) {
         let cut = previous.union(&known.intersection(target));
         if cut != previous {
             let is_divisible =

@@ -148,7 +148,7 @@ impl TransferSource {
         let difference =
             kept.difference.iter().filter(|(board, _)| plan.scope.contains(*board)).cloned().collect();
         let entries = read_entries(store, &whole.difference(&plan.peer_whole))?;
-        Ok(Some(Self::create(plan, (header, difference), entries, None, kept.cut != state.visible, channel)))
+        Ok(Some(Self::create(plan, (header, difference), entries, None, kept.cut != *state.visible, channel)))
     }
 
     /// `selection` has the entries that the sender's boards show above the base, if the header uses a dictionary.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::codec::SlotPosition;
 use crate::state::{Age, serialize};
 use crate::varint::{Reader, write_prefixed};
-use crate::{BoardId, BoardSet, DecodeError, DeviceId, DotSet, SignedNotice, Stamp};
+use crate::{BoardId, BoardSet, Cut, DecodeError, DeviceId, DotSet, SignedNotice, Stamp};
 
 /// The version of the envelope and of the plain encoding. Hosts compare it before they start a session.
 pub const PROTOCOL_VERSION: u32 = 5;
@@ -95,6 +95,12 @@ pub(super) struct SetRef<Set> {
 impl<Set> From<Set> for SetRef<Set> {
     fn from(set: Set) -> Self {
         Self { id: 0, set }
+    }
+}
+
+impl From<Cut> for SetRef<DotSet> {
+    fn from(cut: Cut) -> Self {
+        cut.to_dots().into()
     }
 }
 
