@@ -175,11 +175,13 @@ def check_repair_after_cut_replication(fleet: Fleet) -> None:
 def check_holder_repairs_without_archive(fleet: Fleet) -> None:
     """The archive and both authors are gone. A holder that has met the archive repairs within 72 hours."""
     archive = fleet.add_node("archive", is_archive=True)
-    first, second, holder, reader = map(fleet.add_node, ("first", "second", "holder", "reader"))
+    first, second, holder = map(fleet.add_node, ("first", "second", "holder"))
+    # A reader of both destinations would repair the conflict itself.
+    readers = [fleet.add_node(f"reader{index}") for index in range(2)]
     source = share_board(archive, first, second, holder)
-    destinations = [share_board(archive, first, second, reader) for _ in range(2)]
+    destinations = [share_board(archive, first, second, reader) for reader in readers]
     archive.commit(build_create(source, "moved"))
-    for node in (first, second, holder, reader):
+    for node in (first, second, holder, *readers):
         node.sync(archive)
     for node, destination in zip((first, second), destinations, strict=True):
         node.commit(build_move(source, "moved", destination))
@@ -189,8 +191,10 @@ def check_holder_repairs_without_archive(fleet: Fleet) -> None:
             courier.sync(peer)
 
     def count_copies() -> int:
-        reader.sync(holder)
-        return sum("moved" in reader.read_items(board) for board in destinations)
+        for reader in readers:
+            reader.sync(holder)
+        pairs = zip(readers, destinations, strict=True)
+        return sum("moved" in reader.read_items(board) for reader, board in pairs)
 
     require(count_copies() == len(destinations), "the conflict was repaired before the holder's delay")
     holder.restart()
