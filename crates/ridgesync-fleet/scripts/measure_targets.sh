@@ -37,8 +37,8 @@ measure_season() {
 }
 
 simulate_fleet() {
-  echo "\$ $ridgesync fleet generate ${fleet[*]} $* | $ridgesync fleet simulate /dev/stdin"
-  "$ridgesync" fleet generate "${fleet[@]}" "$@" | "$ridgesync" fleet simulate /dev/stdin
+  echo "\$ $ridgesync fleet generate --seed $seed $* | $ridgesync fleet simulate /dev/stdin"
+  "$ridgesync" fleet generate --seed "$seed" "$@" | "$ridgesync" fleet simulate /dev/stdin
 }
 
 (($# > 0)) || usage
@@ -57,9 +57,10 @@ for group in "$@"; do
     run_benchmark --hours 72 archive-load --sessions "${SESSIONS:-2000}"
     run_benchmark --hours 72 archive-load --sessions "${SESSIONS:-2000}" --reassignment-interval 14 ;;
   simulation)
-    simulate_fleet
-    simulate_fleet --window-s 60
-    simulate_fleet --gateways --archives 2
+    simulate_fleet --tablets "${TABLETS:-4000}"
+    simulate_fleet --tablets "${TABLETS:-4000}" --window-s 60
+    simulate_fleet --tablets "${TABLETS:-4000}" --gateways --archives 2
+    simulate_fleet --tablets 400 --locality 0 --stalls-per-hour 20
     simulate_fleet --workload uneven --tablets 1000 --hours 72 ;;
   season-*) measure_season "${group#season-}" ;;
   *) usage ;;

@@ -154,7 +154,10 @@ impl Schedule<'_> {
                 times.map(|at| (at, (random.random_range(1.0..MAX_OUTAGE_HOURS) * HOUR_S).ceil()));
             let common_outage =
                 (common_duration_s > 0.0).then_some(((end_s - common_duration_s) / 2.0, common_duration_s));
-            let outages = local_outages.chain(common_outage);
+            let random = &mut create_random(self.options.seed, Stream::Stalls, incident);
+            let times = draw_times(random, 24.0 * self.options.stalls_per_hour, end_s).into_iter();
+            let stalls = times.map(|at| (at, random.random_range(5.0..70.0f64).ceil()));
+            let outages = local_outages.chain(common_outage).chain(stalls);
             self.events.extend(
                 outages.map(|(at, duration_s)| Event { at, kind: EventKind::Outage { duration_s, link } }),
             );

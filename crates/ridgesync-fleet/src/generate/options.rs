@@ -113,6 +113,9 @@ pub struct GenerateOptions {
     /// The length of one outage of all satellite links, in the middle of --hours.
     #[arg(long, default_value_t = 0.0)]
     pub satellite_outage_hours: f64,
+    /// How often in an hour each satellite link fails for 5 to 70 seconds.
+    #[arg(long, default_value_t = 0.0)]
+    pub stalls_per_hour: f64,
     /// Mean faults of a device in a day, of all seven kinds.
     #[arg(long, default_value_t = 0.0)]
     pub faults_per_day: f64,
@@ -293,6 +296,7 @@ impl GenerateOptions {
             ("window-s", self.window_s, 0.1, 1e5),
             ("satellite-outage-hours", self.satellite_outage_hours, 0.0, self.hours),
             ("full-traffic-hour", self.full_traffic_hour, 0.0, self.hours),
+            ("stalls-per-hour", self.stalls_per_hour, 0.0, 3600.0),
             ("final-rounds", self.final_rounds as f64, 0.0, 100.0),
             ("new-gateway-hour", self.new_gateway_hour.unwrap_or(0.0), 0.0, self.hours),
             ("archive-loss-hour", self.archive_loss_hour.unwrap_or(0.0), 0.0, self.hours),

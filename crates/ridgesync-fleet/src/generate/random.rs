@@ -18,6 +18,7 @@ pub(super) enum Stream {
     Faults,
     FinalVisits,
     Options,
+    Stalls,
 }
 
 /// The stream for `purpose` and the crew, board or device with `index`.

@@ -4,12 +4,16 @@ use std::collections::BTreeMap;
 
 use super::Distribution;
 use crate::history::{CatchUp, Traffic};
-use crate::scenario::Scenario;
+use crate::scenario::{Link, Scenario};
 
-/// Catch-ups are reported for links up to this rate.
-const MAX_CATCH_UP_BYTES_PER_S: f64 = 20_000.0;
+/// Catch-ups and daily bytes are reported for links up to this rate.
+const MAX_SLOW_BYTES_PER_S: f64 = 20_000.0;
 /// Hold-back is reported for this many equal intervals of the scenario.
 pub(super) const INTERVAL_COUNT: usize = 200;
+
+pub(super) fn is_slow(link: &Link) -> bool {
+    link.bytes_per_s <= MAX_SLOW_BYTES_PER_S
+}
 
 #[derive(Default)]
 pub(crate) struct Measurements {
@@ -40,7 +44,7 @@ impl Measurements {
     }
 
     pub fn add_catch_up(&mut self, scenario: &Scenario, catch_up: &CatchUp) {
-        if scenario.links[catch_up.link].bytes_per_s > MAX_CATCH_UP_BYTES_PER_S {
+        if !is_slow(&scenario.links[catch_up.link]) {
             return;
         }
         if catch_up.is_complete {

@@ -15,11 +15,13 @@ use serde::Serialize;
 
 pub(crate) use self::distribution::Distribution;
 pub use self::distribution::Summary;
-use self::measurements::INTERVAL_COUNT;
 pub(crate) use self::measurements::Measurements;
+use self::measurements::{INTERVAL_COUNT, is_slow};
 pub use self::violation::{Promise, Violation};
 use crate::history::Traffic;
 use crate::scenario::Scenario;
+
+const DAY_S: f64 = 86_400.0;
 
 /// Where to write a report.
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -77,6 +79,8 @@ pub struct Report {
     pub metadata_bytes_per_transaction: f64,
     /// Bytes by link name.
     pub bytes_by_link: BTreeMap<String, u64>,
+    /// The bytes of all links of at most 20,000 B/s, per day of the scenario.
+    pub slow_link_bytes_per_day: f64,
     /// The percentiles 0 to 100 of the delay.
     pub delay_percentiles_s: Vec<f64>,
     /// The percentiles 0 to 100 of its lower bound.
@@ -157,6 +161,7 @@ impl Report {
             - sum_traffic(|traffic| traffic.operation_bytes) as f64;
         let get_link_bytes =
             |link: usize| measurements.traffic_by_link.get(&link).map_or(0, |traffic| traffic.bytes);
+        let slow_links = (0..scenario.links.len()).filter(|&link| is_slow(&scenario.links[link]));
         let get_peak = |interval: usize| measurements.held_back_peaks.get(&interval).copied().unwrap_or(0);
         let list_percentiles = |delays: &Distribution| {
             (0..=100).map(|percentile| delays.get_percentile(percentile.into())).collect()
@@ -190,6 +195,8 @@ impl Report {
                 .enumerate()
                 .map(|(index, link)| (link.name.clone(), get_link_bytes(index)))
                 .collect(),
+            slow_link_bytes_per_day: slow_links.map(get_link_bytes).sum::<u64>() as f64 * DAY_S
+                / scenario.duration_s.max(1.0),
             delay_percentiles_s: list_percentiles(&measurements.delays),
             lower_bound_delay_percentiles_s: list_percentiles(lower_bound),
             held_back_over_time: (0..INTERVAL_COUNT).map(get_peak).collect(),

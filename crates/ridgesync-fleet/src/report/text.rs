@@ -24,6 +24,9 @@ impl Report {
             });
         let [p50_bytes, p99_bytes] =
             [self.catch_up_bytes.p50, self.catch_up_bytes.p99].map(|bytes| DecimalBytes(bytes as u64));
+        let bound = &self.lower_bound_delay_s;
+        let [mean_excess, p99_excess] = [(self.delay_s.mean, bound.mean), (self.delay_s.p99, bound.p99)]
+            .map(|(delay_s, bound_s)| if bound_s > 0.0 { (delay_s / bound_s - 1.0) * 100.0 } else { 0.0 });
         vec![
             (
                 "Violations",
@@ -55,7 +58,8 @@ impl Report {
                 ),
             ),
             ("Delay", format_durations(&self.delay_s)),
-            ("Lower bound", format_durations(&self.lower_bound_delay_s)),
+            ("Lower bound", format_durations(bound)),
+            ("Excess delay", format!("mean {mean_excess:.2}%, p99 {p99_excess:.2}%")),
             (
                 "Catch-up time",
                 format!(
@@ -74,8 +78,9 @@ impl Report {
             (
                 "Traffic",
                 format!(
-                    "{}, {:.1} B of metadata per transaction",
+                    "{}, {} a day on slow links, {:.1} B of metadata per transaction",
                     DecimalBytes(self.bytes_by_link.values().sum()),
+                    DecimalBytes(self.slow_link_bytes_per_day as u64),
                     self.metadata_bytes_per_transaction
                 ),
             ),

@@ -110,6 +110,7 @@ fn measurements_reach_the_report_and_the_page_escapes_names() {
     let fields = serde_json::to_value(&report).unwrap();
     assert_eq!(fields["undelivered_count"], 0);
     assert_eq!(fields["bytes_by_link"], json!({"wifi": 0, "<slow>": 3000}));
+    assert_eq!(fields["slow_link_bytes_per_day"], 259_200.0);
     assert_eq!(fields["metadata_bytes_per_transaction"], 4.0);
     assert_eq!(
         (report.catch_up_s.count, report.catch_up_s.p99, report.incomplete_catch_up_count),
