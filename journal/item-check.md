@@ -31,7 +31,14 @@ tablet that showed a draw with its edit reverted, or one task twice, for 72 hour
 
 The model engine of `check/tests` has one defect for each rule. The first four are right again in the final read, so the previous checker's end check cannot see them.
 
-DEFECTS
+| Defect | Failing seeds of 100 |
+|---|--:|
+| None (500 seeds) | 0 |
+| A task that was moved twice is on two boards | 34 |
+| An edit that is concurrent with a move is missing | 61 |
+| A conflicted task is on no board | 70 |
+| A conflicted task is pending although its device stores every board | 70 |
+| A create removes a moved task with the same id | 9 |
 
 ## What is left out
 
