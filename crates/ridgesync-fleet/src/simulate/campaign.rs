@@ -10,8 +10,9 @@ use indicatif::ProgressBar;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use ridgesync_core::ProtocolPath;
 
-use super::{SimulationOptions, count_cores, lock, simulate_scenario};
+use super::{PathCounts, SimulationOptions, count_cores, lock, record_simulation};
 use crate::generate::generate_tiny_scenario;
 
 /// The arguments of `fleet campaign`.
@@ -37,6 +38,7 @@ pub struct CampaignArguments {
 /// Runs `fleet campaign`. Prints each failing seed with the commands that reproduce it.
 pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
     let (next_offset, failed_seeds) = (AtomicU64::new(0), Mutex::new(Vec::new()));
+    let path_counts = Mutex::new(PathCounts::default());
     let progress = ProgressBar::new(arguments.seed_count);
     let run_worker = || {
         while lock(&failed_seeds).len() < arguments.max_failure_count.max(1)
@@ -44,10 +46,15 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
             && offset < arguments.seed_count
         {
             let seed = arguments.first_seed.wrapping_add(offset);
-            if let Err(error) = check_seed(seed, arguments.relays_only) {
-                let commands = format_commands(seed, arguments.relays_only);
-                progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {commands}"));
-                lock(&failed_seeds).push(seed);
+            match check_seed(seed, arguments.relays_only) {
+                Ok(counts) => {
+                    lock(&path_counts).iter_mut().zip(counts).for_each(|(sum, count)| *sum += count)
+                }
+                Err(error) => {
+                    let commands = format_commands(seed, arguments.relays_only);
+                    progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {commands}"));
+                    lock(&failed_seeds).push(seed);
+                }
             }
             progress.inc(1);
         }
@@ -57,6 +64,9 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
     let pools = (0..arguments.thread_count.get()).map(create_pool).collect::<Result<Vec<_>, _>>()?;
     std::thread::scope(|scope| pools.iter().for_each(|pool| drop(scope.spawn(|| pool.install(run_worker)))));
     progress.finish_and_clear();
+    for (path, count) in ProtocolPath::ALL.iter().zip(*lock(&path_counts)) {
+        println!("{:<24}{count:>10}", path.label());
+    }
     let failed_seeds = lock(&failed_seeds);
     ensure!(failed_seeds.is_empty(), "of {} seeds, these fail: {failed_seeds:?}", progress.position());
     println!("{} seeds pass", progress.position());
@@ -64,10 +74,11 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
 }
 
 /// Plays and checks the scenario and the options that `seed` draws.
-pub(super) fn check_seed(seed: u64, relays_only: bool) -> Result<()> {
+pub(super) fn check_seed(seed: u64, relays_only: bool) -> Result<PathCounts> {
     let check = || {
-        simulate_scenario(&generate_tiny_scenario(seed, relays_only), &draw_options(seed, relays_only))?
-            .ensure_success()
+        let scenario = generate_tiny_scenario(seed, relays_only);
+        let recording = record_simulation(&scenario, &draw_options(seed, relays_only), false)?;
+        recording.check(&scenario)?.ensure_success().map(|()| recording.path_counts)
     };
     catch_unwind(check).unwrap_or_else(|_| Err(anyhow!("the simulation panicked")))
 }
@@ -84,17 +95,20 @@ fn draw_options(seed: u64, relays_only: bool) -> SimulationOptions {
         disk_faults: choose(&[0, 0, 2, 10]) as usize,
         retention_s: choose(retentions_s),
         silent_cuts: rng.random(),
+        random_tuning: rng.random_bool(0.75),
         thread_count: NonZero::<usize>::MIN,
         ..defaults
     }
 }
 
 fn format_commands(seed: u64, relays_only: bool) -> String {
-    let SimulationOptions { disk_faults, retention_s, silent_cuts, .. } = draw_options(seed, relays_only);
+    let SimulationOptions { disk_faults, retention_s, silent_cuts, random_tuning, .. } =
+        draw_options(seed, relays_only);
     format!(
         "ridgesync fleet generate --tiny{} --seed {seed} -o tiny.jsonl && ridgesync fleet simulate tiny.jsonl \
-         --seed {seed} --disk-faults {disk_faults} --retention-s {retention_s}{}",
+         --seed {seed} --disk-faults {disk_faults} --retention-s {retention_s}{}{}",
         if relays_only { " --relays-only" } else { "" },
-        if silent_cuts { " --silent-cuts" } else { "" }
+        if silent_cuts { " --silent-cuts" } else { "" },
+        if random_tuning { " --random-tuning" } else { "" }
     )
 }

@@ -34,7 +34,7 @@ pub struct Device<'a> {
     pub errors: Vec<String>,
     /// While a fork has its archive's host: the cut that the archive must reach, and the deadline for that.
     pub awaited_uploads: Option<(DotSet, Micros)>,
-    hub: Hub,
+    pub hub: Hub,
     script: Script,
     /// By contact and peer.
     connections: BTreeMap<(usize, usize), Connection>,

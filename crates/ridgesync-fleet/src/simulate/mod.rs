@@ -31,7 +31,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use anyhow::{Context, Result, bail};
 use clap::{Args, FromArgMatches};
 use rayon::prelude::*;
-use ridgesync_core::ReplicaConfig;
+use ridgesync_core::{ProtocolPath, ReplicaConfig};
 
 pub use self::campaign::{CampaignArguments, run_campaign};
 use self::device::Device;
@@ -75,6 +75,9 @@ pub struct SimulationOptions {
     /// How long devices keep archived history.
     #[arg(long, value_name = "SECONDS", default_value_t = ReplicaConfig::DEFAULT_RETENTION_S)]
     pub retention_s: u64,
+    /// Let --seed choose small values for the engine's thresholds, with which a small fleet takes every protocol path.
+    #[arg(long)]
+    pub random_tuning: bool,
     /// Let the meetings of an archive overlap: what arrives after a meeting's first uploads reaches the other
     /// meetings up to this long after its end. 0 keeps the exact order. [default: 0, or 1800 above 1,000 devices]
     #[arg(long, value_name = "SECONDS", conflicts_with = "disk_faults")]
@@ -110,9 +113,7 @@ pub fn run_simulation(arguments: &SimulateArguments) -> Result<()> {
 
 /// Plays and checks `scenario`. A violated promise is in the report; a failure of the engine is an error.
 pub fn simulate_scenario(scenario: &Scenario, options: &SimulationOptions) -> Result<Report> {
-    let recording = record_simulation(scenario, options, false)?;
-    recording.ensure_no_errors()?;
-    check_history(scenario, &recording.catalog, &recording.segments)
+    record_simulation(scenario, options, false)?.check(scenario)
 }
 
 /// What the clients of all devices sent and saw.
@@ -120,9 +121,18 @@ struct Recording {
     catalog: Arc<Catalog>,
     segments: Vec<Segment>,
     errors: Vec<String>,
+    /// How often the sessions took each of [`ProtocolPath::ALL`].
+    path_counts: PathCounts,
 }
 
+type PathCounts = [u64; ProtocolPath::ALL.len()];
+
 impl Recording {
+    fn check(&self, scenario: &Scenario) -> Result<Report> {
+        self.ensure_no_errors()?;
+        check_history(scenario, &self.catalog, &self.segments)
+    }
+
     fn ensure_no_errors(&self) -> Result<()> {
         let Some(first) = self.errors.first() else { return Ok(()) };
         bail!("the engine failed {} times, for example on {first}", self.errors.len())
@@ -155,6 +165,8 @@ fn record_simulation(
         world.run_task(task);
         progress.iter().for_each(Progress::count_step);
     });
+    let path_counts = ProtocolPath::ALL
+        .map(|path| world.devices.iter().map(|device| lock(device).hub.get_path_count(path)).sum());
     let fork_errors = world
         .devices
         .drain(scenario.devices.len()..)
@@ -179,6 +191,7 @@ fn record_simulation(
     Ok(Recording {
         catalog: environment.catalog.clone(),
         segments,
+        path_counts,
         errors: [errors.concat(), fork_errors].concat(),
     })
 }

@@ -7,7 +7,8 @@ use std::collections::BTreeSet;
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
-    BoardId, Change, Context, Delivery, DeviceId, Download, Replica, ReplicaConfig, ReplicaError, Time, View,
+    BoardId, Change, Context, Delivery, DeviceId, Download, Replica, ReplicaConfig, ReplicaError, Time,
+    Tuning, View,
 };
 
 pub use self::forks::ForkLog;
@@ -65,6 +66,11 @@ pub fn open_replica(
     let mut config = ReplicaConfig::new(id, device.archive, environment.derive_seed((index, start_count)));
     config.relay_budget_bytes = device.relay_budget_bytes.unwrap_or(config.relay_budget_bytes);
     config.retention_s = options.retention_s;
+    if options.random_tuning {
+        config.tuning = Tuning::from_seed(options.seed);
+        let counts = [Some(1), Some(1), Some(8), config.min_coalesced_count];
+        config.min_coalesced_count = counts[environment.derive_seed((usize::MAX, 0)) as usize % counts.len()];
+    }
     Replica::open(config, store)
 }
 
