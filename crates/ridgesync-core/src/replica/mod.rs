@@ -100,6 +100,8 @@ pub struct Replica<S> {
     searched_boards: BoardMap,
     /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
     has_unchecked_changes: bool,
+    /// Set by [`Replica::fork`]. The original writes the repairs.
+    is_fork: bool,
     downloads: Downloads,
     /// The update count at which the cached boards and snapshots were last measured.
     measured_update_count: Option<u64>,
@@ -135,6 +137,7 @@ impl<S: Store> Replica<S> {
             searched_boards: BoardMap::new(),
             task_index: TaskIndex::new(config.is_archive),
             has_unchecked_changes: true,
+            is_fork: false,
             downloads: Downloads::default(),
             measured_update_count: None,
             cache_cutoff_s: 0,

@@ -40,7 +40,7 @@ impl<S: Store> Replica<S> {
     /// before the boards are read or published.
     pub(super) fn repair_inconsistent_tasks(&mut self) -> Result<(), StoreError> {
         for _ in 0..MAX_ROUND_COUNT {
-            if self.state.is_gateway() || !std::mem::take(&mut self.has_unchecked_changes) {
+            if !self.writes_repairs() || !std::mem::take(&mut self.has_unchecked_changes) {
                 break;
             }
             let slots = self.task_index.update(&self.state.boards);
@@ -62,7 +62,7 @@ impl<S: Store> Replica<S> {
     /// Repairs some of the slots whose deadline has passed. Returns whether there were any.
     pub(super) fn repair_slots(&mut self, now: Time) -> Result<bool, StoreError> {
         self.repair_inconsistent_tasks()?;
-        if self.state.is_gateway() || self.downloads.is_open(Download::Other, now) {
+        if !self.writes_repairs() || self.downloads.is_open(Download::Other, now) {
             return Ok(false);
         }
         self.schedule_repairs(now)?;
@@ -76,6 +76,10 @@ impl<S: Store> Replica<S> {
         }
         self.record(Event::RepairsScheduled(names.iter().map(|name| (name.clone(), None)).collect()))?;
         self.repair_due_slots(&names).map(|()| true)
+    }
+
+    fn writes_repairs(&self) -> bool {
+        !self.state.is_gateway() && !self.is_fork
     }
 
     fn repair_due_slots(&mut self, names: &[SlotName]) -> Result<(), StoreError> {

@@ -7,11 +7,11 @@ use crate::store::Store;
 
 impl<S: Store> Replica<S> {
     /// A replica with the last flushed state, as [`Replica::open`] would recover it from `store`, which must be
-    /// a copy of this one's. Both share their memory. `seed` must be new. For simulations.
+    /// a copy of this one's. Both share their memory. It writes no repairs. `seed` must be new. For simulations.
     pub fn fork(&self, store: S, seed: u64) -> Self {
         let fork =
             Self::from_state(ReplicaConfig { seed, ..self.config }, store, State::clone(&self.flushed.0));
-        Self { unchecked_boards: self.unchecked_boards.clone(), task_index: self.task_index.clone(), ..fork }
+        Self { is_fork: true, ..fork }
     }
 
     /// Replaces parts of the state by equal parts of `other`. Their memory is freed after the next flush.

@@ -7,8 +7,7 @@ use std::collections::BTreeSet;
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
-    BoardId, Change, Context, Delivery, DeviceId, Download, Replica, ReplicaConfig, ReplicaError, Time,
-    Tuning, View,
+    BoardId, Change, Context, Delivery, DeviceId, Replica, ReplicaConfig, ReplicaError, Time, Tuning, View,
 };
 
 pub use self::forks::ForkLog;
@@ -166,8 +165,6 @@ impl<'a> Host<'a> {
     pub fn ingest_deliveries(&mut self, mut deliveries: Vec<Delivery>) -> bool {
         if let Some(log) = &mut self.fork_log {
             log.deliveries.extend(deliveries.iter().cloned());
-            // This defers all repairs, so only the archive itself writes them.
-            deliveries.push(Delivery::Download(DeviceId::MAX, Download::Other));
         }
         let can_fail = self.environment.options.disk_faults > 0;
         let ingest = |replica: &mut SimulatedReplica, now| {
