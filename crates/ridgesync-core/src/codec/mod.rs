@@ -40,5 +40,5 @@ pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary};
 pub use stream_context::StreamContext;
 pub use transfer::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
-    TransferDictionary, decode_bulk_piece, encode_bulk_piece,
+    decode_bulk_piece, encode_bulk_piece,
 };

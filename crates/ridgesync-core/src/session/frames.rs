@@ -8,7 +8,7 @@ use super::sets::Encoding;
 use super::wire::Frame;
 use crate::codec::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
-    TransferDictionary, decode_bulk_piece, encode_bulk_piece,
+    decode_bulk_piece, encode_bulk_piece,
 };
 use crate::items::BoardMap;
 use crate::{BoardId, DecodeError, Entry};
@@ -145,16 +145,17 @@ pub(super) enum SlotWriter {
 }
 
 impl SlotWriter {
+    /// `dictionary` has the sender's boards, and the entries in them that the receiver does not show.
     pub fn new(
         context: &TransferContext,
         source: impl Iterator<Item = (BoardId, Bytes)> + Send + Sync + 'static,
-        dictionary: TransferDictionary<'_>,
+        dictionary: (BoardMap, &[Entry]),
         bulk_length: Option<usize>,
     ) -> Self {
         match bulk_length {
             Some(length) => Self::Bulk(PieceSplitter::new(source, &context.start), length),
             None => Self::Compact(
-                Box::new(DifferenceEncoder::new(context, source, dictionary)),
+                Box::new(DifferenceEncoder::new(context, source, dictionary.0, dictionary.1)),
                 FrameLength::default(),
             ),
         }

@@ -73,7 +73,7 @@ fn measure_tablet(history: &History, tablet: &Tablet, measures_all: bool, table:
     let cut_length = encode_dot_set(&history.cuts[1], &history.cuts[0]).len() as f64;
     table.add_cell("cut", cut_length);
     let boards = [&tablet_boards, &archive_boards];
-    let length = transfers::measure_catch_up(boards, [&later, &uploaded], measures_all, table)?;
+    let length = transfers::measure_catch_up(boards, &later, measures_all, table)?;
     table.add_cell("upload, cut and difference", upload_length + cut_length + length);
     if measures_all {
         transfers::measure_join(&archive_boards, table)?;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use ridgesync_core::Entry;
 use ridgesync_core::codec::{
-    ColumnBits, DifferenceDecoder, DifferenceEncoder, SlotPosition, TransferContext, TransferDictionary,
+    ColumnBits, DifferenceDecoder, DifferenceEncoder, SlotPosition, TransferContext,
 };
 use ridgesync_core::items::{BoardMap, BoardState, Difference, coalesce_entries};
 
@@ -19,28 +19,21 @@ struct Transfer<'a> {
     receiver_boards: &'a BoardMap,
     sender_boards: &'a BoardMap,
     later_entries: &'a [Entry],
-    recent_entries: &'a [Entry],
     difference: Difference,
 }
 
-/// Measures the difference between the two `boards`, which `entries` lead to after the tablet has `uploaded`, and returns its bytes.
+/// Measures the difference between the two `boards`, which `entries` lead to, and returns its bytes.
 pub fn measure_catch_up(
     boards: [&BoardMap; 2],
-    [entries, uploaded]: [&[Entry]; 2],
+    entries: &[Entry],
     resumes: bool,
     table: &mut Table,
 ) -> Result<f64> {
     let ([receiver_boards, sender_boards], scope) = (boards, Vec::from_iter(boards[0].keys().copied()));
     let difference = table.add_time("coalesce", || coalesce_entries(entries, [], sender_boards));
     let context = TransferContext { boards: scope.clone(), dictionary_boards: scope, ..Default::default() };
-    let mut transfer = Transfer {
-        context,
-        receiver_boards,
-        sender_boards,
-        later_entries: entries,
-        recent_entries: uploaded,
-        difference,
-    };
+    let mut transfer =
+        Transfer { context, receiver_boards, sender_boards, later_entries: entries, difference };
     let frames = transfer.measure("difference", table)?;
     if resumes {
         let mut encoder = transfer.create_encoder();
@@ -60,7 +53,6 @@ pub fn measure_join(boards: &BoardMap, table: &mut Table) -> Result<()> {
         receiver_boards: &boards.keys().map(|&board| (board, BoardState::default())).collect(),
         sender_boards: boards,
         later_entries: &[],
-        recent_entries: &[],
         difference: boards.iter().map(|(&board, state)| (board, state.to_difference(board).into())).collect(),
     };
     transfer.measure("join", table)?;
@@ -99,10 +91,7 @@ impl Transfer<'_> {
 
     fn create_encoder(&self) -> DifferenceEncoder {
         let source = self.difference.clone().into_iter();
-        let Self { later_entries, recent_entries, .. } = *self;
-        let dictionary =
-            TransferDictionary { boards: self.sender_boards.clone(), later_entries, recent_entries };
-        DifferenceEncoder::new(&self.context, source, dictionary)
+        DifferenceEncoder::new(&self.context, source, self.sender_boards.clone(), self.later_entries)
     }
 
     #[inline(never)]

@@ -8,7 +8,6 @@
 //!   receiver's field is at least that.
 //! - **That the receiver has the values of a task that has since moved,** if the first move states the count that the slot
 //!   had then. Its author had the same slot. The destination half of the move has those values.
-//! - **The values of recent slices in `from`,** if they and a stated count add up to the slot's count.
 //!
 //! No argument depends on the entry being encoded, or on what was concurrent with what.
 
@@ -28,8 +27,8 @@ pub struct Dictionary {
     boards: BoardMap,
     /// The slices after `from`. Empty on the receiver.
     later: HashMap<BoardId, LaterBoard>,
-    /// By the hash of the item key, the result of [`Dictionary::find_moved_task`].
-    moved_tasks: HashMap<u64, BoardId>,
+    /// By the hash of the item key, the board of its first later move out.
+    first_departures: HashMap<u64, BoardId>,
 }
 
 #[derive(Default)]
@@ -49,15 +48,9 @@ struct LaterWrite {
     is_carried: bool,
     /// A move out lists it before any slice carries it there.
     is_listed_first: bool,
-    /// The receiver has it with its value, from a recent slice.
-    is_recent: bool,
 }
 
 struct Departure {
-    /// The stamp of the move's entry.
-    stamp: Stamp,
-    /// Whether an earlier one of the later slices carries a create stamp to the slot.
-    follows_create_stamp: bool,
     /// The slice count that the slot had at `from`, if the author of the move had all slices of `from`.
     base_count: Option<u64>,
     /// The encoded destination half, if it is among the later slices.
@@ -70,7 +63,6 @@ struct LaterSlices {
     task_balance: i32,
     supply_balance: i32,
     has_content: bool,
-    has_create_stamp: bool,
 }
 
 /// The content of a slot at `from`.
@@ -137,7 +129,7 @@ impl Dictionary {
     /// `boards` is the state at `from` with the slices of `later_entries` applied.
     pub fn new(boards: BoardMap, later_entries: [&[Entry]; 2]) -> Self {
         let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
-        let mut moved_tasks = HashMap::default();
+        let mut first_departures = HashMap::default();
         let mut entries: Vec<&Entry> = later_entries.into_iter().flatten().collect();
         entries.sort_by_key(|entry| entry.stamp);
         for entry in entries {
@@ -147,47 +139,17 @@ impl Dictionary {
                     let key_hash = hash_key(operation.key());
                     later.record_operation(entry, &operation, key_hash);
                     if matches!(operation.effect, Effect::MoveOut { .. }) {
-                        moved_tasks.entry(key_hash).or_insert(board);
+                        first_departures.entry(key_hash).or_insert(board);
                     }
                 }
             }
         }
-        Self { boards, later, moved_tasks }
+        Self { boards, later, first_departures }
     }
 
-    /// On the sender, learns from `entries`, which are in `from`. They gain most if the later entries are concurrent
-    /// with them, as with the receiver's upload.
-    pub fn add_recent_entries(&mut self, entries: &[Entry]) {
-        let mut operations = Vec::new();
-        for entry in entries {
-            for (board, slice) in entry.as_ref().slices() {
-                let Some(later) = self.later.get(&board) else { continue };
-                let is_relevant = |operation: &SliceOperation<'_>| {
-                    !operation.effect.is_addition() && later.slots.contains_key(&hash_key(operation.key()))
-                };
-                operations.extend(
-                    parse_slice(slice).filter(is_relevant).map(|operation| (board, entry.stamp, operation)),
-                );
-            }
-        }
-        let mut operations: Vec<&RecentOperation<'_>> = operations.iter().collect();
-        operations.sort_by_key(|(board, stamp, operation)| (*board, operation.key(), *stamp));
-        for operations in
-            operations.chunk_by(|left, right| (left.0, left.2.key()) == (right.0, right.2.key()))
-        {
-            let (board, key) = (operations[0].0, operations[0].2.key());
-            let slot = self.boards.get(&board).and_then(|state| state.get_slot_by_key(key));
-            if let Some((slot, later)) = slot.zip(self.later.get_mut(&board))
-                && later.record_recent_operations((board, slot), operations)
-            {
-                self.moved_tasks.insert(hash_key(key), board);
-            }
-        }
-    }
-
-    /// On the sender, the board on which the receiver probably shows the task `key`, if that has moved after `from`.
-    pub fn find_moved_task(&self, key: ItemKey<'_>) -> Option<BoardId> {
-        self.moved_tasks.get(&hash_key(key)).copied()
+    /// On the sender, the board that the task `key` has left first after `from`.
+    pub fn find_first_departure(&self, key: ItemKey<'_>) -> Option<BoardId> {
+        self.first_departures.get(&hash_key(key)).copied()
     }
 
     /// The receiver's slots on `board`, ascending by id. Each is this side's copy, with the receiver's tallies,
@@ -224,20 +186,15 @@ impl Dictionary {
         let moved = arrival.as_ref().and_then(|arrival| arrival.effect.content());
         // A new incarnation resets `created` to 0 without writing it. Any other shared value proves that both
         // sides have the same incarnation, within which fields are never removed.
-        let created = Some(data.content.created).filter(|&created| {
-            let write = find_write(CREATED, created);
-            let is_moved = moved.zip(departure).is_some_and(|(moved, departure)| {
-                moved.created == created && !departure.follows_create_stamp
-            });
-            created.0 != 0 && (!write.is_carried || write.is_recent || is_moved)
-        });
+        let created = Some(data.content.created)
+            .filter(|&created| created.0 != 0 && !find_write(CREATED, created).is_carried);
         let has_all_names = created.is_some() || data.incarnation.0 == 0;
         let mut base = Base { created, has_all_names, ..Base::default() };
         for register in data.content.registers(board) {
             let (name, stamp) = (register.name, register.stamp);
-            let LaterWrite { is_carried, is_listed_first, is_recent } = find_write(name, stamp);
+            let LaterWrite { is_carried, is_listed_first } = find_write(name, stamp);
             let find_moved = || moved?.fields.iter().find(|field| (field.name, field.stamp) == (name, stamp));
-            let (share, value) = if is_recent || (register.value.is_some() && !is_carried) {
+            let (share, value) = if register.value.is_some() && !is_carried {
                 (Share::StampAndValue, register.value)
             } else if is_listed_first && departure.is_some() {
                 (Share::StampAndValue, find_moved().map(|field| field.value))
@@ -252,71 +209,7 @@ impl Dictionary {
     }
 }
 
-/// An operation in `from`, with its board and the stamp of its entry.
-type RecentOperation<'a> = (BoardId, Stamp, SliceOperation<'a>);
-
 impl LaterBoard {
-    /// Marks the values that `operations`, which are ascending by stamp and on `slot`, prove the receiver to have.
-    /// Returns whether they account for all of the receiver's slices, which then show the item.
-    fn record_recent_operations(
-        &mut self,
-        (board, slot): (BoardId, &Slot),
-        operations: &[&RecentOperation<'_>],
-    ) -> bool {
-        let (key_hash, data) = (hash_key(slot.key()), slot.parse());
-        let Some((Tallies { slice_count, .. }, _)) =
-            undo_later_slices(slot, Some(self)).filter(|_| data.incarnation.0 == 0)
-        else {
-            return false;
-        };
-        let update_count = operations
-            .iter()
-            .rev()
-            .take_while(|(.., operation)| matches!(operation.effect, Effect::Update { .. }))
-            .count();
-        let (others, updates) = operations.split_at(operations.len() - update_count);
-        let mut writes = SmallVec::<[u64; 8]>::new();
-        let arrival = others.last().filter(|(.., operation)| {
-            operation.stated_count.map(|count| count.wrapping_add(1 + update_count as u64))
-                == Some(slice_count)
-        });
-        let hash_updated_fields = |(_, stamp, operation): &RecentOperation<'_>| match &operation.effect {
-            Effect::Update { fields, .. } => fields
-                .iter()
-                .map(|field| hash_write(key_hash, field.name, operation.get_stamp(*stamp)))
-                .collect(),
-            _ => SmallVec::<[u64; 4]>::new(),
-        };
-        if let Some((.., SliceOperation { effect: Effect::MoveIn { content }, .. })) = arrival {
-            writes.extend(content.fields.iter().map(|field| hash_write(key_hash, field.name, field.stamp)));
-            writes.push(hash_write(key_hash, CREATED, content.created));
-            writes.extend(updates.iter().flat_map(|update| hash_updated_fields(update)));
-        } else if let Some(departure) = self.departures.get_mut(&key_hash) {
-            // The author of the move lacked an update that is not earlier, or whose field still wins and is not listed.
-            let is_unlisted_winner = |hash: &u64| {
-                !self.writes.get(hash).is_some_and(|write| write.is_listed_first)
-                    && data
-                        .content
-                        .registers(board)
-                        .any(|field| hash_write(key_hash, field.name, field.stamp) == *hash)
-            };
-            let mut base_count = departure.base_count;
-            for update in updates {
-                let hashes = hash_updated_fields(update);
-                if update.1 >= departure.stamp || hashes.iter().any(is_unlisted_winner) {
-                    base_count = base_count.map(|count| count.wrapping_add(1));
-                    writes.extend(hashes);
-                }
-            }
-            if base_count != Some(slice_count) {
-                return false;
-            }
-            departure.base_count = base_count;
-        }
-        writes.iter().for_each(|&hash| self.writes.entry(hash).or_default().is_recent = true);
-        !writes.is_empty()
-    }
-
     #[inline]
     fn record_operation(&mut self, entry: &Entry, operation: &SliceOperation<'_>, key_hash: u64) {
         let (effect, stamp) = (&operation.effect, operation.get_stamp(entry.stamp));
@@ -325,8 +218,6 @@ impl LaterBoard {
         let later = self.slots.entry(key_hash).or_default();
         if let Effect::MoveOut { to, .. } = effect {
             self.departures.entry(key_hash).or_insert_with(|| Departure {
-                stamp: entry.stamp,
-                follows_create_stamp: later.has_create_stamp,
                 base_count: operation.stated_count.map(|count| count.wrapping_sub(later.slice_count.into())),
                 arrival: find_operation(entry, *to, operation.key()),
             });
@@ -336,8 +227,6 @@ impl LaterBoard {
         later.supply_balance += tallies.supply_balance as i32;
         // A new incarnation removes fields without writing any, and a departure removes values.
         later.has_content |= operation.incarnation.0 != 0 || matches!(effect, Effect::MoveOut { .. });
-        later.has_create_stamp |=
-            matches!(effect, Effect::Create { .. } | Effect::MoveIn { .. } | Effect::Repair { .. });
         let mut record_write = |name: &[u8], stamp: Stamp| {
             later.has_content = true;
             self.writes.entry(hash_write(key_hash, name, stamp)).or_default().is_carried = true;

@@ -9,7 +9,7 @@ use super::malformed::mutate_bytes;
 use super::streams::create_regular_catch_up;
 use crate::codec::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, StreamContext,
-    TransferContext, TransferDictionary, decode_bulk_piece, encode_bulk_piece,
+    TransferContext, decode_bulk_piece, encode_bulk_piece,
 };
 use crate::items::{
     Birth, BoardMap, Difference, Location, SlotData, SlotDifference, StampedField, ValueRef, coalesce_entries,
@@ -24,7 +24,6 @@ struct Transfer {
     receiver_boards: BoardMap,
     sender_boards: BoardMap,
     later_entries: Vec<Entry>,
-    recent_entries: Vec<Entry>,
     difference: Difference,
 }
 
@@ -57,9 +56,7 @@ impl Transfer {
             }
         }
         difference.sort_by_key(|(board, _)| *board);
-        let recent_dots = dictionary_cut.difference(&history.draw_cut().intersection(&history.draw_cut()));
-        let recent_entries = history.select_entries(&recent_dots).cloned().collect();
-        Self { context, receiver_boards, sender_boards, later_entries, recent_entries, difference }
+        Self { context, receiver_boards, sender_boards, later_entries, difference }
     }
 
     /// A join of `slots`, which are ascending by key, on each of `boards`.
@@ -77,10 +74,7 @@ impl Transfer {
 
     fn create_encoder(&self) -> DifferenceEncoder {
         let source = self.difference.clone().into_iter();
-        let (later_entries, recent_entries) = (&self.later_entries[..], &self.recent_entries[..]);
-        let dictionary =
-            TransferDictionary { boards: self.sender_boards.clone(), later_entries, recent_entries };
-        DifferenceEncoder::new(&self.context, source, dictionary)
+        DifferenceEncoder::new(&self.context, source, self.sender_boards.clone(), &self.later_entries)
     }
 
     fn encode_frames(&self, target_length: usize) -> Vec<Vec<u8>> {
@@ -161,14 +155,7 @@ fn the_wire_format_is_unchanged() {
     let (joined, dictionary_boards) = (boards[0], boards[1..].to_vec());
     difference[0] = (joined, sender_boards[&joined].to_difference(joined).into());
     let context = TransferContext { boards, dictionary_boards, ..Default::default() };
-    let transfer = Transfer {
-        context,
-        receiver_boards,
-        sender_boards,
-        later_entries: sent,
-        difference,
-        ..Default::default()
-    };
+    let transfer = Transfer { context, receiver_boards, sender_boards, later_entries: sent, difference };
     transfer.assert_round_trip(2048);
     assert_eq!(
         xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()),

@@ -284,7 +284,7 @@ impl KeyModel {
             let index = items.get_list((board, list_index)).binary_search(&item).ok()?;
             return Some(Reference { board, list_index, index });
         }
-        let id = base.dictionary.find_moved_task(key)?;
+        let id = base.dictionary.find_first_departure(key)?;
         let board = boards.scope().binary_search(&id).ok()? as BoardIndex;
         Some(Reference { board, list_index: LIST_COUNT, index: base.find_task((board, id), key)? })
     }

@@ -44,27 +44,11 @@ pub struct TransferContext {
     pub start: SlotPosition,
 }
 
-/// What a sender needs to refer to the receiver's boards.
-#[derive(Clone, Default)]
-pub struct TransferDictionary<'a> {
-    /// The sender's state, at a cut that contains the dictionary's.
-    pub boards: BoardMap,
-    /// All entries on the dictionary's boards that the sender's cut has and the dictionary's lacks.
-    pub later_entries: &'a [Entry],
-    /// Any entries of the dictionary's cut. Those that the receiver has just uploaded save the most bytes.
-    pub recent_entries: &'a [Entry],
-}
-
 impl TransferContext {
-    fn create_model(
-        &self,
-        TransferDictionary { boards, later_entries, recent_entries }: TransferDictionary<'_>,
-    ) -> Box<TransferModel> {
+    fn create_model(&self, boards: &BoardMap, later_entries: &[Entry]) -> Box<TransferModel> {
         let select_board = |board: &BoardId| Some((*board, boards.get(board)?.clone()));
         let boards = self.dictionary_boards.iter().filter_map(select_board).collect();
-        let mut dictionary = Dictionary::new(boards, [later_entries, &[]]);
-        dictionary.add_recent_entries(recent_entries);
-        Box::new(TransferModel::new(&self.boards, &self.start, dictionary))
+        Box::new(TransferModel::new(&self.boards, &self.start, Dictionary::new(boards, [later_entries, &[]])))
     }
 }
 
@@ -75,13 +59,14 @@ pub struct DifferenceEncoder {
 }
 
 impl DifferenceEncoder {
-    /// Starts to encode `source`, as [`PieceSplitter::new`] takes it, whose boards must be in the scope.
+    /// Starts to encode `source`, as [`PieceSplitter::new`] takes it, whose boards must be in the scope. `boards` is
+    /// the sender's state, and `later_entries` are the entries in it that the dictionary's cut lacks.
     pub fn new(
         context: &TransferContext,
         source: impl Iterator<Item = (BoardId, Bytes)> + Send + Sync + 'static,
-        dictionary: TransferDictionary<'_>,
+        boards: BoardMap,
+        later_entries: &[Entry],
     ) -> Self {
-        let later_entries = dictionary.later_entries;
         let joined_count = context.boards.len().saturating_sub(context.dictionary_boards.len());
         let entry_length: usize = later_entries.iter().map(|entry| entry.body.len()).sum();
         let board_length = (entry_length + joined_count * ASSUMED_BOARD_LENGTH) / context.boards.len().max(1);
@@ -92,7 +77,7 @@ impl DifferenceEncoder {
         let origin = stamps.len().checked_sub(1).map(|last| *stamps.select_nth_unstable(last - last / 4).1);
         let splitter = PieceSplitter::new(source, &context.start);
         let source = Source { splitter, expected_length: board_length * remaining_count, origin };
-        Self { model: context.create_model(dictionary), source }
+        Self { model: context.create_model(&boards, later_entries), source }
     }
 
     /// Encodes the next piece in about `target_length` bytes. Returns `None` after the last; there is at least one.
@@ -131,7 +116,7 @@ pub struct DifferenceDecoder(Option<Box<TransferModel>>);
 impl DifferenceDecoder {
     /// Starts a transfer. `boards` holds the receiver's `context.dictionary_boards` exactly at the dictionary's cut.
     pub fn new(context: &TransferContext, boards: BoardMap) -> Self {
-        Self(Some(context.create_model(TransferDictionary { boards, ..Default::default() })))
+        Self(Some(context.create_model(&boards, &[])))
     }
 
     /// Decodes and validates the next piece. After an error, every later call fails.

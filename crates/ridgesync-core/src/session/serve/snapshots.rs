@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::source::Source;
-use crate::codec::{TransferContext, TransferDictionary};
+use crate::codec::TransferContext;
+use crate::items::BoardMap;
 use crate::session::channel::Channel;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
 use crate::session::sets::encode_heads;
@@ -123,8 +124,7 @@ impl SnapshotSource {
         } else {
             choose_bulk_length(channel, !channel.link.is_known_local())
         };
-        self.run =
-            Some((SlotWriter::new(&context, source, TransferDictionary::default(), bulk_length), parts));
+        self.run = Some((SlotWriter::new(&context, source, (BoardMap::default(), &[]), bulk_length), parts));
         Some(Response::Snapshots(run))
     }
 }

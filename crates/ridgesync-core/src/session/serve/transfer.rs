@@ -5,7 +5,7 @@
 use super::plan::{Plan, Selection};
 use super::source::Source;
 use crate::board_set::BoardFilter;
-use crate::codec::{SlotPosition, TransferContext, TransferDictionary};
+use crate::codec::{SlotPosition, TransferContext};
 use crate::items::{BoardMap, Difference, coalesce_entries};
 use crate::session::channel::{Channel, Inputs};
 use crate::session::frames::{EntryWriter, SlotWriter, choose_bulk_length};
@@ -16,9 +16,6 @@ use crate::{DotSet, Entry, Stamp};
 
 /// An entry that a later one overwrites counts as this many bits in the estimate of a transfer's gain.
 const OVERWRITTEN_ENTRY_BITS: f64 = 16.0;
-
-/// The dictionary reads the requester's unarchived entries only if there are at most this many.
-const MAX_RECENT_ENTRY_COUNT: u64 = 16_384;
 
 pub struct TransferSource {
     /// The whole entries that have not been sent, in stamp order.
@@ -68,7 +65,14 @@ impl TransferSource {
                 .filter(|entry| entry.as_ref().is_whole() && cut.contains(entry.dot))
                 .cloned(),
         );
-        Self::create(plan, (header, difference), entries, Some(selection), cut != plan.target, channel)
+        Ok(Some(Self::create(
+            plan,
+            (header, difference),
+            entries,
+            Some(selection),
+            cut != plan.target,
+            channel,
+        )))
     }
 
     /// The rest of the transfer that the requester has staged, if this device can compute it.
@@ -108,7 +112,7 @@ impl TransferSource {
             ..create_header(&plan, [&DotSet::new(); 3])
         };
         let entries = selection.entries.iter().filter(|entry| entry.as_ref().is_whole()).cloned().collect();
-        Self::create(&plan, (header, difference), entries, Some(&selection), true, channel)
+        Ok(Some(Self::create(&plan, (header, difference), entries, Some(&selection), true, channel)))
     }
 
     /// The transfer that this device has applied last, if it brings the requester forward.
@@ -144,7 +148,7 @@ impl TransferSource {
         let difference =
             kept.difference.iter().filter(|(board, _)| plan.scope.contains(*board)).cloned().collect();
         let entries = read_entries(store, &whole.difference(&plan.peer_whole))?;
-        Self::create(plan, (header, difference), entries, None, kept.cut != *state.visible, channel)
+        Ok(Some(Self::create(plan, (header, difference), entries, None, kept.cut != *state.visible, channel)))
     }
 
     /// `selection` has the entries that the sender's boards show above the base, if the header uses a dictionary.
@@ -155,7 +159,7 @@ impl TransferSource {
         selection: Option<&Selection>,
         has_more: bool,
         channel: &Channel,
-    ) -> Result<Started, StoreError> {
+    ) -> (Box<dyn Source>, Transfer) {
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         let shown = header.sets.scope.intersection(&plan.request.scope);
         let context = TransferContext {
@@ -169,11 +173,7 @@ impl TransferSource {
             .flat_map(|selection| selection.entries.iter().chain(&selection.unsent));
         let later: Vec<Entry> =
             shown_entries.filter(|entry| !plan.request.from.contains(entry.dot)).cloned().collect();
-        let uploaded = plan.peer_whole.intersection(&plan.request.from);
-        let is_read = header.uses_dictionary && uploaded.count_dots() <= MAX_RECENT_ENTRY_COUNT;
-        let recent = if is_read { read_entries(plan.inputs.store, &uploaded)? } else { Vec::new() };
-        let boards = collect_boards(plan, &context.dictionary_boards);
-        let dictionary = TransferDictionary { boards, later_entries: &later, recent_entries: &recent };
+        let dictionary = (collect_boards(plan, &context.dictionary_boards), &later[..]);
         let bulk_length = choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local());
         let source = Self {
             entries,
@@ -182,7 +182,7 @@ impl TransferSource {
             entry_count: header.entry_count as usize,
             has_more,
         };
-        Ok(Some((Box::new(source), header)))
+        (Box::new(source), header)
     }
 }
 
