@@ -63,6 +63,12 @@ impl FromStr for Cursor {
                 digest: u32::from_str_radix(digest, 16).ok()?,
             })
         };
-        parse_cursor().ok_or(DecodeError("expected a cursor from a read or a change event"))
+        parse_cursor().ok_or_else(|| {
+            DecodeError::for_value(
+                "the cursor",
+                format_args!("{text:?}"),
+                "one from a read or a change event",
+            )
+        })
     }
 }

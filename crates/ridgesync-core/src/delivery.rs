@@ -44,7 +44,7 @@ pub enum Delivery {
     /// A cut that archives store.
     Archived(DotSet),
     /// Entries that the peer, an archive, wrote itself. This device keeps the unarchived ones for good.
-    Adopted(DotSet),
+    Pinned(DotSet),
     /// Entries that the peer stores.
     PeerStores(DotSet),
     /// Pieces of snapshots that were taken at one cut.

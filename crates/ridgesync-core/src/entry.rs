@@ -149,18 +149,23 @@ impl<'a> EntryRef<'a> {
         self,
         validate_slice: impl Fn(&[u8]) -> Result<(), DecodeError>,
     ) -> Result<(), DecodeError> {
-        if !self.dot.is_valid() || self.body.len() > MAX_ENTRY_LENGTH {
-            return Err(DecodeError("entry has an invalid dot or exceeds MAX_ENTRY_LENGTH"));
+        DecodeError::check_limit("the length of an entry", self.body.len(), MAX_ENTRY_LENGTH)?;
+        if !self.dot.is_valid() {
+            return Err(DecodeError::for_value(
+                "the dot of an entry",
+                self.dot,
+                "a sequence number from 1 to Dot::MAX_SEQUENCE",
+            ));
         }
         let mut reader = self.skip_dependencies()?;
         if !self.dependencies().all(Dot::is_valid) || !self.dependencies().is_sorted_by(|a, b| a < b) {
-            return Err(DecodeError("dependencies are invalid or not ascending"));
+            return Err(DecodeError::Malformed("dependencies are invalid or not ascending"));
         }
         let mut previous_board = None;
         while !reader.is_empty() {
             let (board, operations) = read_slice(&mut reader)?;
             if previous_board.replace(board) >= Some(board) {
-                return Err(DecodeError("slices are not ascending by board"));
+                return Err(DecodeError::Malformed("slices are not ascending by board"));
             }
             validate_slice(operations)?;
         }

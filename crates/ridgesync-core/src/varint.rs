@@ -1,9 +1,55 @@
 //! LEB128 integers and a bounds-checked reader, shared by the disk and wire formats.
 
+use std::fmt::Display;
+
 /// Bytes from a peer or a disk do not follow their format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("malformed data: {0}")]
-pub struct DecodeError(pub &'static str);
+#[non_exhaustive]
+pub enum DecodeError {
+    /// The structure is wrong, and no single value is the cause.
+    #[error("malformed data: {0}")]
+    Malformed(&'static str),
+    /// One value is out of range. It is boxed, so that the results of the decoders' inner loops stay small.
+    #[error("malformed data: {} is {}, expected {}", .0.parameter, .0.value, .0.expected)]
+    InvalidValue(Box<InvalidValue>),
+}
+
+/// The details of [`DecodeError::InvalidValue`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct InvalidValue {
+    /// What was decoded.
+    pub parameter: &'static str,
+    /// Its value.
+    pub value: String,
+    /// The values that are allowed.
+    pub expected: String,
+}
+
+impl DecodeError {
+    /// The error for a `parameter` that has `value`.
+    #[cold]
+    pub fn for_value(parameter: &'static str, value: impl Display, expected: impl Display) -> Self {
+        Self::InvalidValue(Box::new(InvalidValue {
+            parameter,
+            value: value.to_string(),
+            expected: expected.to_string(),
+        }))
+    }
+
+    /// Fails if the `value` of `parameter` exceeds `limit`.
+    #[inline]
+    pub fn check_limit<T: PartialOrd + Display>(
+        parameter: &'static str,
+        value: T,
+        limit: T,
+    ) -> Result<(), Self> {
+        if value > limit {
+            Err(Self::for_value(parameter, value, format_args!("at most {limit}")))
+        } else {
+            Ok(())
+        }
+    }
+}
 
 /// Appends `value` as LEB128.
 #[inline]
@@ -57,7 +103,7 @@ impl<'a> Reader<'a> {
     /// Reads `length` bytes.
     #[inline]
     pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
-        self.remaining.split_off(..length).ok_or(DecodeError("input ends inside a value"))
+        self.remaining.split_off(..length).ok_or(DecodeError::Malformed("input ends inside a value"))
     }
 
     /// Reads a little-endian 64-bit integer.
@@ -86,13 +132,14 @@ impl<'a> Reader<'a> {
                 return Ok(value);
             }
         }
-        Err(DecodeError("varint exceeds 10 bytes"))
+        Err(DecodeError::Malformed("varint exceeds 10 bytes"))
     }
 
     /// Reads a LEB128 integer that must fit in 32 bits.
     #[inline(always)]
     pub fn read_varint_u32(&mut self) -> Result<u32, DecodeError> {
-        u32::try_from(self.read_varint()?).map_err(|_| DecodeError("varint exceeds 32 bits"))
+        let value = self.read_varint()?;
+        DecodeError::check_limit("a 32-bit varint", value, u32::MAX.into()).map(|()| value as u32)
     }
 
     /// Reads what [`write_signed`] wrote.

@@ -27,9 +27,7 @@ pub fn decode_board_set(bytes: &[u8], reference: &BoardSet) -> Result<BoardSet, 
         let removed = RankModel::default().code_ranks(decoder, &[], reference.len() as u64)?;
         let added = BoardSet::from_ranges(code_added_ranges(decoder, &[], reference.ranges())?);
         let boards = reference.difference(&reference.select_ranks(&removed)).union(&added);
-        if boards.len() as u64 > MAX_BOARD_COUNT {
-            return Err(DecodeError("a set of boards exceeds MAX_BOARD_COUNT"));
-        }
+        DecodeError::check_limit("the number of boards in a set", boards.len() as u64, MAX_BOARD_COUNT)?;
         Ok(boards)
     })
 }
@@ -43,8 +41,8 @@ fn code_added_ranges<C: Coder>(
     let [mut range_counts, mut skipped_counts, mut creator_gaps, mut counter_gaps, mut lengths] =
         <[NumberModel; 5]>::default();
     let range_count = range_counts.code_count(coder, added.len());
-    if !C::IS_ENCODER && range_count as u64 > MAX_BOARD_COUNT {
-        return Err(DecodeError("a set of boards exceeds MAX_BOARD_COUNT"));
+    if !C::IS_ENCODER {
+        DecodeError::check_limit("the number of ranges of boards", range_count as u64, MAX_BOARD_COUNT)?;
     }
     let (mut decoded, mut previous) = (Vec::new(), None::<BoardId>);
     for index in 0..range_count {
@@ -53,8 +51,9 @@ fn code_added_ranges<C: Coder>(
         if !known.is_empty() {
             let skipped_count =
                 skipped_counts.code_count(coder, known.partition_point(|range| range.last < first));
-            let skipped =
-                known.split_off(..skipped_count).ok_or(DecodeError("a run exceeds the reference set"))?;
+            DecodeError::check_limit("a run of known ranges", skipped_count, known.len())?;
+            let skipped;
+            (skipped, known) = known.split_at(skipped_count);
             previous = skipped.last().map(|range| range.last).or(previous);
         }
         let previous_creator = previous.map_or(0, |board| u64::from(board.creator().0));
@@ -70,7 +69,7 @@ fn code_added_ranges<C: Coder>(
         };
         let creator = DeviceId(previous_creator.saturating_add(creator_gap).min(u32::MAX.into()) as u32);
         let range = BoardRange::new(creator, counter, lengths.code(coder, last.0 - first.0));
-        let range = range.ok_or(DecodeError("a range of boards exceeds the bounds of an id"))?;
+        let range = range.ok_or(DecodeError::Malformed("a range of boards exceeds the bounds of an id"))?;
         previous = Some(range.last);
         if !C::IS_ENCODER {
             decoded.push(range);

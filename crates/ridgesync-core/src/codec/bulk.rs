@@ -64,13 +64,22 @@ pub fn decode_bulk(bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
     let mut plain = match bytes.split_first() {
         Some((&FORMAT_PLAIN, plain)) => Bytes::copy_from_slice(plain),
         Some((&FORMAT_ZSTD, compressed)) => decompress(compressed)?.into(),
-        _ => return Err(DecodeError("a bulk frame has an unknown format")),
+        Some((format, _)) => {
+            return Err(DecodeError::for_value(
+                "the format of a bulk frame",
+                format,
+                format_args!("{FORMAT_PLAIN} or {FORMAT_ZSTD}"),
+            ));
+        }
+        None => return Err(DecodeError::Malformed("a bulk frame is empty")),
     };
     let mut reader = Reader::new(&plain);
     let count = reader.read_varint_u32()? as usize;
-    if count > MAX_BULK_ENTRY_COUNT.min(plain.len()) {
-        return Err(DecodeError("a bulk frame exceeds MAX_BULK_ENTRY_COUNT or its own length"));
-    }
+    DecodeError::check_limit(
+        "the entry count of a bulk frame",
+        count,
+        MAX_BULK_ENTRY_COUNT.min(plain.len()),
+    )?;
     let mut headers = Vec::with_capacity(count);
     let (mut dot, mut seconds) = (Dot::default(), 0u64);
     for _ in 0..count {
@@ -85,7 +94,7 @@ pub fn decode_bulk(bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
     }
     let body_length = reader.remaining.len();
     if headers.iter().map(|header| header.2 as u64).sum::<u64>() != body_length as u64 {
-        return Err(DecodeError("the body lengths of a bulk frame do not add up to its length"));
+        return Err(DecodeError::Malformed("the body lengths of a bulk frame do not add up to its length"));
     }
     Ok(split_bodies(headers, plain.split_off(plain.len() - body_length)))
 }
@@ -99,6 +108,6 @@ pub(super) fn decompress(compressed: &[u8]) -> Result<Vec<u8>, DecodeError> {
     });
     match result {
         Ok(length) if length <= MAX_BULK_LENGTH => Ok(plain),
-        _ => Err(DecodeError("a zstd frame is damaged or exceeds MAX_BULK_LENGTH")),
+        _ => Err(DecodeError::Malformed("a zstd frame is damaged or exceeds MAX_BULK_LENGTH")),
     }
 }

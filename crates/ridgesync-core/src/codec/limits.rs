@@ -25,7 +25,7 @@ pub const MAX_LARGE_MODEL_MEMORY: usize = 32 << 20;
 pub const MAX_PEAK_MEMORY: usize = 192 << 20;
 
 /// The error of [`check_length`].
-pub const TOO_LONG: DecodeError = DecodeError("a string or an entry exceeds MAX_MODELLED_LENGTH");
+pub const TOO_LONG: DecodeError = DecodeError::Malformed("a string or an entry exceeds MAX_MODELLED_LENGTH");
 
 /// Whether `slot`, whose encoding has `length` bytes, is too large for the models.
 #[inline]
@@ -38,11 +38,11 @@ pub fn exceeds_limits(slot: &SlotData<'_>, length: usize) -> bool {
 /// Fails if `length` exceeds [`MAX_MODELLED_LENGTH`].
 #[inline]
 pub fn check_length(length: usize) -> Result<(), DecodeError> {
-    if length > MAX_MODELLED_LENGTH { Err(TOO_LONG) } else { Ok(()) }
+    DecodeError::check_limit("the length of a string or an entry", length, MAX_MODELLED_LENGTH)
 }
 
 /// Fails if `count` exceeds [`MAX_ELEMENT_COUNT`].
 #[inline]
 pub fn check_count(count: usize) -> Result<usize, DecodeError> {
-    if count > MAX_ELEMENT_COUNT { Err(DecodeError("a list exceeds MAX_ELEMENT_COUNT")) } else { Ok(count) }
+    DecodeError::check_limit("the length of a list", count, MAX_ELEMENT_COUNT).map(|()| count)
 }

@@ -18,7 +18,7 @@ use crate::{DecodeError, Dot, Entry, EntryRef, Stamp};
 /// least this many entries for each.
 const EAGER_ENTRIES_PER_BOARD: usize = 2;
 
-const FAILED_STREAM: DecodeError = DecodeError("an earlier frame of the stream was malformed");
+const FAILED_STREAM: DecodeError = DecodeError::Malformed("an earlier frame of the stream was malformed");
 
 /// What a sender needs to refer to the receiver's boards.
 #[derive(Clone, Copy)]
@@ -197,7 +197,7 @@ impl Stream {
     fn code_checksum<C: Coder>(&self, coder: &mut C, checksum: u64) -> Result<(), DecodeError> {
         coder.set_column(Column::Framing);
         if self.has_checksums && coder.code_raw_bits(checksum >> 32, 32) != checksum >> 32 {
-            return Err(DecodeError("a frame fails its checksum: the dictionaries differ"));
+            return Err(DecodeError::Malformed("a frame fails its checksum: the dictionaries differ"));
         }
         coder.set_column(Column::Framing);
         Ok(())

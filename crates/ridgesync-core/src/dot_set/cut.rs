@@ -68,7 +68,11 @@ impl TryFrom<DotSet> for Cut {
     fn try_from(dots: DotSet) -> Result<Self, DecodeError> {
         let gap = if dots.is_vector() { None } else { dots.ranges().find(|range| range.first > 1) };
         match gap {
-            Some(_) => Err(DecodeError("a cut is not a version vector")),
+            Some(range) => Err(DecodeError::for_value(
+                "the first dot of a range of a cut",
+                range.first_dot(),
+                "sequence number 1",
+            )),
             None => Ok(Self(dots)),
         }
     }
@@ -85,7 +89,10 @@ mod tests {
             [(1, 1), (1, 3), (2, 1)].map(|(writer, sequence)| Dot::new(WriterId(writer), sequence)),
         );
         let error = Cut::try_from(dots.clone()).unwrap_err();
-        assert_eq!(error.to_string(), "malformed data: a cut is not a version vector");
+        assert_eq!(
+            error.to_string(),
+            "malformed data: the first dot of a range of a cut is 1-3, expected sequence number 1"
+        );
         assert!(postcard::from_bytes::<Cut>(&postcard::to_stdvec(&dots).unwrap()).is_err());
         assert_eq!(Vec::from_iter(Cut::find_within(dots).iter().map(|dot| dot.to_string())), ["1-1", "2-1"]);
     }

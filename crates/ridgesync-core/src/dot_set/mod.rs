@@ -290,6 +290,13 @@ impl DotSet {
         Self::from_parts(&self.table, spans.into_iter().collect(), plain.into_iter().collect())
     }
 
+    /// Like [`DotSet::share_table`], in place and for any `table`.
+    pub(crate) fn use_table(&mut self, table: &WriterTable) {
+        if let Cow::Owned(converted) = self.convert_to(table) {
+            *self = converted;
+        }
+    }
+
     /// An equal set whose spans are positions in `table`.
     pub(crate) fn convert_to(&self, table: &WriterTable) -> Cow<'_, Self> {
         if self.table.is_same(table) || self.is_empty() {

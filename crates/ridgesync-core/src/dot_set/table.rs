@@ -86,7 +86,7 @@ impl WriterTable {
 
     /// Whether both are one allocation.
     #[inline]
-    pub(super) fn is_same(&self, other: &Self) -> bool {
+    pub fn is_same(&self, other: &Self) -> bool {
         self.0.as_ref().map(Arc::as_ptr) == other.0.as_ref().map(Arc::as_ptr)
     }
 
@@ -103,7 +103,11 @@ impl WriterTable {
         let mut changed: HashMap<DeviceId, Vec<u64>> = HashMap::default();
         for Dot { writer, sequence } in last_dots {
             if !(1..=MAX_POSITION).contains(&sequence) {
-                return Err(DecodeError("a writer's count in the writer table is 0 or exceeds MAX_POSITION"));
+                return Err(DecodeError::for_value(
+                    "a writer's count in the writer table",
+                    sequence,
+                    format_args!("1 to {MAX_POSITION}"),
+                ));
             }
             changed.entry(writer.device()).or_default().push(create_row(writer, sequence));
         }
@@ -264,9 +268,11 @@ impl<'a> DeviceTable<'a> {
             if range.first > range.last {
                 continue;
             }
-            if self.count_dots() + growth + range.count_dots() > MAX_POSITION {
-                return Err(DecodeError("a device's dots in the writer table exceed MAX_POSITION"));
-            }
+            DecodeError::check_limit(
+                "the number of a device's dots in the writer table",
+                self.count_dots() + growth + range.count_dots(),
+                MAX_POSITION,
+            )?;
             let index = self.find_row(|row| row >> POSITION_BITS < writer.run());
             rows.extend(self.rows[copied_count..index].iter().map(|row| row + u64::from(growth)));
             rows.push(create_row(writer, offset + growth + range.last));

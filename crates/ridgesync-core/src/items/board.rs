@@ -209,7 +209,7 @@ impl BoardState {
     /// Appends `slot`. Fails unless its key exceeds all others.
     pub fn push_slot(&mut self, slot: Slot) -> Result<(), DecodeError> {
         if self.slots.last().is_some_and(|last| last.key() >= slot.key()) {
-            return Err(DecodeError("slots are not ascending by key"));
+            return Err(DecodeError::Malformed("slots are not ascending by key"));
         }
         if slot.is_due() {
             self.due_ids.insert(to_str(slot.id_bytes()).into());

@@ -200,7 +200,7 @@ impl<'a> SliceOperation<'a> {
                 let content = read_content(reader)?;
                 Effect::Repair { locations: read_list(reader, content.created)?, content }
             }
-            _ => return Err(DecodeError("unknown operation kind")),
+            _ => return Err(DecodeError::Malformed("unknown operation kind")),
         };
         if head & HAS_EXTENSION != 0 {
             let base = effect.get_base_address();
@@ -283,11 +283,13 @@ pub fn validate_slice(slice: &[u8]) -> Result<(), DecodeError> {
     while !reader.is_empty() {
         let operation = SliceOperation::read(&mut reader)?;
         if !operation.is_valid() || previous_key.replace(operation.key()) >= Some(operation.key()) {
-            return Err(DecodeError("slice has an invalid id, name or value, or is not ascending"));
+            return Err(DecodeError::Malformed(
+                "slice has an invalid id, name or value, or is not ascending",
+            ));
         }
         operation.write(&mut canonical);
     }
-    if canonical == slice { Ok(()) } else { Err(DecodeError("slice is not in canonical form")) }
+    if canonical == slice { Ok(()) } else { Err(DecodeError::Malformed("slice is not in canonical form")) }
 }
 
 impl<'a> Effect<'a> {

@@ -118,7 +118,7 @@ impl Slot {
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
         SlotData::read(&mut Reader::new(bytes))?.validate()?;
         str::from_utf8(Reader::new(&bytes[1..]).read_prefixed()?)
-            .map_err(|_| DecodeError("the suffix of a slot's id is not UTF-8"))?;
+            .map_err(|_| DecodeError::Malformed("the suffix of a slot's id is not UTF-8"))?;
         Ok(Self(bytes.into()))
     }
 
@@ -256,7 +256,11 @@ impl<'a> SlotData<'a> {
             && self.content.is_valid()
             && is_valid_list(&self.locations)
             && is_valid_list(&self.counters);
-        if is_valid { Ok(()) } else { Err(DecodeError("slot has an invalid or unordered id, name or value")) }
+        if is_valid {
+            Ok(())
+        } else {
+            Err(DecodeError::Malformed("slot has an invalid or unordered id, name or value"))
+        }
     }
 
     /// Encodes the slot for `board`. `buffer` is scratch space.

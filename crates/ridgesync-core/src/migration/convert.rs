@@ -52,13 +52,17 @@ pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -
         known_cuts: stored.known_cuts.into_iter().map(KnownCut::from).collect(),
         dependencies: stored.dependencies.0,
         unforwarded: stored.unforwarded.into_iter().map(DotRange::from).collect(),
-        adopted: stored.adopted.0,
+        pinned_dots: stored.adopted.0,
         active: stored.active.into(),
         joining: stored.joining.into(),
         stale_until: stored.stale_until.into(),
         written_off: stored.written_off.0,
         repair_deadlines: stored.repair_deadlines.into_iter().map(convert_deadline).collect(),
-        milestones: stored.milestones.into_iter().map(|(wall_s, cut)| (wall_s, cut.into())).collect(),
+        retention_checkpoints: stored
+            .milestones
+            .into_iter()
+            .map(|(wall_s, cut)| (wall_s, cut.into()))
+            .collect(),
         expired: stored.expired.into(),
         relay_floor: stored.relay_floor.into(),
         names: stored.names.into_iter().map(|(board, name)| (BoardId(board), name)).collect(),
@@ -120,12 +124,12 @@ pub(super) fn convert_event(
                 .map(|((board, item), deadline_s)| ((BoardId(board), item), deadline_s))
                 .collect(),
         ),
-        MilestoneSet { wall_s } => Event::MilestoneSet { wall_s },
+        MilestoneSet { wall_s } => Event::RetentionCheckpointSet { wall_s },
         NoticeLearned(signed) => Event::NoticeLearned(signed.into()),
         NeighborsLearned(boards) => Event::NeighborsLearned(boards.map(BoardSet::from)),
         JoinRequested { request, wall_s } => Event::JoinRequested { request: request.into(), wall_s },
         NeighborhoodExpired { wall_s } => Event::NeighborhoodExpired { wall_s },
-        Adopted(dots) => Event::Adopted(dots.0),
+        Adopted(dots) => Event::Pinned(dots.0),
         Met { peer, is_archive, wall_s } => Event::Met { peer: DeviceId(peer), is_archive, wall_s },
         Recovered(dots) => Event::Recovered(dots.into_iter().map(Dot::from).collect()),
         FloorRaised(cut) => Event::FloorRaised(cut.into()),

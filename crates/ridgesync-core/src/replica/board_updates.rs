@@ -91,8 +91,8 @@ impl<S: Store> Replica<S> {
         if state.closing_boards.is_empty() {
             return Ok(());
         }
-        // An adopted entry came from an archive, and this device keeps its copy after leaving the board.
-        let confirmed = state.archived.union(&state.adopted);
+        // A pinned entry came from an archive, and this device keeps its copy after leaving the board.
+        let confirmed = state.archived.union(&state.pinned_dots);
         let is_confirmed =
             |board: &BoardId| state.board_heads.get(board).is_some_and(|heads| heads.is_subset(&confirmed));
         let leave: BoardSet = state.closing_boards.iter().filter(is_confirmed).collect();

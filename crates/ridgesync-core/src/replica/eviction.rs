@@ -11,7 +11,7 @@ use crate::store::{Store, StoreError, Table};
 use crate::{Cut, DotSet, Time};
 
 /// History expires in this many parts per retention period.
-const MILESTONES_PER_RETENTION: u64 = 10;
+const CHECKPOINTS_PER_RETENTION: u64 = 10;
 
 /// A peer's cached values are kept this long after the last meeting.
 const CACHE_LIFETIME_S: u64 = 14 * 86_400;
@@ -24,20 +24,24 @@ impl<S: Store> Replica<S> {
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
-            // A milestone from before a clock jump expires early, which costs bytes but is safe.
-            let milestones = &replica.state.milestones;
-            if let Some(index) =
-                milestones.iter().rposition(|(set_s, _)| wall_s.saturating_sub(*set_s) >= retention_s)
+            // A checkpoint from before a clock jump expires early, which costs bytes but is safe.
+            let retention_checkpoints = &replica.state.retention_checkpoints;
+            if let Some(index) = retention_checkpoints
+                .iter()
+                .rposition(|(set_s, _)| wall_s.saturating_sub(*set_s) >= retention_s)
             {
-                replica.expire_history(milestones[index].1.clone())?;
+                replica.expire_history(retention_checkpoints[index].1.clone())?;
             }
-            replica.state.milestones.retain(|(set_s, _)| *set_s <= wall_s.saturating_add(retention_s));
+            replica
+                .state
+                .retention_checkpoints
+                .retain(|(set_s, _)| *set_s <= wall_s.saturating_add(retention_s));
             let is_recent =
-                |(set_s, _): &(u64, Cut)| set_s.abs_diff(wall_s) < retention_s / MILESTONES_PER_RETENTION;
-            if !replica.state.milestones.last().is_some_and(is_recent)
+                |(set_s, _): &(u64, Cut)| set_s.abs_diff(wall_s) < retention_s / CHECKPOINTS_PER_RETENTION;
+            if !replica.state.retention_checkpoints.last().is_some_and(is_recent)
                 && !replica.state.find_evictable().is_subset(&replica.state.expired)
             {
-                replica.record(Event::MilestoneSet { wall_s })?;
+                replica.record(Event::RetentionCheckpointSet { wall_s })?;
             }
             if replica.state.neighborhood.is_expiry_due(wall_s) {
                 replica.record(Event::NeighborhoodExpired { wall_s })?;
@@ -51,7 +55,7 @@ impl<S: Store> Replica<S> {
             // Old relay data makes room for new, but the latest period stays.
             let state = &replica.state;
             let oldest = state
-                .milestones
+                .retention_checkpoints
                 .iter()
                 .rev()
                 .skip(1)
@@ -103,8 +107,8 @@ impl<S: Store> Replica<S> {
 
     /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
     pub(super) fn free_relay_budget(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
-        let milestones = self.state.milestones.iter().map(|(_, cut)| cut.clone());
-        for cut in milestones.chain([self.state.find_evictable()]).collect::<Vec<_>>() {
+        let retention_checkpoints = self.state.retention_checkpoints.iter().map(|(_, cut)| cut.clone());
+        for cut in retention_checkpoints.chain([self.state.find_evictable()]).collect::<Vec<_>>() {
             if self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes {
                 break;
             }
@@ -121,7 +125,7 @@ impl<S: Store> Replica<S> {
         self.forget_entries(&damaged)
     }
 
-    /// Removes `dots` from the log and from everything that vouches for them.
+    /// Removes `dots` from the log and from `whole` and `coverage`.
     pub(super) fn forget_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
         if dots.is_empty() {
             return Ok(());
@@ -147,7 +151,7 @@ impl<S: Store> Replica<S> {
         let state = &mut self.state;
         state.expired = state.expired.join(&cut);
         state.relay_floor = state.relay_floor.join(&cut);
-        state.milestones.retain(|(_, milestone)| !milestone.is_subset(&state.expired));
+        state.retention_checkpoints.retain(|(_, checkpoint)| !checkpoint.is_subset(&state.expired));
         state.known_cuts.retain(|known| !known.cut.is_subset(&state.expired));
         if state.is_archive {
             return self.write_save_point();

@@ -113,6 +113,27 @@ impl Channel {
         self.entry_context = (base.cut, base.scope);
     }
 
+    /// Moves the long-lived sets to the replica's present writer table. Otherwise each would keep an old table alive,
+    /// and a range for each writer since.
+    pub fn share_table(&mut self, peer: &mut Peer, state: &State) {
+        let table = &state.volatile.writer_table;
+        if self.sets.share_table(table) {
+            let inventory = peer.inventory.iter_mut();
+            inventory
+                .flat_map(|inventory| {
+                    [&mut inventory.archived, &mut inventory.visible, &mut inventory.stored]
+                })
+                .map(|dots| &mut dots.set)
+                .chain([
+                    &mut peer.known_dots,
+                    &mut peer.visible,
+                    &mut self.entry_context.0,
+                    &mut self.sent_dots,
+                ])
+                .for_each(|dots| dots.use_table(table));
+        }
+    }
+
     pub fn send(&mut self, message: Message) {
         self.sets.write_message(message, &mut self.output, self.link.sent_bytes);
     }

@@ -76,11 +76,9 @@ impl Reassembly {
         let known = current.filter(has_hash).or_else(|| self.resumable.clone().filter(has_hash));
         let mut bytes = known.map(|(_, bytes)| bytes).unwrap_or_default();
         if chunk.offset as usize > bytes.len() {
-            return Err(DecodeError("a chunk's offset skips bytes"));
+            return Err(DecodeError::Malformed("a chunk's offset skips bytes"));
         }
-        if chunk.total_length as usize > MAX_FRAME_LENGTH {
-            return Err(DecodeError("a chunk's total_length exceeds MAX_FRAME_LENGTH"));
-        }
+        DecodeError::check_limit("a chunk's total_length", chunk.total_length as usize, MAX_FRAME_LENGTH)?;
         bytes.truncate(chunk.offset as usize);
         bytes.extend_from_slice(&chunk.bytes);
         if bytes.len() < chunk.total_length as usize {
@@ -91,10 +89,14 @@ impl Reassembly {
             deliveries.push(self.key.remove_value());
         }
         if xxh3_64(&bytes) != chunk.hash {
-            return Err(DecodeError("chunks do not match their hash"));
+            return Err(DecodeError::Malformed("chunks do not match their hash"));
         }
         let response: Response = deserialize(&bytes)?;
-        response.get_frame().is_some().then_some(Some(response)).ok_or(DecodeError("chunks hold no frame"))
+        response
+            .get_frame()
+            .is_some()
+            .then_some(Some(response))
+            .ok_or(DecodeError::Malformed("chunks hold no frame"))
     }
 
     /// The delivery that stores the most urgent part, if it has grown enough to be worth rewriting.

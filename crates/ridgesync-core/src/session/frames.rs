@@ -135,7 +135,7 @@ impl EntryReader {
 
 pub(super) fn check_whole(entries: Vec<Entry>) -> Result<Vec<Entry>, DecodeError> {
     let is_whole = entries.iter().all(|entry| entry.as_ref().is_whole());
-    is_whole.then_some(entries).ok_or(DecodeError("a trimmed entry arrived outside a step"))
+    is_whole.then_some(entries).ok_or(DecodeError::Malformed("a trimmed entry arrived outside a step"))
 }
 
 /// Encodes the slots of a state transfer or of snapshots.

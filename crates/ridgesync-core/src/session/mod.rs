@@ -219,6 +219,7 @@ impl Session {
 impl Components {
     fn receive_message(&mut self, mut message: Message, inputs: &Inputs<'_>) -> Result<(), SessionError> {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
+        channel.share_table(peer, inputs.state);
         if matches!(message, Message::Hello(_)) == peer.hello.is_some() {
             return Err(SessionError::Unexpected { message: "Hello", circumstance: "twice, or not first" });
         }
@@ -346,12 +347,12 @@ impl Components {
         channel.deliveries.extend(self.reassembly.take_delivery());
         self.announce.count_peer_steps(&channel.deliveries[first_index..]);
         let has_deliveries = channel.deliveries.len() > first_index;
-        // It precedes the entries, so that they are never stored without being adopted.
+        // It precedes the entries, so that they are never stored without being pinned.
         if config.is_peer_archive && !inputs.state.is_archive && has_deliveries {
             let dots = channel.received_dots.filter_devices(|device| device == config.peer);
             channel
                 .deliveries
-                .splice(first_index..first_index, (!dots.is_empty()).then_some(Delivery::Adopted(dots)));
+                .splice(first_index..first_index, (!dots.is_empty()).then_some(Delivery::Pinned(dots)));
         }
         let download = self.fetch.describe_download(inputs.state.is_archive);
         // The first report replaces that of an earlier session, which may have ended within a response.
@@ -366,6 +367,7 @@ impl Components {
 
     fn poll_components(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
+        channel.share_table(peer, inputs.state);
         self.opening.send_notices(inputs.state, channel);
         let may_fetch = self.crew.poll_start(inputs, channel);
         // On an uplink the first sets are named as late as possible, when the least differs.

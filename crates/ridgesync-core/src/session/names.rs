@@ -19,7 +19,7 @@ pub(super) fn encode_names(state: &State, boards: &BoardSet) -> Vec<Response> {
 }
 
 pub(super) fn decode_names(bytes: &[u8]) -> Result<Vec<(BoardId, String)>, DecodeError> {
-    let error = DecodeError("board names are malformed or too long");
+    let error = DecodeError::Malformed("board names are malformed or too long");
     let bytes = zstd::bulk::decompress(bytes, NAMES_PER_FRAME * (MAX_BOARD_NAME_LENGTH + 16))
         .map_err(|_| error.clone())?;
     let names: Vec<(BoardId, String)> = deserialize(&bytes)?;

@@ -102,7 +102,7 @@ impl State {
     fn collect_step_inputs(&self, added: &DotSet) -> StepInputs {
         StepInputs {
             added: added.clone(),
-            dot_sets: [self.archived.to_dots(), self.adopted.clone()],
+            dot_sets: [self.archived.to_dots(), self.pinned_dots.clone()],
             board_sets: [self.active.clone(), self.joining.clone()],
         }
     }

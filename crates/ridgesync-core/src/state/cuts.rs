@@ -1,4 +1,4 @@
-//! Cuts learned from peers, and the largest cut for which a device can vouch.
+//! Cuts learned from peers, and the largest cut that a device covers.
 
 use serde::{Deserialize, Serialize};
 
@@ -60,8 +60,8 @@ impl State {
 
     /// Every cut that this device knows, roughly ascending.
     pub fn list_cuts(&self) -> impl DoubleEndedIterator<Item = &Cut> {
-        let milestones = self.milestones.iter().map(|(_, cut)| cut);
-        milestones.chain(self.known_cuts.iter().map(|known| &known.cut)).chain([&self.visible])
+        let retention_checkpoints = self.retention_checkpoints.iter().map(|(_, cut)| cut);
+        retention_checkpoints.chain(self.known_cuts.iter().map(|known| &known.cut)).chain([&self.visible])
     }
 
     /// The dots for which the log holds every slice on `boards`.

@@ -49,7 +49,7 @@ pub(crate) enum Event {
     FoundStale(Cut),
     /// A deadline of `None` removes the slot.
     RepairsScheduled(Vec<((BoardId, String), Option<u64>)>),
-    MilestoneSet {
+    RetentionCheckpointSet {
         wall_s: u64,
     },
     NoticeLearned(SignedNotice),
@@ -61,7 +61,7 @@ pub(crate) enum Event {
     NeighborhoodExpired {
         wall_s: u64,
     },
-    Adopted(DotSet),
+    Pinned(DotSet),
     Met {
         peer: DeviceId,
         is_archive: bool,
@@ -119,7 +119,7 @@ impl State {
             Covered(scope, dots) => self.coverage.insert(scope, &dots, &self.whole),
             CutLearned(known) => self.learn_cut(known),
             Archived(dots) => self.archived = Cut::find_within(self.archived.union(&dots)),
-            Adopted(dots) => self.adopted = self.adopted.union(&dots),
+            Pinned(dots) => self.pinned_dots = self.pinned_dots.union(&dots),
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
@@ -176,8 +176,8 @@ impl State {
                     };
                 }
             }
-            MilestoneSet { wall_s } => {
-                self.milestones.push((wall_s, self.find_evictable()));
+            RetentionCheckpointSet { wall_s } => {
+                self.retention_checkpoints.push((wall_s, self.find_evictable()));
                 self.lost_transfer_count = 0;
             }
             NoticeLearned(signed) => drop(self.notices.insert(signed.notice, signed)),

@@ -68,7 +68,7 @@ pub(crate) struct State {
     pub unforwarded: Vec<DotRange>,
     /// An archive's own entries of which this device took the first copy. Like its own, it never evicts
     /// them, so every entry outlives the loss of an archive's disk.
-    pub adopted: DotSet,
+    pub pinned_dots: DotSet,
 
     pub active: BoardSet,
     pub joining: BoardSet,
@@ -99,7 +99,7 @@ pub(crate) struct State {
     pub repair_deadlines: OrdMap<(BoardId, String), u64>,
 
     /// The archived part of the visible cut at earlier wall times, oldest first.
-    pub milestones: Vec<(u64, Cut)>,
+    pub retention_checkpoints: Vec<(u64, Cut)>,
     /// The history that is past retention. Tablets have dropped it, except for their own entries.
     pub expired: Cut,
     /// The relay data that is not fetched again. Includes `expired`.
@@ -239,9 +239,9 @@ impl State {
         dots.select_device(self.device)
     }
 
-    /// The members of `dots` that this device has neither committed nor adopted, and that no archive asks for.
+    /// The members of `dots` that this device has neither committed nor pinned, and that no archive asks for.
     pub fn select_foreign_dots(&self, dots: &DotSet) -> DotSet {
-        let kept = self.adopted.union(&self.neighborhood.collect_refill_dots(self.device));
+        let kept = self.pinned_dots.union(&self.neighborhood.collect_refill_dots(self.device));
         dots.filter_devices(|device| device != self.device).difference(&kept)
     }
 
@@ -249,7 +249,7 @@ impl State {
     pub fn count_foreign_bytes(&self, entry: EntryRef<'_>) -> u64 {
         let is_foreign = !self.is_archive
             && entry.dot.writer.device() != self.device
-            && !self.adopted.contains(entry.dot)
+            && !self.pinned_dots.contains(entry.dot)
             && !self.applied_write_offs.contains(entry.dot)
             && (self.is_gateway()
                 || !entry.slices().any(|(board, _)| {

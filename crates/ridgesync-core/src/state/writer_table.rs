@@ -17,7 +17,7 @@ impl State {
     pub fn extend_writer_table(&mut self, extension: TableExtension) -> Result<(), StoreError> {
         let table =
             self.volatile.writer_table.extend(std::slice::from_ref(&extension)).map_err(describe_damage)?;
-        self.visit_sets(|set| *set = set.convert_to(&table).into_owned());
+        self.visit_sets(|set| set.use_table(&table));
         self.volatile.writer_table = table;
         self.volatile.unsaved_table_extensions.push_back(extension);
         Ok(())
@@ -34,9 +34,9 @@ impl State {
             &mut self.relay_floor,
         ]
         .into_iter()
-        .chain(self.milestones.iter_mut().map(|(_, cut)| cut))
+        .chain(self.retention_checkpoints.iter_mut().map(|(_, cut)| cut))
         .for_each(|cut| cut.replace_by_equal(&mut visit));
-        [&mut self.whole, &mut self.adopted, &mut self.known_dots, &mut self.volatile.removed]
+        [&mut self.whole, &mut self.pinned_dots, &mut self.known_dots, &mut self.volatile.removed]
             .into_iter()
             .chain(self.ages.iter_mut().map(|(_, cut)| cut))
             .chain(self.coverage.list_sets_mut())

@@ -104,7 +104,7 @@ fn a_refill_completes_although_the_tablet_evicts_entries_that_it_has_not_sent() 
     let mut fleet = Fleet::new(&["A", "*", "A"]);
     let [tablet, archive, other] = [0, 1, 2];
     for index in 0..ENTRY_COUNT {
-        // More than one batch follows the milestone and the entry that will be evicted.
+        // More than one batch follows the checkpoint and the entry that will be evicted.
         if index == ENTRY_COUNT / 5 {
             fleet.run_meeting(tablet, archive, true);
             fleet.replicas[tablet].maintain(fleet.now).unwrap();

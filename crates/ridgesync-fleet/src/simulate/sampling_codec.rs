@@ -14,7 +14,7 @@ use super::lock;
 /// The first frames of a stream, while the models learn fastest, are all encoded.
 const ENCODED_FRAME_COUNT: u32 = 4;
 
-const UNKNOWN_PLACEHOLDER: DecodeError = DecodeError("a placeholder has no content");
+const UNKNOWN_PLACEHOLDER: DecodeError = DecodeError::Malformed("a placeholder has no content");
 
 /// The first bytes of a stream's placeholder. It wraps around.
 type PlaceholderId = u16;

@@ -52,7 +52,7 @@ impl<'a> Block<'a> {
             let follows_previous = runs.last().is_none_or(|run| run.range.last_dot() < range.first_dot());
             if !range.is_valid() || !follows_previous || range.first_dot() < start || end <= range.last_dot()
             {
-                return Err(DecodeError("runs are not ascending within the block's interval"));
+                return Err(DecodeError::Malformed("runs are not ascending within the block's interval"));
             }
             let (length, checksum) = (header.read_varint_u32()?, read_checksum(&mut header)?);
             runs.push(StoredRun { range, checksum, bytes: reader.read_bytes(length as usize)? });

@@ -12,7 +12,11 @@ pub(crate) fn write_checksummed(output: &mut Vec<u8>, bytes: &[u8]) {
 /// Reads and verifies what [`write_checksummed`] wrote.
 pub(crate) fn read_checksummed<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     let (checksum, bytes) = (read_checksum(reader)?, reader.read_prefixed()?);
-    if crc32fast::hash(bytes) == checksum { Ok(bytes) } else { Err(DecodeError("checksum mismatch")) }
+    if crc32fast::hash(bytes) == checksum {
+        Ok(bytes)
+    } else {
+        Err(DecodeError::Malformed("checksum mismatch"))
+    }
 }
 
 pub(super) fn read_checksum(reader: &mut Reader<'_>) -> Result<u32, DecodeError> {

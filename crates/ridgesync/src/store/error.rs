@@ -43,7 +43,7 @@ impl From<DiskError> for crate::Error {
 
 impl From<DecodeError> for DiskError {
     fn from(error: DecodeError) -> Self {
-        Self::damaged(error.0)
+        Self::damaged(error.to_string())
     }
 }
 

@@ -63,7 +63,7 @@ pub(super) fn decode_run(writer: WriterId, bytes: &[u8]) -> impl Iterator<Item =
 fn read_next_entry<'a>(reader: &mut Reader<'a>, previous: EntryRef<'_>) -> Result<EntryRef<'a>, DecodeError> {
     let sequence = previous.dot.sequence.wrapping_add(reader.read_varint_u32()?);
     if sequence <= previous.dot.sequence || sequence > Dot::MAX_SEQUENCE {
-        return Err(DecodeError("sequence numbers are not ascending"));
+        return Err(DecodeError::Malformed("sequence numbers are not ascending"));
     }
     let stamp = Stamp(previous.stamp.0.wrapping_add(reader.read_varint()?));
     Ok(EntryRef { dot: Dot::new(previous.dot.writer, sequence), stamp, body: reader.read_prefixed()? })

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use super::{GrowthPredictor, MAX_ADDED_RANGE_COUNT};
+use super::MAX_ADDED_RANGE_COUNT;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
 use crate::{DecodeError, DeviceId};
@@ -58,8 +58,7 @@ pub struct CountModel {
     /// Decaying sums over changed devices. Their ratio predicts growth from the reference's count.
     growth_sum: f32,
     count_sum: f32,
-    /// By whether the predictor gave the mean.
-    growths: [[SignedModel; GROWTH_CLASS_COUNT]; 2],
+    growths: [SignedModel; GROWTH_CLASS_COUNT],
     ranks: RankModel,
     added_counts: [NumberModel; 2],
     new_device_count: NumberModel,
@@ -73,7 +72,6 @@ impl CountModel {
         coder: &mut C,
         changes: &[DeviceChange],
         mut reference: &[(DeviceId, u64)],
-        predictor: GrowthPredictor<'_>,
     ) -> Result<Vec<DeviceChange>, DecodeError> {
         let is_known = |change: &&DeviceChange| {
             reference.binary_search_by_key(&change.device, |(device, _)| *device).is_ok()
@@ -94,8 +92,7 @@ impl CountModel {
                 self.previous_action = Action::Change;
                 let unchanged = &DeviceChange { device, ..DeviceChange::default() };
                 let change = if action == Action::Change { changes.split_off_first().copied() } else { None };
-                let change =
-                    self.code_change(coder, change.unwrap_or(unchanged), known_count, predictor(device))?;
+                let change = self.code_change(coder, change.unwrap_or(unchanged), known_count)?;
                 if !C::IS_ENCODER {
                     decoded.push(change);
                 }
@@ -105,8 +102,9 @@ impl CountModel {
             let is_dropped = self.is_dropped[previous].code(coder, action == Action::Drop);
             self.previous_action = if is_dropped { Action::Drop } else { Action::Keep };
             let run_length = self.run_lengths[usize::from(is_dropped)].code_count(coder, run_length - 1) + 1;
-            let run =
-                reference.split_off(..run_length).ok_or(DecodeError("a run exceeds the reference set"))?;
+            DecodeError::check_limit("a run of devices", run_length, reference.len())?;
+            let run;
+            (run, reference) = reference.split_at(run_length);
             if is_dropped && C::IS_ENCODER {
                 changes = &changes[run_length..];
             } else if is_dropped {
@@ -124,7 +122,6 @@ impl CountModel {
         coder: &mut C,
         change: &DeviceChange,
         known_count: u64,
-        predicted_growth: Option<f32>,
     ) -> Result<DeviceChange, DecodeError> {
         let new_count = change.get_new_count(known_count);
         if !self.is_growth.code(coder, new_count.is_some()) {
@@ -134,14 +131,14 @@ impl CountModel {
         }
         let growth = new_count.unwrap_or(0).wrapping_sub(known_count) as i64;
         let count = known_count as f32 + 1.0;
-        let mean = predicted_growth.unwrap_or(count * self.growth_sum / (self.count_sum + 1.0));
+        let mean = count * self.growth_sum / (self.count_sum + 1.0);
         let class = get_width((mean * 2.0) as u64, GROWTH_CLASS_COUNT - 1);
-        let model = &mut self.growths[usize::from(predicted_growth.is_some())][class];
+        let model = &mut self.growths[class];
         let growth = model.code_near(coder, growth, if mean < 4.0 { 0 } else { mean as u32 });
-        if predicted_growth.is_none() {
-            self.growth_sum = self.growth_sum * 0.99 + growth.max(0) as f32;
-            self.count_sum = self.count_sum * 0.99 + count;
-        }
+
+        self.growth_sum = self.growth_sum * 0.99 + growth.max(0) as f32;
+        self.count_sum = self.count_sum * 0.99 + count;
+
         Ok(DeviceChange::from_counts(change.device, known_count, known_count.wrapping_add_signed(growth)))
     }
 
@@ -152,9 +149,7 @@ impl CountModel {
         decoded: &mut Vec<DeviceChange>,
     ) -> Result<(), DecodeError> {
         let device_count = self.new_device_count.code_count(coder, changes.len());
-        if device_count > MAX_ADDED_RANGE_COUNT {
-            return Err(DecodeError("the new devices of a set exceed MAX_ADDED_RANGE_COUNT"));
-        }
+        DecodeError::check_limit("the number of new devices in a set", device_count, MAX_ADDED_RANGE_COUNT)?;
         let mut min_device = 0u64;
         for index in 0..device_count {
             coder.check_input()?;
@@ -162,9 +157,7 @@ impl CountModel {
                 changes.get(index).map_or((0, 0), |change| (change.device.0, change.added_count));
             let gap = self.device_gaps.code(coder, u64::from(device).wrapping_sub(min_device));
             let device = min_device.saturating_add(gap);
-            if device > DeviceId::MAX.0.into() {
-                return Err(DecodeError("a device of a set exceeds DeviceId::MAX"));
-            }
+            DecodeError::check_limit("a device of a set", device, DeviceId::MAX.0.into())?;
             let count = self.added_counts[1].code(coder, count);
             if !C::IS_ENCODER {
                 decoded.push(DeviceChange::from_counts(DeviceId(device as u32), 0, count));
@@ -207,9 +200,18 @@ impl RankModel {
             } else {
                 self.lengths.code(coder, (interval.end - interval.start).wrapping_sub(1)).wrapping_add(1)
             };
-            if !(1..=interval_end).contains(&length) || self.decoded_count >= MAX_ADDED_RANGE_COUNT {
-                return Err(DecodeError("ranks exceed the reference set or MAX_ADDED_RANGE_COUNT"));
+            if !(1..=interval_end).contains(&length) {
+                return Err(DecodeError::for_value(
+                    "the length of an interval of ranks",
+                    length,
+                    format_args!("1 to {interval_end}"),
+                ));
             }
+            DecodeError::check_limit(
+                "the number of removed intervals",
+                self.decoded_count + 1,
+                MAX_ADDED_RANGE_COUNT,
+            )?;
             (end, context) = (interval_end - length, 1 + usize::from(gap < 4));
             if !C::IS_ENCODER {
                 decoded.push(end..interval_end);

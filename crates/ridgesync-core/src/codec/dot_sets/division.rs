@@ -58,9 +58,7 @@ impl DivisionModel {
         } else {
             self.range_counts[get_class(dot_count)].code_count(coder, added.len().wrapping_sub(2)) as u64 + 2
         };
-        if range_count > dot_count {
-            return Err(DecodeError("the ranges of a device exceed its dots"));
-        }
+        DecodeError::check_limit("the range count of a device", range_count, dot_count)?;
         for index in 0..range_count {
             coder.check_input()?;
             let range = added.get(index as usize).copied().unwrap_or(Dot::new(WriterId(0), 1).into());
@@ -120,9 +118,14 @@ impl DivisionModel {
     ) -> Result<Dot, DecodeError> {
         let last = first.saturating_add(length - 1);
         let range = DotRange { writer, first: first as u32, last: last as u32 };
-        if last > Dot::MAX_SEQUENCE.into() || !range.is_valid() || self.decoded.len() >= MAX_ADDED_RANGE_COUNT
-        {
-            return Err(DecodeError("a dot set has an invalid range or exceeds MAX_ADDED_RANGE_COUNT"));
+        DecodeError::check_limit("a sequence number", last, Dot::MAX_SEQUENCE.into())?;
+        DecodeError::check_limit(
+            "the number of added ranges",
+            self.decoded.len() + 1,
+            MAX_ADDED_RANGE_COUNT,
+        )?;
+        if first == 0 {
+            return Err(DecodeError::for_value("a sequence number", first, "at least 1"));
         }
         if !C::IS_ENCODER {
             self.decoded.push(range);

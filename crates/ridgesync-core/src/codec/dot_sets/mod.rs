@@ -14,35 +14,17 @@ use self::division::DivisionModel;
 pub(super) use self::writer_ids::WriterIdModel;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use crate::dot_set::DeviceCounts;
-use crate::{DecodeError, DeviceId, DotSet};
+use crate::{DecodeError, DotSet};
 
 /// The most ranges that a decoded set may add to its reference, and the most that it may remove.
 const MAX_ADDED_RANGE_COUNT: usize = 1 << 22;
 
-/// For a device, the expected growth of its entries over the reference, if the caller has an estimate.
-pub type GrowthPredictor<'a> = &'a dyn Fn(DeviceId) -> Option<f32>;
-
 /// Encodes `set` for a peer that knows `reference`. Equal sets take no bytes.
 pub fn encode_dot_set(set: &DotSet, reference: &DotSet) -> Vec<u8> {
-    encode_with_predictor(set, reference, &|_| None)
-}
-
-/// Reverses [`encode_dot_set`], given the same `reference`.
-pub fn decode_dot_set(bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
-    decode_with_predictor(bytes, reference, &|_| None)
-}
-
-/// Like [`encode_dot_set`], for a peer that also has the same `predictor`.
-pub fn encode_with_predictor(set: &DotSet, reference: &DotSet, predictor: GrowthPredictor<'_>) -> Vec<u8> {
     encode_with(set, reference, |encoder| {
         let added = set.difference(reference);
         let changes = list_changes(reference, &reference.difference(set), &added);
-        CountModel::default().code_changes(
-            encoder,
-            &changes,
-            reference.count_by_device().as_slice(),
-            predictor,
-        )?;
+        CountModel::default().code_changes(encoder, &changes, reference.count_by_device().as_slice())?;
         let (mut model, mut ranges) = (DivisionModel::default(), Vec::new());
         for part in added.devices() {
             ranges.clear();
@@ -53,15 +35,11 @@ pub fn encode_with_predictor(set: &DotSet, reference: &DotSet, predictor: Growth
     })
 }
 
-/// Reverses [`encode_with_predictor`].
-pub fn decode_with_predictor(
-    bytes: &[u8],
-    reference: &DotSet,
-    predictor: GrowthPredictor<'_>,
-) -> Result<DotSet, DecodeError> {
+/// Reverses [`encode_dot_set`], given the same `reference`.
+pub fn decode_dot_set(bytes: &[u8], reference: &DotSet) -> Result<DotSet, DecodeError> {
     decode_with(bytes, reference, |decoder| {
         let known_counts = reference.count_by_device();
-        let changes = CountModel::default().code_changes(decoder, &[], known_counts.as_slice(), predictor)?;
+        let changes = CountModel::default().code_changes(decoder, &[], known_counts.as_slice())?;
         let mut model = DivisionModel::default();
         for change in changes.iter().filter(|change| change.added_count > 0) {
             decoder.check_input()?;
@@ -83,17 +61,20 @@ pub fn encode_device_counts(counts: &DeviceCounts, reference: &DeviceCounts) -> 
         };
         let is_changed = |change: &DeviceChange| change.added_count > 0 || !change.removed.is_empty();
         let changes = Vec::from_iter(all_devices.iter().map(create_change).filter(is_changed));
-        CountModel::default().code_changes(encoder, &changes, reference.as_slice(), &|_| None).map(drop)
+        CountModel::default().code_changes(encoder, &changes, reference.as_slice()).map(drop)
     })
 }
 
 /// Reverses [`encode_device_counts`].
 pub fn decode_device_counts(bytes: &[u8], reference: &DeviceCounts) -> Result<DeviceCounts, DecodeError> {
     decode_with(bytes, reference, |decoder| {
-        let changes = CountModel::default().code_changes(decoder, &[], reference.as_slice(), &|_| None)?;
+        let changes = CountModel::default().code_changes(decoder, &[], reference.as_slice())?;
         let get_count = |change: &DeviceChange| {
             let count = change.get_new_count(reference.get_count(change.device));
-            Ok((change.device, count.ok_or(DecodeError("the counts by device have a set of ranks"))?))
+            Ok((
+                change.device,
+                count.ok_or(DecodeError::Malformed("the counts by device have a set of ranks"))?,
+            ))
         };
         changes.iter().map(get_count).chain(reference.iter().map(Ok)).collect()
     })
@@ -154,7 +135,7 @@ mod tests {
     use rand_chacha::ChaCha8Rng;
 
     use super::*;
-    use crate::{Dot, WriterId};
+    use crate::{DeviceId, Dot, WriterId};
 
     /// Two cuts of 1,000 devices with `old_run_count` finished runs each, between which each device commits about 150
     /// entries and restarts `restart_count` times.

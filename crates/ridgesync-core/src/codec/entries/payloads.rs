@@ -17,7 +17,8 @@ use crate::codec::models::values::{NAME_CLASS_COUNT, ValueModel};
 use crate::items::{StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
 
-pub const MISSING_REFERENCE: DecodeError = DecodeError("a payload refers to data that the dictionary lacks");
+pub const MISSING_REFERENCE: DecodeError =
+    DecodeError::Malformed("a payload refers to data that the dictionary lacks");
 
 /// A payload as an encoder has it. A decoder passes the default.
 #[derive(Clone, Copy, Default)]

@@ -59,7 +59,7 @@ pub trait Coder {
     #[inline]
     fn code_index(&mut self, index: usize, count: usize) -> Result<usize, DecodeError> {
         if count == 0 {
-            return Err(DecodeError("an index refers to an empty list"));
+            return Err(DecodeError::Malformed("an index refers to an empty list"));
         }
         Ok(self.code_uniform(index as u32, count as u32) as usize)
     }
@@ -217,7 +217,7 @@ impl<'a> Decoder<'a> {
     /// Checks that the symbols read so far account for the whole input.
     pub fn finish(self) -> Result<(), DecodeError> {
         if self.position < self.input.len() {
-            return Err(DecodeError("bytes follow the end of a range-coded frame"));
+            return Err(DecodeError::Malformed("bytes follow the end of a range-coded frame"));
         }
         self.check_input()
     }
@@ -265,7 +265,7 @@ impl Coder for Decoder<'_> {
     #[inline]
     fn check_input(&self) -> Result<(), DecodeError> {
         if self.position > self.input.len() + MAX_PADDING {
-            return Err(DecodeError("a range-coded frame ends inside a symbol"));
+            return Err(DecodeError::Malformed("a range-coded frame ends inside a symbol"));
         }
         Ok(())
     }

@@ -97,8 +97,10 @@ fn code_shared_texts<C: Coder>(
         base.fields.iter().filter(is_useful).map(|(field, _)| *field).take(MAX_NAMED_TEXT_COUNT).collect();
     for &name in name_lists.code_names(coder, &texts, &[], values)?.fields.iter().take(MAX_NAMED_TEXT_COUNT) {
         let field = base.find_shared_field(values.get_name(name));
-        values
-            .observe_value(name, field.ok_or(DecodeError("a primed field is not in the dictionary"))?.value);
+        values.observe_value(
+            name,
+            field.ok_or(DecodeError::Malformed("a primed field is not in the dictionary"))?.value,
+        );
     }
     Ok(())
 }

@@ -216,7 +216,7 @@ impl SlotTable {
     ) -> Result<(SlotIndex, usize), DecodeError> {
         let list = &mut self.lists[self.list_indices[board as usize] as usize - 1][class as usize];
         if min_rank >= list.slots.len() {
-            return Err(DecodeError("a rank exceeds the slots of its board"));
+            return Err(DecodeError::Malformed("a rank exceeds the slots of its board"));
         }
         let candidates = Candidates {
             use_counts: &list.use_counts,
@@ -248,7 +248,7 @@ impl SlotTable {
         if old_class == Some(class) {
             return Ok(());
         }
-        let duplicate = DecodeError("a board has two slots with one key");
+        let duplicate = DecodeError::Malformed("a board has two slots with one key");
         if let Some(old_class) = old_class {
             let list = self.get_list(board, old_class);
             let rank = match list.slots.get(list.last_rank) {

@@ -80,9 +80,7 @@ impl IdPatternModel {
             let position = (start + prefix.len()) as u32;
             [0, get_byte(1), position, get_byte(2) << 16 | get_byte(1) << 8 | position & 0xff]
         })?;
-        if self.id.len() > MAX_ID_LENGTH {
-            return Err(DecodeError("an item id exceeds MAX_ID_LENGTH"));
-        }
+        DecodeError::check_limit("the length of an item id", self.id.len(), MAX_ID_LENGTH)?;
         if count_digits(&self.id) > 0 && self.patterns.len() < MAX_PATTERN_COUNT {
             self.patterns.push(&extract_pattern(&self.id));
             self.memory_usage += 100 + self.id.len();

@@ -134,7 +134,7 @@ impl SignatureModel {
             let kind = code_tree(coder, &mut self.kinds, reader.read_byte().unwrap_or(0).into(), 3);
             let kind = *OperationKind::ALL
                 .get(kind as usize)
-                .ok_or(DecodeError("an operation has an unknown kind"))?;
+                .ok_or(DecodeError::Malformed("an operation has an unknown kind"))?;
             let mut signature = Signature { kind, fields: SmallVec::new(), counters: SmallVec::new() };
             self.memory_usage += 100;
             if !matches!(kind, OperationKind::Create | OperationKind::Update) {
@@ -150,9 +150,11 @@ impl SignatureModel {
                     let name = values.code_name(coder, names.next().unwrap_or_default())?;
                     length += values.get_name(name).len();
                     check_length(length)?;
-                    if self.memory_usage + values.get_table_memory_usage() > MAX_PEAK_MEMORY {
-                        return Err(DecodeError("the names of an entry exceed MAX_PEAK_MEMORY"));
-                    }
+                    DecodeError::check_limit(
+                        "the memory of the names and values",
+                        self.memory_usage + values.get_table_memory_usage(),
+                        MAX_PEAK_MEMORY,
+                    )?;
                     list.push(name);
                 }
                 self.memory_usage += length + list.len() * 5;

@@ -63,5 +63,5 @@ fn the_length_of_a_dot_set_follows_what_differs() {
 fn a_bulk_frame_that_decompresses_past_the_limit_is_refused() {
     let body = vec![0; MAX_BULK_LENGTH].into();
     let frame = encode_bulk(&[Entry { dot: Dot::default(), stamp: Stamp(0), body }]);
-    assert!(decode_bulk(&frame).unwrap_err().0.contains("MAX_BULK_LENGTH"));
+    assert!(decode_bulk(&frame).unwrap_err().to_string().contains("MAX_BULK_LENGTH"));
 }

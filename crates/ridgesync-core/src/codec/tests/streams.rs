@@ -91,8 +91,8 @@ fn a_different_dictionary_fails_the_checksum_and_ends_the_stream() {
     let sent = vec![commit(&mut boards, 2, &[move_task("t1")])];
     let catch_up = create_catch_up(other_boards, boards, sent);
     let (frames, mut decoder) = (catch_up.encode_frames(true, 0), catch_up.create_decoder(true));
-    assert!(decoder.decode_frame(&frames[0]).unwrap_err().0.contains("checksum"));
-    assert!(decoder.decode_frame(&frames[0]).unwrap_err().0.contains("earlier frame"));
+    assert!(decoder.decode_frame(&frames[0]).unwrap_err().to_string().contains("checksum"));
+    assert!(decoder.decode_frame(&frames[0]).unwrap_err().to_string().contains("earlier frame"));
 }
 
 #[test]

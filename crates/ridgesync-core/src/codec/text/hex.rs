@@ -68,9 +68,7 @@ impl HexModel {
             None => {
                 let mut pattern = Vec::new();
                 self.literals.code_word(coder, &self.pattern, &mut pattern)?;
-                if pattern.len() > MAX_HEX_LENGTH {
-                    return Err(DecodeError("a pattern exceeds MAX_HEX_LENGTH"));
-                }
+                DecodeError::check_limit("the length of a pattern", pattern.len(), MAX_HEX_LENGTH)?;
                 let digits = vec![Default::default(); pattern.len()];
                 self.models.push(PatternModel { digits, ..PatternModel::default() });
                 self.memory_usage += 200 + pattern.len() * 40;

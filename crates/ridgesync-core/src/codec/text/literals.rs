@@ -73,7 +73,7 @@ impl LiteralModel {
             }
             output.push(self.code_byte(coder, byte.unwrap_or(0), keys, contexts));
         }
-        Err(DecodeError("a literal string exceeds max_length"))
+        Err(DecodeError::Malformed("a literal string exceeds max_length"))
     }
 
     /// Codes a word or a name, each byte in the context of the three before it.

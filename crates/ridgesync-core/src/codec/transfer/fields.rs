@@ -388,7 +388,7 @@ impl FieldModel {
                 let is_in_base = C::IS_ENCODER && base.has_value(name, source);
                 was_in_base = self.is_value_in_base[usize::from(was_in_base)].code(coder, is_in_base);
                 if was_in_base && !C::IS_ENCODER && base.find_shared_field(name).is_none() {
-                    return Err(DecodeError("a slot refers to a value that the dictionary lacks"));
+                    return Err(DecodeError::Malformed("a slot refers to a value that the dictionary lacks"));
                 } else if was_in_base {
                     continue;
                 }

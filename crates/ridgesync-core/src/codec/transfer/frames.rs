@@ -85,7 +85,7 @@ impl TransferModel {
         target_length: usize,
     ) -> Result<DifferencePiece, DecodeError> {
         if self.position.is_none() {
-            return Err(DecodeError("a frame follows the last frame of a transfer"));
+            return Err(DecodeError::Malformed("a frame follows the last frame of a transfer"));
         }
         if self.board.is_none() {
             self.code_start(coder, source.as_deref_mut())?;
@@ -127,7 +127,7 @@ impl TransferModel {
         }
         checksum ^= self.position.as_ref().map_or(0, |next| xxh3_64_with_seed(&next.item, next.board.0));
         if coder.code_raw_bits(checksum >> 32, 32) != checksum >> 32 {
-            return Err(DecodeError("a frame fails its checksum: the dictionaries differ"));
+            return Err(DecodeError::Malformed("a frame fails its checksum: the dictionaries differ"));
         }
         coder.set_column(Column::Framing);
         let (mut output, mut start) = (Bytes::from(output), 0);
@@ -215,7 +215,7 @@ impl TransferModel {
             coder.check_input()?;
             let key = key_list.get_key(index);
             if previous.replace(key).map_or(key.id < &position.item[..], |previous| previous >= key) {
-                return Err(DecodeError("the keys of a segment are not ascending"));
+                return Err(DecodeError::Malformed("the keys of a segment are not ascending"));
             }
             let source = sources
                 .get(source_index)
@@ -224,12 +224,14 @@ impl TransferModel {
             if !C::IS_ENCODER
                 && (output.len() > MAX_BULK_LENGTH || state.get_memory_usage() > MAX_PEAK_MEMORY)
             {
-                return Err(DecodeError("the slots of a frame exceed MAX_BULK_LENGTH or MAX_PEAK_MEMORY"));
+                return Err(DecodeError::Malformed(
+                    "the slots of a frame exceed MAX_BULK_LENGTH or MAX_PEAK_MEMORY",
+                ));
             }
         }
         let next = previous.map(|last| SlotPosition::after(position.board, last.id));
         key_list.heads = heads;
-        next.ok_or(DecodeError("a segment has no slots"))
+        next.ok_or(DecodeError::Malformed("a segment has no slots"))
     }
 
     /// Replaces the models if their estimated size exceeds the limit. Both sides compute the same estimate.

@@ -109,9 +109,7 @@ impl IdModel {
         let models = &mut self.rank_gaps[usize::from(*was_gap_zero)];
         let gap = models[get_width(expected_gap as u64, WIDTH_CLASS_COUNT - 1)].code_count(coder, gap);
         (*rank, *was_gap_zero) = (rank.saturating_add(gap), gap == 0);
-        if *rank > known.len() {
-            return Err(DecodeError("the rank of an id exceeds the number of known ids"));
-        }
+        DecodeError::check_limit("the rank of an id", *rank, known.len())?;
         let previous = current.last().filter(|_| gap == 0);
         let (lower, upper) = (previous.or(known[..*rank].last()).copied(), known.get(*rank).copied());
         let min = lower.map_or(0, |(number, _)| number);

@@ -46,7 +46,7 @@ impl KeyList {
     #[inline]
     fn push<C: Coder>(&mut self, key: ItemKey<'_>, head: SlotHead) -> Result<(), DecodeError> {
         if !C::IS_ENCODER && self.ids.len() + self.keys.len() * KEY_OVERHEAD > MAX_KEY_LENGTH {
-            return Err(DecodeError("the keys of a segment exceed MAX_KEY_LENGTH"));
+            return Err(DecodeError::Malformed("the keys of a segment exceed MAX_KEY_LENGTH"));
         }
         self.keys.push((self.ids.len()..self.ids.len() + key.id.len(), key.birth));
         self.ids.extend_from_slice(key.id);
@@ -272,7 +272,7 @@ impl KeyModel {
         let index = state
             .base
             .find_task(position, key)
-            .ok_or(DecodeError("a slot refers to a task that the dictionary lacks"))?;
+            .ok_or(DecodeError::Malformed("a slot refers to a task that the dictionary lacks"))?;
         Ok(Some((board, state.base.list_tasks(position)[index].clone())))
     }
 
@@ -299,7 +299,7 @@ impl KeyModel {
         let board = boards.code(coder, boards.get_id(board), group, BoardRole::TrimmedSlice)?;
         match (board as usize) < boards.scope().len() {
             true => Ok(board),
-            false => Err(DecodeError("a key refers to a board outside the scope")),
+            false => Err(DecodeError::Malformed("a key refers to a board outside the scope")),
         }
     }
 
@@ -310,7 +310,8 @@ impl KeyModel {
         state: &mut SharedState,
         list: &mut KeyList,
     ) -> Result<(), DecodeError> {
-        const MISSING_SLOT: DecodeError = DecodeError("a key refers to a slot that its board lacks");
+        const MISSING_SLOT: DecodeError =
+            DecodeError::Malformed("a key refers to a slot that its board lacks");
         coder.set_column(Column::Boards);
         let board = self.code_board(coder, reference.board, state)?;
         coder.set_column(Column::Ranks);

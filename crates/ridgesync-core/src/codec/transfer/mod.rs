@@ -121,7 +121,8 @@ impl DifferenceDecoder {
 
     /// Decodes and validates the next piece. After an error, every later call fails.
     pub fn decode_frame(&mut self, bytes: &[u8]) -> Result<DifferencePiece, DecodeError> {
-        let mut model = self.0.take().ok_or(DecodeError("an earlier frame of the transfer was malformed"))?;
+        let mut model =
+            self.0.take().ok_or(DecodeError::Malformed("an earlier frame of the transfer was malformed"))?;
         let mut decoder = Decoder::new(bytes);
         let piece = model.code_frame(&mut decoder, None, 0)?;
         decoder.finish()?;

@@ -135,7 +135,7 @@ pub fn decode_bulk_piece(bytes: &[u8]) -> Result<DifferencePiece, DecodeError> {
     for _ in 0..reader.read_varint()? {
         let (board, slots) = (BoardId(reader.read_u64()?), reader.read_prefixed()?);
         if slots.is_empty() || last.is_some_and(|(last_board, _)| last_board >= board) {
-            return Err(DecodeError("the boards of a piece are empty or not ascending"));
+            return Err(DecodeError::Malformed("the boards of a piece are empty or not ascending"));
         }
         last = Some((board, validate_slots(slots)?));
         piece.difference.push((board, plain.slice_ref(slots)));
@@ -143,7 +143,7 @@ pub fn decode_bulk_piece(bytes: &[u8]) -> Result<DifferencePiece, DecodeError> {
     if !reader.is_empty() {
         let next = (BoardId(reader.read_u64()?), reader.read_prefixed()?);
         if !reader.is_empty() || last >= Some(next) {
-            return Err(DecodeError("a piece does not end with a position above its slots"));
+            return Err(DecodeError::Malformed("a piece does not end with a position above its slots"));
         }
         piece.next = Some(SlotPosition { board: next.0, item: next.1.to_vec() });
     }
@@ -157,7 +157,7 @@ fn validate_slots(slots: &[u8]) -> Result<&[u8], DecodeError> {
         slot.read_in_place(&mut reader)?;
         slot.change.validate()?;
         if last_key.replace(slot.change.key()) >= Some(slot.change.key()) {
-            return Err(DecodeError("the slots of a piece are not ascending"));
+            return Err(DecodeError::Malformed("the slots of a piece are not ascending"));
         }
     }
     Ok(last_key.unwrap_or_default().id)

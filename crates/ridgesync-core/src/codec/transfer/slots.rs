@@ -150,7 +150,7 @@ impl SlotModel {
         if let Some(base) = base.filter(|base| is_in_base.code(coder, base.created == Some(created))) {
             return base
                 .created
-                .ok_or(DecodeError("a slot refers to a create stamp that the dictionary lacks"));
+                .ok_or(DecodeError::Malformed("a slot refers to a create stamp that the dictionary lacks"));
         }
         let context = (slot.key.birth, slot.board_id, &Default::default());
         Ok(origins.code_created(coder, created, context, stamps)?.created)

@@ -132,7 +132,7 @@ impl StampModel {
             };
             bounds = bounds.intersection(interval);
             if bounds.length() == 0 {
-                return Err(DecodeError("the distance of a stamp exceeds its bounds"));
+                return Err(DecodeError::Malformed("the distance of a stamp exceeds its bounds"));
             }
         }
 

@@ -49,7 +49,7 @@ pub struct WriterModel {
 struct Device {
     id: DeviceId,
     /// Its writers in the stream, and the index of the latest.
-    runs: Vec<Run>,
+    runs: Vec<WriterRun>,
     run_index: usize,
     /// Its entries in `from`.
     initial_count: u32,
@@ -63,7 +63,7 @@ struct Device {
     dependencies: SparseCounts,
 }
 
-struct Run {
+struct WriterRun {
     id: WriterId,
     /// The latest sequence number from an entry or a cut.
     sequence: u32,
@@ -133,9 +133,7 @@ impl WriterModel {
         coder.set_column(Column::Dependencies);
         let has_history = self.devices[author as usize].dependencies.total() > 0;
         let count = self.dependency_counts[usize::from(has_history)].code_count(coder, dependencies.len());
-        if count > max_count {
-            return Err(DecodeError("the dependencies of an entry exceed MAX_MODELLED_LENGTH"));
-        }
+        DecodeError::check_limit("the dependency count of an entry", count, max_count)?;
         dependencies.resize(count, Dot::default());
         for dependency in dependencies {
             coder.check_input()?;
@@ -223,7 +221,7 @@ impl WriterModel {
         let id = model.ids.code(coder, id, previous, known)?.writer;
         let sequence = self.from.get_prefix_length(id);
         device.run_index = device.runs.len();
-        device.runs.push(Run { id, sequence, dependency_sequence: 0 });
+        device.runs.push(WriterRun { id, sequence, dependency_sequence: 0 });
         self.cell_count += 1;
         Ok(device.run_index)
     }
@@ -297,6 +295,6 @@ impl RunModel {
             return Ok(None);
         }
         let index = (device.runs.len() - 1).checked_sub(self.ages.code_count(coder, age.unwrap_or(0)));
-        index.map(Some).ok_or(DecodeError("the age of a writer exceeds its device's runs"))
+        index.map(Some).ok_or(DecodeError::Malformed("the age of a writer exceeds its device's runs"))
     }
 }

@@ -71,5 +71,5 @@ fn code_weighted<C: Coder>(coder: &mut C, index: usize, weights: &[u32]) -> Resu
         }
         start += weight;
     }
-    Err(DecodeError("a new device is in a block that has none"))
+    Err(DecodeError::Malformed("a new device is in a block that has none"))
 }

@@ -180,7 +180,7 @@ fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let snapshots = &state.snapshots;
     // A snapshot is of use only while the history after it can be had, and the entries that its heads name.
     let recent_cut = state
-        .milestones
+        .retention_checkpoints
         .iter()
         .nth_back(1)
         .map_or(state.relay_floor.clone(), |(_, cut)| cut.join(&state.relay_floor));

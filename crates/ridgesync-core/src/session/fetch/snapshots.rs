@@ -27,7 +27,7 @@ pub struct SnapshotReceiver {
 impl SnapshotReceiver {
     pub fn new(run: SnapshotRun, deliveries: &mut Vec<Delivery>) -> Result<Self, DecodeError> {
         if run.ranges.iter().any(|(_, start, end)| end.as_ref().is_some_and(|end| end <= start)) {
-            return Err(DecodeError("a snapshot has an empty range of item ids"));
+            return Err(DecodeError::Malformed("a snapshot has an empty range of item ids"));
         }
         deliveries.push(Delivery::Archived(run.archived.set));
         let origin =
@@ -47,8 +47,10 @@ impl SnapshotReceiver {
 
     pub fn receive_heads(&mut self, rows: Vec<(Option<String>, Vec<u8>)>) -> Result<(), DecodeError> {
         for (name, heads) in rows {
-            let board =
-                self.later_boards.pop_front().ok_or(DecodeError("snapshots have more heads than boards"))?;
+            let board = self
+                .later_boards
+                .pop_front()
+                .ok_or(DecodeError::Malformed("snapshots have more heads than boards"))?;
             let (start, end) = self.ranges.remove(&board).unwrap_or_default();
             let heads = decode_heads(&heads, &self.origin.cut)?;
             let piece = Piece { origin_id: self.origin_id, heads, start, end, slots: BoardState::default() };
@@ -82,7 +84,9 @@ impl SnapshotReceiver {
             self.open_pieces.push_front((board, rest));
             break;
         }
-        differences.next().map_or(Ok(()), |_| Err(DecodeError("the slots of a snapshot precede its heads")))
+        differences
+            .next()
+            .map_or(Ok(()), |_| Err(DecodeError::Malformed("the slots of a snapshot precede its heads")))
     }
 
     pub fn deliver_pieces(&mut self, deliveries: &mut Vec<Delivery>) {

@@ -84,7 +84,7 @@ impl StepReceiver {
         self.take_entries(deliveries);
         let (cut, archived) = (step.cut.set, step.archived.set);
         if !self.previous_cut.is_subset(&cut) || !self.delivered.is_subset(&cut) {
-            return Err(DecodeError("a step does not contain its base and its entries"));
+            return Err(DecodeError::Malformed("a step does not contain its base and its entries"));
         }
         let mut summary = None;
         if let Some((heads, stamp)) = step.heads {

@@ -31,7 +31,9 @@ impl TransferReceiver {
         let Purpose::Active(active) = &request.purpose else { return Ok(None) };
         let Transfer { sets, start, stamp, uses_dictionary, .. } = header;
         if !sets.base.is_subset(&sets.cut) || !sets.archived.is_subset(&sets.cut) {
-            return Err(DecodeError("a transfer's cut does not contain its base and its archived part"));
+            return Err(DecodeError::Malformed(
+                "a transfer's cut does not contain its base and its archived part",
+            ));
         }
         let dominated = if header.follows_dependencies {
             decode_heads(&active.dependencies, &request.from)?
@@ -82,10 +84,13 @@ impl TransferReceiver {
         frame: &Frame,
         channel: &mut Channel,
     ) -> Result<Option<(DotSet, BoardSet)>, DecodeError> {
-        let start = self.position.take().ok_or(DecodeError("slots follow the last piece of a transfer"))?;
+        let start = self
+            .position
+            .take()
+            .ok_or(DecodeError::Malformed("slots follow the last piece of a transfer"))?;
         let piece = self.reader.decode_frame(frame)?;
         if piece.next.as_ref().is_some_and(|next| *next < start) {
-            return Err(DecodeError("a piece of a transfer ends before its start"));
+            return Err(DecodeError::Malformed("a piece of a transfer ends before its start"));
         }
         self.position.clone_from(&piece.next);
         // Slots do not say which entries they stand for, so progress follows the boards.

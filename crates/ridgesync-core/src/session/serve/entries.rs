@@ -47,11 +47,11 @@ impl EntrySource {
     pub fn new(state: &State, dots: DotSet, byte_limit: u64, is_peer_archive: bool) -> Self {
         let unarchived = if is_peer_archive { DotSet::new() } else { dots.difference(&state.archived) };
         let sorted = [unarchived.intersection(&state.visible), unarchived].map(|class| (class, true));
-        let milestones = state.milestones.iter().map(|(_, cut)| &**cut);
+        let retention_checkpoints = state.retention_checkpoints.iter().map(|(_, cut)| &**cut);
         let mut periods: Vec<DotSet> = if is_peer_archive {
-            milestones.cloned().collect()
+            retention_checkpoints.cloned().collect()
         } else {
-            milestones.rev().map(|cut| dots.difference(cut)).collect()
+            retention_checkpoints.rev().map(|cut| dots.difference(cut)).collect()
         };
         periods.push(dots.clone());
         Self {

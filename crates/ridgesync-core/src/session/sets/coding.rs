@@ -71,7 +71,9 @@ impl WireSet for DotSet {
                     .filter(|range| range.is_valid())
             };
             let ranges = read_rows(&mut reader)?.into_iter().map(create_range);
-            ranges.collect::<Option<Self>>().ok_or(DecodeError("a plain set has an invalid range of dots"))
+            ranges
+                .collect::<Option<Self>>()
+                .ok_or(DecodeError::Malformed("a plain set has an invalid range of dots"))
         };
         Ok(reference.union(&read_dots()?).difference(&read_dots()?))
     }
@@ -133,7 +135,7 @@ pub fn decode_counts(
     }
     let rows = read_rows(&mut Reader::new(bytes))?.into_iter();
     let counts = rows.map(|(device, count, _)| Some((DeviceId(u32::try_from(device).ok()?), count)));
-    counts.collect::<Option<_>>().ok_or(DecodeError("plain counts name a device above 32 bits"))
+    counts.collect::<Option<_>>().ok_or(DecodeError::Malformed("plain counts name a device above 32 bits"))
 }
 
 /// Codes the vector `heads`, a subset of the vector `cut`. For each head, the varints are the distance from the
@@ -165,8 +167,9 @@ pub fn decode_heads(bytes: &[u8], cut: &DotSet) -> Result<DotSet, DecodeError> {
             .count_ranges()
             .checked_sub(1 + (code as usize >> 1))
             .and_then(|index| part.ranges().nth(index));
-        let range =
-            range.filter(|range| distance < range.last).ok_or(DecodeError("a head is outside its cut"))?;
+        let range = range
+            .filter(|range| distance < range.last)
+            .ok_or(DecodeError::Malformed("a head is outside its cut"))?;
         heads.push(Dot::new(range.writer, range.last - distance));
     }
     Ok(DotSet::from_prefixes(heads))

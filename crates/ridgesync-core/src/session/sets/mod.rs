@@ -9,6 +9,7 @@ pub(super) use self::coding::{Encoding, WireSet, decode_heads, encode_heads};
 use self::table::SetTable;
 use super::config::SessionError;
 use super::wire::{Message, SetCode, SetRef, SetVisitor, write_frame};
+use crate::dot_set::WriterTable;
 use crate::{BoardSet, DecodeError, DeviceId, DotSet};
 
 /// The parts of a long set each have this fraction of the ranges at which it is divided.
@@ -25,6 +26,8 @@ pub(super) struct Sets {
     /// The union of the parts that the peer has sent of its next dot set.
     parts: DotSet,
     pub has_sent_parts: bool,
+    /// The replica's table as of the last poll, which every dot set shares.
+    writer_table: WriterTable,
 }
 
 impl Sets {
@@ -36,7 +39,18 @@ impl Sets {
             max_range_count,
             parts: DotSet::new(),
             has_sent_parts: false,
+            writer_table: WriterTable::default(),
         }
+    }
+
+    /// Converts the dot sets to `table`, and returns true, unless they use it already.
+    pub fn share_table(&mut self, table: &WriterTable) -> bool {
+        if self.writer_table.is_same(table) {
+            return false;
+        }
+        self.writer_table = table.clone();
+        self.dots.list_sets_mut().chain([&mut self.parts]).for_each(|dots| dots.use_table(table));
+        true
     }
 
     /// Appends `message` to `output`, after those of its sets that the tables lack. `output` starts at the stream
@@ -57,18 +71,21 @@ impl Sets {
     }
 
     pub fn receive_dots(&mut self, code: &SetCode) -> Result<(), SessionError> {
-        self.dots.push_received(code, &std::mem::take(&mut self.parts), self.encoding)
+        let dots = self.dots.push_received(code, &std::mem::take(&mut self.parts), self.encoding)?;
+        dots.use_table(&self.writer_table);
+        Ok(())
     }
 
     /// Returns the dots of the part.
     pub fn receive_dots_part(&mut self, bytes: &[u8]) -> Result<DotSet, DecodeError> {
-        let part = DotSet::decode(bytes, &DotSet::new(), self.encoding)?;
+        let mut part = DotSet::decode(bytes, &DotSet::new(), self.encoding)?;
+        part.use_table(&self.writer_table);
         self.parts = self.parts.union(&part);
         Ok(part)
     }
 
     pub fn receive_boards(&mut self, code: &SetCode) -> Result<(), SessionError> {
-        self.boards.push_received(code, &BoardSet::default(), self.encoding)
+        self.boards.push_received(code, &BoardSet::default(), self.encoding).map(drop)
     }
 
     pub fn record_ack(&mut self, acked_bytes: u64) {
@@ -150,7 +167,7 @@ impl SetVisitor for Importer<'_> {
     fn visit_cut(&mut self, cut: &mut SetRef<DotSet>) {
         self.visit_dots(cut);
         if !cut.is_vector() {
-            self.result = Err(DecodeError("a cut is not a version vector").into());
+            self.result = Err(DecodeError::Malformed("a cut is not a version vector").into());
         }
     }
 

@@ -88,20 +88,20 @@ impl<Set: WireSet> SetTable<Set> {
         2 * self.sent.push(set) + 1
     }
 
-    /// Adds a set of the peer. `parts` joins its reference.
+    /// Adds a set of the peer, and returns it. `parts` joins its reference.
     pub fn push_received(
         &mut self,
         code: &SetCode,
         parts: &Set,
         encoding: Encoding,
-    ) -> Result<(), SessionError> {
+    ) -> Result<&mut Set, SessionError> {
         let reference = self.get_set(code.reference_id)?.join(parts);
         // No message has this many sets.
         if self.received.rows.len() >= 8 * SET_COUNT {
             return Err(SessionError::Unexpected { message: "a set", circumstance: "with the table full" });
         }
         self.received.push(Set::decode(&code.difference, &reference, encoding)?);
-        Ok(())
+        Ok(&mut self.received.rows.last_mut().expect("a row was just added").set)
     }
 
     /// The set that `id` names in a message of the peer.
@@ -131,6 +131,12 @@ impl<Set: WireSet> SetTable<Set> {
 
     pub fn record_ack(&mut self, acked_bytes: u64) {
         self.retired.retain(|(end_offset, _)| acked_bytes < *end_offset);
+    }
+
+    /// Every set, to be replaced by an equal one.
+    pub fn list_sets_mut(&mut self) -> impl Iterator<Item = &mut Set> {
+        let retired = self.retired.iter_mut().map(|(_, row)| row);
+        self.sent.rows.iter_mut().chain(&mut self.received.rows).chain(retired).map(|row| &mut row.set)
     }
 
     /// The rows with their ids in a message of this side, the latest first.

@@ -520,9 +520,7 @@ pub(super) fn read_frame(input: &mut &[u8]) -> Result<Option<Message>, DecodeErr
     while input.len() >= 4 || input.iter().any(|byte| byte & 0x80 == 0) {
         let mut reader = Reader::new(input);
         let length = reader.read_varint()?;
-        if length > MAX_FRAME_LENGTH as u64 {
-            return Err(DecodeError("frame length exceeds MAX_FRAME_LENGTH"));
-        }
+        DecodeError::check_limit("the frame length", length, MAX_FRAME_LENGTH as u64)?;
         let Ok(bytes) = reader.read_bytes(length as usize) else { break };
         *input = reader.remaining;
         if Reader::new(bytes).read_varint()? < MESSAGE_KIND_COUNT {
@@ -534,7 +532,7 @@ pub(super) fn read_frame(input: &mut &[u8]) -> Result<Option<Message>, DecodeErr
 
 /// Ignores the bytes after the value.
 pub(super) fn deserialize<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
-    postcard::from_bytes(bytes).map_err(|_| DecodeError("message does not follow the wire format"))
+    postcard::from_bytes(bytes).map_err(|_| DecodeError::Malformed("message does not follow the wire format"))
 }
 
 #[cfg(test)]
