@@ -47,6 +47,7 @@ impl Directory {
             name: None,
             state: BoardStatus::Absent,
             closed: false,
+            current_as_of_s: None,
         })
     }
 

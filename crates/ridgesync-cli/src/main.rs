@@ -21,7 +21,8 @@ use serde_json::json;
 
 use crate::client::WithClient;
 use crate::commands::{
-    board, compact, conflicts, enrollment, history, item, node, notice, status, sync, transaction, watch,
+    board, compact, conflicts, enrollment, history, item, links, node, notice, status, sync, transaction,
+    watch,
 };
 use crate::interchange::{export, import};
 
@@ -63,6 +64,8 @@ enum Command {
     Conflicts(WithClient<conflicts::ConflictsArguments>),
     /// List who changed an item, or what a device changed
     History(WithClient<history::HistoryArguments>),
+    /// Show the bytes of each link and day
+    Links(WithClient<links::LinksArguments>),
     /// Load boards from a CSV or JSON Lines file
     Import(WithClient<import::ImportArguments>),
     /// Write boards as CSV or JSON Lines
@@ -123,6 +126,7 @@ fn run_command(command: Command) -> Result<()> {
         Command::Status(arguments) => arguments.run(status::print_status),
         Command::Conflicts(arguments) => arguments.run(conflicts::review_conflicts),
         Command::History(arguments) => arguments.run(history::print_history),
+        Command::Links(arguments) => arguments.run(links::list_links),
         Command::Import(arguments) => arguments.run(import::import_file),
         Command::Export(arguments) => arguments.run(export::export_boards),
         Command::Console(options) => options.run(|client, output| {

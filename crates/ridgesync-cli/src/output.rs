@@ -3,9 +3,10 @@
 use std::borrow::Cow;
 use std::io::{self, BufWriter, Write};
 use std::panic::{self, AssertUnwindSafe};
+use std::time::Duration;
 
 use anyhow::Result;
-use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanDuration, ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -140,6 +141,14 @@ pub fn format_time(time_s: u64) -> String {
     match i64::try_from(time_s).ok().and_then(|time_s| jiff::Timestamp::from_second(time_s).ok()) {
         Some(time) => time.strftime("%F %T UTC").to_string(),
         None => format!("Unix time {time_s}"),
+    }
+}
+
+/// Says how long before `now_s` the Unix time `time_s` was.
+pub fn format_age(now_s: u64, time_s: u64) -> String {
+    match now_s.saturating_sub(time_s) {
+        0 => "just now".to_owned(),
+        age_s => format!("{} ago", HumanDuration(Duration::from_secs(age_s))),
     }
 }
 

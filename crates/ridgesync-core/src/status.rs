@@ -43,6 +43,10 @@ pub struct ReplicaStatus {
     pub unforwarded_count: u64,
     /// Transactions of this device that no archive is known to store.
     pub unarchived_count: u64,
+    /// Transactions of other devices that this tablet stores, and that no archive is known to store.
+    pub undelivered_count: u64,
+    /// See [`View::get_current_as_of_s`].
+    pub current_as_of_s: Option<u64>,
     /// Boards that were created here after the last meeting, so that no peer knows them.
     pub unshared_board_count: u64,
     /// Slots that this device has repaired.
@@ -111,6 +115,15 @@ impl View {
             unforwarded_count: state.collect_unforwarded().count_dots(),
             unarchived_count: self.count_unarchived(),
             unshared_board_count: state.unshared_boards.len() as u64,
+            undelivered_count: match state.is_archive {
+                true => 0,
+                false => state
+                    .whole
+                    .difference(&state.archived)
+                    .filter_devices(|device| device != state.device)
+                    .count_dots(),
+            },
+            current_as_of_s: self.get_current_as_of_s(),
             repair_count: state.counters.repair_count,
             peers,
         })

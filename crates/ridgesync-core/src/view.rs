@@ -35,6 +35,8 @@ pub struct BoardInfo {
     pub state: BoardStatus,
     /// Whether it is closed, as far as this device knows.
     pub closed: bool,
+    /// For an active board, [`View::get_current_as_of_s`].
+    pub current_as_of_s: Option<u64>,
 }
 
 /// How far a transaction that was written here has spread.
@@ -63,18 +65,24 @@ impl View {
     /// Every board that this device knows of, ascending by id.
     pub fn list_boards(&self) -> Vec<BoardInfo> {
         let known = self.0.directory.union(&self.0.active.union(&self.0.joining).difference(&self.0.hidden));
-        known.iter().map(|id| self.get_board_info(id)).collect()
+        let current_as_of_s = self.get_current_as_of_s();
+        known.iter().map(|id| self.describe_board(id, current_as_of_s)).collect()
     }
 
     /// The name and state of the board `id`.
     pub fn get_board_info(&self, id: BoardId) -> BoardInfo {
+        self.describe_board(id, self.get_current_as_of_s())
+    }
+
+    fn describe_board(&self, id: BoardId, current_as_of_s: Option<u64>) -> BoardInfo {
         let state = match self.get_board(id) {
             Ok(_) => BoardStatus::Active,
             Err(ReplicaError::BoardJoining(_)) => BoardStatus::Joining,
             Err(_) => BoardStatus::Absent,
         };
         let name = self.0.names.get(&id).map(|name| name.to_string());
-        BoardInfo { id, name, state, closed: self.0.get_label(id).is_closed }
+        let current_as_of_s = current_as_of_s.filter(|_| state == BoardStatus::Active);
+        BoardInfo { id, name, state, closed: self.0.get_label(id).is_closed, current_as_of_s }
     }
 
     /// Names this state in the change stream.

@@ -33,6 +33,8 @@ impl Node {
         config.is_discovery_enabled = options.is_discovery_enabled;
         config.min_coalesced_count = config.min_coalesced_count.filter(|_| options.is_coalescing_enabled);
         config.relay_budget_bytes = options.relay_budget_bytes.unwrap_or(config.relay_budget_bytes);
+        config.is_courier = options.is_courier;
+        config.uplink_quota_bytes = options.uplink_quota_bytes;
         let runtime = ridgesync::build_runtime().map_err(|error| RidgesyncError::new("internal", error))?;
         Ok(Self { node: runtime.block_on(ridgesync::Node::start(config))?, runtime })
     }
@@ -150,22 +152,24 @@ impl Node {
     /// Runs one meeting with the peer at `address` (`HOST:PORT`). Without `relay`, it downloads only what
     /// this device's own boards need, and with `names` the other boards' names. It also joins and downloads the
     /// boards with the names or ids `join`, which this device need not have heard of.
-    #[uniffi::method(default(relay = true, join = [], names = false))]
+    #[uniffi::method(default(relay = true, join = [], names = false, metered = false))]
     pub fn sync(
         &self,
         address: &str,
         relay: bool,
         join: Vec<String>,
         names: bool,
+        metered: bool,
     ) -> Result<SyncReport, RidgesyncError> {
-        let options = SyncOptions { relay, names, ..SyncOptions::default() };
+        let options = SyncOptions { relay, names, metered, ..SyncOptions::default() };
         Ok(self.runtime.block_on(self.node.sync_and_join(address, &join, options))?)
     }
 
     /// Keeps a live session with the peer at `address`, with reconnects, until the node shuts down.
-    #[uniffi::method(default(relay = true))]
-    pub fn add_peer(&self, address: String, relay: bool) -> Result<(), RidgesyncError> {
-        Ok(self.node.add_peer(PeerConfig { relay, ..PeerConfig::new(address) })?)
+    /// With `metered`, the link is an uplink at any rate.
+    #[uniffi::method(default(relay = true, metered = false))]
+    pub fn add_peer(&self, address: String, relay: bool, metered: bool) -> Result<(), RidgesyncError> {
+        Ok(self.node.add_peer(PeerConfig { relay, metered, ..PeerConfig::new(address) })?)
     }
 
     /// Ends the live session with `address`, and returns whether it was a live peer.

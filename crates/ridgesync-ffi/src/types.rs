@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use ridgesync::{CursorExpired, NodeStatus, SyncReport};
+use ridgesync::{CursorExpired, NodeStatus, SyncReport, WaitingCounts};
 use ridgesync_core::items::{Conflict, Operation, Value};
 use ridgesync_core::{
     BoardId, BoardInfo, BoardStatus, Cursor, DeviceId, Dot, Precondition, ReplicaError, RequestOutcome,
@@ -137,6 +137,7 @@ pub struct BoardInfo {
     pub name: Option<String>,
     pub state: BoardStatus,
     pub closed: bool,
+    pub current_as_of_s: Option<u64>,
 }
 
 /// Where a transaction is stored: on this disk only, also on a peer, or also on an archive.
@@ -162,6 +163,18 @@ pub struct SyncReport {
     pub current_after_ms: Option<u64>,
     pub current_after_bytes: Option<u64>,
     pub error: Option<String>,
+    pub waiting: WaitingCounts,
+}
+
+/// What this device still waits for after a meeting.
+#[uniffi::remote(Record)]
+pub struct WaitingCounts {
+    pub held_back_count: u64,
+    pub joining_board_count: u64,
+    pub needs_snapshots: bool,
+    pub unarchived_count: u64,
+    pub undelivered_count: u64,
+    pub current_as_of_s: Option<u64>,
 }
 
 /// The options of a node. A null value selects the default of `ridgesync node`.
@@ -181,6 +194,12 @@ pub struct NodeOptions {
     /// The most bytes to store for other devices.
     #[uniffi(default = None)]
     pub relay_budget_bytes: Option<u64>,
+    /// Whether to download the fleet's archived history also on uplinks.
+    #[uniffi(default = false)]
+    pub is_courier: bool,
+    /// The bytes per day on all uplinks after which they download no relay data.
+    #[uniffi(default = None)]
+    pub uplink_quota_bytes: Option<u64>,
 }
 
 /// A task, or a supply if it has counters.

@@ -28,8 +28,12 @@ pub struct NodeConfig {
     pub is_discovery_enabled: bool,
     /// Whether sessions that a peer opens download relay data.
     pub relay_on_accept: bool,
+    /// Whether every session downloads the fleet's archived history, also on an uplink.
+    pub is_courier: bool,
     /// The most bytes of other boards' entries to carry for peers.
     pub relay_budget_bytes: u64,
+    /// The bytes per UTC day on all uplinks, in both directions, after which they download no relay data.
+    pub uplink_quota_bytes: Option<u64>,
     /// How long archived entries of other boards are kept, in seconds.
     pub retention_s: u64,
     /// From this many transactions on, a catch-up from an archive may arrive coalesced: in fewer bytes, but
@@ -54,7 +58,9 @@ impl NodeConfig {
             peers: Vec::new(),
             is_discovery_enabled: true,
             relay_on_accept: true,
+            is_courier: false,
             relay_budget_bytes: replica_defaults.relay_budget_bytes,
+            uplink_quota_bytes: None,
             retention_s: replica_defaults.retention_s,
             min_coalesced_count: replica_defaults.min_coalesced_count,
             clock_offset_s: 0,

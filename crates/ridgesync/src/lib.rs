@@ -15,6 +15,7 @@ pub mod history;
 pub mod http;
 mod identity;
 mod json;
+pub mod links;
 mod mirroring;
 mod net;
 mod node;
@@ -40,5 +41,7 @@ pub use net::raise_descriptor_limit;
 pub use node::Node;
 pub use recovery::{open_replica, open_replica_with};
 pub use ridgesync_core as core;
-pub use status::{DiskUsage, NodeStatus, SessionKind, SessionStatus, SyncReport, Totals};
+pub use status::{
+    DiskUsage, NodeStatus, PeerFailure, SessionKind, SessionStatus, SyncReport, Totals, WaitingCounts,
+};
 pub use store::{DiskReader, DiskStore, STORE_FORMAT_VERSION};

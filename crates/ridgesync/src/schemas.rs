@@ -93,6 +93,8 @@ pub struct BoardInfo {
     state: BoardStatus,
     /// Whether it is closed, as far as this device knows.
     closed: bool,
+    /// For an active board, the Unix time up to which it has everything that an archive had.
+    current_as_of_s: Option<u64>,
 }
 
 #[derive(ToSchema)]
@@ -139,6 +141,10 @@ pub struct ReplicaStatus {
     unforwarded_count: u64,
     /// Transactions of this device that no archive is known to store.
     unarchived_count: u64,
+    /// Transactions of other devices that this tablet stores, and that no archive is known to store.
+    undelivered_count: u64,
+    /// The Unix time up to which the active boards have everything that an archive had. `null` on an archive.
+    current_as_of_s: Option<u64>,
     /// Boards that were created here after the last meeting, so that no peer knows them.
     unshared_board_count: u64,
     /// Items that this device has repaired after concurrent moves.

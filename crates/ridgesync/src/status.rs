@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use ridgesync_core::{DeviceId, ReplicaStatus};
 use serde::{Deserialize, Serialize};
 
+use crate::links::LinkUsage;
 use crate::{DeviceInfo, PeerConfig};
 
 /// The state of a node.
@@ -36,6 +37,12 @@ pub struct NodeStatus {
     pub sessions: Vec<SessionStatus>,
     /// The peers that the node keeps dialing.
     pub live_peers: Vec<PeerConfig>,
+    /// The live peers whose last attempt failed.
+    pub peer_failures: Vec<PeerFailure>,
+    /// The bytes of each link since midnight UTC.
+    pub links: Vec<LinkUsage>,
+    /// The daily bytes on all uplinks after which they download no relay data.
+    pub uplink_quota_bytes: Option<u64>,
     /// The names of the devices that this one has met, by index.
     #[schema(value_type = BTreeMap<String, String>)]
     pub device_names: BTreeMap<DeviceId, String>,
@@ -43,6 +50,36 @@ pub struct NodeStatus {
     pub disk: DiskUsage,
     /// Counts since the node started.
     pub totals: Totals,
+}
+
+/// Why a live peer has no session.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct PeerFailure {
+    /// The configured `HOST:PORT`.
+    pub address: String,
+    /// `peer_unreachable`, `peer_rejected`, or `session_failed` if a session began and did not complete.
+    pub code: String,
+    /// The latest error.
+    pub message: String,
+    /// The first of the consecutive failures, in Unix seconds.
+    pub since_s: u64,
+}
+
+/// What this device still waits for after a meeting.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct WaitingCounts {
+    /// Transactions on active boards that are received and not yet shown.
+    pub held_back_count: u64,
+    /// Boards whose data has not arrived.
+    pub joining_board_count: u64,
+    /// Whether the active boards wait for snapshots, since peers no longer serve the missing history.
+    pub needs_snapshots: bool,
+    /// Transactions of this device that no archive is known to store.
+    pub unarchived_count: u64,
+    /// Transactions of other devices that are stored here, and that no archive is known to store.
+    pub undelivered_count: u64,
+    /// The Unix time up to which the active boards have everything that an archive had.
+    pub current_as_of_s: Option<u64>,
 }
 
 /// The space that the data directory takes.
@@ -87,6 +124,8 @@ pub struct Totals {
     pub operation_bytes_sent: u64,
     /// Times that damaged data was found on the disk.
     pub damage_count: u64,
+    /// How often sessions took each named path of the protocol.
+    pub path_counts: BTreeMap<String, u64>,
 }
 
 /// Why a session exists.
@@ -120,6 +159,8 @@ pub struct SessionStatus {
     pub kind: SessionKind,
     /// Whether this device downloads relay data.
     pub relay: bool,
+    /// Whether the link is metered, or measured as slow. Between an archive and a tablet it starts as `true`.
+    pub is_uplink: bool,
     /// Milliseconds since dialing or accepting.
     pub duration_ms: u64,
     /// As measured in the handshake.
@@ -170,4 +211,7 @@ pub struct SyncReport {
     pub current_after_bytes: Option<u64>,
     /// Why the meeting is not complete.
     pub error: Option<String>,
+    /// What this device still waits for, also after a complete meeting.
+    #[serde(flatten)]
+    pub waiting: WaitingCounts,
 }

@@ -6,6 +6,7 @@ pub mod conflicts;
 pub mod enrollment;
 pub mod history;
 pub mod item;
+pub mod links;
 pub mod node;
 pub mod notice;
 pub mod status;

@@ -35,6 +35,9 @@ pub struct NodeArguments {
         value_delimiter = ','
     )]
     metered_peers: Vec<String>,
+    /// Download the fleet's archived history also on uplinks, to carry it to tablets that have none
+    #[arg(long, env = "RIDGESYNC_COURIER", value_parser = FalseyValueParser::new())]
+    courier: bool,
     /// Do not look for peers on the local network, and do not announce this device
     #[arg(long, env = "RIDGESYNC_NO_DISCOVERY", value_parser = FalseyValueParser::new())]
     no_discovery: bool,
@@ -47,6 +50,9 @@ pub struct NodeArguments {
     /// The most that this device stores for other devices' boards, in bytes or as in 64MiB [default: 256MiB]
     #[arg(long, value_name = "BYTES", env = "RIDGESYNC_RELAY_BUDGET")]
     relay_budget: Option<bytesize::ByteSize>,
+    /// After this many bytes a day on uplinks, download only what this device's own boards need; as in 20MB
+    #[arg(long, value_name = "BYTES", env = "RIDGESYNC_UPLINK_QUOTA")]
+    uplink_quota: Option<bytesize::ByteSize>,
     /// How long archived history is kept for peers [default: 604800, which is 7 days]
     #[arg(long, value_name = "SECONDS", env = "RIDGESYNC_RETENTION_S")]
     retention_s: Option<u64>,
@@ -79,11 +85,13 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
             .into_iter()
             .map(|address| PeerConfig { metered: true, ..PeerConfig::new(address) }),
     );
+    config.is_courier = arguments.courier;
     config.is_discovery_enabled = !arguments.no_discovery;
     config.relay_on_accept = !arguments.no_relay_on_accept;
     config.min_coalesced_count = config.min_coalesced_count.filter(|_| !arguments.no_coalescing);
     config.relay_budget_bytes =
         arguments.relay_budget.map_or(config.relay_budget_bytes, |size| size.as_u64());
+    config.uplink_quota_bytes = arguments.uplink_quota.map(|size| size.as_u64());
     config.retention_s = arguments.retention_s.unwrap_or(config.retention_s);
     config.clock_offset_s = arguments.clock_offset_s;
 

@@ -1,16 +1,14 @@
 //! `ridgesync status`.
 
-use std::time::Duration;
-
 use anyhow::Result;
-use indicatif::{DecimalBytes, HumanDuration};
+use indicatif::DecimalBytes;
 use ridgesync::NodeStatus;
 use ridgesync::core::{DeviceId, Dot, TransactionState};
 use ridgesync::http::client::Client;
 use serde_json::json;
 
 use crate::directory::Directory;
-use crate::output::{Output, format_count, format_role, format_table};
+use crate::output::{Output, format_age, format_count, format_role, format_table};
 
 /// The most peers, joins or held-back transactions that the text lists. `--json` has all.
 const MAX_LISTED_COUNT: usize = 8;
@@ -49,6 +47,7 @@ pub fn print_status(arguments: StatusArguments, client: &Client, output: Output)
             ("Held back", describe_held_back(&status)),
             ("Missing", describe_missing(&status)),
             ("Peers", describe_peers(&status)),
+            ("Links", describe_links(&status)),
             ("Disk", describe_disk(&status)),
         ];
         format_table(sections.into_iter().flat_map(|(label, lines)| {
@@ -75,31 +74,24 @@ fn describe_edits(status: &NodeStatus) -> Vec<String> {
     if lines.is_empty() {
         lines.push("None is waiting to reach an archive.".to_owned());
     }
+    if status.replica.unshared_board_count > 0 {
+        lines.push(format!(
+            "No peer knows of {}.",
+            format_count(status.replica.unshared_board_count, "new board")
+        ));
+    }
+    if status.replica.undelivered_count > 0 {
+        let count = format_count(status.replica.undelivered_count, "edit");
+        lines.push(format!("This device also holds {count} of others that no archive is known to have."));
+    }
     lines
 }
 
 fn describe_boards(status: &NodeStatus) -> Vec<String> {
-    let describe_meeting = |is_archive_required: bool| {
-        let mut sessions =
-            status.sessions.iter().filter(|session| session.is_peer_archive || !is_archive_required);
-        if let Some(session) = sessions.find(|session| session.is_current) {
-            return Some(format!("{} now", session.peer_name));
-        }
-        let meeting =
-            status.replica.peers.iter().find(|meeting| meeting.is_archive || !is_archive_required)?;
-        Some(format!(
-            "{} {}",
-            get_device_name(status, meeting.device),
-            format_age(status, meeting.last_met_s)
-        ))
-    };
     let mut lines = vec![format!("{} active.", status.replica.active_board_count)];
-    lines.push(match (describe_meeting(false), describe_meeting(true)) {
-        (None, _) => "Never synced with another device.".to_owned(),
-        (Some(any), Some(archive)) if any == archive => format!("Up to date with archive {archive}."),
-        (Some(any), Some(archive)) => format!("Up to date with {any}, and with archive {archive}."),
-        (Some(any), None) => format!("Up to date with {any}."),
-    });
+    if !status.info.is_archive {
+        lines.push(describe_board_age(status.now_s, status.replica.current_as_of_s));
+    }
     if status.replica.needs_snapshots {
         lines.push(
             "Peers no longer keep the history that is missing here. Sync again to get snapshots.".to_owned(),
@@ -122,7 +114,7 @@ fn describe_held_back(status: &NodeStatus) -> Vec<String> {
         lines.push(format!("{count} received, and not shown until earlier ones arrive."));
     }
     let causes = replica.blocked.iter().map(|blocked| {
-        let (age, author) = (format_age(status, blocked.since_s), blocked.missing.writer.device());
+        let (age, author) = (format_age(status.now_s, blocked.since_s), blocked.missing.writer.device());
         format!(
             "{}, written {age}, waits for {} from {}.",
             blocked.waiting,
@@ -161,7 +153,7 @@ fn describe_missing(status: &NodeStatus) -> Vec<String> {
 
 fn describe_peers(status: &NodeStatus) -> Vec<String> {
     let sessions = status.sessions.iter().map(|session| {
-        let progress = if session.is_current { "up to date" } else { "catching up" };
+        let progress = if session.is_current { "caught up" } else { "catching up" };
         format!("{}: connected at {}, {progress}", session.peer_name, session.address)
     });
     let is_connected = |device| status.sessions.iter().any(|session| session.peer == device);
@@ -170,10 +162,18 @@ fn describe_peers(status: &NodeStatus) -> Vec<String> {
             format!(
                 "{}: last met {}",
                 get_device_name(status, meeting.device),
-                format_age(status, meeting.last_met_s)
+                format_age(status.now_s, meeting.last_met_s)
             )
         });
-    let lines = truncate_lines(sessions.chain(meetings).collect());
+    let failures = status.peer_failures.iter().map(|failure| {
+        format!(
+            "{}: failing since {}: {}",
+            failure.address,
+            format_age(status.now_s, failure.since_s),
+            failure.message
+        )
+    });
+    let lines = truncate_lines(failures.chain(sessions).chain(meetings).collect());
     if lines.is_empty() { vec!["None met. `ridgesync sync HOST:PORT` meets one.".to_owned()] } else { lines }
 }
 
@@ -202,14 +202,33 @@ fn get_device_name(status: &NodeStatus, device: DeviceId) -> String {
     status.device_names.get(&device).cloned().unwrap_or_else(|| format!("device {}", device.0))
 }
 
-fn format_age(status: &NodeStatus, time_s: u64) -> String {
-    let now_s = jiff::Timestamp::now().as_second().saturating_add(status.clock_offset_s);
-    let age_s = u64::try_from(now_s).unwrap_or(0).saturating_sub(time_s);
-    if age_s == 0 {
-        "just now".to_owned()
-    } else {
-        format!("{} ago", HumanDuration(Duration::from_secs(age_s)))
+/// Says how old the boards are that are current as of `current_as_of_s`.
+fn describe_board_age(now_s: u64, current_as_of_s: Option<u64>) -> String {
+    match current_as_of_s {
+        Some(time_s) => {
+            format!("The boards have everything that an archive had {}.", format_age(now_s, time_s))
+        }
+        None => "The boards have never been compared with an archive, so their age is unknown.".to_owned(),
     }
+}
+
+fn describe_links(status: &NodeStatus) -> Vec<String> {
+    let sum_bytes = |is_uplink| {
+        let links = status.links.iter().filter(|link| link.is_uplink == is_uplink);
+        DecimalBytes(links.map(|link| link.bytes_sent + link.bytes_received).sum())
+    };
+    let (uplink, local) = (sum_bytes(true), sum_bytes(false));
+    let quota = status.uplink_quota_bytes.map(|quota_bytes| match uplink.0 >= quota_bytes {
+        true => format!(
+            "The quota of {} is used up, so uplinks download no relay data.",
+            DecimalBytes(quota_bytes)
+        ),
+        false => format!("The uplink quota is {} a day.", DecimalBytes(quota_bytes)),
+    });
+    [format!("Today (UTC): {uplink} on uplinks, {local} on local networks.")]
+        .into_iter()
+        .chain(quota)
+        .collect()
 }
 
 fn truncate_lines(mut lines: Vec<String>) -> Vec<String> {

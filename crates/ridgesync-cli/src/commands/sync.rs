@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use indicatif::{DecimalBytes, ProgressBar};
-use ridgesync::SessionKind;
 use ridgesync::http::client::Client;
 use ridgesync::http::types::SyncRequest;
+use ridgesync::{SessionKind, WaitingCounts};
 
-use crate::output::{Output, create_progress_bar, escape_controls, format_count, set_progress_length};
+use crate::output::{
+    Output, create_progress_bar, escape_controls, format_count, format_time, set_progress_length,
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -25,14 +27,20 @@ pub struct SyncArguments {
     /// Download the names of other boards even with --no-relay
     #[arg(long)]
     names: bool,
+    /// Treat the link as an uplink at any rate: leave out the fleet's archived history
+    #[arg(long)]
+    metered: bool,
+    /// Download the fleet's archived history also on an uplink
+    #[arg(long, conflicts_with = "no_relay")]
+    courier: bool,
     /// Join this board and download it, also if this device has not heard of it; may be repeated
     #[arg(long, value_name = "BOARD")]
     join: Vec<String>,
 }
 
 pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output) -> Result<()> {
-    let SyncArguments { address, no_relay, names, join } = arguments;
-    let request = SyncRequest { address, relay: Some(!no_relay), names, join, live: false };
+    let SyncArguments { address, no_relay, names, metered, courier, join } = arguments;
+    let request = SyncRequest { address, relay: Some(!no_relay), names, metered, courier, join, live: false };
     let report = thread::scope(|scope| {
         let (done_sender, done_receiver) = mpsc::channel::<()>();
         scope.spawn(move || {
@@ -48,7 +56,7 @@ pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output)
         report
     })?;
     output.print(&report, || {
-        format!(
+        let summary = format!(
             "{} with {} in {:.1} s: sent {} ({}), received {} ({}).",
             if report.complete { "Synced" } else { "Partly synced" },
             escape_controls(&report.peer_name),
@@ -57,7 +65,8 @@ pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output)
             DecimalBytes(report.bytes_sent),
             format_count(report.entries_received, "transaction"),
             DecimalBytes(report.bytes_received),
-        )
+        );
+        [summary].into_iter().chain(describe_waiting(&report.waiting)).collect::<Vec<_>>().join("\n")
     })?;
     ensure!(
         report.complete,
@@ -65,6 +74,26 @@ pub fn sync_with_peer(arguments: SyncArguments, client: &Client, output: Output)
         report.error.as_deref().unwrap_or("the link was cut")
     );
     Ok(())
+}
+
+fn describe_waiting(waiting: &WaitingCounts) -> Vec<String> {
+    let counts = [
+        (waiting.held_back_count, "transaction", "held back until earlier ones arrive"),
+        (waiting.joining_board_count, "board", "joined and not received"),
+        (
+            waiting.unarchived_count + waiting.undelivered_count,
+            "transaction",
+            "not known to be on an archive",
+        ),
+    ];
+    let counts = counts.into_iter().filter(|(count, ..)| *count > 0);
+    let lines =
+        counts.map(|(count, noun, state)| format!("Still waiting: {} {state}.", format_count(count, noun)));
+    let snapshots = waiting.needs_snapshots.then(|| "Still waiting: new copies of the boards.".to_owned());
+    let age = waiting
+        .current_as_of_s
+        .map(|time_s| format!("The boards have everything that an archive had at {}.", format_time(time_s)));
+    lines.chain(snapshots).chain(age).collect()
 }
 
 /// Shows the newest meeting. A failed poll is skipped, because the sync request reports the node's errors.

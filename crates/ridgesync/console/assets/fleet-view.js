@@ -16,6 +16,7 @@ import {
 import { formatAge, formatCount, getNodeTimeS, isolateText } from "./format.js";
 import { Form } from "./forms.js";
 import { createChangeList } from "./history.js";
+import { openLinkUsage } from "./links.js";
 
 /**
  * @typedef {object} Device
@@ -39,6 +40,7 @@ export class FleetView {
   constructor(requestRefresh) {
     this.#requestRefresh = requestRefresh;
     getElement("device-filter").oninput = () => this.#showPage(0);
+    getElement("show-links").onclick = openLinkUsage;
   }
 
   /** Lists the devices with the oldest contact first. */

@@ -40,7 +40,7 @@ export function getNodeTimeS() {
 
 /** @param {number | null} timeS @param {string} nullText */
 export function formatAge(timeS, nullText = "never") {
-  return timeS ? `${formatDuration(getNodeTimeS() - timeS)} ago` : nullText;
+  return timeS === null ? nullText : `${formatDuration(getNodeTimeS() - timeS)} ago`;
 }
 
 /** @param {number} timeS */

@@ -1,8 +1,9 @@
 // The status view, and the delivery indicator in the header.
 
 import { loadBoardNames } from "./directory.js";
-import { createElement, createParagraph, createRow, getElement, updateChildren } from "./dom.js";
+import { createButton, createElement, createParagraph, createRow, getElement, updateChildren } from "./dom.js";
 import { formatAge, formatBytes, formatCount, formatTraffic, isolateText } from "./format.js";
+import { openLinkUsage, sumBytes } from "./links.js";
 import { getDeviceName } from "./status.js";
 
 /** @import {Session, Status} from "./status.js" */
@@ -27,16 +28,23 @@ export async function renderStatus(status) {
   const { disk } = status;
   const getBoardName = await loadBoardNames(status.joining_boards);
   updateChildren(getElement("status-sections"), [
-    createSection("Edits from this device", [
+    createSection("Edits", [
       createFigure("Only on this device", status.unforwarded_count),
       createFigure("Not yet on an archive", status.unarchived_count),
       createFigure("New boards only on this device", status.unshared_board_count),
+      createFigure("Others' edits here that no archive has", status.undelivered_count),
     ]),
     createSection("Freshness", [
-      createFigure("The boards have all that an archive had", formatAge(status.current_as_of_s, "unknown")),
+      createFigure("The boards have all that an archive had", status.is_archive ? "now" : formatAge(status.current_as_of_s, "unknown")),
       ...createWarning(status.needs_snapshots && "The boards wait for new copies from a peer."),
     ]),
-    createSection("Connected now", status.sessions.map(createSessionRow)),
+    createSection("Connections", [...status.peer_failures.map(createFailureRow), ...status.sessions.map(createSessionRow)]),
+    createSection("Links today", [
+      createFigure("Uplinks", formatBytes(sumBytes(status.links, true))),
+      createFigure("Local networks", formatBytes(sumBytes(status.links, false))),
+      ...describeQuota(status),
+      createButton("Bytes by link and day", openLinkUsage),
+    ]),
     createSection(
       "Last met",
       status.peers.map((peer) =>
@@ -80,7 +88,24 @@ function describeDelivery(status) {
   ].filter(Boolean);
   if (localCounts.length)
     return { className: "warning", textContent: `${localCounts.join(" and ")} only on this device` };
+  if (status.peer_failures.length)
+    return { className: "warning", textContent: `${formatCount(status.peer_failures.length, "peer")} not connected` };
+  if (status.undelivered_count && !status.unarchived_count)
+    return { className: "warning", textContent: `Holds ${formatCount(status.undelivered_count, "edit")} for an archive` };
   return { className: "success", textContent: status.unarchived_count ? "All edits on a peer" : "No edits waiting" };
+}
+
+/** @param {Status} status */
+function describeQuota({ links, uplink_quota_bytes: quotaBytes }) {
+  if (quotaBytes === null) return [];
+  const warning = sumBytes(links, true) >= quotaBytes && "The quota is used up, so uplinks download no relay data.";
+  return [createFigure("Daily uplink quota", formatBytes(quotaBytes)), ...createWarning(warning)];
+}
+
+/** @param {Status["peer_failures"][number]} failure */
+function createFailureRow({ address, code, message, since_s: sinceS }) {
+  const state = code === "peer_unreachable" ? "Unreachable" : code === "peer_rejected" ? "Rejected" : "Failing";
+  return createRow(address, [createParagraph(`${state} since ${formatAge(sinceS)}`, "message failure"), message]);
 }
 
 /** The high 32 bits of a transaction id's writer are the device. @param {string} transaction */

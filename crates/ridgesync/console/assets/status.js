@@ -15,6 +15,7 @@ import { isolateText, setNodeTime } from "./format.js";
  * @property {number} bytes_sent
  * @property {number} bytes_received
  */
+/** @typedef {{peer_name: string, is_uplink: boolean, bytes_sent: number, bytes_received: number}} LinkUsage */
 /**
  * @typedef {object} Status
  * @property {string} name
@@ -31,6 +32,10 @@ import { isolateText, setNodeTime } from "./format.js";
  * @property {number} unforwarded_count
  * @property {number} unarchived_count
  * @property {number} unshared_board_count
+ * @property {number} undelivered_count
+ * @property {{address: string, code: string, message: string, since_s: number}[]} peer_failures
+ * @property {LinkUsage[]} links
+ * @property {number | null} uplink_quota_bytes
  * @property {number} relay_bytes
  * @property {{waiting: string, missing: string, since_s: number}[]} blocked
  * @property {{device: number, is_archive: boolean, last_met_s: number}[]} peers

@@ -3,7 +3,7 @@
 import { getJson, hasErrorCode, requestJson } from "./api.js";
 import { createField, createSelect } from "./controls.js";
 import { createButton, createElement, formatError } from "./dom.js";
-import { formatCount, formatTraffic, isolateText } from "./format.js";
+import { formatAge, formatCount, formatTraffic, isolateText } from "./format.js";
 import { Form } from "./forms.js";
 import { showNotice } from "./notices.js";
 
@@ -17,6 +17,8 @@ import { showNotice } from "./notices.js";
  * @property {number} bytes_received
  * @property {number} held_back_count
  * @property {number} joining_board_count
+ * @property {boolean} needs_snapshots
+ * @property {number | null} current_as_of_s
  * @property {string | null} error
  */
 /** @typedef {{isComplete: boolean, text: string, severity: "success" | "warning" | "failure"}} SyncResult */
@@ -57,8 +59,7 @@ export async function runSync(request) {
   const stopProgress = showProgress(address, controller);
   /** @type {Promise<SyncReport>} */
   const meeting = requestJson("POST", "v1/sync", { ...request, address }, controller.signal);
-  const result = await meeting.then(
-    async (report) => describeReport({ ...(await getJson("v1/status")), ...report }),
+  const result = await meeting.then(describeReport,
     (error) => describeFailure(address, error, controller.signal),
   );
   stopProgress();
@@ -103,10 +104,13 @@ function describeReport(report) {
   const waiting = [
     report.held_back_count > 0 && `${formatCount(report.held_back_count, "edit")} held back until earlier ones arrive`,
     report.joining_board_count > 0 && `${formatCount(report.joining_board_count, "board")} not yet received`,
+    report.needs_snapshots && "new copies of the boards",
   ].filter(Boolean);
+  const timeS = report.current_as_of_s;
+  const age = timeS === null ? "" : ` The boards have all that an archive had ${formatAge(timeS)}.`;
   const text = waiting.length
     ? `Met ${peer}. Still waiting: ${waiting.join("; ")}. Sync with another device.`
-    : `Synced with ${peer}: ${formatTraffic(report)}.`;
+    : `Synced with ${peer}: ${formatTraffic(report)}.${age}`;
   return { isComplete: true, text, severity: waiting.length ? "warning" : "success" };
 }
 

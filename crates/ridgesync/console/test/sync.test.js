@@ -68,3 +68,23 @@ test("a sync shows progress in every view, can be cancelled, and never blocks th
   assert.equal((await dispatcher.listBoards()).length, 1);
   assertClean();
 });
+
+test("a board shows its true age after a sync that brings nothing, and a failing peer is listed", async (context) => {
+  const [archive, engine, crewLead] = await startDevices(context, "hq", "engine-12", "crew-lead");
+  const { tasks } = await createIncident(archive);
+  for (const device of [engine, crewLead]) {
+    await device.syncWith(archive, [tasks]);
+    await device.request("PUT", "/v1/clock", { offset_s: 3 * 86_400 + 60 });
+  }
+  const { page, assertClean } = await openConsole(context, engine);
+  await startSync(page, crewLead.listen);
+  await page.locator("#sync-notice").getByText("an archive had 3 days ago").waitFor();
+  await page.locator("#board-message.warning").getByText("an archive had 3 days ago").waitFor();
+  await checkLayout(page, "stale");
+  await archive.kill();
+  await engine.request("PATCH", "/v1/peers", { add: [{ address: archive.listen }] });
+  await page.getByText("1 peer not connected").waitFor();
+  await tapButton(page, "Status");
+  await findRow(page, archive.listen).getByText("Unreachable").waitFor();
+  assertClean();
+});

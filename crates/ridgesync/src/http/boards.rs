@@ -44,6 +44,11 @@ pub(super) async fn list_boards(
                 .map(|(board, _)| view.get_board_info(*board))
                 .collect(),
         };
+        if view.is_archive() {
+            let now_s = node.get_wall_s();
+            let active = boards.iter_mut().filter(|board| board.state == BoardStatus::Active);
+            active.for_each(|board| board.current_as_of_s = Some(now_s));
+        }
         boards.retain(|board| !query.replicated_only || board.state != BoardStatus::Absent);
         if let Some(text) = &query.search {
             let (mut search, id) = (Search::new(text), text.trim().to_ascii_lowercase().parse().ok());

@@ -279,6 +279,11 @@ impl Client {
         Ok(self.get_json::<SessionList>("/v1/sessions")?.sessions)
     }
 
+    /// `GET /v1/links`
+    pub fn list_link_days(&self, day_count: u64) -> Result<Vec<LinkDay>> {
+        Ok(self.get_json::<LinkDayList>(&format!("/v1/links?day_count={day_count}"))?.days)
+    }
+
     /// `GET /metrics`
     pub fn get_metrics(&self) -> Result<String> {
         Ok(String::from_utf8_lossy(&self.fetch_body(Method::GET, "/metrics", &[])?).into_owned())

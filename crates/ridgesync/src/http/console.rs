@@ -28,6 +28,7 @@ pub(super) fn build_router() -> Router {
         "history.js",
         "item-forms.js",
         "item-list.js",
+        "links.js",
         "main.js",
         "notices.js",
         "status-view.js",

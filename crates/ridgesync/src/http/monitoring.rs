@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
-use prometheus::{Gauge, IntCounter, Registry, TextEncoder};
+use prometheus::{Gauge, GaugeVec, IntCounter, IntCounterVec, Opts, Registry, TextEncoder};
 
 use super::error::{ApiError, ApiResult};
 use crate::{Node, NodeStatus};
@@ -38,6 +38,9 @@ fn format_metrics(status: &NodeStatus) -> prometheus::Result<String> {
         ("oldest_held_back_timestamp_seconds", oldest_held_back_s, "Its commit time, or 0."),
         ("unforwarded_transactions", replica.unforwarded_count, "Own transactions that no peer stores."),
         ("unarchived_transactions", replica.unarchived_count, "Own transactions that no archive stores."),
+        ("undelivered_transactions", replica.undelivered_count, "Others' transactions that no archive stores."),
+        ("current_as_of_timestamp_seconds", replica.current_as_of_s.unwrap_or(0), "The boards have all that an archive had then, or 0."),
+        ("failing_peers", status.peer_failures.len() as u64, "Live peers whose last attempt failed."),
         ("last_meeting_timestamp_seconds", get_last_meeting_s(false), "Last time current with a peer, or 0."),
         ("last_archive_meeting_timestamp_seconds", get_last_meeting_s(true), "The same for archives."),
         ("relay_bytes", replica.relay_bytes, "Data carried for other devices."),
@@ -70,5 +73,18 @@ fn format_metrics(status: &NodeStatus) -> prometheus::Result<String> {
             registry.register(Box::new(gauge))?;
         }
     }
+    let help = "Bytes of one link since midnight UTC, TLS included.";
+    let link_bytes = GaugeVec::new(Opts::new("link_bytes_today", help), &["peer", "link", "direction"])?;
+    for link in &status.links {
+        let kind = if link.is_uplink { "uplink" } else { "local" };
+        for (direction, byte_count) in [("sent", link.bytes_sent), ("received", link.bytes_received)] {
+            link_bytes.with_label_values(&[link.peer_name.as_str(), kind, direction]).set(byte_count as f64);
+        }
+    }
+    registry.register(Box::new(link_bytes))?;
+    let help = "Times that sessions took a named path of the protocol.";
+    let paths = IntCounterVec::new(Opts::new("protocol_paths_total", help), &["path"])?;
+    totals.path_counts.iter().for_each(|(path, count)| paths.with_label_values(&[path]).inc_by(*count));
+    registry.register(Box::new(paths))?;
     TextEncoder::new().encode_to_string(&registry.gather())
 }

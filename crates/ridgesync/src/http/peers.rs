@@ -4,9 +4,9 @@ use axum::Json;
 use axum::extract::State;
 
 use super::error::{ApiError, ApiResult};
-use super::extract::JsonBody;
+use super::extract::{JsonBody, QueryString};
 use super::state::ApiState;
-use super::types::{PeerList, PeersRequest, SessionList, SyncRequest};
+use super::types::{LinkDayList, LinksQuery, PeerList, PeersRequest, SessionList, SyncRequest};
 use crate::{Error, Node, SyncOptions, SyncReport};
 
 /// Runs one meeting in both directions. Closing the connection ends the meeting.
@@ -19,7 +19,8 @@ pub(super) async fn sync_with_peer(
         relay: request.relay.unwrap_or(true),
         names: request.names,
         live: request.live,
-        ..SyncOptions::default()
+        metered: request.metered,
+        courier: request.courier,
     };
     let meeting = state.node.sync_and_join(&request.address, &request.join, options);
     Ok(Json(state.stop.run_until_cancelled(meeting).await.ok_or(Error::ShutDown)??))
@@ -29,6 +30,15 @@ pub(super) async fn sync_with_peer(
 #[utoipa::path(get, path = "/v1/sessions", responses((status = OK, body = SessionList)))]
 pub(super) async fn list_sessions(State(node): State<Node>) -> Json<SessionList> {
     Json(SessionList { sessions: node.list_sessions() })
+}
+
+/// Lists the bytes of each link and UTC day. They outlast restarts.
+#[utoipa::path(get, path = "/v1/links", params(LinksQuery), responses((status = OK, body = LinkDayList)))]
+pub(super) async fn list_links(
+    State(node): State<Node>,
+    QueryString(query): QueryString<LinksQuery>,
+) -> ApiResult<Json<LinkDayList>> {
+    Ok(Json(LinkDayList { days: node.list_link_days(query.day_count.unwrap_or(7)).await? }))
 }
 
 /// Lists the live peers.

@@ -84,6 +84,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(read::read_snapshot))
         .routes(routes!(changes::stream_changes))
         .routes(routes!(peers::sync_with_peer))
+        .routes(routes!(peers::list_links))
         .routes(routes!(peers::list_sessions))
         .routes(routes!(peers::list_peers, peers::change_peers))
         .routes(routes!(monitoring::get_status))

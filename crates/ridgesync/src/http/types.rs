@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub use crate::conflicts::{Conflict, ConflictKind, ConflictList, ConflictsQuery};
+pub use crate::links::{LinkDay, LinkUsage};
 pub use crate::query::{FieldSummary, IdentifiedItem, ItemPage, ItemsQuery};
 use crate::schemas;
 use crate::{PeerConfig, SessionStatus};
@@ -307,12 +308,34 @@ pub struct SyncRequest {
     /// Downloads the names of other boards even without `relay`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub names: bool,
+    /// Treats the link as an uplink at any rate, which leaves out the fleet's archived history.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub metered: bool,
+    /// Downloads the fleet's archived history also on an uplink.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub courier: bool,
     /// Names or ids of boards to join and download. The peer is asked for names that this device does not know.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub join: Vec<String>,
     /// Keeps the session after the response, until the link drops.
     #[serde(default)]
     pub live: bool,
+}
+
+/// Selects the days of the link record.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct LinksQuery {
+    /// Today and the days before it, from 1 to 400. Defaults to 7.
+    pub day_count: Option<u64>,
+}
+
+/// The bytes of each link and UTC day.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LinkDayList {
+    /// The days with traffic, the latest first.
+    pub days: Vec<LinkDay>,
 }
 
 /// The open sessions.

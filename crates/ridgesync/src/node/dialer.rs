@@ -3,11 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::Network;
-use crate::{Error, PeerConfig, Result, SessionKind, SessionStatus, SyncOptions, SyncReport};
+use crate::{Error, PeerConfig, PeerFailure, Result, SessionKind, SessionStatus, SyncOptions, SyncReport};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -55,10 +56,11 @@ pub(super) async fn run_meeting(
     Ok(session.build_report())
 }
 
-/// Keeps a session with `peer`. Dropping the future after cancelling `cancellation` ends it.
+/// Keeps a session with `peer`. Sets `failure` while it has none. Dropping the future after cancelling `cancellation` ends it.
 pub(super) async fn keep_peer_connected(
     network: Arc<Network>,
     peer: PeerConfig,
+    failure: Arc<Mutex<Option<PeerFailure>>>,
     cancellation: CancellationToken,
 ) {
     let options = SyncOptions {
@@ -69,7 +71,6 @@ pub(super) async fn keep_peer_connected(
         live: true,
     };
     let mut delay = MIN_RETRY_DELAY;
-    let mut last_error = None;
     loop {
         let start = Instant::now();
         let (error, max_delay) = match network.endpoint.connect(&peer.address, PEER_CONNECT_TIMEOUT).await {
@@ -77,20 +78,34 @@ pub(super) async fn keep_peer_connected(
                 let cancellation = cancellation.child_token();
                 let session =
                     network.host.spawn_session(connection, SessionKind::Peer, options, start, cancellation);
+                let previous = failure.lock().take();
                 session.wait_for_end().await;
                 let report = session.build_report();
                 if report.complete || report.entries_sent + report.entries_received > 0 {
                     delay = MIN_RETRY_DELAY;
                 }
-                (report.error, MAX_FAILURE_DELAY)
+                *failure.lock() = previous.filter(|_| !report.complete);
+                (report.error.map(|error| ("session_failed", error)), MAX_FAILURE_DELAY)
             }
-            Err(error @ Error::Connect { .. }) => (Some(error.to_string()), MAX_UNREACHABLE_DELAY),
-            Err(error) => (Some(error.to_string()), MAX_FAILURE_DELAY),
+            Err(error @ Error::Connect { .. }) => {
+                (Some((error.code(), error.to_string())), MAX_UNREACHABLE_DELAY)
+            }
+            Err(error) => (Some((error.code(), error.to_string())), MAX_FAILURE_DELAY),
         };
-        if let Some(error) = error.as_ref().filter(|_| error != last_error) {
-            tracing::warn!(address = peer.address, error, "no session with a live peer; retrying");
+        if let Some((code, message)) = error {
+            let mut failure = failure.lock();
+            if failure.as_ref().is_none_or(|previous| previous.message != message) {
+                tracing::warn!(
+                    address = peer.address,
+                    error = message,
+                    "no session with a live peer; retrying"
+                );
+            }
+            let since_s =
+                failure.as_ref().map_or(network.host.clock.now().wall_s, |previous| previous.since_s);
+            *failure =
+                Some(PeerFailure { address: peer.address.clone(), code: code.to_owned(), message, since_s });
         }
-        last_error = error;
         delay = delay.min(max_delay);
         // The jitter spreads the tablets that one outage disconnected together.
         sleep(delay.mul_f64(rand::random_range(0.5..1.0))).await;

@@ -19,7 +19,7 @@ impl Node {
     ) -> Result<SyncReport> {
         let mut lookup = None;
         if self.resolve_boards(references).is_err() {
-            let options = SyncOptions { relay: false, names: true, ..SyncOptions::default() };
+            let options = SyncOptions { relay: false, names: true, live: false, ..options };
             let report = self.sync_without_progress(address, options).await?;
             if !report.complete {
                 return Ok(report);

@@ -5,6 +5,7 @@ mod dialer;
 mod disk_usage;
 mod history;
 mod joining;
+mod link_usage;
 mod listener;
 mod neighbors;
 
@@ -33,8 +34,8 @@ use crate::session::SessionHost;
 use crate::store::{DirectoryLock, MirrorRecord};
 use crate::writer::Writer;
 use crate::{
-    CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, Result, SessionStatus,
-    Subscription, SyncOptions, SyncReport, Totals,
+    CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, PeerFailure, Result, SessionStatus,
+    Subscription, SyncOptions, SyncReport, Totals, WaitingCounts,
 };
 
 /// A running device. Clones share it, and it stops when the last is dropped.
@@ -50,10 +51,17 @@ struct NodeState {
     listen_address: SocketAddr,
     listen_error: tokio::sync::watch::Receiver<Option<String>>,
     network: Arc<Network>,
-    live_peers: Mutex<BTreeMap<String, (PeerConfig, DropGuard)>>,
+    live_peers: Mutex<BTreeMap<String, LivePeer>>,
     commit_count: AtomicU64,
     history_index: Arc<HistoryIndex>,
     _shutdown_guard: DropGuard,
+}
+
+/// A peer that the node keeps dialing.
+struct LivePeer {
+    config: PeerConfig,
+    failure: Arc<Mutex<Option<PeerFailure>>>,
+    _cancellation_guard: DropGuard,
 }
 
 /// What the tasks that accept and dial share.
@@ -89,7 +97,7 @@ impl Node {
         let is_revoked = Box::new(move |device| publisher.get_state().view.is_revoked(device));
         let endpoint = Endpoint::new(&identity, is_revoked, config.silence_timeout)
             .map_err(|reason| Error::invalid_file(&config.data_directory, reason))?;
-        let host = SessionHost::new(writer, clock, identity.trust, config.silence_timeout, info.is_archive)
+        let host = SessionHost::new(writer, clock, identity.trust, &config, info.is_archive)
             .map(Arc::new)
             .map_err(|cause| Error::Io { action: "start the compute threads".into(), cause })?;
         let network =
@@ -109,6 +117,7 @@ impl Node {
                 history::keep_index_current(network.clone(), history_index.clone()),
             );
         }
+        network.spawn_task(shutdown.clone(), link_usage::save_link_usage(network.clone()));
         let node = Self(Arc::new(NodeState {
             info,
             data_directory: config.data_directory,
@@ -131,6 +140,7 @@ impl Node {
         self.0.network.shutdown.cancel();
         self.host().tasks.close();
         self.host().tasks.wait().await;
+        self.host().links.save();
         self.writer().stop().await
     }
 
@@ -246,7 +256,7 @@ impl Node {
         address: &str,
         options: SyncOptions,
     ) -> Result<SyncReport> {
-        dialer::run_meeting(&self.0.network, address, self.apply_link_settings(address, options), None).await
+        self.run_meeting(address, options, None).await
     }
 
     /// Like [`Node::sync`]. Calls `on_progress` ten times a second, when the boards become current, and last.
@@ -266,13 +276,36 @@ impl Node {
         options: SyncOptions,
         mut on_progress: impl FnMut(SessionStatus) + Send,
     ) -> Result<SyncReport> {
+        self.run_meeting(address, options, Some(&mut on_progress)).await
+    }
+
+    async fn run_meeting(
+        &self,
+        address: &str,
+        options: SyncOptions,
+        on_progress: Option<&mut (dyn FnMut(SessionStatus) + Send)>,
+    ) -> Result<SyncReport> {
         let options = self.apply_link_settings(address, options);
-        dialer::run_meeting(&self.0.network, address, options, Some(&mut on_progress)).await
+        let report = dialer::run_meeting(&self.0.network, address, options, on_progress).await?;
+        // A meeting that a shutdown has ended still has its report, so this does not use `read_store`.
+        let published = self.writer().publisher.get_state();
+        let read =
+            self.0.network.runtime.spawn_blocking(move || published.view.get_status(&published.reader));
+        let status = read.await.map_err(|_| Error::Panicked)??;
+        let waiting = WaitingCounts {
+            held_back_count: status.held_back_count,
+            joining_board_count: status.joining_board_count,
+            needs_snapshots: status.needs_snapshots,
+            unarchived_count: status.unarchived_count,
+            undelivered_count: status.undelivered_count,
+            current_as_of_s: status.current_as_of_s,
+        };
+        Ok(SyncReport { waiting, ..report })
     }
 
     /// A meeting at the address of a metered live peer uses the same link.
     fn apply_link_settings(&self, address: &str, options: SyncOptions) -> SyncOptions {
-        let is_metered = self.0.live_peers.lock().get(address).is_some_and(|(peer, _)| peer.metered);
+        let is_metered = self.0.live_peers.lock().get(address).is_some_and(|peer| peer.config.metered);
         SyncOptions { metered: options.metered || is_metered, ..options }
     }
 
@@ -282,9 +315,14 @@ impl Node {
         peer.validate()?;
         let network = &self.0.network;
         let cancellation = network.shutdown.child_token();
-        let keep_connected = dialer::keep_peer_connected(network.clone(), peer.clone(), cancellation.clone());
+        let failure = Arc::<Mutex<_>>::default();
+        let keep_connected =
+            dialer::keep_peer_connected(network.clone(), peer.clone(), failure.clone(), cancellation.clone());
         network.spawn_task(cancellation.clone(), keep_connected);
-        self.0.live_peers.lock().insert(peer.address.clone(), (peer, cancellation.drop_guard()));
+        self.0.live_peers.lock().insert(
+            peer.address.clone(),
+            LivePeer { config: peer, failure, _cancellation_guard: cancellation.drop_guard() },
+        );
         Ok(())
     }
 
@@ -295,7 +333,7 @@ impl Node {
 
     /// The live peers, by address.
     pub fn list_peers(&self) -> Vec<PeerConfig> {
-        self.0.live_peers.lock().values().map(|(peer, _)| peer.clone()).collect()
+        self.0.live_peers.lock().values().map(|peer| peer.config.clone()).collect()
     }
 
     /// The open sessions, oldest first.
@@ -322,6 +360,9 @@ impl Node {
             ))
         });
         let (replica, disk) = read.await?;
+        let links = self.list_link_days(1).await?.pop().map(|day| day.links).unwrap_or_default();
+        let peer_failures =
+            self.0.live_peers.lock().values().filter_map(|peer| peer.failure.lock().clone()).collect();
         let counts = &self.writer().counts;
         Ok(NodeStatus {
             info: self.0.info.clone(),
@@ -329,17 +370,21 @@ impl Node {
             listen_address: self.0.listen_address,
             listen_error: self.0.listen_error.borrow().clone(),
             peer_addresses: list_peer_addresses(self.0.listen_address),
-            now_s: self.host().clock.now().wall_s,
+            now_s: self.get_wall_s(),
             uptime_s: self.host().clock.now().monotonic_ms / 1000,
             clock_offset_s: self.clock_offset_s(),
             sessions: self.list_sessions(),
             live_peers: self.list_peers(),
+            peer_failures,
+            links,
+            uplink_quota_bytes: self.host().links.quota_bytes,
             device_names: self.writer().list_peer_names(),
             disk,
             totals: Totals {
                 commit_count: self.0.commit_count.load(Ordering::Relaxed),
                 flush_count: counts.flush_count.load(Ordering::Relaxed),
                 damage_count: counts.damage_count.load(Ordering::Relaxed),
+                path_counts: self.host().count_paths(),
                 ..self.host().registry.get_totals()
             },
         })
@@ -368,6 +413,11 @@ impl Node {
                 .await??;
         }
         self.writer().ingest(vec![Delivery::Notices(vec![notice])], None).await
+    }
+
+    /// The wall clock with its offset, in Unix seconds.
+    pub fn get_wall_s(&self) -> u64 {
+        self.host().clock.now().wall_s
     }
 
     /// Seconds added to the wall clock.

@@ -51,6 +51,7 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     };
     end_interrupted_response(&host, &handle).await;
     tracing::debug!(peer, %address, end_reason, bytes = handle.get_byte_count(), "session ended");
+    host.record_usage(&handle, true);
     host.registry.unregister(&handle, end_reason);
     // Not tracked: neither the meeting's report nor a shutdown waits for the peer to close.
     tokio::spawn(close_stream(reader, writer));
@@ -127,6 +128,7 @@ impl<'a> Driver<'a> {
             let (outcome, has_delivered);
             (engine, outcome, has_delivered) = self.call_and_ingest(engine).await?;
             self.handle.set_progress(outcome.progress, self.byte_count);
+            self.host.record_usage(self.handle, false);
             let is_drained = outcome.result.map_err(|error| self.report_error(&error))?;
             let has_sent_entries =
                 std::mem::replace(&mut self.entries_sent, outcome.progress.entries_sent) < self.entries_sent;

@@ -42,7 +42,7 @@ impl Engine {
         let SyncOptions { names, live, metered, courier, .. } = handle.options;
         let config = SessionConfig {
             relay,
-            is_courier: courier,
+            is_courier: courier || host.is_courier,
             names,
             is_metered: metered,
             is_live: live,
@@ -73,6 +73,8 @@ impl Engine {
     ) -> CallOutcome {
         let context = Context { view: &published.view, store: &published.reader, now: self.host.clock.now() };
         let mut session = self.take_session(&context);
+        let is_over_quota = session.progress().is_uplink && self.host.links.is_over_quota(context.now.wall_s);
+        session.set_relay(self.config.relay && !is_over_quota);
         let mut result = input.map_or(Ok(false), |bytes| session.receive(bytes, &context).map(|()| false));
         let mut deliveries = session.take_deliveries();
         let mut output_length = 0;

@@ -7,10 +7,11 @@ mod parallel_codec;
 mod registry;
 mod transport;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ridgesync_core::Hub;
+use ridgesync_core::{Hub, ProtocolPath};
 use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -21,9 +22,10 @@ pub(crate) use self::registry::{SessionHandle, SessionRegistry};
 use crate::clock::Clock;
 use crate::config::get_core_count;
 use crate::identity::FleetTrust;
+use crate::links::LinkLog;
 use crate::net::Connection;
 use crate::writer::Writer;
-use crate::{SessionKind, SyncOptions};
+use crate::{NodeConfig, SessionKind, SyncOptions};
 
 /// Each thread keeps an allocator arena, and a tablet has few busy sessions.
 const MAX_TABLET_PLANNER_COUNT: usize = 3;
@@ -37,6 +39,9 @@ pub(crate) struct SessionHost {
     pub clock: Arc<Clock>,
     pub trust: FleetTrust,
     pub registry: SessionRegistry,
+    pub links: LinkLog,
+    /// See [`NodeConfig::is_courier`].
+    is_courier: bool,
     pub tasks: TaskTracker,
     pub silence_timeout: Duration,
     codec: Arc<ParallelCodec>,
@@ -56,7 +61,7 @@ impl SessionHost {
         writer: Writer,
         clock: Arc<Clock>,
         trust: FleetTrust,
-        silence_timeout: Duration,
+        config: &NodeConfig,
         is_archive: bool,
     ) -> std::io::Result<Self> {
         let planner_count = get_core_count().min(if is_archive {
@@ -69,8 +74,10 @@ impl SessionHost {
             clock,
             trust,
             registry: SessionRegistry::default(),
+            links: LinkLog::new(&config.data_directory, config.uplink_quota_bytes),
+            is_courier: config.is_courier,
             tasks: TaskTracker::new(),
-            silence_timeout,
+            silence_timeout: config.silence_timeout,
             codec: Arc::new(ParallelCodec::new(planner_count)),
             hub: Hub::default(),
             hub_version: watch::Sender::new(0),
@@ -94,6 +101,19 @@ impl SessionHost {
         let handle = self.registry.register(&connection, kind, options, start, cancellation);
         self.tasks.spawn(driver::run_session(self.clone(), connection, handle.clone()));
         handle
+    }
+
+    /// Adds the bytes of `session` so far to the link log.
+    fn record_usage(&self, session: &SessionHandle, has_ended: bool) {
+        self.links.record_session(session.id, session.get_link_usage(), has_ended, self.clock.now().wall_s);
+    }
+
+    /// How often sessions have taken each named path of the protocol.
+    pub(crate) fn count_paths(&self) -> BTreeMap<String, u64> {
+        ProtocolPath::ALL
+            .iter()
+            .map(|&path| (path.label().to_owned(), self.hub.get_path_count(path)))
+            .collect()
     }
 
     /// Wakes the other sessions if one has changed what they share.

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -9,14 +10,17 @@ use ridgesync_core::Progress;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use crate::links::LinkUsage;
 use crate::net::{ByteCounts, Connection};
-use crate::{DeviceInfo, SessionKind, SessionStatus, SyncOptions, SyncReport, Totals};
+use crate::{DeviceInfo, SessionKind, SessionStatus, SyncOptions, SyncReport, Totals, WaitingCounts};
 
 /// A further session of one peer ends its oldest, which is most likely on a link that has gone silent.
 const MAX_SESSIONS_PER_PEER: usize = 16;
 
 /// One session, as other tasks see it.
 pub(crate) struct SessionHandle {
+    /// Unique until the node stops.
+    pub(super) id: u64,
     pub peer: DeviceInfo,
     pub kind: SessionKind,
     pub cancellation: CancellationToken,
@@ -59,6 +63,7 @@ impl SessionHandle {
             address: self.address,
             kind: self.kind,
             relay: self.options.relay,
+            is_uplink: progress.is_uplink,
             duration_ms: self.get_duration_ms(),
             round_trip_ms: self.round_trip.as_millis() as u64,
             bytes_sent: self.counts.get_sent(),
@@ -88,6 +93,7 @@ impl SessionHandle {
             current_after_ms: current_after.map(|(milliseconds, _)| milliseconds),
             current_after_bytes: current_after.map(|(_, bytes)| bytes),
             error: end_reason.filter(|_| !complete),
+            waiting: WaitingCounts::default(),
         }
     }
 
@@ -99,6 +105,15 @@ impl SessionHandle {
             }
             state.progress = progress;
         });
+    }
+
+    pub(super) fn get_link_usage(&self) -> LinkUsage {
+        LinkUsage {
+            peer_name: self.peer.name.clone(),
+            is_uplink: self.state.borrow().progress.is_uplink,
+            bytes_sent: self.counts.get_sent(),
+            bytes_received: self.counts.get_received(),
+        }
     }
 
     pub(super) fn get_byte_count(&self) -> u64 {
@@ -128,6 +143,7 @@ impl SessionHandle {
 #[derive(Default)]
 pub(crate) struct SessionRegistry {
     sessions: Mutex<Sessions>,
+    next_id: AtomicU64,
     /// Signals that a session began or ended.
     changes: watch::Sender<()>,
 }
@@ -173,6 +189,7 @@ impl SessionRegistry {
         cancellation: CancellationToken,
     ) -> Arc<SessionHandle> {
         let handle = Arc::new(SessionHandle {
+            id: self.next_id.fetch_add(1, Ordering::Relaxed),
             peer: connection.peer.clone(),
             kind,
             cancellation,

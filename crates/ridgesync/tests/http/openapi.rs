@@ -103,6 +103,7 @@ fn every_operation_matches_its_description() {
         "GET /v1/devices/{device}/changes",
         "GET /v1/transactions/{id}",
         "GET /v1/status",
+        "GET /v1/links",
         "GET /v1/sessions",
         "GET /v1/peers",
         "GET /metrics",

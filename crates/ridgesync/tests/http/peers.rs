@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ridgesync::PeerConfig;
-use ridgesync::core::{DotRange, Notice};
+use ridgesync::core::{BoardId, DotRange, Notice};
 use ridgesync::http::types::{SyncRequest, TransactionState};
 use serde_json::json;
 
@@ -79,4 +79,49 @@ fn a_new_tablet_joins_boards_by_name_in_one_request() {
         "join[1] is \"Cache\": several",
     );
     send_sync(json!(["Division Z"])).assert_error(400, "invalid_request", "knows a board with that name");
+}
+
+#[test]
+fn a_meeting_says_what_waits_and_a_gateway_counts_undelivered_edits() {
+    let fleet = Fleet::new();
+    let [archive, gateway, crew] = ["archive", "gateway", "crew"].map(|name| fleet.start_device(name));
+    let board = crew.create_sample_board();
+    crew.client.change_replica_set(&[BoardId(9)], &[]).unwrap();
+    let waiting = crew.client.sync(&gateway.get_listen_address(), true).unwrap().waiting;
+    assert_eq!(
+        (waiting.joining_board_count, waiting.unarchived_count, waiting.current_as_of_s),
+        (1, 1, None)
+    );
+    assert_eq!(gateway.client.get_status().unwrap().replica.undelivered_count, 1);
+    let start_s = archive.node.get_wall_s();
+    assert_eq!(
+        gateway.client.sync(&archive.get_listen_address(), true).unwrap().waiting.undelivered_count,
+        0
+    );
+    let end_s = archive.node.get_wall_s();
+
+    // Three days later, a meeting that brings nothing new does not make the board younger.
+    [&gateway, &crew].iter().for_each(|device| device.client.set_clock_offset(3 * 86_400).unwrap());
+    crew.sync_with(&gateway, &[]);
+    let boards = crew.client.list_boards().unwrap();
+    let get_time_s = |id| boards.iter().find(|board| board.id == id).unwrap().current_as_of_s;
+    assert!((start_s..=end_s).contains(&get_time_s(board).unwrap()), "{boards:?}");
+    assert_eq!(get_time_s(BoardId(9)), None);
+}
+
+#[test]
+fn the_status_lists_unreachable_and_rejected_live_peers() {
+    let (fleet, other_fleet) = (Fleet::new(), Fleet::new());
+    let (device, stranger) = (fleet.start_device("tablet"), other_fleet.start_device("stranger"));
+    let stopped_address = fleet.start_device("stopped").get_listen_address();
+    let addresses = [stopped_address, stranger.get_listen_address()];
+    device.client.change_peers(&addresses.clone().map(PeerConfig::new), &[]).unwrap();
+    let list_failures = || device.client.get_status().unwrap().peer_failures;
+    wait_until(|| list_failures().len() == 2);
+    let codes = addresses
+        .clone()
+        .map(|address| list_failures().into_iter().find(|failure| failure.address == address).unwrap().code);
+    assert_eq!(codes, ["peer_unreachable", "peer_rejected"]);
+    device.client.change_peers(&[], &addresses).unwrap();
+    assert_eq!(list_failures(), []);
 }

@@ -168,3 +168,33 @@ async fn invalid_and_unreachable_addresses_are_errors() {
     stopped.shutdown().await.unwrap();
     assert_eq!(node.sync(&proxy.address, true).await.unwrap_err().code(), "peer_unreachable");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bytes_per_link_outlast_a_restart_and_a_quota_stops_only_relay_data() {
+    let fleet = Fleet::new();
+    let (archive, tablet, board) = fleet.start_pair("archive", "tablet").await;
+    let options = SyncOptions { metered: true, courier: true, ..SyncOptions::default() };
+    let other = create_board(&archive).await;
+    commit_increments(&archive, other, 100, 1000).await;
+    let witness = fleet.start("witness").await;
+    sync_nodes(&witness, &archive).await;
+    let report = tablet.sync_with_options(&get_address(&archive), options, drop).await.unwrap();
+    tablet.shutdown().await.unwrap();
+    let config = NodeConfig { uplink_quota_bytes: Some(30_000), ..fleet.configure("tablet") };
+    let tablet = Node::start(config).await.unwrap();
+    let days = tablet.list_link_days(2).await.unwrap();
+    let uplinks =
+        days.iter().flat_map(|day| &day.links).filter(|link| link.is_uplink && link.peer_name == "archive");
+    assert!(uplinks.map(|link| link.bytes_sent + link.bytes_received).sum::<u64>() > report.bytes_received);
+
+    commit_increments(&archive, other, 100, 1000).await;
+    commit_increments(&archive, board, 2, 10).await;
+    commit_increments(&tablet, board, 1, 10).await;
+    sync_nodes(&witness, &archive).await;
+    let report = tablet.sync_with_options(&get_address(&archive), options, drop).await.unwrap();
+    assert!(report.complete && report.bytes_received < 20_000, "{report:?}");
+    assert_eq!((read_count(&tablet, board), read_count(&archive, board)), (Some(3), Some(3)));
+    tablet.set_clock_offset(86_400);
+    let report = tablet.sync_with_options(&get_address(&archive), options, drop).await.unwrap();
+    assert!(report.bytes_received > 20_000, "the next day's quota must allow relay data: {report:?}");
+}
