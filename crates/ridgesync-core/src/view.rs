@@ -34,6 +34,7 @@ pub struct BoardInfo {
     /// Whether this device stores it.
     pub state: BoardStatus,
     /// Whether it is closed, as far as this device knows.
+    #[serde(default)]
     pub closed: bool,
     /// For an active board, [`View::get_current_as_of_s`].
     pub current_as_of_s: Option<u64>,

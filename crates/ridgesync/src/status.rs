@@ -67,6 +67,7 @@ pub struct PeerFailure {
 
 /// What this device still waits for after a meeting.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(default)]
 pub struct WaitingCounts {
     /// Transactions on active boards that are received and not yet shown.
     pub held_back_count: u64,
