@@ -100,6 +100,17 @@ impl Stamp {
         }
     }
 
+    /// The wall time of the write with this stamp, for a reader whose clock reads `now_s`. A stamp that had to follow
+    /// one from the future has its time only modulo 24 days, so it counts as written within the last 23.
+    pub fn infer_wall_s(self, now_s: u64) -> u64 {
+        const MAX_PLAIN_COUNTER: u32 = 1 << 14;
+        let latest_s = self.seconds().min(now_s);
+        match self.counter() < MAX_PLAIN_COUNTER {
+            true => self.seconds(),
+            false => self.estimate_wall_s(latest_s.saturating_sub(11 * 86_400)),
+        }
+    }
+
     /// The wall time that gives this position in a block of [`Stamp::follow_at`]. A position repeats every 24 days,
     /// and the result is the time nearest to `near_s`.
     pub(crate) fn estimate_wall_s(self, near_s: u64) -> u64 {
@@ -141,6 +152,8 @@ mod tests {
                 assert!(burst < later && later < burst.follow_at(later_s + 1), "{lead_s} {later_s}");
             }
             assert_eq!(future.follow_at(NOW_S).estimate_wall_s(NOW_S - 7 * DAY_S), NOW_S);
+            assert_eq!(future.follow_at(NOW_S).infer_wall_s(NOW_S + 20 * DAY_S), NOW_S, "{lead_s}");
+            assert_eq!(future.infer_wall_s(NOW_S), NOW_S + lead_s);
         }
     }
 

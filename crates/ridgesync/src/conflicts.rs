@@ -91,6 +91,7 @@ pub(crate) fn list_conflicts(
     reader: &(dyn StoreReader + Sync),
     index: &HistoryIndex,
     query: &ConflictsQuery,
+    now_s: u64,
 ) -> Result<ConflictList, StoreError> {
     let boards = query.board.map_or(BoardId(0)..=BoardId(u64::MAX), |board| board..=board);
     let open: Vec<_> = view.list_open_conflicts(boards).collect();
@@ -103,12 +104,12 @@ pub(crate) fn list_conflicts(
             moves.push(RecordedMove { item: item.clone(), to: *to, stamp: *stamp });
             move_indexes.push(conflicts.len());
         }
-        conflicts.push(describe_conflict(view, id, board, conflict));
+        conflicts.push(describe_conflict(view, (id, board, conflict), now_s));
     }
     if !moves.is_empty() {
         for (index, cause) in move_indexes.into_iter().zip(find_moves(view, reader, index, &moves)?) {
             let conflict = &mut conflicts[index];
-            // The stamp is later than the move if it had to follow a write from a clock that was ahead.
+            // After a clock that was ahead, the stamp gives only an estimate of the time.
             if let (ConflictKind::SupersededMove { moved_at_s, .. }, Some(cause)) =
                 (&mut conflict.kind, &cause)
             {
@@ -120,11 +121,15 @@ pub(crate) fn list_conflicts(
     Ok(ConflictList { conflicts, total_count })
 }
 
-fn describe_conflict(view: &View, id: ConflictId, board: BoardId, conflict: items::Conflict) -> Conflict {
+fn describe_conflict(
+    view: &View,
+    (id, board, conflict): (ConflictId, BoardId, items::Conflict),
+    now_s: u64,
+) -> Conflict {
     let item = conflict.item().to_owned();
     let kind = match conflict {
         items::Conflict::SupersededMove { to, winner, stamp, .. } => {
-            ConflictKind::SupersededMove { superseded_to: to, winner, moved_at_s: stamp.seconds() }
+            ConflictKind::SupersededMove { superseded_to: to, winner, moved_at_s: stamp.infer_wall_s(now_s) }
         }
         items::Conflict::DuplicateId { original, .. } => ConflictKind::DuplicateId { original },
         items::Conflict::NegativeCount { counter, value, .. } => {

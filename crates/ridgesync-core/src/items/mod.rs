@@ -18,6 +18,7 @@ mod operation;
 mod orphans;
 mod properties;
 mod repair;
+mod repair_time;
 mod slice;
 mod slot;
 mod slot_list;
@@ -37,6 +38,7 @@ pub(crate) use orphans::{build_orphan_repair, find_orphans};
 pub use properties::BoardUpdate;
 pub(crate) use properties::build_acceptance;
 pub use repair::{RepairScope, build_repair};
+pub(crate) use repair_time::add_wall_time;
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };

@@ -30,7 +30,7 @@ pub struct SliceOperation<'a> {
     /// How many slices the author's slot had applied. A slot with the same count is not due afterwards.
     /// `None` for updates and repairs, and if the author's slot was due.
     pub stated_count: Option<u64>,
-    /// Set unless the entry's stamp has the author's wall time, or the operation is a repair.
+    /// Set unless the entry's stamp has the author's wall time.
     pub time: Option<WriteTime>,
     /// What changes.
     pub effect: Effect<'a>,
@@ -262,8 +262,7 @@ pub fn parse_slice(slice: &[u8]) -> impl Iterator<Item = SliceOperation<'_>> {
     std::iter::from_fn(move || SliceOperation::read(&mut reader).ok())
 }
 
-/// The wall time at which `entry` was committed, in Unix seconds. For a repair it is the time of the latest stamp
-/// that its author had seen.
+/// The wall time at which `entry` was committed, in Unix seconds. For a repair it can be earlier.
 pub fn find_wall_s(entry: EntryRef<'_>) -> u64 {
     let first = entry.slices().find_map(|(_, slice)| parse_slice(slice).next());
     first.and_then(|operation| operation.time).map_or(entry.stamp.seconds(), |time| time.wall_s)

@@ -62,6 +62,7 @@ impl<S: Store> Replica<S> {
     /// Does one bounded unit of applying, activating or repairing. Returns whether there may be more.
     pub fn advance(&mut self, now: Time) -> Result<bool, StoreError> {
         self.run_staged(|replica| {
+            replica.state.volatile.wall_s = Some(now.wall_s);
             let has_worked = replica.apply_write_offs()?
                 || replica.advance_transfer()?
                 || replica.install_snapshots(now)?

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use super::Replica;
 use crate::delivery::Download;
 use crate::entry::MAX_ENTRY_LENGTH;
-use crate::items::{Slot, build_repair, slice_item_ids};
+use crate::items::{Slot, add_wall_time, build_repair, slice_item_ids};
 use crate::state::Event;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
@@ -102,7 +102,7 @@ impl<S: Store> Replica<S> {
     fn write_repairs(&mut self, mut slots: &[(BoardId, Slot)]) -> Result<(), StoreError> {
         while !slots.is_empty() {
             let mut count = slots.len().min(MAX_SLOT_COUNT);
-            let slices = loop {
+            let mut slices = loop {
                 let keys = slots[..count].iter().map(|(board, slot)| (*board, slot.key()));
                 let slices = build_repair(&self.state.boards, &self.task_index, keys);
                 match slices.iter().map(|(_, slice)| slice.len()).sum() {
@@ -115,8 +115,9 @@ impl<S: Store> Replica<S> {
             slots = &slots[count..];
             if !slices.is_empty() {
                 self.state.counters.repair_count += count as u64;
-                // A repair writes no stamp of its own into a slot, so it needs no wall time.
+                // A repair writes no stamp of its own into a slot, so a time that is too early does no harm.
                 let stamp = self.state.counters.clock.issue_successor();
+                add_wall_time(&mut slices, stamp, self.state.volatile.wall_s.unwrap_or(u64::MAX));
                 self.append_entry(stamp, None, &slices)?;
                 self.has_unchecked_changes = true;
             }

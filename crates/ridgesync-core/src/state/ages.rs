@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::items::find_wall_s;
 use crate::store::{StoreError, StoreReader};
 use crate::{DeviceId, DotSet};
 
@@ -42,9 +43,10 @@ impl State {
         let first_dots: DotSet = missing.ranges().map(|range| range.first_dot()).collect();
         let mut has_times = true;
         store.scan_dots(&first_dots, &mut |entry| {
-            // After a clock that was ahead, a stamp is no time.
-            has_times &= entry.stamp.seconds() <= wall_s;
-            time_s = time_s.min(entry.stamp.seconds().saturating_sub(1));
+            // A time in the future is from this archive's own clock, before it was corrected.
+            let committed_s = find_wall_s(entry);
+            has_times &= committed_s <= wall_s;
+            time_s = time_s.min(committed_s.saturating_sub(1));
         })?;
         Ok(has_times.then_some(Age { archive: self.device, time_s }))
     }

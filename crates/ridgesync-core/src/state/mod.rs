@@ -144,6 +144,8 @@ pub(crate) struct Volatile {
     /// `boards` without the hidden ones, as of the last flush.
     pub client_boards: BoardMap,
     pub relay_budget_bytes: u64,
+    /// The wall time of the last [`Replica::advance`](crate::Replica::advance).
+    pub wall_s: Option<u64>,
     pub min_coalesced_count: Option<u32>,
     /// The store's removal count when this state was flushed.
     pub removal_count: u64,

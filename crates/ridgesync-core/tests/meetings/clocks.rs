@@ -147,3 +147,16 @@ fn a_held_back_transaction_has_its_true_time_after_a_stamp_from_the_future() {
     fleet.copy_entry(later, 0, 1);
     assert_eq!(fleet.get_status(1).blocked[0].since_s, fleet.now.wall_s);
 }
+
+#[test]
+fn a_repair_has_its_true_time_after_a_stamp_from_the_future() {
+    let (mut fleet, archive) = (create_fleet(&["XY", "X", "*"]), 2);
+    run_with_clock_error(&mut fleet, 365 * DAY_S, |fleet| fleet.add(0, "X"));
+    move_task(&mut fleet, 0, ('X', "first"), 'Y');
+    set_field(&mut fleet, 1, ('X', "first"), "status", "done");
+    fleet.run_meeting(0, archive, false);
+    fleet.run_meeting(1, archive, false);
+    let cut = fleet.replicas[archive].view().visible_cut().clone();
+    let repair = cut.iter().find(|dot| dot.writer.device().0 == archive as u32).unwrap();
+    assert_eq!(read_wall_s(&fleet, archive, repair), fleet.now.wall_s);
+}

@@ -29,9 +29,9 @@ impl Node {
     /// Lists the conflicts that no user has accepted.
     pub async fn list_conflicts(&self, query: ConflictsQuery) -> Result<ConflictList> {
         query.board.map(|board| self.view().get_board(board).map(drop)).transpose()?;
-        let index = self.0.history_index.clone();
+        let (index, now_s) = (self.0.history_index.clone(), self.host().clock.now().wall_s);
         let read = self.read_store(move |published| {
-            conflicts::list_conflicts(&published.view, &published.reader, &index, &query)
+            conflicts::list_conflicts(&published.view, &published.reader, &index, &query, now_s)
         });
         let mut list = read.await?;
         for cause in list.conflicts.iter_mut().filter_map(|conflict| conflict.cause.as_mut()) {
