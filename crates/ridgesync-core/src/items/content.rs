@@ -3,18 +3,9 @@
 use smallvec::SmallVec;
 
 use super::encoding::{is_valid_list, is_valid_name, read_stamp, write_stamp};
-use super::{StampedField, ValueRef};
+use super::{Address, StampedField, ValueRef};
 use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
-
-/// The location key under which a value last travelled. Only `board` stores the value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Address {
-    /// The stamp of the key, or 0 if the value has not left the board on which it was written.
-    pub stamp: Stamp,
-    /// The board of the key.
-    pub board: BoardId,
-}
 
 /// A field whose value is on another board.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -109,8 +100,8 @@ impl<'a> Content<'a> {
     #[inline]
     pub(super) fn merge<'b: 'a>(&mut self, board: BoardId, other: &Content<'b>) -> bool {
         self.created = self.created.max(other.created);
-        // The slice that took a value to `board` causally precedes every slice that lists it there.
-        for &field in other.absent.iter().filter(|field| field.address.board != board) {
+        // A field that is listed as being on `board` loses to its value, unless that went with an expired slot.
+        for &field in &other.absent {
             self.merge_register(board, field.into());
         }
         self.merge_fields(board, other.fields.iter().copied())

@@ -2,8 +2,8 @@
 
 use smallvec::{Array, SmallVec};
 
+use super::ValueRef;
 use super::limits::{MAX_ID_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
-use super::{Address, ValueRef};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -35,6 +35,15 @@ impl<'a> StampedField<'a> {
     pub fn new(name: &'a [u8], stamp: Stamp, value: ValueRef<'a>) -> Self {
         Self { name, stamp, arrival: Stamp(0), value }
     }
+}
+
+/// The location key under which a value last travelled. Only `board` stores the value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Address {
+    /// The stamp of the key, or 0 if the value has not left the board on which it was written.
+    pub stamp: Stamp,
+    /// The board of the key.
+    pub board: BoardId,
 }
 
 /// One key of an item's location map. The greatest `(stamp, board)` says where the item is.

@@ -8,19 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::encoding::Element;
 use super::value::to_str;
-use super::{Amount, Effect, Field, SliceOperation, Slot, SlotData, Value, ValueRef};
+use super::{Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
 use crate::state::compute_hash;
 use crate::{BoardId, Stamp};
-
-/// Whether an item has counters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum ItemKind {
-    /// Has no counters, and can move.
-    Task,
-    /// Has counters, and stays on its board.
-    Supply,
-}
 
 /// An item as a board shows it. The JSON form has `fields` and `counters`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -182,7 +172,10 @@ impl SlotData<'_> {
                 Effect::MoveIn { content } => {
                     has_won || content.fields.iter().any(|field| shows_field(field.name, field.value))
                 }
-                Effect::MoveOut { .. } | Effect::Delete { .. } | Effect::Repair { .. } => false,
+                Effect::MoveOut { .. }
+                | Effect::Delete { .. }
+                | Effect::Repair { .. }
+                | Effect::Expire { .. } => false,
             }
     }
 

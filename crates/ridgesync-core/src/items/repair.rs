@@ -1,13 +1,10 @@
-//! Joins the slots of a task on several boards, and builds the entry that gives each of them the result.
+//! Builds the entry that repairs several tasks.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use smallvec::SmallVec;
-
-use super::{
-    Birth, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, SlotData, TaskIndex,
-};
-use crate::{BoardId, Stamp};
+use super::repair_scope::RepairScope;
+use super::{Birth, BoardMap, ItemKey, TaskIndex};
+use crate::BoardId;
 
 /// The slices of one entry that repairs each task in `slots`, ascending by board. `index` must be current.
 pub fn build_repair<'a>(
@@ -25,163 +22,10 @@ pub fn build_repair<'a>(
         if key.birth == Birth::Unknown {
             start_boards.truncate(1);
         }
-        let mut scope = RepairScope::new(boards, index, start_boards[0], key);
-        scope.add_boards(start_boards[1..].iter().copied());
+        let scope = RepairScope::new(boards, index.list_boards(key).chain(start_boards), key);
         for (board, operation) in scope.build_operations() {
             operation.write(slices.entry(board).or_default());
         }
     }
     slices.into_iter().collect()
-}
-
-/// The slots of one task that a device stores.
-pub struct RepairScope<'a> {
-    boards: &'a BoardMap,
-    key: ItemKey<'a>,
-    slots: Vec<(BoardId, SlotData<'a>)>,
-}
-
-impl<'a> RepairScope<'a> {
-    /// The slots of `key` on `board`, on the boards that `index` lists, and on those that their open keys lead to.
-    pub fn new(boards: &'a BoardMap, index: &TaskIndex, board: BoardId, key: ItemKey<'a>) -> Self {
-        let mut scope = Self { boards, key, slots: Vec::with_capacity(4) };
-        scope.add_boards(index.list_boards(key).chain([board]));
-        scope
-    }
-
-    /// Whether a board would show something else after a repair: it has a losing copy, or lacks a later value.
-    pub fn is_inconsistent(&self) -> bool {
-        let Some(winner) = self.find_winner() else { return false };
-        let mut located = self.slots.iter().filter(|(board, slot)| slot.is_located(*board));
-        located.any(|(board, slot)| {
-            let is_ahead = |register: Register<'_>| {
-                let mut own_registers = slot.content.registers(*board);
-                own_registers.find(|own| own.name == register.name).is_none_or(|own| {
-                    (own.stamp, own.value.is_some()) < (register.stamp, register.value.is_some())
-                })
-            };
-            let is_behind = |(other_board, other): &(BoardId, SlotData<'_>)| match other.incarnation
-                == slot.incarnation
-            {
-                true => other_board != board && other.content.registers(*other_board).any(is_ahead),
-                false => other.incarnation > slot.incarnation,
-            };
-            winner.board != Some(*board) || self.slots.iter().any(is_behind)
-        })
-    }
-
-    fn add_boards(&mut self, boards: impl Iterator<Item = BoardId>) {
-        let mut unvisited: SmallVec<[BoardId; 8]> = boards.collect();
-        while let Some(board) = unvisited.pop() {
-            if self.get_slot(board).is_none()
-                && let Some(slot) = self.boards.get(&board).and_then(|state| state.get_slot_by_key(self.key))
-            {
-                let slot = slot.parse();
-                unvisited.extend(list_linked_boards(board, &slot));
-                self.slots.push((board, slot));
-            }
-        }
-    }
-
-    fn get_slot(&self, board: BoardId) -> Option<&SlotData<'a>> {
-        self.slots.iter().find(|(other, _)| *other == board).map(|(_, slot)| slot)
-    }
-
-    fn find_winner(&self) -> Option<Location> {
-        self.slots.iter().filter_map(|(_, slot)| slot.location()).max_by_key(Location::rank)
-    }
-
-    /// The repair on each board that needs it.
-    fn build_operations(&self) -> Vec<(BoardId, SliceOperation<'a>)> {
-        let Some(winner) = self.find_winner() else { return Vec::new() };
-        let (targets, locations) = self.select_targets(winner);
-        let incarnation = self.slots.iter().map(|(_, slot)| slot.incarnation).max().unwrap_or_default();
-        let content = self.join_content(winner, incarnation);
-        let build_operation = |board| {
-            let content = match winner.board {
-                Some(winner) if winner != board => content.without_values(winner),
-                _ => content.clone(),
-            };
-            let (ItemKey { id, birth }, effect) =
-                (self.key, Effect::Repair { content, locations: locations.clone() });
-            (board, SliceOperation { item: id, birth, incarnation, stated_count: None, time: None, effect })
-        };
-        targets.into_iter().map(build_operation).collect()
-    }
-
-    /// The boards that get a slice, and the location map of the repair.
-    fn select_targets(&self, winner: Location) -> (BTreeSet<BoardId>, SmallVec<[Location; 2]>) {
-        let needs_slice = |(board, slot): &&(BoardId, SlotData<'_>)| {
-            slot.is_due || slot.is_located(*board) || !slot.content.fields.is_empty()
-        };
-        let mut unvisited: Vec<BoardId> =
-            self.slots.iter().filter(needs_slice).map(|(board, _)| *board).collect();
-        let mut targets: BTreeSet<BoardId> = unvisited.iter().copied().chain(winner.board).collect();
-        unvisited.extend(winner.board);
-        let (mut visited, mut joined) = (BTreeSet::new(), SlotData::default());
-        joined.merge_locations(&[winner]);
-        while let Some(board) = unvisited.pop() {
-            if !visited.insert(board) {
-                continue;
-            }
-            let Some(slot) = self.get_slot(board) else {
-                targets.insert(board);
-                continue;
-            };
-            unvisited.extend(list_linked_boards(board, slot));
-            // A board that the task only passed through leads to the winner as it is.
-            if !slot.has_departed(board)
-                || list_linked_boards(board, slot).any(|board| self.get_slot(board).is_none())
-            {
-                targets.insert(board);
-            }
-            if targets.contains(&board) {
-                slot.locations
-                    .iter()
-                    .filter(|key| !key.is_settled)
-                    .for_each(|key| _ = joined.merge_locations(&[*key]));
-                // A deleted task's values stay on their boards. A later move must lead back to each of them.
-                if winner.board.is_none() {
-                    joined.merge_locations(&[Location::new(Some(board), Stamp(0))]);
-                }
-            }
-        }
-        for key in &mut joined.locations {
-            if let Some((board, slot)) = key.board.and_then(|board| Some((board, self.get_slot(board)?))) {
-                let has_lost =
-                    |own: &Location| own.board == key.board && (own.is_superseded || slot.is_located(board));
-                key.is_superseded = key.board != winner.board && slot.locations.iter().any(has_lost);
-            }
-        }
-        (targets, joined.locations)
-    }
-
-    /// The latest version of each field, with the values that must travel to the board of `winner`.
-    fn join_content(&self, winner: Location, incarnation: Stamp) -> Content<'a> {
-        let slots = self.slots.iter().filter(|(_, slot)| slot.incarnation == incarnation);
-        let created = slots.clone().map(|(_, slot)| slot.content.created).max().unwrap_or_default();
-        let mut content = Content { created, ..Content::default() };
-        let Some(address) = winner.to_address() else { return content };
-        let mut registers: Vec<_> = slots.flat_map(|(board, slot)| slot.content.registers(*board)).collect();
-        registers
-            .sort_by(|left, right| left.name.cmp(right.name).then_with(|| right.rank().cmp(&left.rank())));
-        for copies in registers.chunk_by(|left, right| left.name == right.name) {
-            let latest = copies[0];
-            let mut available =
-                copies.iter().filter(|copy| copy.stamp == latest.stamp && copy.value.is_some());
-            let value = available.clone().next().and_then(|copy| copy.value);
-            let is_stranded =
-                latest.address != address && available.any(|copy| copy.address.board != address.board);
-            content.push(match is_stranded {
-                true => Register { address, value, ..latest },
-                false => Register { value: None, ..latest },
-            });
-        }
-        content
-    }
-}
-
-/// The other boards that the open keys of `slot`, which is on `board`, name.
-fn list_linked_boards(board: BoardId, slot: &SlotData<'_>) -> impl Iterator<Item = BoardId> {
-    slot.locations.iter().filter(move |key| key.is_open_elsewhere(board)).filter_map(|key| key.board)
 }

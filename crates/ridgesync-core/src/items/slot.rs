@@ -3,13 +3,14 @@
 use std::fmt;
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::encoding::{
     Element, is_valid_id, is_valid_list, is_valid_name, read_list_into, read_stamp, write_list, write_stamp,
 };
 use super::value::to_str;
-use super::{Birth, Content, Effect, ItemKey, ItemKind, Location};
+use super::{Birth, Content, ItemKey, Location, Tallies};
 use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
@@ -18,7 +19,8 @@ const IS_SUPPLY: u8 = 2;
 const IS_DUE: u8 = 4;
 const MAY_HAVE_CONFLICT: u8 = 8;
 const HAS_BIRTH: u8 = 16;
-const HAS_ADDRESSES: u8 = 32;
+/// The expiry and the addresses follow the lists.
+const HAS_EXTENSION: u8 = 32;
 const IS_PENDING: u8 = 64;
 /// The id in the encoding ends with a suffix that is not part of the key.
 const HAS_SUFFIX: u8 = 128;
@@ -41,6 +43,8 @@ pub struct SlotData<'a> {
     pub incarnation: Stamp,
     /// Whether other boards may lack what this slot knows. It can depend on the order of application.
     pub is_due: bool,
+    /// Whether other devices may have removed an earlier state of this slot.
+    pub expiry: Expiry,
     /// Sums over the applied slices.
     pub tallies: Tallies,
     /// The part that moves and repairs copy to other boards.
@@ -49,6 +53,35 @@ pub struct SlotData<'a> {
     pub locations: SmallVec<[Location; 2]>,
     /// Not empty exactly if the item is a supply. Counters never leave their board.
     pub counters: SmallVec<[Counter<'a>; 1]>,
+}
+
+/// Whether an item has counters.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ItemKind {
+    /// Has no counters, and can move.
+    Task,
+    /// Has counters, and stays on its board.
+    Supply,
+}
+
+/// Whether other devices may have removed what a slot knew before an [`Effect::Expire`].
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Expiry {
+    /// They have not, or later slices have restated it.
+    #[default]
+    None,
+    /// Like [`Expiry::None`], but the delete wins against every move of the item.
+    Final,
+    /// They may have.
+    Departed,
+    /// They may have, and the delete wins against every move of the item.
+    Deleted,
+}
+
+impl Expiry {
+    /// Every value, by its number.
+    pub const ALL: [Self; 4] = [Self::None, Self::Final, Self::Departed, Self::Deleted];
 }
 
 /// One counter of a supply.
@@ -64,53 +97,6 @@ pub struct Counter<'a> {
     pub changed: Stamp,
     /// The exact sum of all additions.
     pub sum: i128,
-}
-
-/// Sums over the slices that a slot has applied. They do not depend on the order, so subtracting later
-/// slices gives exactly the tallies that any device had at an earlier cut.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tallies {
-    /// The slices that named the item, except for mere additions, which a sender may sum. The slot exists exactly if this is not 0.
-    pub slice_count: u64,
-    /// Task creates and moves in, minus moves out and task deletes. Without conflicts, 1 for a shown task.
-    pub task_balance: i64,
-    /// Supply creates minus supply deletes. Without conflicts, 1 for a shown supply.
-    pub supply_balance: i64,
-}
-
-impl Tallies {
-    /// Counts `effect`.
-    #[inline]
-    pub fn apply(&mut self, effect: &Effect<'_>) {
-        self.add(effect, 1);
-    }
-
-    /// Reverses [`Tallies::apply`].
-    #[inline]
-    pub fn undo(&mut self, effect: &Effect<'_>) {
-        self.add(effect, -1);
-    }
-
-    #[inline]
-    fn add(&mut self, effect: &Effect<'_>, sign: i64) {
-        let (task_delta, supply_delta) = match effect {
-            Effect::Create { counters, .. } if !counters.is_empty() => (0, sign),
-            Effect::Create { .. } | Effect::MoveIn { .. } => (sign, 0),
-            Effect::Delete { is_supply: true } => (0, -sign),
-            Effect::Delete { is_supply: false } | Effect::MoveOut { .. } => (-sign, 0),
-            Effect::Update { .. } | Effect::Repair { .. } => (0, 0),
-        };
-        let slice_count = (sign * i64::from(!effect.is_addition())) as u64;
-        self.merge(Self { slice_count, task_balance: task_delta, supply_balance: supply_delta });
-    }
-
-    /// Adds the sums over other slices.
-    #[inline]
-    pub(super) fn merge(&mut self, other: Self) {
-        self.slice_count = self.slice_count.wrapping_add(other.slice_count);
-        self.task_balance = self.task_balance.wrapping_add(other.task_balance);
-        self.supply_balance = self.supply_balance.wrapping_add(other.supply_balance);
-    }
 }
 
 impl Slot {
@@ -174,6 +160,10 @@ impl Slot {
     #[inline]
     pub fn is_located(&self) -> bool {
         self.0[0] & (IS_SHOWN | IS_PENDING) != 0
+    }
+
+    pub(super) fn has_counters(&self) -> bool {
+        self.0[0] & IS_SUPPLY != 0
     }
 
     pub(super) fn has_suffix(&self) -> bool {
@@ -275,13 +265,13 @@ impl<'a> SlotData<'a> {
         let may_have_conflict = self.locations.iter().any(|location| location.is_superseded)
             || self.counters.iter().any(|counter| counter.exact_value() < 0);
         let address = Location::find_winning_address(&self.locations);
-        let has_addresses = self.content.has_addresses();
+        let has_extension = self.content.has_addresses() || self.expiry != Expiry::None;
         buffer.push(
             get_flag(
                 self.is_located(board),
                 if self.content.absent.is_empty() { IS_SHOWN } else { IS_PENDING },
             ) | get_flag(self.birth != Birth::Unknown, HAS_BIRTH)
-                | get_flag(has_addresses, HAS_ADDRESSES)
+                | get_flag(has_extension, HAS_EXTENSION)
                 | get_flag(!self.counters.is_empty(), IS_SUPPLY)
                 | get_flag(self.is_due, IS_DUE)
                 | get_flag(may_have_conflict, MAY_HAVE_CONFLICT),
@@ -297,7 +287,8 @@ impl<'a> SlotData<'a> {
         write_list(buffer, &self.content.fields, created);
         write_list(buffer, &self.locations, created);
         write_list(buffer, &self.counters, created);
-        if has_addresses {
+        if has_extension {
+            buffer.push(self.expiry as u8);
             self.content.write_addresses(address, buffer);
         }
     }
@@ -321,7 +312,10 @@ impl<'a> SlotData<'a> {
         read_list_into(reader, created, &mut self.locations)?;
         read_list_into(reader, created, &mut self.counters)?;
         self.content.absent.clear();
-        if flags & HAS_ADDRESSES != 0 {
+        self.expiry = Expiry::None;
+        if flags & HAS_EXTENSION != 0 {
+            let expiry = Expiry::ALL.get(usize::from(reader.read_byte()?));
+            self.expiry = *expiry.ok_or(DecodeError::Malformed("slot has an unknown expiry"))?;
             self.content.read_addresses(Location::find_winning_address(&self.locations), reader)?;
         }
         Ok(())

@@ -8,7 +8,8 @@ use foldhash::fast::FixedState;
 use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
-use super::{Birth, BoardMap, BoardState, ItemKey, RepairScope, Slot};
+use super::repair_scope::RepairScope;
+use super::{Birth, BoardMap, BoardState, ItemKey, Slot};
 use crate::BoardId;
 
 /// Follows the changes of one device's boards.
@@ -50,7 +51,9 @@ impl TaskIndex {
                 self.stores_every_board && earlier.is_empty() && state.due_items().next().is_none();
             if !is_skipped {
                 state.visit_changed_slots(old_state, |slot| {
-                    changed.extend(self.insert_slot(board, slot).map(|hash| (hash, slot.key(), board)));
+                    changed.extend(
+                        self.insert_slot(board, slot).map(|hash| (hash, slot.key(), !slot.is_due(), board)),
+                    );
                 });
             }
         }
@@ -60,15 +63,17 @@ impl TaskIndex {
         changed.sort_unstable();
         let mut inconsistent = Vec::new();
         for changes in changed.chunk_by(|left, right| left.1 == right.1) {
-            let (hash, key, board) = changes[0];
+            let (hash, key, is_stated, board) = changes[0];
             // Items of unknown birth on two boards may be different items, so each due slot is followed by itself.
             let mut start_boards: SmallVec<[BoardId; 4]> = self.list_boards_by_hash(hash).collect();
             if key.birth != Birth::Unknown {
-                let is_alone =
-                    start_boards.is_empty() || (!self.stores_every_board && start_boards[..] == [board]);
+                let is_alone = start_boards.is_empty()
+                    || (is_stated && !self.stores_every_board && start_boards[..] == [board]);
                 start_boards.truncate(usize::from(!is_alone));
             }
-            start_boards.retain(|board| RepairScope::new(boards, self, *board, key).is_inconsistent());
+            start_boards.retain(|board| {
+                RepairScope::new(boards, self.list_boards(key).chain([*board]), key).is_inconsistent()
+            });
             let slots = start_boards.into_iter().map(|board| (board, boards.get(&board)));
             inconsistent.extend(
                 slots.filter_map(|(board, state)| Some((board, state?.get_slot_by_key(key)?.clone()))),
@@ -94,7 +99,8 @@ impl TaskIndex {
         let key = slot.key();
         let is_unmoved =
             key.birth.board() == Some(board) && slot.tallies().slice_count == 1 && slot.is_located();
-        if is_unmoved || matches!(key.birth, Birth::Supply { .. }) {
+        if !slot.is_due() && (is_unmoved || (matches!(key.birth, Birth::Supply { .. }) && slot.is_located()))
+        {
             return None;
         }
         let board_index = *self.board_indices.entry(board).or_insert_with(|| {
@@ -102,7 +108,7 @@ impl TaskIndex {
             self.board_ids.len() as u32 - 1
         });
         let hash = hash_key(key);
-        if slot.is_due() || (!self.stores_every_board && key.birth != Birth::Unknown) {
+        if slot.is_due() || (!self.stores_every_board && key.birth.board().is_some() && !slot.is_expired()) {
             self.entries.insert((hash, board_index));
         } else {
             self.entries.remove(&(hash, board_index));

@@ -66,7 +66,7 @@ impl<S: Store> Replica<S> {
             let has_worked = replica.apply_write_offs()?
                 || replica.advance_transfer()?
                 || replica.install_snapshots(now)?
-                || replica.extend_visible_cut()?
+                || (!replica.downloads.delays_steps(now) && replica.extend_visible_cut()?)
                 || replica.repair_orphans(now)?
                 || replica.repair_slots(now)?
                 || replica.leave_kept_boards()?;

@@ -16,6 +16,8 @@ const DOWNLOAD_TIMEOUT_MS: u64 = 30_000;
 pub(super) struct Downloads {
     /// For each peer, its open response and the monotonic time until which more of that is expected.
     open: BTreeMap<DeviceId, (Download, u64)>,
+    /// Whether the open responses have caused a repair. Their rest probably has more conflicts, and then their repairs.
+    has_caused_repair: bool,
     /// The boards of the staged transfer that have been applied to copies, and the id of that transfer.
     prepared: (PreparedBoards, u64),
 }
@@ -23,9 +25,21 @@ pub(super) struct Downloads {
 impl Downloads {
     pub fn record_download(&mut self, peer: DeviceId, download: Download, now: Time) {
         self.open.retain(|other, (_, deadline_ms)| *other != peer && now.monotonic_ms < *deadline_ms);
+        self.has_caused_repair &= download != Download::Idle;
         if download != Download::Idle {
             self.open.insert(peer, (download, now.monotonic_ms + DOWNLOAD_TIMEOUT_MS));
         }
+    }
+
+    /// Notes that the boards needed a repair at once.
+    pub fn record_repair(&mut self) {
+        self.has_caused_repair = !self.open.is_empty();
+    }
+
+    /// Whether the visible cut waits until any peer's response ends. Each step before that would repeat repairs that
+    /// are still to arrive (journal/move-rules.md).
+    pub fn delays_steps(&self, now: Time) -> bool {
+        self.has_caused_repair && self.is_open(Download::Other, now)
     }
 
     /// Lets joins go ahead of the open responses, until those deliver more.

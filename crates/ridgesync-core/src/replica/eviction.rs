@@ -69,13 +69,17 @@ impl<S: Store> Replica<S> {
             replica.limit_backlog(now)?;
             replica.release_transient_state(wall_s);
             while replica.repair_slots(now)? {}
+            replica.expire_some_slots(now)?;
             if replica.is_save_point_due() { replica.write_save_point() } else { Ok(()) }
         })
     }
 
     /// Treats all archived history as past retention.
-    pub fn compact(&mut self, _now: Time) -> Result<(), StoreError> {
-        self.run_staged(|replica| replica.expire_history(replica.state.find_evictable()))
+    pub fn compact(&mut self, now: Time) -> Result<(), StoreError> {
+        self.run_staged(|replica| {
+            replica.expire_all_slots(now)?;
+            replica.expire_history(replica.state.find_evictable())
+        })
     }
 
     /// Drops a tablet's cached values and all relay data that custody allows, to make room on a full disk.
@@ -158,6 +162,7 @@ impl<S: Store> Replica<S> {
         }
         let removed = state.select_foreign_dots(&state.expired);
         self.remove_entries(&removed)?;
+        self.remove_expired_slots()?;
         self.finish_removal()
     }
 

@@ -13,6 +13,7 @@ mod persistence;
 mod repair;
 mod requests;
 mod sharing;
+mod slot_expiry;
 mod write_offs;
 
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use self::downloads::Downloads;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use crate::items::{BoardMap, TaskIndex};
+use self::slot_expiry::ExpiryProgress;
 use crate::state::{Event, State, compute_hash};
 use crate::store::{Store, StoreError};
 use crate::{BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Tuning, View, WriterId};
@@ -95,6 +97,7 @@ pub struct Replica<S> {
     frontier: Frontier,
     /// The boards that may have slots that became due, or stopped being due.
     unchecked_boards: BoardSet,
+    expiry: ExpiryProgress,
     task_index: TaskIndex,
     /// The boards as they were last searched for orphaned slots.
     searched_boards: BoardMap,
@@ -135,6 +138,7 @@ impl<S: Store> Replica<S> {
             next_board_counter: 0,
             frontier: Frontier::default(),
             searched_boards: BoardMap::new(),
+            expiry: ExpiryProgress::default(),
             task_index: TaskIndex::new(config.is_archive),
             has_unchecked_changes: true,
             is_fork: false,

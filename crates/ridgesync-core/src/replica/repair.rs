@@ -44,6 +44,9 @@ impl<S: Store> Replica<S> {
                 break;
             }
             let slots = self.task_index.update(&self.state.boards);
+            if !slots.is_empty() {
+                self.downloads.record_repair();
+            }
             self.write_repairs(&slots)?;
         }
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Item, ItemKey, Operation, OperationError, TaskIndex, Value, build_repair,
+    BoardMap, BoardState, Effect, Item, ItemKey, Operation, OperationError, TaskIndex, Value, build_repair,
     build_slices, coalesce_entries, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
@@ -41,6 +41,8 @@ pub struct Network {
     pub devices: Vec<Device>,
     pub log: Vec<LoggedEntry>,
     pub repair_count: usize,
+    /// The rounds of repairs in the current atomic step.
+    repair_depth: usize,
 }
 
 impl Network {
@@ -53,7 +55,7 @@ impl Network {
             task_index: TaskIndex::new(false),
             last_stamp: Stamp(0),
         });
-        Self { devices: devices.collect(), log: Vec::new(), repair_count: 0 }
+        Self { devices: devices.collect(), log: Vec::new(), repair_count: 0, repair_depth: 0 }
     }
 
     /// Makes `device`, which stores every board, find conflicts as an archive does.
@@ -171,6 +173,31 @@ impl Network {
         self.append_repair(device, slices);
     }
 
+    /// Makes `archive` expire every slot that it can, whatever its age. Returns whether one is deleted for good.
+    pub fn expire_slots(&mut self, archive: usize) -> bool {
+        self.repair(archive);
+        let (mut slices, mut is_final) = (Slices::new(), false);
+        for (&board, state) in &self.devices[archive].boards {
+            let mut slice = Vec::new();
+            for operation in state.slots().filter_map(|slot| slot.build_expiry(Stamp(u64::MAX))) {
+                is_final |= matches!(operation.effect, Effect::Expire { is_deleted: true, .. });
+                operation.write(&mut slice);
+            }
+            slices.extend((!slice.is_empty()).then_some((board, slice)));
+        }
+        if !slices.is_empty() {
+            self.append_entry(archive, slices);
+        }
+        is_final
+    }
+
+    pub fn remove_expired_slots(&mut self, device: usize) {
+        let boards = &mut self.devices[device].boards;
+        for (&board, state) in &boards.clone() {
+            boards.extend(state.remove_expired_slots(board, |_| false).map(|state| (board, state)));
+        }
+    }
+
     /// Delivers and repairs until nobody writes. Returns false if that takes more than 20 rounds.
     pub fn try_converge(&mut self) -> bool {
         (0..20).any(|_| {
@@ -190,7 +217,10 @@ impl Network {
         let Device { boards, task_index, is_released: false, .. } = &mut self.devices[device] else { return };
         let slots = task_index.update(boards);
         let slices = build_repair(boards, task_index, slots.iter().map(|(board, slot)| (*board, slot.key())));
+        self.repair_depth += 1;
+        assert!(self.repair_depth < 5, "repairs do not end: {:?}", self.devices[device].boards);
         self.append_repair(device, slices);
+        self.repair_depth -= 1;
     }
 
     fn append_repair(&mut self, device: usize, slices: Slices) {

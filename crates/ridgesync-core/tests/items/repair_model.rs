@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::items::{Birth, BoardMap, BoardState, ItemKey, Operation, Slot, ValueRef, parse_slice};
+use ridgesync_core::items::{
+    Birth, BoardMap, BoardState, ItemKey, Operation, PendingTask, Slot, ValueRef, parse_slice,
+};
 use ridgesync_core::{BoardId, Stamp};
 
 use crate::network::*;
@@ -23,6 +25,8 @@ enum Workload {
     ConcurrentWithCreates,
     /// The devices start with release 0.3, and upgrade one by one.
     ConcurrentAcrossUpgrade,
+    /// An archive expires slots at any age, and tablets remove them. The archive is never lost.
+    ConcurrentWithExpiry,
 }
 
 /// How devices receive entries.
@@ -67,6 +71,9 @@ struct Execution {
     workload: Workload,
     records: Vec<Record>,
     rng: ChaCha8Rng,
+    has_final_delete: bool,
+    /// The items and pending tasks that a board has shown, by the bit set of the applied entries.
+    reads: BTreeMap<(BoardId, u64), (u64, Vec<PendingTask>)>,
 }
 
 fn check(condition: bool, failure: Failure) -> Result<(), Failure> {
@@ -88,7 +95,8 @@ impl Execution {
             let count = *[2, 2, 2, 3, 5].choose(&mut rng).unwrap();
             replica_sets.push(boards.choose_multiple(&mut rng, count).copied().collect());
         }
-        let archive = (transport == Transport::CoalescedSteps).then_some(replica_sets.len());
+        let has_expiry = workload == Workload::ConcurrentWithExpiry;
+        let archive = (transport == Transport::CoalescedSteps || has_expiry).then_some(replica_sets.len());
         replica_sets.extend(archive.map(|_| boards));
         let mut network = Network::new(&replica_sets);
         network
@@ -96,7 +104,14 @@ impl Execution {
             .iter_mut()
             .for_each(|device| device.is_released = workload == Workload::ConcurrentAcrossUpgrade);
         archive.into_iter().for_each(|archive| network.make_archive(archive));
-        let mut execution = Self { network, workload, records: Vec::new(), rng };
+        let mut execution = Self {
+            network,
+            workload,
+            records: Vec::new(),
+            rng,
+            has_final_delete: false,
+            reads: BTreeMap::new(),
+        };
         execution.commit(0, create_task(X, ID, &[("a", 0)]));
         execution.network.deliver_all();
         let step_count = execution.rng.random_range(5..80) * scale.pow(3);
@@ -107,13 +122,16 @@ impl Execution {
             }
             execution.run_step(device);
             execution.judge_device(device)?;
-            if let Some(archive) = archive {
+            if let Some(archive) = archive.filter(|_| has_expiry) {
+                execution.run_expiry_step(archive)?;
+            }
+            if let Some(archive) = archive.filter(|_| transport == Transport::CoalescedSteps) {
                 let device = execution.run_coalesced_step(archive);
-                check(execution.network.is_deterministic(device), Failure::Nondeterministic)?;
+                check(has_expiry || execution.network.is_deterministic(device), Failure::Nondeterministic)?;
                 execution.judge_device(device)?;
             }
         }
-        execution.network.devices.truncate(archive.unwrap_or(usize::MAX));
+        execution.network.devices.truncate(archive.filter(|_| !has_expiry).unwrap_or(usize::MAX));
         (0..execution.network.devices.len()).for_each(|device| execution.network.upgrade(device));
         Ok(execution)
     }
@@ -148,6 +166,30 @@ impl Execution {
             _ => return,
         };
         self.commit(device, operation);
+    }
+
+    /// Also checks that devices with equal entries show the same, whether or not they have removed slots.
+    fn run_expiry_step(&mut self, archive: usize) -> Result<(), Failure> {
+        let (rng, network) = (&mut self.rng, &mut self.network);
+        if rng.random_bool(0.15) {
+            network.deliver(archive, rng.random_range(network.log.len() / 2..network.log.len()));
+            self.has_final_delete |= network.expire_slots(archive);
+        }
+        network.remove_expired_slots(rng.random_range(0..archive));
+        for Device { boards, applied, .. } in
+            self.network.devices.iter().filter(|_| self.network.log.len() <= 64)
+        {
+            let entries = applied.iter().map(|index| 1 << index).sum();
+            for (&board, state) in boards {
+                let read = (state.content_hash(), state.pending_tasks().map(|(_, task)| task).collect());
+                let first_read = self.reads.entry((board, entries)).or_insert_with(|| read.clone());
+                if *first_read != read {
+                    self.print_history(boards, applied.iter().copied());
+                    return Err(Failure::Nondeterministic);
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Returns the receiver.
@@ -198,7 +240,10 @@ impl Execution {
     fn judge_device(&self, device: usize) -> Result<(), Failure> {
         let Device { boards, applied, is_released, .. } = &self.network.devices[device];
         let is_stored = |board: &BoardId| boards.contains_key(board);
-        for birth in self.list_births().into_iter().filter(|_| !is_released) {
+        // A tablet that has removed a slot cannot judge a late operation.
+        let is_informed =
+            self.workload != Workload::ConcurrentWithExpiry || device + 1 == self.network.devices.len();
+        for birth in self.list_births().into_iter().filter(|_| !is_released && is_informed) {
             let records =
                 self.records.iter().filter(|record| record.birth == birth && applied.contains(&record.entry));
             let is_complete = records.clone().all(|record| record.boards.iter().all(is_stored));
@@ -230,6 +275,7 @@ impl Execution {
             boards.iter().filter_map(get_slot).filter(|(_, slot)| slot.is_located()).collect();
         check(copies.len() <= 1, Failure::Duplicate)?;
         let location = records.iter().filter_map(|record| record.location).max().and_then(|(_, board)| board);
+        let location = location.filter(|_| !self.has_final_delete);
         check(!is_complete || copies.first().map(|(board, _)| *board) == location, Failure::WrongBoard)?;
         let Some(&(board, slot)) = copies.first() else { return Ok(()) };
         check(!is_complete || !slot.is_pending(), Failure::NeedlessPending)?;
@@ -268,7 +314,10 @@ impl Execution {
         for (&board, state) in self.network.devices.iter().flat_map(|device| &device.boards) {
             let mut snapshot = BoardState::default();
             snapshot.apply_difference(board, &state.to_difference(board));
-            check(snapshot == *state, Failure::Nondeterministic)?;
+            check(
+                snapshot == state.remove_expired_slots(board, |_| false).unwrap_or_else(|| state.clone()),
+                Failure::Nondeterministic,
+            )?;
             check(
                 boards.entry(board).or_insert(snapshot).items(board).eq(state.items(board)),
                 Failure::Nondeterministic,
@@ -295,6 +344,7 @@ fn assert_no_failures(seed_count: u64) {
         Workload::Concurrent,
         Workload::ConcurrentWithCreates,
         Workload::ConcurrentAcrossUpgrade,
+        Workload::ConcurrentWithExpiry,
     ];
     std::thread::scope(|scope| {
         for workload in workloads {
@@ -323,7 +373,7 @@ fn devices_show_one_copy_with_every_edit() {
 }
 
 #[test]
-#[ignore = "2,640,000 executions, or 8.8 times RIDGESYNC_SEED_COUNT"]
+#[ignore = "3,300,000 executions, or 11 times RIDGESYNC_SEED_COUNT"]
 fn devices_show_one_copy_with_every_edit_on_many_seeds() {
     assert_no_failures(std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap()));
 }

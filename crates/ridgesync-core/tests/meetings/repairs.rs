@@ -83,6 +83,28 @@ fn a_holder_of_both_boards_publishes_the_edit_with_the_move() {
 }
 
 #[test]
+fn tablets_remove_the_slots_that_an_archive_has_expired() {
+    let mut fleet = Fleet::new(&["*", "ABC", "B"]);
+    let [first, second, third] = ['A', 'B', 'C'].map(|name| fleet.boards[&name]);
+    fleet.commit(1, json!([{"op": "create", "board": first, "item": "task"}]));
+    fleet.commit(1, json!([{"op": "move", "board": first, "item": "task", "to": second}]));
+    fleet.commit(1, json!([{"op": "move", "board": second, "item": "task", "to": third}]));
+    let count_slots =
+        |fleet: &Fleet| fleet.replicas[2].view().get_board(second).unwrap().slots_with_id(b"task").count();
+    for (elapsed_days, expected_count) in [(0, 1), (6, 1), (2, 1), (1, 1), (8, 0)] {
+        fleet.now.wall_s += elapsed_days * 24 * HOUR_S;
+        (0..3).for_each(|device| fleet.replicas[device].maintain(fleet.now).unwrap());
+        (0..3).for_each(|device| fleet.flush(device));
+        fleet.meet_all();
+        assert_eq!(count_slots(&fleet), expected_count);
+    }
+    fleet.commit(1, json!([{"op": "move", "board": third, "item": "task", "to": second}]));
+    fleet.meet_all();
+    assert!(fleet.replicas[2].view().get_board(second).unwrap().get_item(second, "task").is_some());
+    assert!((0..3).all(|device| fleet.get_status(device).repair_count == 0));
+}
+
+#[test]
 fn a_refilling_archive_does_not_repeat_the_repairs_that_are_still_to_arrive() {
     let mut fleet = create_conflict();
     (0..100).for_each(|index| fleet.create_large_item(3, 'A', &index.to_string(), 1, 2_000));

@@ -10,7 +10,7 @@ use super::targets::Target;
 use super::versions::{Version, VersionModel};
 use super::write_times::WriteTimeModel;
 use crate::codec::columns::Column;
-use crate::codec::entropy::numbers::{BitModel, NumberModel};
+use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::knowledge::Knowledge;
 use crate::codec::knowledge::slots::{KnownField, KnownFields, SlotClass, SlotIndex};
@@ -21,8 +21,8 @@ use crate::codec::models::shapes::{OperationKind, Signature};
 use crate::codec::models::stamps::{AgeModel, StoredStampModel, Timeline};
 use crate::codec::models::values::{AmountKind, NameSymbol, ValueModel};
 use crate::items::{
-    Address, Amount, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, ValueRef,
-    WriteTime,
+    Address, Amount, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, Tallies,
+    ValueRef, WriteTime,
 };
 use crate::{DecodeError, Stamp};
 
@@ -72,6 +72,8 @@ pub struct OperationModel {
     arrivals: StoredStampModel,
     ages: AgeModel,
     is_departure_implied: BitModel,
+    expired_tallies: [SignedModel; 3],
+    is_expired_deleted: BitModel,
     /// By whether the create has counters.
     delta_counts: [NumberModel; 2],
     locations: LocationModel,
@@ -112,6 +114,7 @@ impl OperationModel {
             OperationKind::MoveIn => {
                 self.code_move_in(coder, operation, PayloadUsage::UnpairedMove, context, knowledge).map(drop)
             }
+            OperationKind::Expire => self.code_expiry(coder, operation, knowledge),
             OperationKind::Repair => self.code_repair(coder, operation, context, knowledge),
             OperationKind::DeleteTask | OperationKind::DeleteSupply => {
                 knowledge.slots.set_class(slot, SlotClass::Hidden)?;
@@ -331,6 +334,31 @@ impl OperationModel {
             content: content.resolve(&knowledge.values),
         })?;
         Ok(content.fields)
+    }
+
+    fn code_expiry<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        Operation { source, target: Target { slot, .. }, version }: Operation<'_, '_>,
+        knowledge: &mut Knowledge,
+    ) -> Result<(), DecodeError> {
+        let (source, is_deleted) = match source.map(|source| &source.effect) {
+            Some(&Effect::Expire { tallies, is_deleted }) => (tallies, is_deleted),
+            _ => Default::default(),
+        };
+        coder.set_column(Column::SlotVersions);
+        // `code_version` has counted this operation.
+        let known_count =
+            knowledge.slots.get_mut(slot).slice_count.replace(0).map_or(0, |count| count.wrapping_sub(1));
+        let [counts, task_balances, supply_balances] = &mut self.expired_tallies;
+        let tallies = Tallies {
+            slice_count: counts.code_relative(coder, source.slice_count, known_count.into()),
+            task_balance: task_balances.code(coder, source.task_balance),
+            supply_balance: supply_balances.code(coder, source.supply_balance),
+        };
+        let is_deleted = self.is_expired_deleted.code(coder, is_deleted);
+        knowledge.slots.set_class(slot, SlotClass::Hidden)?;
+        self.emit::<C>(slot, version, knowledge, || Effect::Expire { tallies, is_deleted })
     }
 
     fn code_repair<C: Coder>(

@@ -17,7 +17,8 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::items::{
-    Birth, BoardMap, Effect, ItemKey, SliceOperation, Slot, StampedField, Tallies, ValueRef, parse_slice,
+    Birth, BoardMap, Effect, Expiry, ItemKey, SliceOperation, Slot, StampedField, Tallies, ValueRef,
+    parse_slice,
 };
 use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
@@ -59,10 +60,11 @@ struct Departure {
 
 #[derive(Clone, Copy, Default)]
 struct LaterSlices {
-    slice_count: u32,
+    slice_count: i32,
     task_balance: i32,
     supply_balance: i32,
     has_content: bool,
+    has_expiry: bool,
 }
 
 /// The content of a slot at `from`.
@@ -176,6 +178,15 @@ impl Dictionary {
             write.copied().unwrap_or_default()
         };
         let data = slot.parse();
+        // After an expiry, devices with the same slices can keep different parts of a slot that no board shows.
+        let is_expirable =
+            data.expiry != Expiry::None || data.location().is_some_and(|key| key.board.is_none());
+        let has_later_expiry = later
+            .and_then(|(later, key_hash)| later.slots.get(&key_hash))
+            .is_some_and(|later| later.has_expiry);
+        if !self.later.is_empty() && (is_expirable || has_later_expiry) {
+            return Base::default();
+        }
         let departure = later.and_then(|(later, key_hash)| {
             let departure = later.departures.get(&key_hash)?;
             (undo_later_slices(slot, Some(later))?.0.slice_count == departure.base_count?)
@@ -218,13 +229,14 @@ impl LaterBoard {
         let later = self.slots.entry(key_hash).or_default();
         if let Effect::MoveOut { to, .. } = effect {
             self.departures.entry(key_hash).or_insert_with(|| Departure {
-                base_count: operation.stated_count.map(|count| count.wrapping_sub(later.slice_count.into())),
+                base_count: operation.stated_count.map(|count| count.wrapping_sub(later.slice_count as u64)),
                 arrival: find_operation(entry, *to, operation.key()),
             });
         }
-        later.slice_count += tallies.slice_count as u32;
-        later.task_balance += tallies.task_balance as i32;
-        later.supply_balance += tallies.supply_balance as i32;
+        later.slice_count = later.slice_count.wrapping_add(tallies.slice_count as i32);
+        later.task_balance = later.task_balance.wrapping_add(tallies.task_balance as i32);
+        later.supply_balance = later.supply_balance.wrapping_add(tallies.supply_balance as i32);
+        later.has_expiry |= matches!(effect, Effect::Expire { .. });
         // A new incarnation removes fields without writing any, and a departure removes values.
         later.has_content |= operation.incarnation.0 != 0 || matches!(effect, Effect::MoveOut { .. });
         let mut record_write = |name: &[u8], stamp: Stamp| {
@@ -250,7 +262,7 @@ impl LaterBoard {
                     write.is_listed_first |= !write.is_carried;
                 }
             }
-            Effect::Delete { .. } => {}
+            Effect::Delete { .. } | Effect::Expire { .. } => {}
         }
     }
 }
@@ -283,11 +295,12 @@ fn undo_later_slices(slot: &Slot, later_board: Option<&LaterBoard>) -> Option<(T
     let later = later_board.and_then(|later| later.slots.get(&hash_key(slot.key())));
     let (later, current) = (later.copied().unwrap_or_default(), slot.tallies());
     let tallies = Tallies {
-        slice_count: current.slice_count.wrapping_sub(later.slice_count.into()),
+        slice_count: current.slice_count.wrapping_sub(later.slice_count as u64),
         task_balance: current.task_balance.wrapping_sub(later.task_balance.into()),
         supply_balance: current.supply_balance.wrapping_sub(later.supply_balance.into()),
     };
-    (tallies.slice_count != 0).then_some((tallies, !later.has_content))
+    (tallies.slice_count != 0)
+        .then_some((tallies, slot.is_located() && !later.has_content && !later.has_expiry))
 }
 
 #[inline]

@@ -49,7 +49,9 @@ impl History {
             .unwrap();
         for step in 0..step_count {
             let index = history.rng.random_range(0..devices.len());
-            if history.rng.random_bool(sync_share) {
+            if step % 60 == 59 {
+                history.expire_slots(&mut devices);
+            } else if history.rng.random_bool(sync_share) {
                 let peer = devices.choose(&mut history.rng).unwrap().clone();
                 let device = &mut devices[index];
                 history.apply_entries(&mut device.boards, &peer.cut.difference(&device.cut));
@@ -141,6 +143,38 @@ impl History {
                 }
             }
         }
+        self.append_entry(device, writer, stamp, &slices);
+    }
+
+    /// Gives every device all entries, and then one that expires the slots of the items that have left.
+    fn expire_slots(&mut self, devices: &mut [Device]) {
+        let cut = devices.iter().fold(DotSet::new(), |cut, device| cut.union(&device.cut));
+        let stamp = Stamp(self.entries.last().map_or(1, |entry| entry.stamp.0 + 1));
+        let mut archive = Device { boards: self.build_boards(&cut), cut, stamp };
+        let mut slices = Vec::new();
+        // Slots are expired only once their conflicts are repaired.
+        let is_repaired =
+            |id: &str| archive.boards.values().all(|state| state.due_items().all(|due| due != id));
+        for (&board, state) in &archive.boards {
+            let mut slice = Vec::new();
+            let expiries = state
+                .slots()
+                .filter(|slot| is_repaired(slot.id()))
+                .filter_map(|slot| slot.build_expiry(stamp));
+            expiries.for_each(|expiry| expiry.write(&mut slice));
+            slices.push((board, slice));
+        }
+        self.append_entry(&mut archive, WriterId::new(DeviceId(1), 1), stamp, &slices);
+        devices.fill(archive);
+    }
+
+    fn append_entry(
+        &mut self,
+        device: &mut Device,
+        writer: WriterId,
+        stamp: Stamp,
+        slices: &[(BoardId, Vec<u8>)],
+    ) {
         let dot = Dot::new(writer, device.cut.get_prefix_length(writer) + 1);
         let request =
             dot.sequence.is_multiple_of(7).then(|| RequestHash::new(&dot.to_string()).to_header_dot());

@@ -3,7 +3,7 @@
 //! Until another device stores it, such an entry must be sent whole, with all earlier ones. So a long response
 //! starts with them, and a backlog is divided among the sessions instead of being sent to each.
 
-use crate::items::{Effect, parse_slice};
+use crate::items::parse_slice;
 use crate::session::channel::Inputs;
 use crate::session::hub::Registration;
 use crate::state::State;
@@ -104,5 +104,5 @@ fn list_latest_repairs(
 
 fn is_repair(entry: EntryRef<'_>) -> bool {
     let mut operations = entry.slices().flat_map(|(_, slice)| parse_slice(slice));
-    operations.next().is_some_and(|operation| matches!(operation.effect, Effect::Repair { .. }))
+    operations.next().is_some_and(|operation| operation.effect.is_maintenance())
 }
