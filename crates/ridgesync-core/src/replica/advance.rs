@@ -69,7 +69,8 @@ impl<S: Store> Replica<S> {
                 || (!replica.downloads.delays_steps(now) && replica.extend_visible_cut()?)
                 || replica.repair_orphans(now)?
                 || replica.repair_slots(now)?
-                || replica.leave_kept_boards()?;
+                || replica.leave_kept_boards()?
+                || replica.expire_backlog(now)?;
             replica.state.counters.clock.compare(now.wall_s);
             if !has_worked {
                 replica.publish_join_request(now)?;

@@ -20,15 +20,25 @@ const MAX_SCANNED_COUNT: usize = 50_000;
 pub(super) struct ExpiryProgress {
     next_board: BoardId,
     last_entry: Option<Dot>,
+    /// Whether that entry is full, so that more slots are probably old enough.
+    has_backlog: bool,
 }
 
 impl<S: Store> Replica<S> {
-    /// On an archive, writes at most one entry of expiries, once another device stores the previous one.
-    pub(super) fn expire_some_slots(&mut self, now: Time) -> Result<(), StoreError> {
-        if self.expiry.last_entry.is_none_or(|dot| !self.state.collect_unforwarded().contains(dot)) {
+    /// On an archive, writes at most one entry of expiries, once another device stores the previous one. Returns whether
+    /// it had that turn.
+    pub(super) fn expire_some_slots(&mut self, now: Time) -> Result<bool, StoreError> {
+        let has_turn =
+            self.expiry.last_entry.is_none_or(|dot| !self.state.collect_unforwarded().contains(dot));
+        if has_turn {
             self.write_expiries(now, MAX_SCANNED_COUNT)?;
         }
-        Ok(())
+        Ok(has_turn)
+    }
+
+    /// Like [`Replica::expire_some_slots`], without waiting for the next maintenance, if the last entry was full.
+    pub(super) fn expire_backlog(&mut self, now: Time) -> Result<bool, StoreError> {
+        Ok(self.expiry.has_backlog && self.expire_some_slots(now)?)
     }
 
     /// On an archive, expires every slot that is old enough.
@@ -41,6 +51,7 @@ impl<S: Store> Replica<S> {
     /// Continues the round. Returns whether it has boards left.
     fn write_expiries(&mut self, now: Time, max_scanned_count: usize) -> Result<bool, StoreError> {
         let (state, horizon_s) = (&self.state, now.wall_s.saturating_sub(self.config.retention_s));
+        self.expiry.has_backlog = false;
         // Two archives would each subtract the same tallies.
         let mut earlier_devices = state.meetings.range(..state.device);
         if !state.is_archive
@@ -68,6 +79,7 @@ impl<S: Store> Replica<S> {
             (length > MAX_EXPIRY_LENGTH).then_some(board)
         });
         self.expiry.next_board = next_board.unwrap_or_default();
+        self.expiry.has_backlog = length > MAX_EXPIRY_LENGTH;
         if !slices.is_empty() {
             let stamp = self.state.counters.clock.issue_successor();
             self.expiry.last_entry = Some(self.append_entry(stamp, None, &slices)?);

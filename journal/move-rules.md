@@ -1,0 +1,72 @@
+# Forwarding addresses, births and immediate repair
+
+## Problem
+
+An audit of 0.3.0 showed a tablet that stored every board with a draw but without its edit, and a task on two boards, for up to 72 hours. One race left
+a duplicate for good, an edit was lost without an archive, and reusing an id destroyed another task. The same rules kept every departed task's values,
+which were three fifths of the catch-up on hot boards (net-differences.md, catch-up-floor.md).
+
+The starting design gave each field a forwarding address, and was model-checked without migration, slice counts or supplies.
+
+## What a forwarding record keeps
+
+Mean kB of a 48-hour difference, estimated with the codec of 0.3.0:
+
+| record | reference | text | open | hot | verdict |
+|---|--:|--:|--:|--:|---|
+| Values, as in 0.3.0 | 144 | 375 | 564 | 1,325 | |
+| **All field stamps** | **143** | **335** | **492** | **661** | Built |
+| Only the stamps of writes on this board | 139 | 332 | 488 | 635 | An older copy shows a later edit `b` without the earlier `a` that a move had carried in |
+| No field stamps | 132 | 325 | 480 | 560 | An older copy cannot be told from a round trip |
+| No record of a task that only passed through | 127 | 321 | 452 | 464 | A concurrent arrival shows on some holders only |
+
+The last three were rejected on paper. So were a hash of the stamps, which is as long as the 3 bytes that they take on average, and a write count per field,
+which lets the loser of two concurrent writes reappear.
+
+## Identity
+
+The starting design used the create's stamp and writer, under which concurrent creates no longer merge. The stamp alone fails too: one import creates
+`1` on two boards with one stamp. The birth is the board, the kind and a generation. A supply omits the board, so additions pay one byte.
+Two live items with one id on a board are rare, so the later one gets a suffix in the slot's bytes, and readers need no second lookup.
+
+## No migration
+
+Old entries stay in logs, and tablets upgrade weeks apart. Dropping the values of old hidden slots would not commute with applying the old entries later.
+So the new layouts are supersets: an old move lists no fields, and an old value has the address 0. Old bytes mean the same everywhere, and nothing is converted.
+The price is that old items have no birth, and are joined only along location keys.
+
+## What the model found
+
+`tests/items/repair_model.rs` judges every device after every step, with mixed releases, reused ids, differences and expiry.
+
+1. *An archive needs no index, since the fork's slot is due and leads to all copies.* Keys do not lead back, so a later change elsewhere missed a slot
+   that was already due. The index now has every due slot.
+2. *A delete's values can stay where they are.* A repair had settled that board's key, so a later move never fetched them. A repair that a delete wins now
+   reopens the keys of its boards.
+3. *A listed field that names the slot's own board is there already.* Not after an expiry: a stale repair showed an empty task. It is now pending.
+4. *Equal slice counts prove equal slots.* An expiry lowers the count, and a late move passed as stated, which left a duplicate.
+5. *Any repair that does not cover an expired slot must be answered.* Devices answered each other without end. One restatement now ends the expiry.
+
+The simulator found one more: xxh3 only adds its seed to a short input, so `t34` of generation 1 and `t35` of generation 0 collided in the dictionary.
+
+## The cost of immediate repair
+
+Being measured.
+
+## Expiry
+
+| option | verdict |
+|---|---|
+| Tablets drop old records by themselves | The sender no longer knows the receiver's slots or counts, which the codec needs exactly. |
+| One horizon per board, in the log | Does not commute with a task that returns concurrently. |
+| Hold late transactions back until an archive has repaired them | Blocks all that a returning tablet wrote, for good if the archive is lost, and cannot apply to its own entries. |
+| A fingerprint of each expired key | About 2 bytes per departure for ever, and false positives differ between devices. |
+| **An operation that subtracts the slot's tallies** | Built. It commutes, can be undone, and needs no new message. |
+
+A device that still has the record restates it at once when a late operation meets it, so devices with equal entries show the same. The board that created an
+item keeps its id: otherwise a repeated import would take the birth of a task that lives elsewhere.
+
+## Left
+
+- A tablet without the record shows a late operation as its author saw it until an archive's repair arrives.
+- Which move lost is exact only where the repairer stores the losing branch, or the losing board is read.
