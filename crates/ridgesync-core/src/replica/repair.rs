@@ -139,8 +139,12 @@ impl<S: Store> Replica<S> {
                 scheduled.take_while(|slot| slot.0 == board).filter(|slot| !newly_due.remove(*slot));
             updates.extend(no_longer_due.map(|slot| (slot.clone(), None)));
         }
-        let authored =
-            if self.state.is_archive { newly_due.clone() } else { self.select_authored(&newly_due)? };
+        let mut authored = newly_due.clone();
+        if !self.state.is_archive {
+            // Most other slots are due only because of duplicate repairs, so a known archive gets to them first.
+            authored.retain(|name| self.state.archived.is_empty() || self.has_open_conflict(name));
+            authored = self.select_authored(&authored)?;
+        }
         for slot in newly_due {
             let deadline_s = if authored.contains(&slot) {
                 IMMEDIATE_DEADLINE_S
@@ -150,6 +154,14 @@ impl<S: Store> Replica<S> {
             updates.push((slot, Some(deadline_s)));
         }
         if updates.is_empty() { Ok(()) } else { self.record(Event::RepairsScheduled(updates)) }
+    }
+
+    /// Whether a slot with `id` on `board` has a stranded value, or names a move that lost and is not repaired.
+    fn has_open_conflict(&self, (board, id): &SlotName) -> bool {
+        self.state.boards[board].slots_with_id(id.as_bytes()).map(Slot::parse).any(|slot| {
+            (slot.has_departed(*board) && !slot.content.fields.is_empty())
+                || slot.locations.iter().any(|key| key.is_superseded && !key.is_settled)
+        })
     }
 
     /// The members of `slots` that this device changed in an unarchived entry. The archive that has the
