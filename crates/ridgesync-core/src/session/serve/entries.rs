@@ -9,7 +9,7 @@ use crate::session::frames::EntryWriter;
 use crate::session::wire::Response;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{Dot, DotSet, Entry};
+use crate::{Dot, DotSet, Entry, Stamp};
 
 /// The log is read in parts of this many dots.
 const SCAN_DOT_COUNT: u32 = 1_024;
@@ -20,12 +20,40 @@ const BATCH_LENGTH: u64 = 256 << 10;
 /// The most bytes in a batch. A longer class in stamp order is first divided into periods of this length.
 const MAX_BATCH_LENGTH: u64 = 4 << 20;
 
+/// Entries that would fit in a byte limit at this length each are taken to fit.
+const GENEROUS_ENTRY_LENGTH: u64 = 1 << 10;
+
+/// The latest of the entries `dots` that fit in `byte_limit`. A tablet can catch up from a relay only if that has all
+/// entries from some time on.
+pub fn select_latest_entries(
+    dots: DotSet,
+    byte_limit: u64,
+    store: &dyn StoreReader,
+) -> Result<DotSet, StoreError> {
+    if dots.count_dots().saturating_mul(GENEROUS_ENTRY_LENGTH) <= byte_limit {
+        return Ok(dots);
+    }
+    let (headers, mut length) = (list_headers(&dots, store)?, 0);
+    let has_room = |(_, _, entry_length): &(Stamp, Dot, u64)| {
+        length += entry_length;
+        length <= byte_limit
+    };
+    Ok(headers.into_iter().rev().take_while(has_room).map(|(_, dot, _)| dot).collect())
+}
+
+/// The stamp, the dot and the stored length of each entry of `dots`, in stamp order.
+fn list_headers(dots: &DotSet, store: &dyn StoreReader) -> Result<Vec<(Stamp, Dot, u64)>, StoreError> {
+    let mut headers = Vec::new();
+    store.scan_dots(dots, &mut |entry| headers.push((entry.stamp, entry.dot, entry.count_stored_bytes())))?;
+    headers.sort_unstable();
+    Ok(headers)
+}
+
 /// The whole entries of a response to `Entries`, read from the log one batch at a time.
 ///
 /// The causal past of this device's own entries comes first, then the other unarchived entries, both in
-/// stamp order. Archived ones follow, grouped by writer, which compresses best, and the latest period first, since a
-/// relay budget may not hold all. An archive
-/// would hold those back, so it gets all entries in a causal order (journal/hold-back.md).
+/// stamp order. Archived ones follow grouped by writer, which compresses best. An archive would hold those back, so
+/// it gets all entries in a causal order (journal/hold-back.md).
 pub struct EntrySource {
     /// The sets that give the order, each with whether its entries are sorted by stamp.
     classes: VecDeque<(DotSet, bool)>,
@@ -47,18 +75,9 @@ impl EntrySource {
     pub fn new(state: &State, dots: DotSet, byte_limit: u64, is_peer_archive: bool) -> Self {
         let unarchived = if is_peer_archive { DotSet::new() } else { dots.difference(&state.archived) };
         let sorted = [unarchived.intersection(&state.visible), unarchived].map(|class| (class, true));
-        let retention_checkpoints = state.retention_checkpoints.iter().map(|(_, cut)| &**cut);
-        let mut periods: Vec<DotSet> = if is_peer_archive {
-            retention_checkpoints.cloned().collect()
-        } else {
-            retention_checkpoints.rev().map(|cut| dots.difference(cut)).collect()
-        };
-        periods.push(dots.clone());
+        let milestones = state.milestones.iter().map(|(_, cut)| &**cut).chain([&dots]);
         Self {
-            classes: sorted
-                .into_iter()
-                .chain(periods.into_iter().map(|dots| (dots, is_peer_archive)))
-                .collect(),
+            classes: sorted.into_iter().chain(milestones.map(|cut| (cut.clone(), is_peer_archive))).collect(),
             later_dots: dots,
             current_dots: DotSet::new(),
             next_dot: None,
@@ -121,14 +140,10 @@ impl EntrySource {
 
     /// Replaces the current class by consecutive intervals of stamps, each of `max_length` at most, or one entry.
     fn split_current_class(&mut self, max_length: u64, store: &dyn StoreReader) -> Result<(), StoreError> {
-        let mut headers = Vec::new();
-        store.scan_dots(&self.current_dots, &mut |entry| {
-            headers.push((entry.stamp, entry.dot, entry.count_stored_bytes()));
-        })?;
+        let headers = list_headers(&self.current_dots, store)?;
         // Entries that have been evicted since the request are in no period, and leave the selection.
         self.later_dots.insert_all(&headers.iter().map(|(_, dot, _)| *dot).collect());
         self.next_dot = None;
-        headers.sort_unstable();
         let (mut periods, mut dots, mut length, mut free_bytes) =
             (Vec::new(), Vec::new(), 0, self.free_bytes);
         for (_, dot, entry_length) in headers {

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use self::backlog::Backlog;
 use self::catch_up::plan_catch_up;
-use self::entries::EntrySource;
+use self::entries::{EntrySource, select_latest_entries};
 use self::snapshots::SnapshotSource;
 use self::source::Source;
 use super::channel::{Channel, Inputs, Peer};
@@ -175,6 +175,9 @@ impl Reply {
                 if !stream.is_urgent() {
                     let unsent = dots.difference(&channel.sent_dots);
                     dots = Backlog::new(*inputs, peer, request.backlog_limit).restrict_entries(unsent)?;
+                }
+                if request.is_exclusion {
+                    dots = select_latest_entries(dots, request.byte_limit, inputs.store)?;
                 }
                 self.source = Some(Box::new(EntrySource::new(
                     state,

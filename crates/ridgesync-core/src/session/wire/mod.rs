@@ -305,7 +305,7 @@ pub(super) struct Snapshots {
 /// Asks for whole entries.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Entries {
-    /// The entries; or with `is_exclusion`, the ones to leave out of the history within retention.
+    /// The entries; or with `is_exclusion`, the ones to leave out of the latest history within retention.
     pub dots: SetRef<DotSet>,
     pub is_exclusion: bool,
     /// The response ends once its entries take this many bytes of a relay budget.
