@@ -106,6 +106,15 @@ impl Fleet {
         apply_deliveries(&mut self.replicas[receiver], vec![Delivery::Entries(entries)], self.now).unwrap();
     }
 
+    /// Moves the wall clock on by a day, and lets every device do its periodic work.
+    pub fn pass_day(&mut self) {
+        self.now.wall_s += 86_400;
+        for device in 0..self.replicas.len() {
+            self.replicas[device].maintain(self.now).unwrap();
+            self.flush(device);
+        }
+    }
+
     pub fn compact(&mut self, device: usize) {
         self.replicas[device].compact(self.now).unwrap();
         self.flush(device);

@@ -15,7 +15,9 @@ pub struct Network {
     pub links: Vec<Link>,
     /// Whether tablets download relay data.
     pub relay: bool,
-    archive: usize,
+    /// Changes the settings of each new session.
+    pub configure: fn(SessionConfig) -> SessionConfig,
+    pub archive: usize,
 }
 
 pub struct Link {
@@ -27,6 +29,8 @@ pub struct Link {
     pub byte_count: usize,
     /// Until then the listener sends only keep-alives.
     pub queued_until_ms: u64,
+    /// Whether it delivers nothing.
+    pub is_stalled: bool,
     /// Whether it delivers at the rate of Wi-Fi, whatever the byte limit of the others.
     is_local: bool,
 }
@@ -44,6 +48,7 @@ impl Network {
             fleet,
             links: Vec::new(),
             relay: false,
+            configure: |config| config,
             archive,
         }
     }
@@ -51,12 +56,9 @@ impl Network {
     pub fn connect(&mut self, devices: [usize; 2], round_trip_ms: u64) {
         let sessions = [0, 1].map(|side| {
             let (replica, peer) = (&self.fleet.replicas[devices[side]], devices[1 - side]);
-            let (is_peer_archive, peer) = (peer == self.archive, DeviceId(peer as u32));
-            let config = SessionConfig {
-                relay: self.relay,
-                round_trip_ms,
-                ..SessionConfig::new(peer, is_peer_archive, side == 0)
-            };
+            let is_peer_archive = self.fleet.replicas[peer].view().is_archive();
+            let config = SessionConfig::new(DeviceId(peer as u32), is_peer_archive, side == 0);
+            let config = (self.configure)(SessionConfig { relay: self.relay, round_trip_ms, ..config });
             let context = Context { view: &replica.view(), store: replica.store(), now: self.fleet.now };
             Session::new(config, &self.hubs[devices[side]], &context)
         });
@@ -66,6 +68,7 @@ impl Network {
             in_flight: Default::default(),
             byte_count: 0,
             queued_until_ms: 0,
+            is_stalled: false,
             is_local: round_trip_ms < TICK_MS,
         });
     }
@@ -91,7 +94,7 @@ impl Network {
             assert!(now.monotonic_ms < deadline_ms, "the condition did not hold within 180 s");
             // A dialer's last bytes are still in flight when it reports completion.
             for side in [1, 0] {
-                for link in &mut self.links {
+                for link in self.links.iter_mut().filter(|link| !link.is_stalled) {
                     let (replica, session) =
                         (&mut self.fleet.replicas[link.devices[side]], &mut link.sessions[side]);
                     let length = if link.is_local { WIFI_BYTES_PER_TICK } else { byte_limit }
@@ -116,6 +119,20 @@ impl Network {
                 }
             }
         }
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        let end_ms = self.fleet.now.monotonic_ms + duration_ms;
+        self.run_until(400, |network| network.fleet.now.monotonic_ms >= end_ms);
+    }
+
+    /// Cuts a meeting of `dialer` with `listener` on a satellite link after `byte_count` bytes.
+    pub fn interrupt_meeting(&mut self, [dialer, listener]: [usize; 2], byte_count: usize) {
+        self.connect([dialer, listener], SATELLITE_ROUND_TRIP_MS);
+        self.run_until(400, |network| {
+            network.links[0].byte_count >= byte_count || network.links[0].get_dialer_progress().is_complete
+        });
+        self.links.clear();
     }
 
     /// Runs until every dialer reports completion, and cuts the links before their last bytes arrive.

@@ -60,11 +60,7 @@ fn assert_current(fleet: &Fleet, tablet: usize, boards: &str) {
 }
 
 fn interrupt_meeting(network: &mut Network, tablet: usize, byte_count: usize) {
-    network.dial_archive(tablet);
-    network.run_until(400, |network| {
-        network.links[0].byte_count >= byte_count || network.links[0].get_dialer_progress().is_complete
-    });
-    network.links.clear();
+    network.interrupt_meeting([tablet, ARCHIVE], byte_count);
 }
 
 #[test]

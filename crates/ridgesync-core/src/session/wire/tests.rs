@@ -1,1 +1,180 @@
+use proptest::prelude::*;
 
+use super::*;
+
+/// One message of each kind, in the order of the variants, and then one of each kind of request and response.
+fn list_messages() -> Vec<Message> {
+    fn refer<Set: Default>(id: u32) -> SetRef<Set> {
+        SetRef { id, set: Set::default() }
+    }
+    let (device, stamp, bytes) = (DeviceId(7), Stamp(9), || vec![0xab]);
+    let (age, position) =
+        (Some(Age { archive: device, time_s: 300 }), SlotPosition { board: BoardId(5), item: bytes() });
+    let code = || SetCode { reference_id: 3, difference: bytes() };
+    let baseline = || BaselineSets { cut: refer(1), scope: refer(2), directory: refer(3) };
+    let sets = || TransferSets { base: refer(1), archived: refer(2), cut: refer(3), scope: refer(4) };
+    let request = |request| Message::Request(Stream(2), Box::new(request));
+    let catch_up = |purpose| {
+        request(Request::CatchUp(CatchUp { scope: refer(1), from: refer(2), covered: refer(3), purpose }))
+    };
+    let respond = |response| Message::Response(Stream(2), response);
+    vec![
+        Message::Hello(Hello {
+            relay: true,
+            notice_digest: 4,
+            partial_frame: Some((5, 6)),
+            archive_time_s: Some(8),
+            ..Hello::default()
+        }),
+        Message::Ack(300),
+        Message::LinkMeasured { is_uplink: true },
+        Message::Notices(vec![SignedNotice {
+            notice: crate::Notice::Revocation { device },
+            signature: bytes(),
+        }]),
+        Message::Base(Base { baseline: Some((device, 2)), counts: bytes(), hash: [1; 16] }),
+        Message::BaseRejected(Some(Mismatch { counts: bytes(), bucket_hashes: vec![[1, 2]] })),
+        Message::Dots(code()),
+        Message::DotsPart(bytes()),
+        Message::Boards(code()),
+        Message::Inventory(Inventory {
+            archived: refer(1),
+            visible: refer(2),
+            stored: refer(3),
+            directory: Some(refer(4)),
+            name_count: 5,
+            age,
+            has_news: true,
+            has_steps: false,
+        }),
+        Message::Baseline(baseline()),
+        Message::Neighbors([refer(1), refer(2)]),
+        Message::JoinRequest(JoinRequest { device, version: stamp, boards: refer(1), hop_count: 2 }),
+        Message::RefillRequest(RefillRequest { archive: device, time_s: 8, dots: refer(1) }),
+        Message::Claim(
+            5,
+            Some(Claim {
+                peer: device,
+                is_peer_archive: true,
+                phase: Phase::Served,
+                relay: false,
+                baseline: Some(baseline()),
+            }),
+        ),
+        Message::ClaimSeen(5),
+        Message::Subscribed(true),
+        Message::Push(Push { frame: Frame::Compact(bytes()), ends_encoder: true }),
+        Message::Receipt(bytes()),
+        Message::Synced,
+        request(Request::Names(Some(refer(1)))),
+        Message::Cancel(Stream(2)),
+        respond(Response::End { has_more: true }),
+        catch_up(Purpose::Active(Box::new(ActiveBoards {
+            is_gateway: true,
+            crew_scope: refer(4),
+            required: refer(5),
+            dependencies: bytes(),
+            write_off_digest: 6,
+            allows_dictionary: true,
+            min_transfer_count: Some(8),
+            resumption: Some((sets(), position.clone())),
+        }))),
+        catch_up(Purpose::Gaps),
+        catch_up(Purpose::Neighborhood { surplus_counts: vec![4], backlog_limit: 5 }),
+        request(Request::Snapshots(Snapshots {
+            boards: refer(1),
+            held_boards: refer(2),
+            held_cut: refer(3),
+            resume_ids: vec![(BoardId(5), "a".into())],
+            byte_limit: 6,
+        })),
+        request(Request::Entries(Entries {
+            dots: refer(1),
+            is_exclusion: true,
+            byte_limit: 2,
+            backlog_limit: 3,
+        })),
+        respond(Response::Stale(refer(1))),
+        respond(Response::Steps(Steps {
+            base: refer(1),
+            scope: refer(2),
+            omitted: Some(refer(3)),
+            uses_dictionary: true,
+            entry_count: 4,
+        })),
+        respond(Response::Transfer(Transfer {
+            sets: sets(),
+            start: position,
+            heads: bytes(),
+            stamp,
+            follows_dependencies: true,
+            age,
+            uses_dictionary: false,
+            entry_count: 6,
+        })),
+        respond(Response::Snapshots(SnapshotRun {
+            cut: refer(1),
+            archived: refer(2),
+            stamp,
+            write_offs: refer(3),
+            boards: refer(4),
+            ranges: vec![(BoardId(5), "a".into(), Some("b".into()))],
+        })),
+        respond(Response::BoardHeads(vec![(Some("a".into()), bytes())])),
+        respond(Response::Entries(Frame::Bulk(bytes()))),
+        respond(Response::StepEntries(Frame::Bulk(bytes()))),
+        respond(Response::Step(Step {
+            cut: refer(1),
+            archived: refer(2),
+            heads: Some((bytes(), stamp)),
+            age,
+            is_last: true,
+        })),
+        respond(Response::Slots(Frame::Bulk(bytes()))),
+        respond(Response::Names(bytes())),
+        respond(Response::Chunk(Chunk { hash: 1, total_length: 2, offset: 3, bytes: bytes() })),
+    ]
+}
+
+fn encode_frame(message: &Message) -> Vec<u8> {
+    let mut frame = Vec::new();
+    write_frame(&mut frame, message);
+    frame
+}
+
+/// Later releases must write and read these bytes. Only new lines may be added to the file.
+#[test]
+fn every_message_has_its_frozen_bytes() {
+    let format_hex = |bytes: &[u8]| bytes.iter().map(|byte| format!("{byte:02x}")).collect::<String>();
+    let lines: Vec<String> =
+        list_messages().iter().map(|message| format_hex(&encode_frame(message))).collect();
+    assert_eq!(lines.join("\n"), include_str!("frames.hex").trim_end());
+    for message in list_messages() {
+        assert_eq!(read_frame(&mut &encode_frame(&message)[..]), Ok(Some(message)));
+    }
+}
+
+#[test]
+fn messages_and_fields_of_a_later_release_are_skipped() {
+    let mut input = Vec::new();
+    write_prefixed(&mut input, &[MESSAGE_KIND_COUNT as u8, 1, 2, 3]);
+    write_prefixed(&mut input, &[serialize(&Message::Ack(300)), vec![1, 2, 3]].concat());
+    let mut remaining = &input[..];
+    assert_eq!((read_frame(&mut remaining), remaining), (Ok(Some(Message::Ack(300))), &[][..]));
+    assert!(
+        deserialize::<Message>(&[MESSAGE_KIND_COUNT as u8; 40]).is_err(),
+        "MESSAGE_KIND_COUNT is too low"
+    );
+}
+
+proptest! {
+    #[test]
+    fn a_frame_is_read_only_when_complete(bytes in prop::collection::vec(any::<u8>(), 0..400)) {
+        let message = Message::Receipt(bytes);
+        let frame = encode_frame(&message);
+        for length in 0..frame.len() {
+            prop_assert_eq!(read_frame(&mut &frame[..length]), Ok(None));
+        }
+        prop_assert_eq!(read_frame(&mut &frame[..]), Ok(Some(message)));
+    }
+}

@@ -1,0 +1,212 @@
+//! Tablets that reach the archive only through relays.
+
+use ridgesync_core::{DeviceId, ProtocolPath, Replica, ReplicaConfig};
+
+use crate::fleet::Fleet;
+use crate::links::{Network, SATELLITE_ROUND_TRIP_MS};
+
+const ARCHIVE: usize = 0;
+const DISPATCHER: usize = 1;
+const CREW: [usize; 2] = [2, 3];
+
+/// The dispatcher adds 1 on A and B, and meets the archive.
+fn dispatch(fleet: &mut Fleet) {
+    fleet.add(DISPATCHER, "AB");
+    fleet.run_meeting(DISPATCHER, ARCHIVE, false);
+}
+
+/// Meetings from the crew along `relays` to the archive, and back.
+fn run_round_trip(fleet: &mut Fleet, relays: &[usize]) {
+    let meet_crew = |fleet: &mut Fleet| {
+        CREW.into_iter().for_each(|tablet| _ = fleet.run_meeting(tablet, relays[0], true))
+    };
+    let chain = [relays, &[ARCHIVE]].concat();
+    meet_crew(fleet);
+    for pair in chain.windows(2).chain(chain.windows(2).rev().skip(1)) {
+        fleet.run_meeting(pair[0], pair[1], true);
+    }
+    meet_crew(fleet);
+}
+
+#[test]
+fn a_crew_beyond_retention_catches_up_in_two_round_trips_of_new_relays() {
+    // A relay with boards of its own carries snapshots, and one without keeps the crew's boards.
+    for replica_sets in [&[""][..], &["Z"], &["", ""], &["Z", ""], &["", "Z"], &["Z", "Z", "Z"]] {
+        let mut fleet = Fleet::new(&["*", "ABZ", "AB", "AB"]);
+        for _ in 0..10 {
+            dispatch(&mut fleet);
+            fleet.pass_day();
+        }
+        fleet.add(CREW[0], "A");
+        let relays: Vec<usize> = replica_sets.iter().map(|boards| fleet.add_device(boards)).collect();
+        relays.iter().for_each(|&relay| _ = fleet.run_meeting(relay, ARCHIVE, true));
+        (0..2).for_each(|_| run_round_trip(&mut fleet, &relays));
+        for device in [ARCHIVE, CREW[0], CREW[1]] {
+            let counts = ['A', 'B'].map(|board| fleet.get_count(device, board));
+            assert_eq!(counts, [Some(11), Some(10)], "device {device} with relays {replica_sets:?}");
+        }
+    }
+}
+
+#[test]
+fn an_archive_refills_expired_history_through_relays() {
+    let mut fleet = Fleet::new(&["*", "Z", "AB", "AB"]);
+    let relays = [fleet.add_device("Z"), fleet.add_device("")];
+    for _ in 0..10 {
+        CREW.into_iter().for_each(|tablet| _ = fleet.add(tablet, "AB"));
+        run_round_trip(&mut fleet, &relays);
+        fleet.pass_day();
+    }
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, Default::default());
+    fleet.run_meeting(DISPATCHER, ARCHIVE, true);
+    for _ in 0..2 {
+        run_round_trip(&mut fleet, &relays);
+        fleet.pass_day();
+    }
+    assert_eq!(['A', 'B'].map(|board| fleet.get_count(ARCHIVE, board)), [Some(20); 2]);
+
+    // The relays drop that history again once the archive has it.
+    (0..2).for_each(|_| run_round_trip(&mut fleet, &relays));
+    relays.into_iter().for_each(|relay| fleet.compact(relay));
+    assert!(fleet.get_status(relays[0]).relay_bytes < 200, "{:?}", fleet.get_status(relays[0]));
+}
+
+#[test]
+fn a_gateway_shows_none_of_its_boards_and_they_create_no_dependency() {
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "AB"]);
+    let gateway = fleet.add_device("");
+    dispatch(&mut fleet);
+    run_round_trip(&mut fleet, &[gateway]);
+    let (view, status) = (fleet.replicas[gateway].view(), fleet.get_status(gateway));
+    assert_eq!((view.boards().len(), status.active_board_count, status.joining_board_count), (0, 0, 0));
+    assert_eq!(view.cursor().change_count, 0);
+    assert!(view.get_board(fleet.boards[&'A']).is_err() && status.relay_bytes > 0);
+
+    // Its first own entry is shown by a device that has nothing else of the fleet.
+    let board = fleet.replicas[gateway].create_board("own", fleet.now).unwrap();
+    fleet.boards.insert('G', board);
+    let dot = fleet.commit(gateway, serde_json::json!([{"op": "create", "board": board, "item": "task"}]));
+    let other_archive = fleet.add_device("*");
+    fleet.copy_entry(dot, gateway, other_archive);
+    assert!(fleet.replicas[other_archive].view().visible_cut().contains(dot));
+}
+
+#[test]
+fn a_gateway_serves_a_catch_up_in_the_bytes_of_an_archive_and_continues_its_transfer() {
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "AB", "AB", ""]);
+    let (gateway, third_tablet) = (5, 4);
+    fleet.tuning.min_transfer_gain_bits = 0;
+    [ARCHIVE, gateway].into_iter().for_each(|device| fleet.restart(device));
+    (0..5_000).for_each(|index| fleet.create_large_item(DISPATCHER, 'A', &index.to_string(), 1, 60));
+    dispatch(&mut fleet);
+    let mut network = Network { relay: true, ..Network::new(fleet, ARCHIVE) };
+    network.configure =
+        |config| ridgesync_core::SessionConfig { is_metered: true, relay: !config.is_dialer, ..config };
+    network.meet_archive(gateway);
+    let archive_bytes = network.meet_archive(CREW[0]);
+    network.connect([CREW[1], gateway], SATELLITE_ROUND_TRIP_MS);
+    let gateway_bytes = network.complete_meetings()[0].byte_count;
+    assert!(gateway_bytes < archive_bytes * 21 / 20, "{gateway_bytes} against {archive_bytes}");
+
+    network.interrupt_meeting([third_tablet, ARCHIVE], archive_bytes / 2);
+    network.connect([third_tablet, gateway], SATELLITE_ROUND_TRIP_MS);
+    assert!(network.complete_meetings()[0].byte_count < archive_bytes * 6 / 10);
+    assert_eq!(network.hubs[gateway].get_path_count(ProtocolPath::TransferResumed), 1);
+    for tablet in [CREW[1], third_tablet] {
+        assert_eq!(network.fleet.hash_board(tablet, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+    }
+}
+
+#[test]
+fn boards_and_snapshots_for_other_devices_stay_within_the_relay_budget() {
+    const BUDGET_BYTES: u64 = 100_000;
+    for replica_set in ["", "Z"] {
+        let mut fleet = Fleet::new(&["*", "ABCDEFGHZ"]);
+        "ABCDEFGH".chars().for_each(|board| fleet.create_large_item(DISPATCHER, board, "note", 1, 20_000));
+        fleet.run_meeting(DISPATCHER, ARCHIVE, false);
+        fleet.compact(ARCHIVE);
+        let (relay, joiner) = (fleet.add_device(replica_set), fleet.add_device("ABCDEFGH"));
+        let config = ReplicaConfig {
+            relay_budget_bytes: BUDGET_BYTES,
+            ..ReplicaConfig::new(DeviceId(relay as u32), false, 0)
+        };
+        fleet.replicas[relay] = Replica::open(config, fleet.replicas[relay].store().clone()).unwrap();
+        fleet.run_meeting(relay, ARCHIVE, true);
+        fleet.run_meeting(joiner, relay, true);
+        fleet.run_meeting(relay, ARCHIVE, true);
+        let relay_bytes = fleet.get_status(relay).relay_bytes;
+        assert!(
+            (60_000..=BUDGET_BYTES).contains(&relay_bytes),
+            "relay_bytes {relay_bytes} with {replica_set:?}"
+        );
+        fleet.run_meeting(joiner, relay, true);
+        assert_eq!(fleet.get_status(joiner).active_board_count, 3);
+    }
+}
+
+#[test]
+fn a_relay_with_a_small_budget_takes_the_latest_history() {
+    let mut fleet = Fleet::new(&["*", "AB", "AB"]);
+    for index in 0..2_000 {
+        fleet.now.wall_s += 1;
+        fleet.create_large_item(DISPATCHER, 'A', &index.to_string(), 1, 100);
+        if index == 1_800 {
+            fleet.run_meeting(CREW[0], DISPATCHER, false);
+        }
+    }
+    fleet.run_meeting(DISPATCHER, ARCHIVE, false);
+    let relay = fleet.add_device("");
+    let config =
+        ReplicaConfig { relay_budget_bytes: 100_000, ..ReplicaConfig::new(DeviceId(relay as u32), false, 0) };
+    fleet.replicas[relay] = Replica::open(config, Default::default()).unwrap();
+    fleet.run_meeting(relay, ARCHIVE, true);
+    fleet.run_meeting(CREW[0], relay, false);
+    assert_eq!(fleet.hash_board(CREW[0], 'A'), fleet.hash_board(ARCHIVE, 'A'));
+}
+
+#[test]
+fn the_age_of_the_boards_is_that_of_the_data_and_not_of_the_last_meeting() {
+    let mut fleet = Fleet::new(&["*", "ABZ", "AB", "AB"]);
+    let get_age_s = |fleet: &Fleet, device: usize| {
+        Some(fleet.now.wall_s - fleet.replicas[device].view().get_current_as_of_s()?)
+    };
+    let (courier, stranger) = (fleet.add_device("Z"), fleet.add_device("Z"));
+    assert_eq!(get_age_s(&fleet, courier), None);
+    run_round_trip(&mut fleet, &[courier]);
+    fleet.pass_day();
+    dispatch(&mut fleet);
+    fleet.run_meeting(CREW[0], CREW[1], true);
+    assert_eq!(get_age_s(&fleet, CREW[0]), Some(86_400));
+
+    // A device that is current, but has none of these boards' history, does not make them younger.
+    fleet.run_meeting(stranger, ARCHIVE, false);
+    fleet.run_meeting(CREW[0], stranger, true);
+    assert_eq!((get_age_s(&fleet, stranger), get_age_s(&fleet, CREW[0])), (Some(0), Some(86_400)));
+
+    fleet.run_meeting(courier, ARCHIVE, true);
+    fleet.now.wall_s += 600;
+    fleet.run_meeting(CREW[0], courier, true);
+    fleet.restart(CREW[0]);
+    assert_eq!((get_age_s(&fleet, CREW[0]), fleet.get_count(CREW[0], 'A')), (Some(600), Some(1)));
+}
+
+#[test]
+fn archived_entries_that_are_held_back_stay_bounded_whoever_sent_them() {
+    let (ahead, behind, author) = (1, 2, 3);
+    let mut fleet = Fleet::new(&["*", "a", "ab", "ab"]);
+    let missing = fleet.add(author, "ab");
+    let dots: Vec<_> = (0..5_000).map(|_| fleet.add(author, "a")).collect();
+    dots.iter().for_each(|&dot| fleet.copy_entry(dot, author, behind));
+    fleet.pass_day();
+    assert_eq!(fleet.get_status(behind).held_back_count, 5_000, "unarchived entries wait for {missing}");
+
+    fleet.run_meeting(author, ARCHIVE, false);
+    fleet.run_meeting(ahead, ARCHIVE, false);
+    for _ in 0..2 {
+        fleet.run_meeting(behind, ahead, true);
+        fleet.pass_day();
+        assert_eq!(fleet.get_status(behind).held_back_count, 0);
+    }
+    fleet.run_meeting(behind, ARCHIVE, false);
+    assert_eq!(fleet.get_count(behind, 'a'), Some(5_001));
+}

@@ -1,0 +1,192 @@
+//! What an uplink carries, and how a device uses several.
+
+use ridgesync_core::{ProtocolPath, SessionConfig};
+
+use crate::fleet::Fleet;
+use crate::links::{Network, SATELLITE_ROUND_TRIP_MS};
+
+const ARCHIVES: [usize; 2] = [0, 1];
+const AUTHOR: usize = 2;
+const TABLET: usize = 3;
+
+/// Both archives have `entry_count` entries on `board`, of about 45 bytes each on the link, that the tablets lack.
+fn create_backlog(board: char, entry_count: usize) -> Network {
+    let mut fleet = Fleet::new(&["*", "*", "AX", "A", "A", "A"]);
+    fleet.tuning.min_transfer_gain_bits = 0;
+    ARCHIVES.into_iter().for_each(|archive| fleet.restart(archive));
+    (0..entry_count).for_each(|index| fleet.create_large_item(AUTHOR, board, &index.to_string(), 1, 60));
+    fleet.run_meeting(AUTHOR, ARCHIVES[0], false);
+    fleet.run_meeting(ARCHIVES[1], ARCHIVES[0], true);
+    // The tablets forget that they have met the author.
+    for _ in 0..2 {
+        fleet.now.wall_s += 2 * 86_400;
+        fleet.pass_day();
+    }
+    Network { relay: true, ..Network::new(fleet, ARCHIVES[0]) }
+}
+
+fn assert_current(network: &Network, tablet: usize) {
+    assert_eq!(network.fleet.hash_board(tablet, 'A'), network.fleet.hash_board(ARCHIVES[0], 'A'));
+}
+
+#[test]
+fn an_uplink_leaves_out_foreign_history_unless_the_device_is_a_courier() {
+    let configurations: [(fn(SessionConfig) -> SessionConfig, _); 4] = [
+        (|config| SessionConfig { is_metered: config.is_dialer, ..config }, 0..2_000),
+        // The first 1.5 s of history measure the link.
+        (|config| config, 20_000..70_000),
+        (|config| SessionConfig { is_courier: true, ..config }, 170_000..300_000),
+        (|config| SessionConfig { is_metered: true, is_courier: true, ..config }, 170_000..300_000),
+    ];
+    for (configure, expected_bytes) in configurations {
+        for round_trip_ms in [20, SATELLITE_ROUND_TRIP_MS] {
+            let mut network = Network { configure, ..create_backlog('X', 4_000) };
+            network.connect([TABLET, ARCHIVES[0]], round_trip_ms);
+            let byte_count = network.complete_meetings()[0].byte_count;
+            assert!(expected_bytes.contains(&byte_count), "{byte_count} B at {round_trip_ms} ms");
+            // The next meeting remembers the measurement.
+            network.connect([TABLET, ARCHIVES[0]], round_trip_ms);
+            let byte_count = network.complete_meetings()[0].byte_count;
+            assert!(byte_count < 1_000, "{byte_count} B at {round_trip_ms} ms in the second meeting");
+        }
+    }
+}
+
+#[test]
+fn a_metered_link_carries_unarchived_entries_and_the_neighborhood() {
+    let mut network = create_backlog('X', 10);
+    network.configure = |config| SessionConfig { is_metered: true, ..config };
+    let stranger = network.fleet.add_device("X");
+    network.fleet.run_meeting(stranger, AUTHOR, false);
+    network.fleet.run_meeting(TABLET, stranger, true);
+    network.fleet.add(AUTHOR, "X");
+    network.fleet.run_meeting(AUTHOR, ARCHIVES[0], false);
+    network.fleet.add(ARCHIVES[0], "X");
+    network.meet_archive(TABLET);
+    network.fleet.run_meeting(stranger, TABLET, false);
+    assert_eq!(network.fleet.get_count(stranger, 'X'), Some(2));
+}
+
+#[test]
+fn a_device_with_two_archives_downloads_a_backlog_and_each_edit_once() {
+    let mut network = create_backlog('A', 5_000);
+    let single_bytes = network.meet_archive(TABLET + 1);
+    ARCHIVES.into_iter().for_each(|archive| network.connect([TABLET, archive], SATELLITE_ROUND_TRIP_MS));
+    network.connect(ARCHIVES, 1);
+    network.run_for(30_000);
+    assert_current(&network, TABLET);
+    let count_bytes = |network: &Network| [0, 1].map(|index| network.links[index].byte_count);
+    let [first_bytes, second_bytes] = count_bytes(&network);
+    assert!(
+        first_bytes + second_bytes < single_bytes + 3_000,
+        "{first_bytes} + {second_bytes} of {single_bytes}"
+    );
+
+    for index in 0..20 {
+        network.fleet.create_large_item(ARCHIVES[index % 2], 'A', &format!("live-{index}"), 1, 200);
+        network.run_for(1_000);
+    }
+    network.run_for(6_000);
+    assert_current(&network, TABLET);
+    assert!(
+        count_bytes(&network)[1] < second_bytes + 300,
+        "{:?} after {second_bytes}",
+        count_bytes(&network)
+    );
+}
+
+#[test]
+fn a_transfer_continues_at_the_other_archive_after_a_few_silent_seconds() {
+    let mut network = create_backlog('A', 5_000);
+    let single_bytes = network.meet_archive(TABLET + 1);
+    ARCHIVES.into_iter().for_each(|archive| network.connect([TABLET, archive], SATELLITE_ROUND_TRIP_MS));
+    network.run_until(400, |network| network.links[0].byte_count > single_bytes / 2);
+    network.links[0].is_stalled = true;
+    let stall_ms = network.fleet.now.monotonic_ms;
+    network.run_until(400, |network| network.links[1].get_dialer_progress().is_current);
+    assert_current(&network, TABLET);
+    let (byte_count, duration_ms) = (network.links[1].byte_count, network.fleet.now.monotonic_ms - stall_ms);
+    assert!(byte_count < single_bytes * 6 / 10, "{byte_count} of {single_bytes}");
+    assert!(duration_ms < 5_000 + byte_count as u64 / 20, "duration_ms {duration_ms} for {byte_count} B");
+    assert_eq!(network.hubs[ARCHIVES[1]].get_path_count(ProtocolPath::TransferResumed), 1);
+
+    // The first session has stayed open.
+    network.links[0].is_stalled = false;
+    network.complete_meetings();
+    assert_current(&network, TABLET);
+}
+
+#[test]
+fn a_transfer_survives_a_restart_of_the_tablet_and_its_own_edits() {
+    let mut network = create_backlog('A', 5_000);
+    let single_bytes = network.meet_archive(TABLET + 1);
+    for (window, archive) in [0, 1, 0].into_iter().enumerate() {
+        network.interrupt_meeting([TABLET, archive], single_bytes / 4);
+        network.fleet.add(TABLET, "A");
+        if window == 1 {
+            network.fleet.replicas[TABLET].save().unwrap();
+            network.fleet.flush(TABLET);
+        }
+        network.fleet.restart(TABLET);
+        network.hubs[TABLET] = Default::default();
+    }
+    let byte_count = network.meet_archive(TABLET);
+    assert!(byte_count < single_bytes * 4 / 10, "{byte_count} of {single_bytes}");
+    assert_eq!(network.fleet.get_count(TABLET, 'A'), Some(3));
+    assert_current(&network, TABLET);
+}
+
+#[test]
+fn a_crew_downloads_once_at_any_round_trip_and_whenever_its_tablets_dial() {
+    let crew = [TABLET, TABLET + 1, TABLET + 2];
+    for (round_trip_ms, dial_interval_ms) in [(20, 0), (40, 20), (700, 140), (1_400, 2_000)] {
+        let mut network = create_backlog('A', 5_000);
+        let single_bytes = {
+            let stores = network.fleet.replicas[TABLET].store().clone();
+            let byte_count = network.meet_archive(TABLET);
+            network.fleet.replicas[TABLET] = network.fleet.open_replica(TABLET, false, stores);
+            network.hubs[TABLET] = Default::default();
+            byte_count
+        };
+        [[0, 1], [0, 2], [1, 2]]
+            .into_iter()
+            .for_each(|pair| network.connect(pair.map(|index| crew[index]), 1));
+        network.run_for(200);
+        for tablet in crew.into_iter().rev() {
+            network.connect([tablet, ARCHIVES[0]], round_trip_ms);
+            network.run_for(dial_interval_ms);
+        }
+        let byte_count: usize = network.complete_meetings()[3..].iter().map(|link| link.byte_count).sum();
+        assert!(byte_count < single_bytes + 3_000, "{byte_count} of {single_bytes} at {round_trip_ms} ms");
+        crew.into_iter().for_each(|tablet| assert_current(&network, tablet));
+    }
+}
+
+#[test]
+fn an_idle_uplink_sends_two_short_messages_in_160_s_and_renews_the_age() {
+    let mut network = create_backlog('A', 10);
+    network.dial_archive(TABLET);
+    network.run_for(20_000);
+    let byte_count = network.links[0].byte_count;
+    for _ in 0..10 {
+        network.fleet.now.wall_s += 160;
+        network.run_for(160_000);
+    }
+    let idle_bytes = network.links[0].byte_count - byte_count;
+    assert!(idle_bytes < 10 * 30, "idle_bytes {idle_bytes}");
+    assert_eq!(network.fleet.replicas[TABLET].view().get_current_as_of_s(), Some(network.fleet.now.wall_s));
+}
+
+#[test]
+fn devices_with_different_codecs_catch_up_and_join_in_the_plain_encoding() {
+    let mut network = create_backlog('A', 5_000);
+    let compact_bytes = network.meet_archive(TABLET + 1);
+    network.configure = |config| SessionConfig { has_common_codec: false, ..config };
+    network.fleet.add(TABLET, "A");
+    network.fleet.change_replica_set(TABLET, "X", "");
+    let plain_bytes = network.meet_archive(TABLET);
+    assert_current(&network, TABLET);
+    assert_eq!([ARCHIVES[0], TABLET].map(|device| network.fleet.get_count(device, 'A')), [Some(1); 2]);
+    assert_eq!(network.fleet.get_count(TABLET, 'X'), Some(0));
+    assert!(plain_bytes > compact_bytes, "{plain_bytes} against {compact_bytes}");
+}
