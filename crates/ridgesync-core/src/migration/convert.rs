@@ -132,7 +132,7 @@ pub(super) fn convert_event(
         Adopted(dots) => Event::Pinned(dots.0),
         Met { peer, is_archive, wall_s } => Event::Met { peer: DeviceId(peer), is_archive, wall_s },
         Recovered(dots) => Event::Recovered(dots.into_iter().map(Dot::from).collect()),
-        FloorRaised(cut) => Event::FloorRaised(cut.into()),
+        FloorRaised(cut) => Event::ExpiryLearned(cut.into()),
         CoalescedEntriesApplied(step, entries) => {
             stage_step(step, apply_coalesced_entries(&entries, state), state)
         }

@@ -96,15 +96,13 @@ impl<S: Store> Replica<S> {
         let added = match state.is_archive {
             true => reachable.clone(),
             false => {
-                let required = state.find_required_dots();
-                state.select_needed_cut(
-                    &self.store,
-                    &previous,
-                    &state.visible,
-                    &reachable,
-                    &state.volatile.active_filter,
-                    &required,
-                )?
+                // The entries of `previous` that are not visible have no slice on the active boards.
+                let (unchecked, mut touching) = (reachable.difference(&previous), Vec::new());
+                self.store.scan_dots(&unchecked.difference(&state.archived), &mut |entry| {
+                    touching.extend(state.volatile.active_filter.is_touched_by(entry).then_some(entry.dot));
+                })?;
+                let required = state.find_required_dots().union(&DotSet::from_prefixes(touching));
+                state.select_needed_cut(&self.store, &state.visible, &reachable, &required)?
             }
         }
         .difference(&state.visible);

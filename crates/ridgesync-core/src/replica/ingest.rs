@@ -54,9 +54,7 @@ impl<S: Store> Replica<S> {
             Delivery::Snapshots(origin, pieces) => self.stage_snapshots(origin, pieces),
             Delivery::Stale(cut) if cut.is_subset(&state.stale_until.union(&state.visible)) => Ok(()),
             Delivery::Stale(cut) => self.record(Event::FoundStale(Cut::find_within(cut))),
-            Delivery::Expired(cut) => {
-                self.record(Event::FloorRaised(Cut::find_within(cut).meet(&state.find_evictable())))
-            }
+            Delivery::Expired(cut) => self.record(Event::ExpiryLearned(Cut::find_within(cut))),
             Delivery::Download(peer, download) => {
                 self.downloads.record_download(peer, download, now);
                 Ok(())

@@ -27,6 +27,11 @@ pub(super) struct Inputs<'a> {
 }
 
 impl Inputs<'_> {
+    /// Whether an earlier session of this device has a working uplink to an archive, as this one has.
+    pub fn is_standby(&self) -> bool {
+        self.hub.lock_scheduler().is_standby(self.hub.id, self.now.monotonic_ms)
+    }
+
     pub fn get_tuning(&self) -> &Tuning {
         &self.state.volatile.tuning
     }

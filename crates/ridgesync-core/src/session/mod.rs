@@ -409,7 +409,7 @@ impl Components {
             self.announce.send_inventory(false, inputs, channel)?;
             channel.send(message);
         }
-        let is_standby = inputs.hub.lock_scheduler().is_standby(inputs.hub.id, inputs.now.monotonic_ms);
+        let is_standby = inputs.is_standby();
         if std::mem::replace(&mut self.is_unsubscribed, is_standby) != is_standby {
             peer.news_count += u64::from(!is_standby);
             channel.send(Message::Subscribed(!is_standby));

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::board_set::BoardFilter;
 use crate::causality::close_cut;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, Cut, DotRange, DotSet, Stamp};
@@ -86,26 +85,17 @@ impl State {
     }
 
     /// The cut between `from` and `reachable` that has every archived entry, and of the unarchived ones
-    /// only the causal past of `required` and of those that pass `filter`. The rest stays relay data.
-    ///
-    /// The entries of `checked` are known to be in `from` or to fail `filter`.
+    /// only the causal past of `required`. The rest stays relay data.
     pub fn select_needed_cut(
         &self,
         store: &dyn StoreReader,
-        checked: &DotSet,
         from: &Cut,
         reachable: &Cut,
-        filter: &BoardFilter,
         required: &DotSet,
     ) -> Result<Cut, StoreError> {
-        let base = from.join(&reachable.meet(&self.archived));
-        let mut seeds: Vec<DotRange> = required.intersection(reachable).ranges().collect();
-        store.scan_dots(&reachable.difference(checked).difference(&base), &mut |entry| {
-            if filter.is_touched_by(entry) {
-                seeds.push(DotRange::up_to(entry.dot));
-            }
-        })?;
-        close_cut(store, &base, &seeds.into_iter().collect())
+        let seeds = required.intersection(reachable);
+        let prefixes = seeds.ranges().map(|range| DotRange { first: 1, ..range });
+        close_cut(store, &from.join(&reachable.meet(&self.archived)), &prefixes.collect())
     }
 
     /// Replaces dots of the vector `heads` by fewer dots of `cut` that follow them, where a summary

@@ -69,7 +69,8 @@ pub(crate) enum Event {
     },
     /// Entries of earlier runs, in commit order, that no other device is known to store.
     Recovered(Vec<Dot>),
-    FloorRaised(Cut),
+    /// An archive no longer serves the history below the cut.
+    ExpiryLearned(Cut),
     TransferStarted(Box<StateTransfer>),
     TransferExtended(Difference, Option<SlotPosition>),
     TransferApplied(#[serde(skip)] PreparedBoards),
@@ -151,7 +152,10 @@ impl State {
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
             PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
             SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
-            FloorRaised(cut) => self.relay_floor = self.relay_floor.join(&cut),
+            ExpiryLearned(cut) => {
+                self.relay_floor = self.relay_floor.join(&cut.meet(&self.find_evictable()));
+                self.archive_expired = self.archive_expired.join(&cut);
+            }
             TransferStarted(transfer) => self.transfer = Some(transfer.into()),
             TransferExtended(difference, next) => self.extend_transfer(difference, next),
             TransferApplied(prepared) => return self.apply_transfer(&prepared, store),

@@ -104,6 +104,8 @@ pub(crate) struct State {
     pub expired: Cut,
     /// The relay data that is not fetched again. Includes `expired`.
     pub relay_floor: Cut,
+    /// The history that an archive is known to serve no longer, from that archive or through tablets.
+    pub archive_expired: Cut,
 
     pub names: OrdMap<BoardId, Arc<str>>,
     /// The keys of `names`.

@@ -32,6 +32,7 @@ impl State {
             &mut self.stale_until,
             &mut self.expired,
             &mut self.relay_floor,
+            &mut self.archive_expired,
         ]
         .into_iter()
         .chain(self.retention_checkpoints.iter_mut().map(|(_, cut)| cut))

@@ -35,8 +35,8 @@ fn an_uplink_leaves_out_foreign_history_unless_the_device_is_a_courier() {
         (|config| SessionConfig { is_metered: config.is_dialer, ..config }, 0..2_000),
         // The first 1.5 s of history measure the link.
         (|config| config, 20_000..70_000),
-        (|config| SessionConfig { is_courier: true, ..config }, 170_000..300_000),
-        (|config| SessionConfig { is_metered: true, is_courier: true, ..config }, 170_000..300_000),
+        (|config| SessionConfig { is_courier: true, ..config }, 140_000..200_000),
+        (|config| SessionConfig { is_metered: true, is_courier: true, ..config }, 140_000..200_000),
     ];
     for (configure, expected_bytes) in configurations {
         for round_trip_ms in [20, SATELLITE_ROUND_TRIP_MS] {
@@ -89,7 +89,7 @@ fn a_device_with_two_archives_downloads_a_backlog_and_each_edit_once() {
     network.run_for(6_000);
     assert_current(&network, TABLET);
     assert!(
-        count_bytes(&network)[1] < second_bytes + 300,
+        count_bytes(&network)[1] < second_bytes + 1_000,
         "{:?} after {second_bytes}",
         count_bytes(&network)
     );

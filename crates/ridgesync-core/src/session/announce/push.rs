@@ -99,7 +99,10 @@ impl Pushes {
             }
         })?;
         wanted.sort_unstable_by_key(|(entry, _)| (entry.stamp, entry.dot));
-        let is_pushing = !peer.is_unsubscribed && wanted.len() <= inputs.get_tuning().max_push_count;
+        // The archive behind a link on standby asks for what it has not got from the other archive.
+        let is_pushing = !peer.is_unsubscribed
+            && !inputs.is_standby()
+            && wanted.len() <= inputs.get_tuning().max_push_count;
         let mut pushed: Vec<Entry> = Vec::new();
         for (entry, entry_urgency) in wanted {
             // Without its causal past, an entry would wait at the peer even after every copy of that is lost.

@@ -110,7 +110,7 @@ impl OpenStream {
                     inputs.hub.count_path(ProtocolPath::FoundStale);
                     self.outcome.is_stale = true;
                     channel.deliveries.push(Delivery::Stale(cut.set));
-                } else if inputs.config.is_peer_archive {
+                } else {
                     channel.deliveries.push(Delivery::Expired(cut.set));
                 }
             }

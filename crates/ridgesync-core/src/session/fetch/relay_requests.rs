@@ -6,12 +6,11 @@ use super::needs::{
     ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, MULTI_HOP_BOARDS, NAMES, ONE_HOP_BOARDS, REFILL,
     UNARCHIVED,
 };
-use super::requests::{
-    Situation, collect_boards, request_entries, request_needed_snapshots, request_snapshots,
-};
+use super::requests::{Situation, collect_boards, request_entries, request_own_boards, request_snapshots};
 use crate::session::channel::Inputs;
+use crate::session::link::Link;
 use crate::session::wire::{CatchUp, Entries, Inventory, Purpose, Request, Stream};
-use crate::state::{Piece, State};
+use crate::state::{JoinRequest, Piece, State};
 use crate::{BoardSet, Cut, DotSet};
 
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
@@ -40,9 +39,12 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
             request_neighborhood(stream, &select_neighborhood(stream, situation)?, &DotSet::new(), situation)
         }
         CARRIED_SNAPSHOTS => {
-            let takes_own = state.is_gateway() && !config.is_peer_archive && !link.is_uplink();
+            let takes_own = state.is_gateway() && !config.is_peer_archive;
+            // A tablet's uplink is too scarce to fill a cache, unless another device waits for the boards.
+            let unrequested = state.joining.difference(&collect_foreign_requests(situation));
+            let deferred_boards = if link.is_uplink() { &unrequested } else { situation.deferred_boards };
             takes_own
-                .then(|| request_needed_snapshots(situation))
+                .then(|| request_own_boards(&Situation { deferred_boards, ..*situation }))
                 .flatten()
                 .or_else(|| request_carried_snapshots(situation))
         }
@@ -50,9 +52,10 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
     }
 }
 
-/// Whether a link leaves out the archived entries that neither this device nor its neighborhood needs.
-pub fn is_history_metered(inputs: &Inputs<'_>, link: &crate::session::link::Link) -> bool {
-    link.is_known_uplink() && !inputs.state.is_archive && !inputs.config.is_courier
+/// Whether a link leaves out the archived entries that neither this device nor its neighborhood needs. A link on
+/// standby is not worth a measurement.
+pub fn is_history_metered(inputs: &Inputs<'_>, link: &Link) -> bool {
+    !inputs.state.is_archive && !inputs.config.is_courier && (link.is_known_uplink() || inputs.is_standby())
 }
 
 /// The bytes for entries that may be the only copy. Archived relay data is evicted to make room for them.
@@ -174,9 +177,21 @@ fn count_surpluses(classes: &[(BoardSet, DotSet)], dots: &DotSet) -> Vec<u64> {
     counts.into_values().collect()
 }
 
+/// The open join requests of other devices than this one and the peer.
+fn list_foreign_requests<'a>(situation: &Situation<'a>) -> impl Iterator<Item = &'a JoinRequest> {
+    let Inputs { state, config, .. } = situation.inputs;
+    let requests = state.neighborhood.requests.values().map(|(request, _)| request);
+    requests.filter(|request| request.hop_count > 0 && request.device != config.peer)
+}
+
+fn collect_foreign_requests(situation: &Situation<'_>) -> BoardSet {
+    list_foreign_requests(situation)
+        .fold(BoardSet::default(), |boards, request| boards.union(&request.boards))
+}
+
 /// Asks for the snapshots of the nearest open join request that lacks any, or has only outdated ones.
 fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
-    let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
+    let Situation { inputs: Inputs { state, .. }, round, .. } = *situation;
     let snapshots = &state.snapshots;
     // A snapshot is of use only while the history after it can be had, and the entries that its heads name.
     let recent_cut = state
@@ -187,8 +202,7 @@ fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let available = state.archived.union(&state.whole);
     let is_outdated =
         |piece: &Piece| !recent_cut.is_subset(snapshots.get_cut(piece)) || !piece.heads.is_subset(&available);
-    let mut requests: Vec<_> = state.neighborhood.requests.values().map(|(request, _)| request).collect();
-    requests.retain(|request| request.hop_count > 0 && request.device != config.peer);
+    let requests: Vec<_> = list_foreign_requests(situation).collect();
     let hop_count = |boards: &BoardSet| {
         requests
             .iter()
@@ -196,8 +210,7 @@ fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
             .map(|request| request.hop_count)
             .min()
     };
-    let requested =
-        requests.iter().fold(BoardSet::default(), |boards, request| boards.union(&request.boards));
+    let requested = collect_foreign_requests(situation);
     let candidates =
         requested.difference(&state.active).difference(&state.joining).difference(&round.snapshot_boards);
     let is_missing = |board: &_| match snapshots.get_staged(*board) {

@@ -66,7 +66,7 @@ pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Optio
         GAPS if has_snapshots => request_gaps(state, &peer.visible).filter(keep_if_new),
         // A gateway takes snapshots from tablets as relay data.
         SNAPSHOTS if !state.is_gateway() || situation.inputs.config.is_peer_archive => {
-            request_needed_snapshots(situation).or_else(|| request_other_snapshots(situation))
+            request_own_boards(situation)
         }
         CREW_BOARDS if situation.has_active_response() && !state.is_gateway() => {
             let cuts = situation.crew.iter().map(|member| member.peer_visible.clone());
@@ -171,8 +171,13 @@ fn select_crew(situation: &Situation<'_>, covered: &DotSet) -> Option<(BoardSet,
     is_joined.then(|| (boards, cuts.fold(state.visible.to_dots(), |union, cut| union.union(cut))))
 }
 
+/// Asks for the snapshots that this device needs for its own boards.
+pub fn request_own_boards(situation: &Situation<'_>) -> Option<Request> {
+    request_needed_snapshots(situation).or_else(|| request_other_snapshots(situation))
+}
+
 /// Asks for the needed snapshots that are not staged.
-pub fn request_needed_snapshots(situation: &Situation<'_>) -> Option<Request> {
+fn request_needed_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let Situation { inputs: Inputs { state, .. }, round, .. } = *situation;
     // The response on the active boards may make their snapshots unnecessary.
     let needed =
@@ -194,9 +199,10 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let is_replaceable =
         |board: &_| state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead);
     let blocked: BoardSet = state.find_blocked_snapshots().iter().filter(is_replaceable).collect();
+    let boards = blocked.union(&find_boards_without_custody(state));
     request_own_snapshots(
         state,
-        blocked.union(&find_boards_without_custody(state)).difference(situation.refreshed_boards),
+        boards.difference(situation.refreshed_boards).difference(situation.deferred_boards),
     )
 }
 

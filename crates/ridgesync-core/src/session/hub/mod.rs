@@ -3,6 +3,7 @@
 mod paths;
 mod repair_claims;
 mod scheduler;
+mod unarchived_index;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -11,6 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub use self::paths::ProtocolPath;
 pub(super) use self::repair_claims::RepairClaims;
 pub(super) use self::scheduler::{Crew, LinkState, Scheduler};
+use self::unarchived_index::UnarchivedIndex;
 use super::history::SharedHistory;
 use crate::{BoardSet, DeviceId};
 
@@ -25,6 +27,7 @@ struct Shared {
     archive_session_count: AtomicU64,
     scheduler: Mutex<Scheduler>,
     history: Mutex<SharedHistory>,
+    unarchived_index: Mutex<UnarchivedIndex>,
     repair_claims: Mutex<RepairClaims>,
     /// On an archive, the active boards of each tablet that has asked it since its start.
     replica_sets: Mutex<BTreeMap<DeviceId, BoardSet>>,
@@ -64,6 +67,10 @@ impl Registration {
 
     pub fn lock_history(&self) -> MutexGuard<'_, SharedHistory> {
         lock(&self.hub.0.history)
+    }
+
+    pub fn lock_unarchived_index(&self) -> MutexGuard<'_, UnarchivedIndex> {
+        lock(&self.hub.0.unarchived_index)
     }
 
     pub fn lock_repair_claims(&self) -> MutexGuard<'_, RepairClaims> {

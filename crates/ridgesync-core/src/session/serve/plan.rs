@@ -107,11 +107,17 @@ impl<'a> Plan<'a> {
             };
             let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
             let reachable = Cut::find_within(reachable.difference(&self.repairs.deferred));
-            let checked = if self.active.is_some() { &base } else { &reachable };
-            let required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
-            let filter = BoardFilter::new(&self.request.scope);
-            self.target =
-                state.select_needed_cut(store, checked, &base, &reachable, &filter, &required)?.to_dots();
+            let mut required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
+            let candidates = reachable.difference(&base).difference(&state.archived);
+            if self.active.is_some() && !candidates.is_empty() {
+                let sets = (&candidates, &*state.archived);
+                required = required.union(&hub.lock_unarchived_index().select_dots(
+                    store,
+                    sets,
+                    &self.request.scope,
+                )?);
+            }
+            self.target = state.select_needed_cut(store, &base, &reachable, &required)?.to_dots();
         }
         let reached = if self.active.is_some() { &self.target } else { &self.request.from };
         self.lost_cut =
@@ -136,7 +142,7 @@ impl<'a> Plan<'a> {
         self.active.is_some_and(|active| active.write_off_digest == state.compute_write_off_digest())
             && !self.scope.is_empty()
             && !state.shows_written_off()
-            && self.target.union(&self.request.from).is_subset(&state.visible)
+            && self.target.is_subset(&state.visible)
             && (state.is_archive || self.scope.is_subset(&state.active))
             && state.visible.difference(&self.base).is_subset(&self.covered)
     }
@@ -242,8 +248,9 @@ impl<'a> Plan<'a> {
     /// The cut below which the requester needs snapshots from this device, or from one that this device meets.
     fn find_lost_cut(&self) -> DotSet {
         let state = self.inputs.state;
-        if self.active.is_none()
-            || state.is_archive
+        if self.active.is_none() && !state.is_archive {
+            state.archive_expired.to_dots()
+        } else if state.is_archive
             || state.volatile.relay_budget_bytes == 0 && !self.scope.is_subset(&state.active)
         {
             state.expired.to_dots()

@@ -220,7 +220,8 @@ fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transf
         stamp: Stamp::default(),
         follows_dependencies: false,
         age: None,
-        uses_dictionary: plan.active.is_some_and(|active| active.allows_dictionary),
+        uses_dictionary: plan.active.is_some_and(|active| active.allows_dictionary)
+            && plan.request.from.is_subset(&plan.inputs.state.visible),
         entry_count: 0,
     }
 }
