@@ -75,9 +75,12 @@ impl EntrySource {
     pub fn new(state: &State, dots: DotSet, byte_limit: u64, is_peer_archive: bool) -> Self {
         let unarchived = if is_peer_archive { DotSet::new() } else { dots.difference(&state.archived) };
         let sorted = [unarchived.intersection(&state.visible), unarchived].map(|class| (class, true));
-        let milestones = state.milestones.iter().map(|(_, cut)| &**cut).chain([&dots]);
+        let retention_checkpoints = state.retention_checkpoints.iter().map(|(_, cut)| &**cut).chain([&dots]);
         Self {
-            classes: sorted.into_iter().chain(milestones.map(|cut| (cut.clone(), is_peer_archive))).collect(),
+            classes: sorted
+                .into_iter()
+                .chain(retention_checkpoints.map(|cut| (cut.clone(), is_peer_archive)))
+                .collect(),
             later_dots: dots,
             current_dots: DotSet::new(),
             next_dot: None,
