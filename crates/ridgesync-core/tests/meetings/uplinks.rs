@@ -31,7 +31,8 @@ fn assert_current(network: &Network, tablet: usize) {
 
 #[test]
 fn an_uplink_leaves_out_foreign_history_unless_the_device_is_a_courier() {
-    let configurations: [(fn(SessionConfig) -> SessionConfig, _); 4] = [
+    type Configure = fn(SessionConfig) -> SessionConfig;
+    let configurations: [(Configure, _); 4] = [
         (|config| SessionConfig { is_metered: config.is_dialer, ..config }, 0..2_000),
         // The first 1.5 s of history measure the link.
         (|config| config, 20_000..70_000),
