@@ -2,8 +2,8 @@
 
 use crate::{DotRange, DotSet, Entry, EntryRef};
 
-/// [`StoreReader::scan_dots`] lists this many ranges at a time, since a set can have one for each writer.
-const SCAN_RANGE_COUNT: usize = 4_096;
+/// The most ranges of a set that are listed at a time, since a set can have one for each writer.
+const BATCH_RANGE_COUNT: usize = 4_096;
 
 /// A failure of the disk.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -61,11 +61,7 @@ pub trait StoreReader {
 
     /// Like [`StoreReader::scan_entries`], for the entries of `dots`.
     fn scan_dots(&self, dots: &DotSet, visit: &mut dyn FnMut(EntryRef<'_>)) -> Result<(), StoreError> {
-        let mut ranges = dots.ranges().peekable();
-        while ranges.peek().is_some() {
-            self.scan_entries(&Vec::from_iter(ranges.by_ref().take(SCAN_RANGE_COUNT)), visit)?;
-        }
-        Ok(())
+        list_batches(dots).try_for_each(|ranges| self.scan_entries(&ranges, visit))
     }
 
     /// The value of `key`.
@@ -83,6 +79,11 @@ pub trait Store: StoreReader {
 
     /// Removes the stored entries within `ranges`, damaged ones included.
     fn remove_entries(&mut self, ranges: &[DotRange]) -> Result<(), StoreError>;
+
+    /// Like [`Store::remove_entries`], for the entries of `dots`.
+    fn remove_dots(&mut self, dots: &DotSet) -> Result<(), StoreError> {
+        list_batches(dots).try_for_each(|ranges| self.remove_entries(&ranges))
+    }
 
     /// Sets `key` to `value`, or removes it if `value` is `None`.
     fn put_value(&mut self, table: Table, key: &[u8], value: Option<&[u8]>) -> Result<(), StoreError>;
@@ -103,4 +104,10 @@ pub trait Store: StoreReader {
     fn is_persistent(&self) -> bool {
         true
     }
+}
+
+fn list_batches(dots: &DotSet) -> impl Iterator<Item = Vec<DotRange>> + '_ {
+    let mut ranges = dots.ranges();
+    let take_batch = move || Vec::from_iter(ranges.by_ref().take(BATCH_RANGE_COUNT));
+    std::iter::repeat_with(take_batch).take_while(|batch| !batch.is_empty())
 }

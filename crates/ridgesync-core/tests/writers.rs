@@ -165,3 +165,21 @@ fn ids_of_released_versions_keep_their_text_and_sort_first() {
     assert!(released.writer < successor && successor < WriterId::new(DeviceId(8), 0));
     assert_eq!(Dot::new(successor, 1).to_string().parse(), Ok(Dot::new(successor, 1)));
 }
+
+#[test]
+fn an_empty_board_that_was_left_keeps_no_cut_past_retention() {
+    let measure_after_leaves = |leave_count| {
+        let mut replica = open_replica(MemoryStore::new(), 0);
+        let dots = (1..=DEVICE_COUNT).map(|device| Dot::new(WriterId::new(DeviceId(device), 1), 1));
+        let entries = dots.clone().map(|dot| Entry::new(dot, Stamp(1), Some(&[]), []));
+        ingest(&mut replica, Delivery::NeededEntries(entries.collect()), NOW);
+        ingest(&mut replica, Delivery::Archived(dots.clone().collect()), NOW);
+        let boards = [create_board(&mut replica)];
+        replica.change_replica_set(&[], &boards[..leave_count], NOW).unwrap();
+        replica.compact(NOW).unwrap();
+        ingest(&mut replica, Delivery::Archived(dots.collect()), NOW);
+        measure_state(&mut replica)
+    };
+    let (kept_length, left_length) = (measure_after_leaves(0), measure_after_leaves(1));
+    assert!(left_length < kept_length + DEVICE_COUNT as usize, "{left_length} B against {kept_length} B");
+}

@@ -68,24 +68,39 @@ impl WriterTable {
 
     /// This table with the writers of `extensions`.
     pub fn extend(&self, extensions: &[TableExtension]) -> Result<Self, DecodeError> {
-        let mut result = Ok(());
-        let last_dots = extensions.iter().flat_map(TableExtension::read_last_dots);
-        let table =
-            self.insert_prefixes(last_dots.map_while(|dot| dot.map_err(|error| result = Err(error)).ok()));
-        result.and(table)
+        let mut dots = LastDots { extensions, reader: Reader::new(&[]), device: DeviceId(0), result: Ok(()) };
+        let table = self.insert_prefixes(&mut dots);
+        dots.result.and(table)
     }
 }
 
-impl TableExtension {
-    fn read_last_dots(&self) -> impl Iterator<Item = Result<Dot, DecodeError>> + '_ {
-        let (mut reader, mut device) = (Reader::new(&self.0), DeviceId(0));
-        let mut read_dot = move |reader: &mut Reader<'_>| {
-            device.0 = device.0.wrapping_add(reader.read_varint_u32()?);
-            let mut run = [0; 8];
-            run[..RUN_LENGTH].copy_from_slice(reader.read_bytes(RUN_LENGTH)?);
-            Ok(Dot::new(WriterId::from_run(device, u64::from_le_bytes(run)), reader.read_varint_u32()?))
-        };
-        std::iter::from_fn(move || (!reader.is_empty()).then(|| read_dot(&mut reader)))
+/// The last dot of each writer of some extensions. It ends at the first error.
+struct LastDots<'a> {
+    extensions: &'a [TableExtension],
+    reader: Reader<'a>,
+    device: DeviceId,
+    result: Result<(), DecodeError>,
+}
+
+impl LastDots<'_> {
+    #[inline]
+    fn read_dot(&mut self) -> Result<Dot, DecodeError> {
+        self.device.0 = self.device.0.wrapping_add(self.reader.read_varint_u32()?);
+        let mut run = [0; 8];
+        run[..RUN_LENGTH].copy_from_slice(self.reader.read_bytes(RUN_LENGTH)?);
+        Ok(Dot::new(WriterId::from_run(self.device, u64::from_le_bytes(run)), self.reader.read_varint_u32()?))
+    }
+}
+
+impl Iterator for LastDots<'_> {
+    type Item = Dot;
+
+    #[inline]
+    fn next(&mut self) -> Option<Dot> {
+        while self.reader.is_empty() {
+            (self.reader, self.device) = (Reader::new(&self.extensions.split_off_first()?.0), DeviceId(0));
+        }
+        self.read_dot().map_err(|error| self.result = Err(error)).ok()
     }
 }
 

@@ -64,7 +64,16 @@ struct Contents {
 #[derive(Clone, Default)]
 struct DeviceRows {
     rows: Arc<[u64]>,
+    /// The position of the last dot. With it, most look-ups of a span read no row.
+    dot_count: u32,
     hash: u128,
+}
+
+impl DeviceRows {
+    #[inline]
+    fn as_table(&self, device: DeviceId) -> DeviceTable<'_> {
+        DeviceTable { device, rows: &self.rows, dot_count: self.dot_count, hash: self.hash }
+    }
 }
 
 impl WriterTable {
@@ -93,29 +102,35 @@ impl WriterTable {
     #[inline]
     pub(super) fn get_device(&self, device: DeviceId) -> DeviceTable<'_> {
         match self.0.as_ref().and_then(|contents| contents.devices.get(&device)) {
-            Some(DeviceRows { rows, hash }) => DeviceTable { device, rows, hash: *hash },
-            None => DeviceTable { device, rows: &[], hash: 0 },
+            Some(rows) => rows.as_table(device),
+            None => DeviceTable { device, rows: &[], dot_count: 0, hash: 0 },
         }
     }
 
     /// This table with each writer of `last_dots` up to its dot. Fails if a device would exceed [`MAX_POSITION`].
     pub(super) fn insert_prefixes(&self, last_dots: impl Iterator<Item = Dot>) -> Result<Self, DecodeError> {
         let mut changed: HashMap<DeviceId, Vec<u64>> = HashMap::default();
-        for Dot { writer, sequence } in last_dots {
-            if !(1..=MAX_POSITION).contains(&sequence) {
-                return Err(DecodeError::for_value(
-                    "a writer's count in the writer table",
-                    sequence,
-                    format_args!("1 to {MAX_POSITION}"),
-                ));
+        let mut last_dots = last_dots.peekable();
+        while let Some(device) = last_dots.peek().map(|dot| dot.writer.device()) {
+            let rows = changed.entry(device).or_default();
+            while let Some(Dot { writer, sequence }) = last_dots.next_if(|dot| dot.writer.device() == device)
+            {
+                if !(1..=MAX_POSITION).contains(&sequence) {
+                    let expected = format_args!("1 to {MAX_POSITION}");
+                    return Err(DecodeError::for_value(
+                        "a writer's count in the writer table",
+                        sequence,
+                        expected,
+                    ));
+                }
+                rows.push(create_row(writer, sequence));
             }
-            changed.entry(writer.device()).or_default().push(create_row(writer, sequence));
         }
         let mut contents = self.0.as_deref().cloned().unwrap_or_default();
         for (device, added) in changed {
             let old = self.get_device(device);
             let new_rows = old.insert_rows(added)?;
-            let new = DeviceTable { device, rows: &new_rows.rows, hash: new_rows.hash };
+            let new = new_rows.as_table(device);
             contents.writer_count += new.rows.len() - old.rows.len();
             contents.dot_count += u64::from(new.count_dots() - old.count_dots());
             contents.hash = contents.hash.wrapping_sub(old.hash).wrapping_add(new.hash);
@@ -137,6 +152,7 @@ pub(super) struct DeviceTable<'a> {
     pub device: DeviceId,
     /// Each has a writer's run in the high bits, and the position of its last dot in the low ones.
     rows: &'a [u64],
+    dot_count: u32,
     /// The hash of all its dots.
     hash: u128,
 }
@@ -144,7 +160,7 @@ pub(super) struct DeviceTable<'a> {
 impl<'a> DeviceTable<'a> {
     #[inline]
     pub fn count_dots(self) -> u32 {
-        self.count_dots_before_row(self.rows.len())
+        self.dot_count
     }
 
     /// The position of the dot before the first of `writer`, and the number of dots of `writer`.
@@ -274,14 +290,16 @@ impl<'a> DeviceTable<'a> {
                 MAX_POSITION,
             )?;
             let index = self.find_row(|row| row >> POSITION_BITS < writer.run());
-            rows.extend(self.rows[copied_count..index].iter().map(|row| row + u64::from(growth)));
+            if copied_count < index {
+                rows.extend(self.rows[copied_count..index].iter().map(|row| row + u64::from(growth)));
+            }
             rows.push(create_row(writer, offset + growth + range.last));
             copied_count = index + usize::from(count > 0);
             growth += range.count_dots();
             hash = hash.wrapping_add(range.compute_hash());
         }
         rows.extend(self.rows[copied_count..].iter().map(|row| row + u64::from(growth)));
-        Ok(DeviceRows { rows: rows.into(), hash })
+        Ok(DeviceRows { rows: rows.into(), dot_count: self.dot_count + growth, hash })
     }
 
     /// The index of the first row for which `is_before` is false. Most searches end at the first or the last row.

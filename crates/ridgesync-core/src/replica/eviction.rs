@@ -189,7 +189,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(super) fn remove_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
-        self.store.remove_entries(&dots.list_ranges())?;
+        self.store.remove_dots(dots)?;
         self.state.whole = self.state.whole.difference(dots);
         self.state.coverage.remove_dots(dots);
         self.state.volatile.backlog.iter_mut().for_each(|backlog| *backlog = backlog.difference(dots));
