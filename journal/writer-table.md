@@ -1,0 +1,66 @@
+# Cuts bounded by devices
+
+## Problem
+
+Each restart that commits adds a writer to every vector. With 740,000 writers, the review of 0.3.0 measured 375 MB and 1.2 s at a
+tablet's start, 18 ms per commit, 46 MB per session and a save point of 194 MB. A `DotSet` was one flat array of 11.5 MB, a state has
+about 30 of them, and each commit copied two.
+
+## Options
+
+Only the last was built. The sizes of the others are estimates for 4,000 devices and 185 writers each.
+
+| option | verdict |
+|---|---|
+| Chain each device's writers, keep the tips in a cut, and let membership be `Unknown` in a gap of the table | Its gain is a first contact without the table, which adds a condition to *Saved*. Without that, every device has the whole table anyway, and `Unknown` is a new safety rule for nothing. |
+| A frozen base that peers agree on, plus a delta | Needs agreement, and has none without an archive. |
+| Content-defined chunks, shared between sets | No table, but every device differs between two cuts, so each cut has a list of chunks and a tail per device: about 1 MB. A session has 8 cuts. |
+| A local base up to the expired cut, plus a delta | The delta is 7 days of writers, 11 per device: 700 kB per cut. It cannot express `visible - expired` or coverage. |
+| A table for each device's part of each set | Independent sets do not come to share one without a global interner. |
+| Layers of added writers, with global positions | Append-only even for forks, but each look-up and count visits up to 180 layers. |
+| **One local table with positions per device, and exact sets of spans and plain ranges** | Chosen. The table is no part of a set's meaning, so no safety argument changes, and a fleet without restarts has no table. |
+
+Details that mattered:
+
+- **The hash is a sum** of `h(writer, last) - h(writer, first - 1)` over the ranges, so it does not depend on how a set is divided. The table stores each
+  device's total, and a span is hashed from its nearer end. The same hash shows in O(new writers) that one table starts like another.
+- **A fork or an id without an ordinal** inserts rows between older ones. Converting a set then shifts runs of equal rows, for that device only.
+- **serde has no context.** A visitor that attaches the table after loading would give wrong dots for a field that somebody forgets to list. A scoped
+  thread-local covers every set in `State` and `Event`. The visitor remains for freeing old tables, where forgetting a field costs only memory.
+- **An extension is a journal event.** Tying it to a save point would make an archive write every changed board first.
+- **The wire form works on ranks** within each device's dots of the reference, so dropping 100 old writers is one number.
+
+## Writer ids
+
+Released ids use bits 0 to 55, and are keys of the log. The new 8 bits go on top, and `Ord` moves them below the device. The log's key for a
+new writer is the device's highest old key with a suffix, so no block is rewritten.
+
+| nonce bits | bytes per restart | risk per run that repeats an ordinal |
+|--:|--:|--:|
+| 32, no ordinal (0.3.0) | 5.0, from restart-cost.md | 2.3e-10 for each lost writer: 4e-8 for an emptied disk on day 120 |
+| **26** | **4.18, measured** | 1.5e-8 |
+| 24 | 3.93, by subtraction | 6e-8 |
+
+The measurement is a unit test with 3 restarts at random among 150 entries, whose positions alone take 7 bits. The aim was 4 bytes. 24 bits would meet it, and
+save 3 kB of a 48-hour catch-up, for four times the risk of a reused dot. I kept 26. A restore from a recent backup is riskier than in 0.3.0, and an emptied disk is safer.
+
+## Results
+
+The figures are in [the manual](../docs/writers.md#measurements). The changes were not measured one by one, except:
+
+- The table alone, under the old sessions, passed `commit_cpu` (1.15 ms), `subscriber_cuts` and `season_state` (30 MB), but left 13 to 27 MB per session and
+  45 MB per catch-up. Those sessions still listed the ranges of whole cuts.
+STEPS
+
+## Also found
+
+- A cursor's digest listed every writer whenever a board was replaced. It now uses the set's hash.
+- An empty board that was left kept its cut for good, since it has no heads that an archive could cover. It is now dropped with its cut's expiry.
+- The cache of set operations for the simulator is gone. `Store::is_persistent` stays: it is a constant for the disk store.
+- The prior that devices next to a known one are likelier to appear is removed. I did not measure its cost.
+
+## Left
+
+- A start reads and hashes the whole table. Storing each device's rows and hash as they are in memory would save that, but needs compaction.
+- The encoder of a live session's pushes keeps the table of the session's start alive.
+- A change stream with `include_cut`, and a read with it, list every writer, as the API promises.
