@@ -50,7 +50,9 @@ The figures are in [the manual](../docs/writers.md#measurements). The changes we
 
 - The table alone, under the old sessions, passed `commit_cpu` (1.15 ms), `subscriber_cuts` and `season_state` (30 MB), but left 13 to 27 MB per session and
   45 MB per catch-up. Those sessions still listed the ranges of whole cuts.
-STEPS
+- With the new sessions, whose sets move to the replica's present table, an idle session takes 0.2 MB, and two current tablets first meet in 7 to 27 kB.
+- `short_windows` still failed then. The parts of a long cut were stored, but the next session proposed only the archived cut, so they were sent again.
+- The first measurement of a start on day 120 was 148 ms against 86 ms on day 3, a third of it in loading the table.
 
 ## Also found
 

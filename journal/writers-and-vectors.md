@@ -36,6 +36,4 @@ them into one entry's dependencies. Above 128, the pending dependencies replace 
 
 ## Left
 
-Vectors never shrink. [On the wire](restart-cost.md) only differences count, but each set operation and each stored cut is linear in
-all writers that ever committed. The next step is to order writers by start time and share the unchanged chunks
-between sets, or to fold the finished writers of the expired cut into one implicit floor.
+Vectors never shrink. Their cost is bounded by the [writer table](writer-table.md), which also gave writer ids an ordinal.

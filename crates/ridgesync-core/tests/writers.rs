@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use ridgesync_core::items::Operation;
+use ridgesync_core::local::run_meeting_over;
 use ridgesync_core::store::{Store, StoreReader, Table};
 use ridgesync_core::{
     BoardId, Delivery, DeviceId, Dot, DotSet, Entry, MemoryStore, Replica, ReplicaConfig, Stamp, Time,
@@ -182,4 +183,31 @@ fn an_empty_board_that_was_left_keeps_no_cut_past_retention() {
     };
     let (kept_length, left_length) = (measure_after_leaves(0), measure_after_leaves(1));
     assert!(left_length < kept_length + DEVICE_COUNT as usize, "{left_length} B against {kept_length} B");
+}
+
+#[test]
+fn a_new_tablet_gets_a_cut_that_is_longer_than_a_link_window() {
+    let mut archive =
+        Replica::open(ReplicaConfig::new(DeviceId(1_000), true, 0), MemoryStore::new()).unwrap();
+    let list_runs = |device| {
+        (0..100).map(move |day| {
+            WriterId::from_ordinal(device, WriterId::FIRST_ORDINAL + day, scramble(device, day))
+        })
+    };
+    let writers = (1..=400).map(DeviceId).flat_map(list_runs);
+    let entries = writers.map(|writer| Entry::new(Dot::new(writer, 1), Stamp(1), Some(&[]), []));
+    ingest(&mut archive, Delivery::NeededEntries(entries.collect()), NOW);
+    // The 40,000 nonces take 130 kB.
+    let mut tablet = open_replica(MemoryStore::new(), 0);
+    let window_count = (1..=6).find(|&seed| {
+        tablet = open_replica(tablet.store().clone(), seed);
+        let mut free_length = 40_000;
+        let cut_link = |bytes: &mut Vec<u8>| {
+            bytes.truncate(free_length);
+            free_length -= bytes.len();
+        };
+        run_meeting_over(&mut tablet, &mut archive, false, NOW, cut_link).unwrap()
+    });
+    assert!(matches!(window_count, Some(4 | 5)), "window_count {window_count:?}");
+    assert_eq!(tablet.view().archived_cut(), archive.view().visible_cut());
 }

@@ -96,7 +96,8 @@ impl Opening {
             } else {
                 &state.archived
             };
-            Proposer::new(state, cut.to_dots(), leader_baseline.or_else(own_baseline))
+            // With the parts that an interrupted session has brought, a long cut resumes where it ended.
+            Proposer::new(state, cut.union(&state.known_dots), leader_baseline.or_else(own_baseline))
         });
         let (base, sets) = proposer.propose_base(channel.encoding);
         channel.send(Message::Base(base));
