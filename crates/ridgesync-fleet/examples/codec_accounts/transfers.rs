@@ -1,13 +1,14 @@
 //! Catch-ups and joins as state transfers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use anyhow::{Result, ensure};
-use ridgesync_core::Entry;
 use ridgesync_core::codec::{
     ColumnBits, DifferenceDecoder, DifferenceEncoder, SlotPosition, TransferContext,
 };
-use ridgesync_core::items::{BoardMap, BoardState, Difference, coalesce_entries};
+use ridgesync_core::items::{BoardMap, BoardState, Difference, SlotData, SlotDifference, coalesce_entries};
+use ridgesync_core::varint::Reader;
+use ridgesync_core::{BoardId, Entry};
 
 use crate::table::Table;
 
@@ -35,6 +36,7 @@ pub fn measure_catch_up(
     let mut transfer =
         Transfer { context, receiver_boards, sender_boards, later_entries: entries, difference };
     let frames = transfer.measure("difference", table)?;
+    count_new_elements(receiver_boards, &transfer.difference, table)?;
     if resumes {
         let mut encoder = transfer.create_encoder();
         let sent_length: usize =
@@ -44,6 +46,33 @@ pub fn measure_catch_up(
         table.add_cell("  more if resumed halfway", length as f64 - frames.concat().len() as f64);
     }
     Ok(frames.concat().len() as f64)
+}
+
+/// Counts what `difference` has and `boards` lack. These counts times the workload's entropies give each column's floor.
+fn count_new_elements(boards: &BoardMap, difference: &Difference, table: &mut Table) -> Result<()> {
+    let list_stamps = |slot: &SlotData<'_>| {
+        let fields = slot.content.registers(BoardId::default()).map(|field| field.stamp);
+        Vec::from_iter(fields.chain(slot.locations.iter().map(|key| key.stamp)).chain([slot.content.created]))
+    };
+    let (mut keys, mut stamps) = (HashSet::new(), HashSet::new());
+    for slot in boards.values().flat_map(BoardState::slots) {
+        keys.insert(slot.key());
+        stamps.extend(list_stamps(&slot.parse()));
+    }
+    let (key_count, stamp_count, mut departure_count) = (keys.len(), stamps.len(), 0);
+    for (board, bytes) in difference {
+        let mut reader = Reader::new(bytes);
+        while !reader.is_empty() {
+            let slot = SlotDifference::read(&mut reader)?.change;
+            keys.insert(slot.key());
+            stamps.extend(list_stamps(&slot));
+            departure_count += slot.locations.iter().filter(|key| key.board != Some(*board)).count();
+        }
+    }
+    table.add_cell("  new items, count", (keys.len() - key_count) as f64);
+    table.add_cell("  new stamps, count", (stamps.len() - stamp_count) as f64);
+    table.add_cell("  keys of other boards, count", departure_count as f64);
+    Ok(())
 }
 
 /// Measures `boards` as a difference from the empty cut.
