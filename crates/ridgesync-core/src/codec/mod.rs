@@ -3,7 +3,7 @@
 //! Every encoding is lossless and deterministic. Every decoder takes untrusted bytes: it does not panic, its
 //! output is bounded, and it is unusable after an error. Decoded entries still need [`EntryRef::validate`].
 //!
-//! From the bottom up: `entropy`; `text`, `models` and `writers`, which code one column each; `knowledge`, the state
+//! From the bottom up: `entropy`; `text`, `models` and `writers`, which code one column each; `shared`, the state
 //! that they share; `entries` and `transfer`, which combine them; and `stream`, which cuts entries into frames. Each
 //! model is written once for both directions, so any change to one changes the wire format.
 //!
@@ -15,9 +15,9 @@ mod columns;
 mod dot_sets;
 mod entries;
 mod entropy;
-mod knowledge;
 mod limits;
 mod models;
+mod shared;
 mod stream;
 mod stream_context;
 #[cfg(test)]

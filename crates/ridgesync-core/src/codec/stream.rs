@@ -7,8 +7,8 @@ use super::entries::{EntryModel, SourceEntry};
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::numbers::BitModel;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
-use super::knowledge::dictionary::Dictionary;
 use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
+use super::shared::dictionary::Dictionary;
 use super::stream_context::StreamContext;
 use crate::entry::split_bodies;
 use crate::items::BoardMap;
@@ -44,7 +44,7 @@ impl EntryEncoder {
         stream.priming_length = sent.iter().map(|entry| entry.body.len()).sum();
         if sent.len() >= context.boards.len() * EAGER_ENTRIES_PER_BOARD {
             (0..context.boards.len() as u32)
-                .for_each(|board| stream.model.knowledge.open_board::<Encoder>(board));
+                .for_each(|board| stream.model.shared.open_board::<Encoder>(board));
         }
         Self(stream)
     }
@@ -160,7 +160,7 @@ impl Stream {
             if !self.has_entry[frame.entry_count.min(1)].code(coder, entry.is_some()) {
                 break;
             }
-            let has_dictionary = self.model.knowledge.dictionary.is_some();
+            let has_dictionary = self.model.shared.dictionary.is_some();
             if !self.model.limit_memory(if has_dictionary {
                 MAX_LARGE_MODEL_MEMORY
             } else {
@@ -191,7 +191,7 @@ impl Stream {
         if std::mem::replace(&mut self.is_primed, true) {
             return Ok(());
         }
-        self.model.knowledge.code_priming(coder, self.priming_length)
+        self.model.shared.code_priming(coder, self.priming_length)
     }
 
     fn code_checksum<C: Coder>(&self, coder: &mut C, checksum: u64) -> Result<(), DecodeError> {

@@ -6,14 +6,14 @@ use super::payloads::{MISSING_REFERENCE, PayloadContext};
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::knowledge::Knowledge;
-use crate::codec::knowledge::slots::{KnownField, KnownFields};
 use crate::codec::limits::check_length;
 use crate::codec::models::addresses::AddressModel;
+use crate::codec::models::fields::{KnownField, KnownFields};
 use crate::codec::models::item_stamps::{CreatedStampModel, FieldStampModel};
 use crate::codec::models::shapes::SignatureModel;
 use crate::codec::models::stamps::Timeline;
 use crate::codec::models::values::{NAME_CLASS_COUNT, NameSymbol, ValueModel};
+use crate::codec::shared::SharedModels;
 use crate::items::{AbsentField, Address, StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
 
@@ -55,16 +55,16 @@ impl AbsentFieldModel {
         sources: &[AbsentField<'_>],
         (address, mut created): (Address, Option<Stamp>),
         PayloadContext { slot, payload_slot, stamp, group, .. }: PayloadContext,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<KnownAbsentFields, DecodeError> {
         coder.set_column(Column::PayloadReferences);
         let mut fields = KnownAbsentFields::new();
         if self.is_empty.code(coder, sources.is_empty()) {
             return Ok(fields);
         }
-        let base_board = payload_slot.map(|slot| knowledge.slots.get(slot).board);
-        let base_board = base_board.filter(|&board| knowledge.is_in_dictionary(board));
-        let Knowledge { boards, slots, values, dictionary, .. } = knowledge;
+        let base_board = payload_slot.map(|slot| shared.slots.get(slot).board);
+        let base_board = base_board.filter(|&board| shared.is_in_dictionary(board));
+        let SharedModels { boards, slots, values, dictionary, .. } = shared;
         let key = slots.get_key(slot);
         let base =
             dictionary.as_ref().zip(base_board).map(|(base, board)| base.get_base(boards.get_id(board), key));

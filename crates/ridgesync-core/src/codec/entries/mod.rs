@@ -16,12 +16,12 @@ use self::targets::TargetModel;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::knowledge::Knowledge;
-use crate::codec::knowledge::dictionary::Dictionary;
 use crate::codec::limits::MAX_MODELLED_LENGTH;
 use crate::codec::models::boards::{BoardIndex, BoardRole, GroupIndex, Member};
 use crate::codec::models::shapes::ShapeModel;
 use crate::codec::models::stamps::EntryStampModel;
+use crate::codec::shared::SharedModels;
+use crate::codec::shared::dictionary::Dictionary;
 use crate::codec::stream_context::StreamContext;
 use crate::codec::writers::WriterModel;
 use crate::entry::RequestHash;
@@ -44,8 +44,8 @@ pub struct EntryContext<'a, 'source> {
 impl EntryContext<'_, '_> {
     /// Whether a slice on `board` would have been kept.
     #[inline]
-    pub fn may_have_slice(&self, board: BoardIndex, knowledge: &Knowledge) -> bool {
-        self.is_whole || (board as usize) < knowledge.boards.scope().len()
+    pub fn may_have_slice(&self, board: BoardIndex, shared: &SharedModels) -> bool {
+        self.is_whole || (board as usize) < shared.boards.scope().len()
     }
 }
 
@@ -53,7 +53,7 @@ impl EntryContext<'_, '_> {
 #[derive(Default)]
 pub struct EntryModel {
     /// The boards, slots and values.
-    pub knowledge: Knowledge,
+    pub shared: SharedModels,
     /// The authors and their rates.
     pub writers: WriterModel,
     stamps: EntryStampModel,
@@ -72,9 +72,9 @@ pub struct EntryModel {
 impl EntryModel {
     /// Starts a stream.
     pub fn new(context: &StreamContext, dictionary: Option<Dictionary>) -> Box<Self> {
-        let (knowledge, writers) =
-            (Knowledge::new(&context.boards, dictionary), WriterModel::new(context.from.clone()));
-        Box::new(Self { knowledge, writers, ..Self::default() })
+        let (shared, writers) =
+            (SharedModels::new(&context.boards, dictionary), WriterModel::new(context.from.clone()));
+        Box::new(Self { shared, writers, ..Self::default() })
     }
 
     /// Codes `entry`, and returns its dot and stamp. A decoder appends the body to `output`. `source` is scratch
@@ -111,7 +111,7 @@ impl EntryModel {
         let time = source.operations.first().and_then(|source| source.operation.time);
         self.operations.write_times.code_wall_time(coder, time.map(|time| time.wall_s), stamp);
         self.header_bit_count += coder.get_bit_position().saturating_sub(start_position);
-        let group = self.knowledge.boards.find_group(Member::Writer(writer));
+        let group = self.shared.boards.find_group(Member::Writer(writer));
         self.code_slices(coder, source, (group, stamp, is_whole))?;
         if !C::IS_ENCODER {
             self.operations.builder.write_body(is_whole.then_some(&self.dependencies), output);
@@ -123,7 +123,7 @@ impl EntryModel {
     /// false if the models of writers and boards exceed it. Both sides compute the same estimates.
     #[inline]
     pub fn limit_memory(&mut self, max_memory: usize) -> bool {
-        let Knowledge { values, slots, .. } = &mut self.knowledge;
+        let SharedModels { values, slots, .. } = &mut self.shared;
         let value_memory = values.get_memory_usage()
             + slots.get_field_memory_usage()
             + self.shapes.get_memory_usage()
@@ -132,11 +132,11 @@ impl EntryModel {
             (*values, self.shapes, self.operations) = Default::default();
             slots.clear_fields();
         }
-        if self.knowledge.get_slot_memory_usage() + self.targets.get_memory_usage() > max_memory {
-            self.knowledge.clear_slots();
+        if self.shared.get_slot_memory_usage() + self.targets.get_memory_usage() > max_memory {
+            self.shared.clear_slots();
             (self.targets, self.operations) = Default::default();
         }
-        self.knowledge.boards.get_memory_usage() + self.writers.get_memory_usage() <= max_memory
+        self.shared.boards.get_memory_usage() + self.writers.get_memory_usage() <= max_memory
     }
 
     #[inline]
@@ -146,11 +146,11 @@ impl EntryModel {
         source: &SourceEntry<'_>,
         (group, stamp, is_whole): (GroupIndex, Stamp, bool),
     ) -> Result<(), DecodeError> {
-        let knowledge = &mut self.knowledge;
+        let shared = &mut self.shared;
         coder.set_column(Column::Shapes);
-        let history = (is_whole, knowledge.boards.get_width_history(group));
+        let history = (is_whole, shared.boards.get_width_history(group));
         let shape =
-            self.shapes.code(coder, (&source.key, source.slices.len()), history, &mut knowledge.values)?;
+            self.shapes.code(coder, (&source.key, source.slices.len()), history, &mut shared.values)?;
 
         coder.set_column(Column::Boards);
         let role = if is_whole { BoardRole::WholeSlice } else { BoardRole::TrimmedSlice };
@@ -158,29 +158,29 @@ impl EntryModel {
         for index in 0..shape.len() {
             coder.check_input()?;
             let id = source.slices.get(index).map_or(BoardId(0), |slice| slice.board);
-            boards.push(knowledge.boards.code(coder, id, group, role)?);
+            boards.push(shared.boards.code(coder, id, group, role)?);
         }
 
         let context = EntryContext { source, boards: &boards, stamp, group, is_whole };
         for (index, (&slice, &board)) in shape.iter().zip(&boards).enumerate() {
-            knowledge.open_board::<C>(board);
+            shared.open_board::<C>(board);
             let signatures = self.shapes.get_slice(slice);
             if !C::IS_ENCODER && signatures.is_empty() {
-                self.operations.builder.add_board(knowledge.boards.get_id(board));
+                self.operations.builder.add_board(shared.boards.get_id(board));
             }
             let mut order =
                 source.slices.get(index).map_or(&[][..], |slice| &source.order[slice.operations.clone()]);
             for run in signatures.chunk_by(|a, b| a == b) {
                 let signature = self.shapes.signatures.get(run[0]);
                 let sources = (order.split_off(..run.len()).unwrap_or_default(), run.len());
-                for target in self.targets.code(coder, (board, signature), sources, &context, knowledge)? {
+                for target in self.targets.code(coder, (board, signature), sources, &context, shared)? {
                     coder.check_input()?;
-                    self.operations.code(coder, (target, signature), &context, knowledge)?;
+                    self.operations.code(coder, (target, signature), &context, shared)?;
                 }
             }
         }
         if !is_whole {
-            knowledge.boards.record_stamp(group, stamp);
+            shared.boards.record_stamp(group, stamp);
         }
         Ok(())
     }

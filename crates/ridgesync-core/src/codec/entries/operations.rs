@@ -12,14 +12,15 @@ use super::write_times::WriteTimeModel;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel};
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::knowledge::Knowledge;
-use crate::codec::knowledge::slots::{KnownField, KnownFields, SlotClass, SlotIndex};
 use crate::codec::limits::{check_count, check_length};
 use crate::codec::models::boards::{BoardIndex, BoardRole};
+use crate::codec::models::fields::{KnownField, KnownFields};
 use crate::codec::models::locations::LocationModel;
 use crate::codec::models::shapes::{OperationKind, Signature};
 use crate::codec::models::stamps::{AgeModel, StoredStampModel, Timeline};
 use crate::codec::models::values::{AmountKind, NameSymbol, ValueModel};
+use crate::codec::shared::SharedModels;
+use crate::codec::shared::slots::{SlotClass, SlotIndex};
 use crate::items::{
     Address, Amount, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, Tallies,
     ValueRef, WriteTime,
@@ -93,33 +94,33 @@ impl OperationModel {
         coder: &mut C,
         (target, signature): (Target, &Signature),
         context: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<(), DecodeError> {
         let source = context.source.operations.get(target.source).map(|source| &source.operation);
         coder.set_column(Column::Stamps);
         let may_have_moved = || {
-            let board = knowledge.boards.get_id(knowledge.slots.get(target.slot).board);
-            knowledge.slots.get_key(target.slot).birth.board().is_some_and(|birth| birth != board)
+            let board = shared.boards.get_id(shared.slots.get(target.slot).board);
+            shared.slots.get_key(target.slot).birth.board().is_some_and(|birth| birth != board)
         };
         let time = source.and_then(|source| source.time);
         self.time = self.write_times.code_time(coder, time, context.stamp, may_have_moved);
         let context = &EntryContext { stamp: self.time.map_or(context.stamp, |time| time.stamp), ..*context };
-        let operation = self.code_version(coder, source, (target, signature.kind), context, knowledge);
+        let operation = self.code_version(coder, source, (target, signature.kind), context, shared);
         let Operation { target: Target { slot, .. }, version, .. } = operation;
         match signature.kind {
             OperationKind::Create | OperationKind::Update => {
-                self.code_write(coder, operation, signature, context, knowledge)
+                self.code_write(coder, operation, signature, context, shared)
             }
-            OperationKind::MoveOut => self.code_move_out(coder, operation, context, knowledge),
+            OperationKind::MoveOut => self.code_move_out(coder, operation, context, shared),
             OperationKind::MoveIn => {
-                self.code_move_in(coder, operation, PayloadUsage::UnpairedMove, context, knowledge).map(drop)
+                self.code_move_in(coder, operation, PayloadUsage::UnpairedMove, context, shared).map(drop)
             }
-            OperationKind::Expire => self.code_expiry(coder, operation, knowledge),
-            OperationKind::Repair => self.code_repair(coder, operation, context, knowledge),
+            OperationKind::Expire => self.code_expiry(coder, operation, shared),
+            OperationKind::Repair => self.code_repair(coder, operation, context, shared),
             OperationKind::DeleteTask | OperationKind::DeleteSupply => {
-                knowledge.slots.set_class(slot, SlotClass::Hidden)?;
+                shared.slots.set_class(slot, SlotClass::Hidden)?;
                 let is_supply = signature.kind == OperationKind::DeleteSupply;
-                self.emit::<C>(slot, version, knowledge, || Effect::Delete { is_supply })
+                self.emit::<C>(slot, version, shared, || Effect::Delete { is_supply })
             }
         }
     }
@@ -138,10 +139,10 @@ impl OperationModel {
         source: Option<&'a SliceOperation<'source>>,
         (target, kind): (Target, OperationKind),
         context: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Operation<'a, 'source> {
         let slots = (target.slot, target.payload_slot);
-        let version = self.versions.code(coder, source, (kind, context.stamp), slots, &mut knowledge.slots);
+        let version = self.versions.code(coder, source, (kind, context.stamp), slots, &mut shared.slots);
         Operation { source, target, version }
     }
 
@@ -152,21 +153,21 @@ impl OperationModel {
         Operation { source, target: Target { slot, payload_slot, .. }, .. }: Operation<'_, '_>,
         (usage, address): (PayloadUsage, Address),
         &EntryContext { stamp, group, .. }: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<KnownContent, DecodeError> {
         let mut source = source.and_then(|source| source.effect.content()).cloned().unwrap_or_default();
         let mut arrival = Stamp(0);
         source.fields.iter_mut().for_each(|field| arrival = std::mem::take(&mut field.arrival));
         let context = PayloadContext { slot, payload_slot, usage, stamp, group };
         let payload = Payload { created: source.created, fields: &source.fields };
-        let (created, fields) = self.payloads.code(coder, payload, context, knowledge)?;
+        let (created, fields) = self.payloads.code(coder, payload, context, shared)?;
         if !fields.is_empty() {
             let timeline = Timeline { latest: stamp, likely_stamps: &[] };
             arrival =
                 self.arrivals.code(coder, arrival, &[address.stamp, Stamp(0)], (&mut self.ages, timeline));
         }
         let model = &mut self.absent_fields[1 + usize::from(matches!(usage, PayloadUsage::Repair))];
-        let absent = model.code(coder, &source.absent, (address, Some(created)), context, knowledge)?;
+        let absent = model.code(coder, &source.absent, (address, Some(created)), context, shared)?;
         Ok(KnownContent { created, arrival, fields, absent })
     }
 
@@ -198,7 +199,7 @@ impl OperationModel {
         Operation { source, target: Target { slot, .. }, version }: Operation<'_, '_>,
         signature: &Signature,
         context: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<(), DecodeError> {
         let (source_fields, source_amounts, source_deltas) = match source.map(|source| &source.effect) {
             Some(Effect::Create { fields, counters, deltas }) => (&fields[..], &counters[..], &deltas[..]),
@@ -210,8 +211,8 @@ impl OperationModel {
         let (mut fields, mut length) = (KnownFields::new(), 0);
         for (index, &name) in signature.fields.iter().enumerate() {
             let value = source_fields.get(index).map_or(ValueRef::Null, |field| field.value);
-            let value = knowledge.values.code_value(coder, name, value)?;
-            length += knowledge.values.get_field_length(name, value);
+            let value = shared.values.code_value(coder, name, value)?;
+            length += shared.values.get_field_length(name, value);
             check_length(length)?;
             fields.push(KnownField { name, value, stamp: context.stamp });
         }
@@ -220,24 +221,24 @@ impl OperationModel {
         for (index, &name) in signature.counters.iter().enumerate() {
             let kind = if is_create { AmountKind::Initial } else { AmountKind::Delta };
             let amount = source_amounts.get(index).map_or(0, |amount| amount.value);
-            amounts.push(knowledge.values.code_amount(coder, name, kind, amount));
+            amounts.push(shared.values.code_amount(coder, name, kind, amount));
         }
         let deltas = match is_create {
-            true => self.code_deltas(coder, (source_deltas, !amounts.is_empty()), &mut knowledge.values)?,
+            true => self.code_deltas(coder, (source_deltas, !amounts.is_empty()), &mut shared.values)?,
             false => SmallVec::new(),
         };
 
-        knowledge.slots.merge_fields(slot, &fields);
+        shared.slots.merge_fields(slot, &fields);
         if is_create {
-            knowledge.slots.get_mut(slot).created = context.stamp;
+            shared.slots.get_mut(slot).created = context.stamp;
         }
-        if is_create || knowledge.slots.get(slot).class.is_none() {
-            knowledge
+        if is_create || shared.slots.get(slot).class.is_none() {
+            shared
                 .slots
                 .set_class(slot, if amounts.is_empty() { SlotClass::Task } else { SlotClass::Supply })?;
         }
-        let values = &knowledge.values;
-        self.emit::<C>(slot, version, knowledge, || {
+        let values = &shared.values;
+        self.emit::<C>(slot, version, shared, || {
             let fields = fields.iter().map(|&field| field.resolve(values));
             let fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
             let amounts = signature.counters.iter().zip(amounts);
@@ -258,7 +259,7 @@ impl OperationModel {
         coder: &mut C,
         Operation { source, target, version }: Operation<'_, '_>,
         context: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<(), DecodeError> {
         let Target { source: index, slot, .. } = target;
         let (to, listed_fields) = match source.map(|source| &source.effect) {
@@ -271,46 +272,42 @@ impl OperationModel {
             context.boards
                 [coder.code_index(listed.unwrap_or(0), context.boards.len().min(MAX_LISTED_COUNT))?]
         } else {
-            knowledge.boards.code(coder, to, context.group, BoardRole::Destination)?
+            shared.boards.code(coder, to, context.group, BoardRole::Destination)?
         };
-        let to = knowledge.boards.get_id(board);
-        knowledge.slots.set_class(slot, SlotClass::Hidden)?;
+        let to = shared.boards.get_id(board);
+        shared.slots.set_class(slot, SlotClass::Hidden)?;
         let (address, mut absent) = (Address { stamp: context.stamp, board: to }, None);
 
         let move_in = context.source.find_implied(index, to);
-        if self.has_move_in[usize::from(context.may_have_slice(board, knowledge))]
-            .code(coder, move_in.is_some())
+        if self.has_move_in[usize::from(context.may_have_slice(board, shared))].code(coder, move_in.is_some())
         {
-            let destination = self.find_slot_on_board::<C>(slot, board, knowledge);
+            let destination = self.find_slot_on_board::<C>(slot, board, shared);
             let target = Target { slot: destination, payload_slot: Some(slot), ..target };
-            let move_in =
-                self.code_version(coder, move_in, (target, OperationKind::MoveIn), context, knowledge);
-            let fields = self.code_move_in(coder, move_in, PayloadUsage::PairedMove, context, knowledge)?;
-            knowledge.slots.share_fields(destination, slot);
+            let move_in = self.code_version(coder, move_in, (target, OperationKind::MoveIn), context, shared);
+            let fields = self.code_move_in(coder, move_in, PayloadUsage::PairedMove, context, shared)?;
+            shared.slots.share_fields(destination, slot);
             let implied: KnownAbsentFields = fields
                 .iter()
                 .map(|field| KnownAbsentField { name: field.name, stamp: field.stamp, address })
                 .collect();
-            let is_implied = implied
-                .iter()
-                .map(|field| field.resolve(&knowledge.values))
-                .eq(listed_fields.iter().copied());
+            let is_implied =
+                implied.iter().map(|field| field.resolve(&shared.values)).eq(listed_fields.iter().copied());
             absent = self.is_departure_implied.code(coder, is_implied).then_some(implied);
         } else if C::IS_ENCODER {
-            knowledge.record_departure(slot);
+            shared.record_departure(slot);
         }
         let absent = match absent {
             Some(absent) => absent,
             None => {
                 let (usage, stamp, group) = (PayloadUsage::UnpairedMove, context.stamp, context.group);
                 let context = PayloadContext { slot, payload_slot: target.payload_slot, usage, stamp, group };
-                self.absent_fields[0].code(coder, listed_fields, (address, None), context, knowledge)?
+                self.absent_fields[0].code(coder, listed_fields, (address, None), context, shared)?
             }
         };
         let content = KnownContent { absent, ..KnownContent::default() };
-        self.emit::<C>(slot, version, knowledge, || Effect::MoveOut {
+        self.emit::<C>(slot, version, shared, || Effect::MoveOut {
             to,
-            content: content.resolve(&knowledge.values),
+            content: content.resolve(&shared.values),
         })
     }
 
@@ -321,17 +318,17 @@ impl OperationModel {
         operation: Operation<'_, '_>,
         usage: PayloadUsage,
         context: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<KnownFields, DecodeError> {
         let Operation { target: Target { slot, .. }, version, .. } = operation;
         let address =
-            Address { stamp: context.stamp, board: knowledge.boards.get_id(knowledge.slots.get(slot).board) };
-        let content = self.code_payload(coder, operation, (usage, address), context, knowledge)?;
-        knowledge.slots.merge_fields(slot, &content.fields);
-        knowledge.slots.get_mut(slot).created = content.created;
-        knowledge.slots.set_class(slot, SlotClass::Task)?;
-        self.emit::<C>(slot, version, knowledge, || Effect::MoveIn {
-            content: content.resolve(&knowledge.values),
+            Address { stamp: context.stamp, board: shared.boards.get_id(shared.slots.get(slot).board) };
+        let content = self.code_payload(coder, operation, (usage, address), context, shared)?;
+        shared.slots.merge_fields(slot, &content.fields);
+        shared.slots.get_mut(slot).created = content.created;
+        shared.slots.set_class(slot, SlotClass::Task)?;
+        self.emit::<C>(slot, version, shared, || Effect::MoveIn {
+            content: content.resolve(&shared.values),
         })?;
         Ok(content.fields)
     }
@@ -340,7 +337,7 @@ impl OperationModel {
         &mut self,
         coder: &mut C,
         Operation { source, target: Target { slot, .. }, version }: Operation<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<(), DecodeError> {
         let (source, is_deleted) = match source.map(|source| &source.effect) {
             Some(&Effect::Expire { tallies, is_deleted }) => (tallies, is_deleted),
@@ -349,7 +346,7 @@ impl OperationModel {
         coder.set_column(Column::SlotVersions);
         // `code_version` has counted this operation.
         let known_count =
-            knowledge.slots.get_mut(slot).slice_count.replace(0).map_or(0, |count| count.wrapping_sub(1));
+            shared.slots.get_mut(slot).slice_count.replace(0).map_or(0, |count| count.wrapping_sub(1));
         let [counts, task_balances, supply_balances] = &mut self.expired_tallies;
         let tallies = Tallies {
             slice_count: counts.code_relative(coder, source.slice_count, known_count.into()),
@@ -357,8 +354,8 @@ impl OperationModel {
             supply_balance: supply_balances.code(coder, source.supply_balance),
         };
         let is_deleted = self.is_expired_deleted.code(coder, is_deleted);
-        knowledge.slots.set_class(slot, SlotClass::Hidden)?;
-        self.emit::<C>(slot, version, knowledge, || Effect::Expire { tallies, is_deleted })
+        shared.slots.set_class(slot, SlotClass::Hidden)?;
+        self.emit::<C>(slot, version, shared, || Effect::Expire { tallies, is_deleted })
     }
 
     fn code_repair<C: Coder>(
@@ -366,7 +363,7 @@ impl OperationModel {
         coder: &mut C,
         operation: Operation<'_, '_>,
         context: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<(), DecodeError> {
         let Operation { source, target: Target { source: index, slot, .. }, version } = operation;
         coder.set_column(Column::Destinations);
@@ -374,49 +371,49 @@ impl OperationModel {
             Some(Effect::Repair { locations, .. }) => &locations[..],
             _ => &[],
         };
-        let own_board = knowledge.slots.get(slot).board;
+        let own_board = shared.slots.get(slot).board;
         let mut boards: SmallVec<[BoardIndex; 4]> = SmallVec::new();
-        let own_id = knowledge.boards.get_id(own_board);
+        let own_id = shared.boards.get_id(own_board);
         let locations = self.locations.code(
             coder,
             locations,
             (own_id, Timeline { latest: context.stamp, likely_stamps: &[] }),
             |coder, id| {
-                let board = knowledge.boards.code(coder, id, context.group, BoardRole::Destination)?;
+                let board = shared.boards.code(coder, id, context.group, BoardRole::Destination)?;
                 boards.push(board);
-                Ok(knowledge.boards.get_id(board))
+                Ok(shared.boards.get_id(board))
             },
         )?;
         let winner = locations.iter().max_by_key(|location| location.rank());
         let winner = winner.and_then(|location| location.board);
         let usage = (PayloadUsage::Repair, Location::find_winning_address(&locations));
-        let content = self.code_payload(coder, operation, usage, context, knowledge)?;
+        let content = self.code_payload(coder, operation, usage, context, shared)?;
 
         for (position, board) in std::iter::once(own_board).chain(boards).enumerate() {
-            let id = knowledge.boards.get_id(board);
+            let id = shared.boards.get_id(board);
             let mut slot = slot;
             if position > 0 {
-                let model = &mut self.has_copy[usize::from(context.may_have_slice(board, knowledge))]
+                let model = &mut self.has_copy[usize::from(context.may_have_slice(board, shared))]
                     [usize::from(id > own_id)];
                 if !model.code(coder, context.source.find_implied(index, id).is_some()) {
                     continue;
                 }
-                slot = self.find_slot_on_board::<C>(slot, board, knowledge);
-                knowledge.slots.count_slice(slot);
+                slot = self.find_slot_on_board::<C>(slot, board, shared);
+                shared.slots.count_slice(slot);
             }
-            knowledge.slots.merge_fields(slot, &content.fields);
-            if knowledge.slots.get(slot).class != Some(SlotClass::Supply) {
-                knowledge
+            shared.slots.merge_fields(slot, &content.fields);
+            if shared.slots.get(slot).class != Some(SlotClass::Supply) {
+                shared
                     .slots
                     .set_class(slot, if winner == Some(id) { SlotClass::Task } else { SlotClass::Hidden })?;
             }
             let build_effect = || {
-                let content = content.resolve(&knowledge.values);
+                let content = content.resolve(&shared.values);
                 let content =
                     if position == 0 { content } else { derive_repair_content(&content, &locations) };
                 Effect::Repair { content, locations: locations.clone() }
             };
-            self.emit::<C>(slot, version, knowledge, build_effect)?;
+            self.emit::<C>(slot, version, shared, build_effect)?;
         }
         Ok(())
     }
@@ -426,13 +423,13 @@ impl OperationModel {
         &mut self,
         slot: SlotIndex,
         board: BoardIndex,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> SlotIndex {
-        knowledge.open_board::<C>(board);
+        shared.open_board::<C>(board);
         self.id.clear();
-        let ItemKey { id, birth } = knowledge.slots.get_key(slot);
+        let ItemKey { id, birth } = shared.slots.get_key(slot);
         self.id.extend_from_slice(id);
-        knowledge.find_or_add_slot(board, ItemKey { id: &self.id, birth })
+        shared.find_or_add_slot(board, ItemKey { id: &self.id, birth })
     }
 
     #[inline]
@@ -440,13 +437,13 @@ impl OperationModel {
         &mut self,
         slot: SlotIndex,
         (incarnation, stated_count): Version,
-        knowledge: &'a Knowledge,
+        shared: &'a SharedModels,
         build_effect: impl FnOnce() -> Effect<'a>,
     ) -> Result<(), DecodeError> {
         if C::IS_ENCODER {
             return Ok(());
         }
-        let ItemKey { id, birth } = knowledge.slots.get_key(slot);
+        let ItemKey { id, birth } = shared.slots.get_key(slot);
         let operation = SliceOperation {
             item: id,
             birth,
@@ -455,6 +452,6 @@ impl OperationModel {
             time: self.time,
             effect: build_effect(),
         };
-        self.builder.add_operation(knowledge.boards.get_id(knowledge.slots.get(slot).board), &operation)
+        self.builder.add_operation(shared.boards.get_id(shared.slots.get(slot).board), &operation)
     }
 }

@@ -5,15 +5,16 @@ use smallvec::SmallVec;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::knowledge::Knowledge;
-use crate::codec::knowledge::dictionary::Base;
-use crate::codec::knowledge::slots::{KnownField, KnownFields, SlotIndex};
 use crate::codec::limits::check_length;
 use crate::codec::models::boards::GroupIndex;
+use crate::codec::models::fields::{KnownField, KnownFields};
 use crate::codec::models::item_stamps::{CreatedStampModel, FieldStampModel};
 use crate::codec::models::shapes::SignatureModel;
 use crate::codec::models::stamps::Timeline;
 use crate::codec::models::values::{NAME_CLASS_COUNT, ValueModel};
+use crate::codec::shared::SharedModels;
+use crate::codec::shared::dictionary::Base;
+use crate::codec::shared::slots::SlotIndex;
 use crate::items::{StampedField, ValueRef};
 use crate::{DecodeError, Stamp};
 
@@ -72,27 +73,27 @@ impl PayloadModel {
         coder: &mut C,
         payload: Payload<'_>,
         context: PayloadContext,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<(Stamp, KnownFields), DecodeError> {
         coder.set_column(Column::PayloadReferences);
         let PayloadContext { usage, stamp, .. } = context;
         let payload_slot = context.payload_slot;
         let known_created =
-            payload_slot.and_then(|payload_slot| knowledge.slots.get(payload_slot).get_created());
+            payload_slot.and_then(|payload_slot| shared.slots.get(payload_slot).get_created());
         let known = KnownFields::from_slice(
-            payload_slot.map_or(&[], |payload_slot| knowledge.slots.get_fields(payload_slot)),
+            payload_slot.map_or(&[], |payload_slot| shared.slots.get_fields(payload_slot)),
         );
         // Once the stream has carried all fields of `payload_slot`, the dictionary adds nothing.
         let base_board = payload_slot
             .filter(|_| known_created.is_none())
-            .map(|payload_slot| knowledge.slots.get(payload_slot).board);
-        let base_board = base_board.filter(|&board| knowledge.is_in_dictionary(board));
-        let key = knowledge.slots.get_key(context.slot);
-        let base = knowledge.dictionary.as_ref().zip(base_board);
+            .map(|payload_slot| shared.slots.get(payload_slot).board);
+        let base_board = base_board.filter(|&board| shared.is_in_dictionary(board));
+        let key = shared.slots.get_key(context.slot);
+        let base = shared.dictionary.as_ref().zip(base_board);
         let base = base
-            .map(|(dictionary, board)| dictionary.get_base(knowledge.boards.get_id(board), key))
+            .map(|(dictionary, board)| dictionary.get_base(shared.boards.get_id(board), key))
             .unwrap_or_default();
-        let (has_base, values) = (base_board.is_some(), &mut knowledge.values);
+        let (has_base, values) = (base_board.is_some(), &mut shared.values);
 
         let mut created = None;
         if has_base || known_created.is_some() {
@@ -110,7 +111,7 @@ impl PayloadModel {
             }
         }
         coder.set_column(Column::PayloadStamps);
-        let timeline = Timeline { latest: stamp, likely_stamps: knowledge.boards.get_stamps(context.group) };
+        let timeline = Timeline { latest: stamp, likely_stamps: shared.boards.get_stamps(context.group) };
         let created = created.unwrap_or_else(|| {
             self.created_stamps.code(coder, payload.created, (key.id, context.group), timeline)
         });

@@ -6,12 +6,12 @@ use super::EntryContext;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::knowledge::Knowledge;
-use crate::codec::knowledge::slots::{SlotClass, SlotIndex};
 use crate::codec::limits::check_length;
 use crate::codec::models::boards::{BoardIndex, BoardRole};
 use crate::codec::models::item_keys::ItemKeyModel;
 use crate::codec::models::shapes::{OperationKind, Signature};
+use crate::codec::shared::SharedModels;
+use crate::codec::shared::slots::{SlotClass, SlotIndex};
 use crate::items::ItemKey;
 use crate::{BoardId, DecodeError};
 
@@ -53,7 +53,7 @@ impl TargetModel {
         (board, signature): (BoardIndex, &Signature),
         (sources, count): (&[usize], usize),
         context: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<Targets, DecodeError> {
         coder.set_column(Column::Ranks);
         let is_supply = !signature.counters.is_empty() || signature.kind == OperationKind::DeleteSupply;
@@ -69,16 +69,16 @@ impl TargetModel {
         };
         let find_target = |&source: &usize| Target {
             source,
-            position: knowledge.slots.find_slot(board, get_item(source), likely),
+            position: shared.slots.find_slot(board, get_item(source), likely),
             ..Target::default()
         };
         let mut targets: Targets = sources.iter().map(find_target).collect();
         targets.sort_by_key(|target| target.position);
         targets.resize(count, Target::default());
 
-        let coverage = match knowledge.is_in_dictionary(board) {
+        let coverage = match shared.is_in_dictionary(board) {
             true if likely != SlotClass::Hidden => 7,
-            _ => get_width(knowledge.slots.count_slots(board, likely) as u64, 6),
+            _ => get_width(shared.slots.count_slots(board, likely) as u64, 6),
         };
         let [is_unknown, is_likely, is_first_other] =
             &mut self.classes[signature.kind as usize][usize::from(is_supply)][coverage];
@@ -102,40 +102,29 @@ impl TargetModel {
                 coder.check_input()?;
                 if let Some((class, rank)) = target.position {
                     coder.set_column(Column::Ranks);
-                    let (slot, rank) = knowledge.slots.code_rank(
-                        coder,
-                        (board, class),
-                        rank,
-                        min_rank,
-                        run_length - index,
-                    )?;
+                    let (slot, rank) =
+                        shared.slots.code_rank(coder, (board, class), rank, min_rank, run_length - index)?;
                     (target.slot, target.payload_slot, min_rank) = (slot, Some(slot), rank + 1);
                 } else {
                     coder.set_column(Column::NewIds);
                     let key = get_item(target.source);
-                    target.payload_slot =
-                        self.code_departure(coder, key, signature.kind, context, knowledge)?;
+                    target.payload_slot = self.code_departure(coder, key, signature.kind, context, shared)?;
                     let key = match target.payload_slot {
-                        Some(slot) => knowledge.slots.get_key(slot),
+                        Some(slot) => shared.slots.get_key(slot),
                         None => {
                             let model = if is_supply {
                                 2
                             } else {
                                 usize::from(signature.kind != OperationKind::Create)
                             };
-                            self.keys[model].code(
-                                coder,
-                                key,
-                                (board, context.group),
-                                &mut knowledge.boards,
-                            )?
+                            self.keys[model].code(coder, key, (board, context.group), &mut shared.boards)?
                         }
                     };
                     let birth = key.birth;
                     key.id.clone_into(&mut self.id);
                     id_length += self.id.len();
                     check_length(id_length)?;
-                    target.slot = knowledge.add_slot(board, ItemKey { id: &self.id, birth });
+                    target.slot = shared.add_slot(board, ItemKey { id: &self.id, birth });
                 }
             }
         }
@@ -154,19 +143,19 @@ impl TargetModel {
         key: ItemKey<'_>,
         kind: OperationKind,
         context: &EntryContext<'_, '_>,
-        knowledge: &mut Knowledge,
+        shared: &mut SharedModels,
     ) -> Result<Option<SlotIndex>, DecodeError> {
         if matches!(kind, OperationKind::MoveIn | OperationKind::Repair) {
-            let departure = if C::IS_ENCODER { knowledge.find_departure(key) } else { None };
+            let departure = if C::IS_ENCODER { shared.find_departure(key) } else { None };
             if self.has_payload_slot[usize::from(kind == OperationKind::Repair)]
                 .code(coder, departure.is_some())
             {
-                let board_id = departure.map_or(BoardId(0), |(board, _)| knowledge.boards.get_id(board));
-                let board = knowledge.boards.code(coder, board_id, context.group, BoardRole::Source)?;
-                knowledge.open_board::<C>(board);
+                let board_id = departure.map_or(BoardId(0), |(board, _)| shared.boards.get_id(board));
+                let board = shared.boards.code(coder, board_id, context.group, BoardRole::Source)?;
+                shared.open_board::<C>(board);
                 let rank = departure.map_or(0, |(_, rank)| rank);
                 let (payload_slot, _) =
-                    knowledge.slots.code_rank(coder, (board, SlotClass::Hidden), rank, 0, 1)?;
+                    shared.slots.code_rank(coder, (board, SlotClass::Hidden), rank, 0, 1)?;
                 return Ok(Some(payload_slot));
             }
         }

@@ -6,9 +6,9 @@ use crate::Stamp;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel};
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::knowledge::slots::{SlotIndex, SlotTable};
 use crate::codec::models::shapes::OperationKind;
 use crate::codec::models::stamps::{AgeModel, StoredStampModel, Timeline};
+use crate::codec::shared::slots::{SlotIndex, SlotTable};
 use crate::items::SliceOperation;
 
 /// The incarnation and the stated count.

@@ -11,7 +11,7 @@ use crate::codec::entropy::mixer::Mixer;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::entropy::tables::get_or_grow;
-use crate::codec::knowledge::slots::KnownField;
+use crate::codec::models::fields::KnownField;
 
 /// The stamps of the fields of one item, in order.
 #[derive(Default)]

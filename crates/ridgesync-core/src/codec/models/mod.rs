@@ -3,6 +3,7 @@
 pub mod addresses;
 pub mod births;
 pub mod boards;
+pub mod fields;
 pub mod id_patterns;
 pub mod item_keys;
 pub mod item_stamps;

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use crate::BoardId;
 use crate::codec::entropy::tables::get_or_grow;
-use crate::codec::knowledge::dictionary::Dictionary;
-use crate::codec::knowledge::priming::UnchangedSlots;
-use crate::codec::knowledge::slots::SlotClass;
 use crate::codec::models::boards::BoardIndex;
+use crate::codec::shared::dictionary::Dictionary;
+use crate::codec::shared::priming::UnchangedSlots;
+use crate::codec::shared::slots::SlotClass;
 use crate::items::{ItemKey, Slot, Tallies};
 
 /// A slot of the receiver.

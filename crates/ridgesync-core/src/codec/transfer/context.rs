@@ -5,9 +5,9 @@ use super::items::{ItemIndex, ItemTable};
 use super::origins::OriginModel;
 use super::stamps::StampModel;
 use crate::codec::entropy::numbers::BitModel;
-use crate::codec::knowledge::slots::SlotClass;
 use crate::codec::models::boards::{BoardIndex, BoardModel};
 use crate::codec::models::values::ValueModel;
+use crate::codec::shared::slots::SlotClass;
 use crate::items::{ItemKey, Slot, Tallies};
 use crate::{BoardId, Stamp};
 

@@ -11,12 +11,12 @@ use super::stamps::{Bounds, StampModel, StampRole};
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::BitModel;
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::knowledge::dictionary::Base;
 use crate::codec::limits::{check_count, check_length};
 use crate::codec::models::addresses::AddressModel;
 use crate::codec::models::boards::Member;
 use crate::codec::models::shapes::SignatureModel;
 use crate::codec::models::values::{NAME_CLASS_COUNT, NameSymbol, ValueModel};
+use crate::codec::shared::dictionary::Base;
 use crate::items::{Address, Location, Register, SlotData, ValueRef};
 use crate::{DecodeError, Stamp};
 

@@ -5,9 +5,9 @@ use std::ops::Range;
 use foldhash::HashMap;
 
 use crate::codec::entropy::tables::get_or_grow;
-use crate::codec::knowledge::dictionary::hash_key;
 use crate::codec::models::boards::BoardIndex;
 use crate::codec::models::values::{NameSymbol, ValueSymbol};
+use crate::codec::shared::dictionary::hash_key;
 use crate::items::{Birth, ItemKey, Slot};
 use crate::{BoardId, Stamp};
 

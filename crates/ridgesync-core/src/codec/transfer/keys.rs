@@ -12,8 +12,8 @@ use super::items::{Expectation, LIST_COUNT};
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, NumberModel, code_tree, get_half_octave, get_width};
 use crate::codec::entropy::range_coder::Coder;
-use crate::codec::knowledge::slots::SlotClass;
 use crate::codec::models::boards::{BoardIndex, BoardRole, Member};
+use crate::codec::shared::slots::SlotClass;
 use crate::items::{Birth, ItemKey, SlotDifference};
 use crate::{DecodeError, Stamp};
 

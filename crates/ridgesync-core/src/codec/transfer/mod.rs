@@ -26,7 +26,7 @@ pub use self::pieces::{DifferencePiece, PieceSplitter, SlotPosition, decode_bulk
 use super::columns::ColumnBits;
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
-use super::knowledge::dictionary::Dictionary;
+use super::shared::dictionary::Dictionary;
 use crate::items::{BoardMap, find_wall_s};
 use crate::{BoardId, DecodeError, Entry, Stamp};
 

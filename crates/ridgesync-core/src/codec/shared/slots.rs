@@ -6,8 +6,8 @@ use super::ranks::{Candidates, RankModel};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::entropy::tables::get_or_grow;
 use crate::codec::models::boards::BoardIndex;
-use crate::codec::models::values::{NameSymbol, ValueModel, ValueSymbol};
-use crate::items::{Birth, ItemKey, StampedField, Tallies, extract_prefix};
+use crate::codec::models::fields::KnownField;
+use crate::items::{Birth, ItemKey, Tallies, extract_prefix};
 use crate::{DecodeError, Stamp};
 
 /// The index of a slot in the order of first appearance.
@@ -37,29 +37,6 @@ impl SlotClass {
         }
     }
 }
-
-/// A field whose name and value the [`ValueModel`](crate::codec::models::values::ValueModel) has.
-#[derive(Clone, Copy, Default)]
-pub struct KnownField {
-    /// The name.
-    pub name: NameSymbol,
-    /// The value.
-    pub value: ValueSymbol,
-    /// The stamp of the write.
-    pub stamp: Stamp,
-}
-
-impl KnownField {
-    /// The field that it stands for.
-    #[inline]
-    pub fn resolve(self, values: &ValueModel) -> StampedField<'_> {
-        let Self { name, value, stamp } = self;
-        StampedField::new(values.get_name(name), stamp, values.get_value(name, value))
-    }
-}
-
-/// A list of fields.
-pub type KnownFields = SmallVec<[KnownField; 6]>;
 
 /// One slot.
 pub struct SlotRecord {

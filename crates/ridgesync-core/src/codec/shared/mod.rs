@@ -18,7 +18,7 @@ use crate::{BoardId, DecodeError};
 
 /// What both sides know about boards, slots and values.
 #[derive(Default)]
-pub struct Knowledge {
+pub struct SharedModels {
     /// The boards named so far.
     pub boards: BoardModel,
     /// Their slots.
@@ -33,7 +33,7 @@ pub struct Knowledge {
     loaded_memory: usize,
 }
 
-impl Knowledge {
+impl SharedModels {
     /// Starts a stream on `scope`.
     pub fn new(scope: &[BoardId], dictionary: Option<Dictionary>) -> Self {
         Self { boards: BoardModel::new(scope), dictionary, ..Self::default() }
