@@ -1,10 +1,11 @@
-//! Slots that have edits but no location, because the create or the move that brought the item is written off.
+//! Slots that wait for a written-off entry: they have edits but no location, or lack a value that no board has.
 
 use imbl::ordmap::DiffItem;
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::{
-    Amount, Birth, BoardMap, BoardState, Effect, SliceOperation, Slot, TaskIndex, WriteTime, build_repair,
+    AbsentField, Amount, Birth, BoardMap, BoardState, Effect, Field, SliceOperation, Slot, TaskIndex,
+    ValueRef, WriteTime, build_repair,
 };
 use crate::{BoardId, Stamp};
 
@@ -27,7 +28,7 @@ pub fn find_orphans(boards: &BoardMap, earlier: &BoardMap) -> Vec<(BoardId, Slot
 /// The slices that make the edits of `orphan` on `board` visible, at the wall time `wall_s`. `boards` must be all boards.
 ///
 /// A task that is on another board gets the edits there. Otherwise the item is created again, with counts of 0 and
-/// the lowest stamp, so that the original create wins if it is reissued.
+/// the lowest stamp, so that the original create wins if it is reissued. A field whose value is lost is removed.
 pub fn build_orphan_repair(
     boards: &BoardMap,
     index: &TaskIndex,
@@ -39,31 +40,42 @@ pub fn build_orphan_repair(
     else {
         return Vec::new();
     };
+    let list_copies =
+        || boards.iter().filter_map(|(board, state)| Some((*board, state.get_slot_by_key(key)?)));
+    let build_slices = |stamp, effect| {
+        let (time, mut slice) = (Some(WriteTime { wall_s, stamp }), Vec::new());
+        let (item, birth, incarnation) = (key.id, key.birth, data.incarnation);
+        SliceOperation { item, birth, incarnation, stated_count: None, time, effect }.write(&mut slice);
+        vec![(board, slice)]
+    };
+    if !data.locations.is_empty() {
+        let copies: Vec<_> = list_copies().map(|(_, slot)| slot.parse()).collect();
+        let is_lost = |absent: &&AbsentField<'_>| {
+            let mut fields = copies.iter().flat_map(|copy| &copy.content.fields);
+            !fields.any(|field| field.name == absent.name && field.stamp >= absent.stamp)
+        };
+        // Each field has its own stamp, so each takes an entry. The changed slot is found again.
+        let Some(lost) = data.content.absent.iter().find(is_lost) else { return Vec::new() };
+        let fields = smallvec![Field { name: lost.name, value: ValueRef::Null }];
+        return build_slices(
+            Stamp(lost.stamp.0.saturating_add(1)),
+            Effect::Update { fields, deltas: SmallVec::new() },
+        );
+    }
     if let Birth::Task { .. } = key.birth {
-        let copies = boards.iter().filter_map(|(board, state)| Some((*board, state.get_slot_by_key(key)?)));
-        let copies: Vec<_> = copies.collect();
+        let copies: Vec<_> = list_copies().collect();
         if copies.iter().any(|(_, slot)| slot.parse().location().is_some()) {
             return build_repair(boards, index, copies.into_iter().map(|(board, _)| (board, key)));
         }
     }
     let counters = data.counters.iter().map(|counter| Amount { name: counter.name, value: 0 }).collect();
-    let operation = SliceOperation {
-        item: key.id,
-        birth: key.birth,
-        incarnation: data.incarnation,
-        stated_count: None,
-        time: Some(WriteTime { wall_s, stamp: Stamp(1) }),
-        effect: Effect::Create { fields: SmallVec::new(), counters, deltas: SmallVec::new() },
-    };
-    let mut slice = Vec::new();
-    operation.write(&mut slice);
-    vec![(board, slice)]
+    build_slices(Stamp(1), Effect::Create { fields: SmallVec::new(), counters, deltas: SmallVec::new() })
 }
 
 /// Without counters, the create of a supply would show a task. A task of unknown birth may be on any other board.
 fn is_orphan(slot: &Slot) -> bool {
     if slot.is_located() {
-        return false;
+        return slot.is_pending();
     }
     let data = slot.parse();
     let is_edited_task = matches!(data.birth, Birth::Task { .. }) && !data.content.fields.is_empty();

@@ -67,8 +67,8 @@ impl<S: Store> Replica<S> {
                 || replica.advance_transfer()?
                 || replica.install_snapshots(now)?
                 || (!replica.downloads.delays_steps(now) && replica.extend_visible_cut()?)
-                || replica.repair_orphans(now)?
                 || replica.repair_slots(now)?
+                || replica.repair_orphans(now)?
                 || replica.leave_kept_boards()?
                 || replica.expire_backlog(now)?;
             replica.state.counters.clock.compare(now.wall_s);

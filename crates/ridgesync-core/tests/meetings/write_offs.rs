@@ -189,3 +189,37 @@ fn later_edits_survive_the_write_off_of_the_create_or_the_move_that_they_follow(
     }
     assert_eq!(list_fields(&fleet, ARCHIVE, z, "moved"), None);
 }
+
+#[test]
+fn a_task_is_not_withheld_for_a_value_that_is_written_off() {
+    let mut fleet = Fleet::new(&["XYZ", "XY", "*"]);
+    let [x, y, z] = ['X', 'Y', 'Z'].map(|board| fleet.boards[&board]);
+    fleet.commit(
+        AUTHOR,
+        json!([{"op": "create", "board": x, "item": "task", "fields": {"title": "Cut line"}}]),
+    );
+    fleet.meet_all();
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let lost = fleet.commit(
+        AUTHOR,
+        json!([
+            {"op": "set", "board": x, "item": "task", "fields": {"text": "lost"}},
+            {"op": "move", "board": x, "item": "task", "to": z},
+        ]),
+    );
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    // The later move wins, and the tablet's repair lists the field `text`, whose value is on Z.
+    fleet.now.wall_s += 10;
+    fleet.commit(TABLET, json!([{"op": "move", "board": x, "item": "task", "to": y}]));
+    fleet.copy_entry(lost, AUTHOR, TABLET);
+    apply_deliveries(&mut fleet.replicas[TABLET], vec![Delivery::Damaged(lost.into())], fleet.now).unwrap();
+    assert_eq!(fleet.replicas[TABLET].view().boards()[&y].pending_tasks().count(), 1);
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, false));
+    for device in [TABLET, ARCHIVE] {
+        let task = fleet.replicas[device].view().boards()[&y].get_item(y, "task").unwrap();
+        assert_eq!(Vec::from_iter(task.fields.into_keys()), ["title"]);
+    }
+}

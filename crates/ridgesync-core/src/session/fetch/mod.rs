@@ -306,9 +306,16 @@ impl Fetch {
         let Outcome { has_more, is_cancelled, is_stale, ref reached, .. } = open.outcome;
         self.rounds.iter_mut().flatten().for_each(|round| round.is_listed = false);
         let round = self.rounds[get_round_index(stream)].as_mut().expect("a round has made the request");
-        let has_progress = state.whole != before.whole
-            || state.visible != before.visible
-            || state.volatile.update_count != before.volatile.update_count;
+        let has_new_data = match &open.request {
+            // Pieces that the replica has dropped again would be asked for without end.
+            Request::Snapshots(request) => {
+                let [bytes, earlier_bytes] =
+                    [state, before].map(|state| state.snapshots.count_staged_bytes(&request.boards));
+                bytes != earlier_bytes || state.counters.cursor != before.counters.cursor
+            }
+            _ => state.volatile.update_count != before.volatile.update_count,
+        };
+        let has_progress = has_new_data || state.whole != before.whole || state.visible != before.visible;
         let is_continued = has_more == Some(true) && has_progress && !is_cancelled;
         let has_failed = match &open.request {
             _ if is_cancelled => true,
