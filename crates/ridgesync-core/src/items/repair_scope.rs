@@ -154,8 +154,10 @@ impl<'a> RepairScope<'a> {
             let mut available =
                 copies.iter().filter(|copy| copy.stamp == latest.stamp && copy.value.is_some());
             let value = available.clone().next().and_then(|copy| copy.value);
-            let is_stranded =
-                latest.address != address && available.any(|copy| copy.address.board != address.board);
+            // After a write-off, the winning board can lack a value that is addressed to it.
+            let is_delivered = latest.address == address
+                && (latest.value.is_some() || self.get_slot(address.board).is_none());
+            let is_stranded = !is_delivered && available.any(|copy| copy.address.board != address.board);
             content.push(match is_stranded {
                 true => Register { address, value, ..latest },
                 false => Register { value: None, ..latest },
