@@ -1,5 +1,7 @@
 # Items and repair
 
+move-rules.md replaces the incarnations and the hidden values of this entry.
+
 ## Problem
 
 A board's items must be a function of the slices applied to it, a task must end on one board although no device may store

@@ -51,7 +51,32 @@ The simulator found one more: xxh3 only adds its seed to a short input, so `t34`
 
 ## The cost of immediate repair
 
-Being measured.
+`fleet generate --tablets 40 --hours 36` with `--workload uneven --seed 11` (1,477 conflicts) and `--workload hot --seed 7` (2,805), simulated once each with
+temporary counters. A repair here is one task in one entry. Bytes are those of all links, 97% or more on Wi-Fi. CPU is the whole simulation's on a loaded machine,
+and its row for 0.3.0 also has the old sessions and checker.
+
+| variant | uneven: repairs per conflict | MB | CPU s | hot: repairs per conflict | MB | CPU s |
+|---|--:|--:|--:|--:|--:|--:|
+| 0.3.0 | not counted | 63 | 37 | not counted | 80 | 44 |
+| Immediate repair after every step | 11.6 | 122 | 77 | 9.7 | 157 | 117 |
+| After a first repair, apply the rest of the download in one step | 6.9 | 97 | 63 | | | |
+| **And authors leave bookkeeping to a known archive** | **5.7** | **95** | **63** | **5.5** | **124** | **87** |
+| Instead, always apply a download in one step | 6.0 | 82 | 61 | | | |
+
+The starting design's model expected 2 to 3, because it delivered a conflict together with its repair. In real sessions 99% of the immediate repairs were
+written in the middle of a download whose end had the same repairs. Both sides of a meeting also repair the same conflicts at once. **So 2 to 3 is missed.**
+
+- The last row is cheaper, but delays every step behind any open download, also on an archive that always has one. It would need the delay per peer.
+- Taking every plausible move as stated, whatever its slice count, passed a sample of the model and gained under 1%.
+- A losing copy whose winner is on an unstored board now stays shown if it lacks no value. That was not measured by itself.
+- A derived view needs no repairs, but then a board's content depends on which other boards a device stores.
+
+| pending tasks | episodes on 40 tablets | share of the tasks shown, sampled hourly | duration: median, p90, longest |
+|---|--:|--:|---|
+| uneven | 667 | 0.023% | 0 s, 9.9 h, 23 h |
+| hot | 493 | 0.003% | 0 s, 2 s, 4.8 h |
+
+Most end within the meeting that began them. The others wait for the tablet's next meeting.
 
 ## Expiry
 
