@@ -66,6 +66,8 @@ and its row for 0.3.0 also has the old sessions and checker.
 The starting design's model expected 2 to 3, because it delivered a conflict together with its repair. In real sessions 99% of the immediate repairs were
 written in the middle of a download whose end had the same repairs. Both sides of a meeting also repair the same conflicts at once. **So 2 to 3 is missed.**
 
+- The rule in the repository is wider than the one in bold: an author also repairs at once for a lost move to a stored board. On uneven it took 96 MB and
+  1,481 repair entries, against 1,228 in bold and 1,521 in the row above.
 - The last row is cheaper, but delays every step behind any open download, also on an archive that always has one. It would need the delay per peer.
 - Taking every plausible move as stated, whatever its slice count, passed a sample of the model and gained under 1%.
 - A losing copy whose winner is on an unstored board now stays shown if it lacks no value. That was not measured by itself.
