@@ -156,6 +156,24 @@ fn a_device_without_the_source_board_shows_one_copy_with_both_edits() {
 }
 
 #[test]
+fn a_repair_that_does_not_know_of_a_departure_from_its_winning_board_still_reaches_that_copy() {
+    const W: BoardId = BoardId(4);
+    let mut network = Network::new(&[&[X, Y, Z][..], &[W, Y], &[X, W], &[Y], &[Z]]);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.converge();
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(0, &[move_task(Y, "t", Z)]);
+    network.commit(2, &[move_task(X, "t", W)]);
+    (2..4).for_each(|index| network.apply_entries(1, index));
+    network.commit(1, &[move_task(W, "t", Y)]);
+    network.deliver(2, 4);
+    network.repair(2);
+    network.devices.drain(..2);
+    network.converge();
+    network.assert_task("t", Y, json!({}));
+}
+
+#[test]
 fn a_departed_task_leaves_no_value_behind() {
     let mut network = create_network();
     network.commit(0, &[set_field(X, "t", "note", Some("culvert washed out"))]);
