@@ -223,3 +223,15 @@ fn a_task_is_not_withheld_for_a_value_that_is_written_off() {
         assert_eq!(Vec::from_iter(task.fields.into_keys()), ["title"]);
     }
 }
+
+#[test]
+fn a_reissue_that_arrives_before_its_notice_does_not_count() {
+    let (mut fleet, lost) = lose_transaction(&[]);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    fleet.run_meeting(AUTHOR, ARCHIVE, false);
+    let [holder, tablet] = [ARCHIVE, TABLET].map(|device| fleet.replicas[device].view());
+    let reissue = holder.visible_cut().difference(tablet.visible_cut()).iter().next().unwrap();
+    fleet.copy_entry(reissue, ARCHIVE, TABLET);
+    assert_eq!(fleet.get_count(TABLET, 'X'), Some(2));
+}
