@@ -15,9 +15,8 @@ use super::plan::Step;
 use super::signals::Stage;
 use crate::history::CatchUp;
 
-/// A node treats a link as slow if its TLS handshake takes at least this long.
-const SLOW_ROUND_TRIP: Duration = Duration::from_millis(100);
-const HANDSHAKE_DELAY_MARGIN: Duration = Duration::from_millis(10);
+/// Below this rate a node would measure a link as an uplink. Compressed time does not pace links, so it declares that.
+const MIN_LOCAL_BYTES_PER_S: f64 = 131_072.0;
 /// The TCP and TLS handshakes, and the first request.
 const ROUND_TRIPS_BEFORE_DATA: f64 = 3.0;
 /// The part of a contact's bytes that its first session leaves for later ones, as a live session would
@@ -124,7 +123,7 @@ impl Player<'_, '_> {
         let (earlier_session, later_session) = (&plan.sessions[earlier], &plan.sessions[later]);
         let is_within_window =
             later_session.at - earlier_session.at < self.fleet.arguments.reorder_window_s.into();
-        let is_slow = |session| self.get_round_trip(session) >= SLOW_ROUND_TRIP;
+        let is_slow = |session| self.is_slow(session);
         // The plan gives a contact that opens beside another one a second session for what the first missed.
         let opens_beside =
             later_session.is_first && plan.get_contact(earlier).interval.end > later_session.at;
@@ -133,23 +132,21 @@ impl Player<'_, '_> {
         !has_same_peer && (is_independent || (is_within_window && (is_slow(earlier) || is_slow(later))))
     }
 
-    fn get_round_trip(&self, session: usize) -> Duration {
-        let rtt_ms = self.fleet.scenario.links[self.fleet.plan.get_contact(session).link].rtt_ms;
-        Duration::from_millis(rtt_ms as u64)
+    fn is_slow(&self, session: usize) -> bool {
+        self.fleet.scenario.links[self.fleet.plan.get_contact(session).link].bytes_per_s
+            < MIN_LOCAL_BYTES_PER_S
     }
 
     fn dial_session(&self, session: usize, client: &Client) -> Result<()> {
         let Fleet { plan, signals, shards, failures, .. } = self.fleet;
         let (planned, contact) = (&plan.sessions[session], plan.get_contact(session));
-        let (capacity, round_trip) = (plan.capacities[planned.contact], self.get_round_trip(session));
+        let (capacity, link) = (plan.capacities[planned.contact], &self.fleet.scenario.links[contact.link]);
         let duration_s = contact.interval.end - contact.interval.start;
         let (bytes_per_s, setup_s) =
-            (capacity.byte_count / duration_s, ROUND_TRIPS_BEFORE_DATA * round_trip.as_secs_f64());
+            (capacity.byte_count / duration_s, ROUND_TRIPS_BEFORE_DATA * link.rtt_ms / 1e3);
         let share = if planned.is_first && capacity.session_count > 1 { 1.0 - RESERVED_SHARE } else { 1.0 };
         let allowed_bytes = ((duration_s - setup_s) * bytes_per_s * share) as u64;
         let byte_limit = allowed_bytes.saturating_sub(self.add_spent_bytes(planned.contact, 0));
-        let is_slow = round_trip >= SLOW_ROUND_TRIP;
-        let handshake_delay = if is_slow { SLOW_ROUND_TRIP + HANDSHAKE_DELAY_MARGIN } else { Duration::ZERO };
 
         let shard = shards.find_remote_shard(contact.devices[1]);
         if !signals.wait_for((session, Stage::AcceptorReady), shard)? {
@@ -158,9 +155,11 @@ impl Player<'_, '_> {
         let (mut byte_count, mut attempt) = (0, 1);
         let current_point = loop {
             let byte_limit = Some(byte_limit - byte_count);
-            let conditions = LinkConditions { byte_limit, handshake_delay, ..LinkConditions::default() };
+            let conditions = LinkConditions { byte_limit, ..LinkConditions::default() };
             let proxy = self.fleet.start_proxy(contact, conditions)?;
-            let result = client.sync(&proxy.address().to_string(), true);
+            let mut request = self.fleet.create_sync_request(contact, &proxy);
+            request.metered |= self.is_slow(session);
+            let result = client.sync_with_options(&request);
             let earlier_bytes = byte_count;
             byte_count += proxy.byte_count();
             let reason = match result {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use ridgesync::SyncReport;
+use ridgesync::http::types::SyncRequest;
 
 use super::board_ids::BoardIds;
 use super::clock::Clock;
@@ -54,6 +55,16 @@ impl Fleet {
         let target = self.shards.find_remote_device(acceptor).unwrap_or(local_address);
         let conditions = LinkConditions { address_index: 1 + contact.medium as u32, ..conditions };
         Proxy::start(target, conditions).with_context(|| format!("cannot start a proxy towards {target}"))
+    }
+
+    /// The request with which the dialer of `contact` opens a session through `proxy`.
+    pub fn create_sync_request(&self, contact: &Contact, proxy: &Proxy) -> SyncRequest {
+        SyncRequest {
+            address: proxy.address().to_string(),
+            metered: self.scenario.links[contact.link].metered,
+            courier: self.scenario.devices[contact.devices[0]].courier,
+            ..SyncRequest::default()
+        }
     }
 
     pub fn get_clock(&self) -> &Clock {

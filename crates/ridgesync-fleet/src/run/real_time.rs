@@ -154,7 +154,7 @@ fn dial_contact(fleet: &Fleet, rates: &Rates, device: &Mutex<Device>, contact: &
     while Instant::now() < end {
         let (proxy, dial_time) = (fleet.start_proxy(contact, conditions.clone())?, start.elapsed());
         let client = device.lock().find_client();
-        let session_point = client.and_then(|client| run_live_session(fleet, &client, &proxy));
+        let session_point = client.and_then(|client| run_live_session(fleet, &client, contact, &proxy));
         current_point =
             current_point.or(session_point.map(|(time, bytes)| (dial_time + time, byte_count + bytes)));
         byte_count += proxy.byte_count();
@@ -170,8 +170,13 @@ fn dial_contact(fleet: &Fleet, rates: &Rates, device: &Mutex<Device>, contact: &
 }
 
 /// Returns when the session has ended, with its point of becoming current. Failures are the link's or a fault's.
-fn run_live_session(fleet: &Fleet, client: &Client, proxy: &Proxy) -> Option<(Duration, u64)> {
-    let request = SyncRequest { address: proxy.address().to_string(), live: true, ..SyncRequest::default() };
+fn run_live_session(
+    fleet: &Fleet,
+    client: &Client,
+    contact: &Contact,
+    proxy: &Proxy,
+) -> Option<(Duration, u64)> {
+    let request = SyncRequest { live: true, ..fleet.create_sync_request(contact, proxy) };
     let report = client.sync_with_options(&request).ok()?;
     let is_open = || {
         client

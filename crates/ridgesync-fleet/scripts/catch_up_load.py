@@ -1,0 +1,155 @@
+#!/usr/bin/env python3
+"""Lets prepared tablets catch up at once over the kernel's TCP, on any number of machines (docs/fleet-run.md).
+
+`start` and `measure` run on each machine of tablets. `hashes` runs on all machines once they have settled, and
+`report` merges their output. Any release since 0.3.0 can be measured.
+"""
+
+import argparse
+import json
+import statistics
+import subprocess
+import sys
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+Json = dict[str, Any]
+
+PEER_PORT = 7420
+API_PORT = 7421
+POLL_INTERVAL_S = 0.2
+REQUEST_TIMEOUT_S = 120
+START_TIMEOUT_S = 400
+
+
+def call_api(data_directory: Path, method: str, path: str, body: Json | None = None) -> Json:
+    address = (data_directory / "api-address").read_text().strip()
+    token = (data_directory / "api-token").read_text().strip()
+    request = urllib.request.Request(
+        f"http://{address}/v1/{path}",
+        None if body is None else json.dumps(body).encode(),
+        {"Authorization": f"Bearer {token}", "Content-Type": "application/json"},
+        method=method,
+    )
+    with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
+        result: Json = json.load(response)
+        return result
+
+
+def list_sessions(data_directory: Path) -> list[Json]:
+    """Empty while the node does not answer."""
+    try:
+        return list(call_api(data_directory, "GET", "sessions")["sessions"])
+    except OSError:
+        return []
+
+
+def get_tablet_address(index: int) -> str:
+    """The address of the namespace `tablet-INDEX` of create_links.sh."""
+    return f"10.200.{index + 1}.1"
+
+
+def start_tablets(arguments: argparse.Namespace) -> None:
+    """Starts one node in each namespace, and returns once each has met its crew mates. The nodes keep running."""
+    directories, crew_size = arguments.data_directories, arguments.crew_size
+    for index, directory in enumerate(directories):
+        address = get_tablet_address(index)
+        command = ["ip", "netns", "exec", f"tablet-{index}", arguments.executable, "node", "--no-discovery"]
+        command += ["--data-dir", directory, "--api", f"{address}:{API_PORT}"]
+        for mate_index in range(index - index % crew_size, index):
+            command += ["--peer", f"{get_tablet_address(mate_index)}:{PEER_PORT}"]
+        with directory.with_suffix(".log").open("a") as log:
+            print(subprocess.Popen(command, stdout=log, stderr=log).pid, flush=True)
+    deadline = time.monotonic() + START_TIMEOUT_S
+    for directory in directories:
+        while True:
+            try:
+                sessions = call_api(directory, "GET", "sessions")["sessions"]
+                if sum(session["is_complete"] for session in sessions) >= crew_size - 1:
+                    break
+            except OSError:
+                pass
+            if time.monotonic() > deadline:
+                sys.exit(f"{directory} has not met its crew within timeout {START_TIMEOUT_S} s")
+            time.sleep(POLL_INTERVAL_S)
+
+
+def measure_catch_up(directory: Path, archives: list[str], start_s: float, timeout_s: float) -> Json:
+    """Adds `archives` as live peers, and waits until the node is current with one of them."""
+    call_api(directory, "PATCH", "peers", {"add": [{"address": address} for address in archives]})
+    open_bytes: dict[str, int] = {}
+    closed_bytes, current_after_s = 0, None
+    while current_after_s is None and time.monotonic() < start_s + timeout_s:
+        time.sleep(POLL_INTERVAL_S)
+        sessions = [session for session in list_sessions(directory) if session["is_peer_archive"]]
+        counts = {session["address"]: session["bytes_sent"] + session["bytes_received"] for session in sessions}
+        closed_bytes += sum(count for address, count in open_bytes.items() if counts.get(address, 0) < count)
+        open_bytes = counts
+        if any(session["is_current"] for session in sessions):
+            current_after_s = time.monotonic() - start_s
+    byte_count = closed_bytes + sum(open_bytes.values())
+    return {"name": directory.name, "current_after_s": current_after_s, "bytes": byte_count}
+
+
+def measure_catch_ups(arguments: argparse.Namespace) -> None:
+    start_s = time.monotonic() - arguments.elapsed_s
+
+    def print_catch_up(directory: Path) -> None:
+        record = measure_catch_up(directory, arguments.archives, start_s, arguments.timeout_s)
+        print(json.dumps(record) + "\n", end="", flush=True)
+
+    with ThreadPoolExecutor(len(arguments.data_directories)) as executor:
+        list(executor.map(print_catch_up, arguments.data_directories))
+
+
+def print_hashes(arguments: argparse.Namespace) -> None:
+    for directory in arguments.data_directories:
+        boards = call_api(directory, "POST", "read", {"hashes_only": True})["boards"]
+        hashes = {board: content["hash"] for board, content in boards.items()}
+        print(json.dumps({"name": directory.name, "hashes": hashes}))
+
+
+def print_report(arguments: argparse.Namespace) -> None:
+    """Exits non-zero unless every tablet became current and shows the boards of the device `archive`."""
+    records = [json.loads(line) for path in arguments.files for line in path.read_text().splitlines()]
+    hashes = {record["name"]: record["hashes"] for record in records if "hashes" in record}
+    # A machine that restarts measures again. The first record of each tablet counts.
+    catch_ups = {record["name"]: record for record in reversed(records) if "bytes" in record}
+    for key in ("current_after_s", "bytes"):
+        values = sorted(float("inf") if record[key] is None else record[key] for record in catch_ups.values())
+        p99 = values[-(len(values) // 100) - 1]
+        print(f"{key}: p50 {statistics.median(values):.1f}, p99 {p99:.1f}, max {values[-1]:.1f}")
+    incomplete_count = sum(record["current_after_s"] is None for record in catch_ups.values())
+    differing_names = [
+        name for name in catch_ups if not hashes.get(name) or not hashes[name].items() <= hashes["archive"].items()
+    ]
+    print(f"{len(catch_ups)} tablets, {incomplete_count} not current, {len(differing_names)} differ from the archive")
+    if incomplete_count or differing_names:
+        sys.exit(f"failed; the first tablets that differ are {differing_names[:5]}")
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    start, measure, hashes, report = map(commands.add_parser, ("start", "measure", "hashes", "report"))
+    start.add_argument("--executable", required=True)
+    start.add_argument("--crew-size", type=int, default=5, help="consecutive tablets with live Wi-Fi sessions")
+    start.set_defaults(run=start_tablets)
+    measure.add_argument("--archive", dest="archives", action="append", required=True, metavar="HOST:PORT")
+    measure.add_argument("--timeout-s", type=float, default=300)
+    measure.add_argument("--elapsed-s", type=float, default=0, help="after a restart: the time since the first call")
+    measure.set_defaults(run=measure_catch_ups)
+    hashes.set_defaults(run=print_hashes)
+    for command in (start, measure, hashes):
+        command.add_argument("data_directories", type=Path, nargs="+")
+    report.add_argument("files", type=Path, nargs="+")
+    report.set_defaults(run=print_report)
+    arguments = parser.parse_args()
+    arguments.run(arguments)
+
+
+if __name__ == "__main__":
+    main()
