@@ -36,7 +36,12 @@ pub(super) fn create_fleet(
     ridgesync::raise_descriptor_limit();
     let hosts = options.hosts.as_deref().map(read_hosts).transpose()?.unwrap_or_default();
     let (plan, host_count) = (Plan::new(&scenario), hosts.len());
-    let shards = Shards::new(&scenario.devices, hosts, options.shard_index.unwrap_or(0))?;
+    let shards = Shards::new(
+        &scenario.devices,
+        &scenario.list_initial_boards(),
+        hosts,
+        options.shard_index.unwrap_or(0),
+    )?;
     let run_description = (scenario.to_string(), plan.sessions.len(), host_count, options.start_time);
     let fingerprint = xxh3_64(format!("{run_description:?}").as_bytes());
     let failures = Arc::new(Failures::default());

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
+use std::ops::RangeFrom;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -21,8 +22,14 @@ pub(super) struct Shards {
 }
 
 impl Shards {
-    /// Neighbors in `devices` share a shard, because crews are declared together and meet most often.
-    pub fn new(devices: &[Device], hosts: Vec<SocketAddr>, own_index: usize) -> Result<Self> {
+    /// Neighbors in `devices` share a shard, because crews are declared together and meet most often. Gateways
+    /// and couriers, which have no initial `boards`, are the busiest devices, so they go to the shards in turn.
+    pub fn new(
+        devices: &[Device],
+        boards: &[Vec<usize>],
+        hosts: Vec<SocketAddr>,
+        own_index: usize,
+    ) -> Result<Self> {
         let shard_count = hosts.len().max(1);
         ensure!(
             own_index < shard_count,
@@ -31,16 +38,20 @@ impl Shards {
         let archive_count = devices.iter().filter(|device| device.archive).count();
         let has_room = shard_count >= archive_count * MIN_SHARDS_PER_DEDICATED_ARCHIVE;
         let dedicated_count = if has_room { archive_count } else { 0 };
-        let (mut archive_index, mut other_index, mut device_counts) = (0, 0, vec![0; shard_count]);
-        let mut placements = Vec::new();
-        for device in devices {
+        let shared_count = shard_count - dedicated_count;
+        let is_relay = |index: usize| !devices[index].archive && boards[index].is_empty();
+        let relay_count = (0..devices.len()).filter(|&index| is_relay(index)).count();
+        let (mut archive_indexes, mut relay_indexes, mut other_indexes) = (0.., 0.., 0..);
+        let take_index = |indexes: &mut RangeFrom<usize>| indexes.next().expect("the range has no end");
+        let (mut placements, mut device_counts) = (Vec::new(), vec![0; shard_count]);
+        for (index, device) in devices.iter().enumerate() {
             let shard = if device.archive && has_room {
-                archive_index += 1;
-                archive_index - 1
+                take_index(&mut archive_indexes)
+            } else if is_relay(index) {
+                dedicated_count + take_index(&mut relay_indexes) % shared_count
             } else {
-                other_index += 1;
-                dedicated_count
-                    + (other_index - 1) * (shard_count - dedicated_count) / (devices.len() - dedicated_count)
+                let other_count = devices.len() - dedicated_count - relay_count;
+                dedicated_count + take_index(&mut other_indexes) * shared_count / other_count
             };
             placements.push((shard, device_counts[shard]));
             device_counts[shard] += 1;
@@ -110,19 +121,20 @@ pub(super) fn read_hosts(path: &Path) -> Result<Vec<SocketAddr>> {
 mod tests {
     use super::*;
 
-    /// One archive and four tablets, on shards with the ports `first_port`, `first_port` + 100 and so on.
+    /// One archive, four tablets and two gateways, on shards with the ports `first_port`, `first_port` + 100 and so on.
     fn create_shards(shard_count: u16, own_index: usize, first_port: u16) -> Result<Shards> {
         let create_device =
             |index| Device { name: format!("d{index}"), archive: index == 0, ..Device::default() };
         let hosts = (0..shard_count).map(|index| (Ipv4Addr::LOCALHOST, first_port + 100 * index).into());
-        Shards::new(&(0..5).map(create_device).collect::<Vec<_>>(), hosts.collect(), own_index)
+        let boards: Vec<_> = (0..7).map(|index| Vec::from_iter((index < 5).then_some(0))).collect();
+        Shards::new(&(0..7).map(create_device).collect::<Vec<_>>(), &boards, hosts.collect(), own_index)
     }
 
     #[test]
-    fn archive_runs_alone_and_tablets_are_split_evenly() {
+    fn archive_runs_alone_and_tablets_and_gateways_are_split_evenly() {
         let list_devices = |own_index| create_shards(3, own_index, 9_000).unwrap().list_own_devices();
-        assert_eq!([0, 1, 2].map(list_devices), [vec![0], vec![1, 2], vec![3, 4]]);
-        assert_eq!(create_shards(0, 0, 0).unwrap().list_own_devices(), [0, 1, 2, 3, 4]);
+        assert_eq!([0, 1, 2].map(list_devices), [vec![0], vec![1, 2, 5], vec![3, 4, 6]]);
+        assert_eq!(create_shards(0, 0, 0).unwrap().list_own_devices(), [0, 1, 2, 3, 4, 5, 6]);
     }
 
     #[test]
@@ -136,6 +148,6 @@ mod tests {
     #[test]
     fn shard_index_and_ports_must_be_in_range() {
         assert!(create_shards(3, 3, 9_000).unwrap_err().to_string().contains("--shard-index 3"));
-        assert!(create_shards(1, 0, 65_533).unwrap_err().to_string().contains("from 1 to 65530"));
+        assert!(create_shards(1, 0, 65_533).unwrap_err().to_string().contains("from 1 to 65528"));
     }
 }
