@@ -18,13 +18,14 @@ pub struct RunArguments {
     /// Leave each link's rate and delay to the network. Meetings are still counted and cut.
     #[arg(long, requires = "real_time")]
     pub unshaped: bool,
-    /// Let an archive overlap a session on a slow link with others up to this many scenario seconds away.
+    /// Let an archive overlap a session on a slow link with others up to this many scenario seconds away, and a
+    /// gateway or courier its sessions with tablets.
     ///
     /// A fleet of thousands then runs several times faster, and a delay can be wrong by this much. The
     /// default, 0, keeps the schedule's exact order. See journal/fleet-runs.md.
     #[arg(long, value_name = "SECONDS", default_value_t = 0, conflicts_with = "real_time")]
     pub reorder_window_s: u32,
-    /// The most sessions that an archive runs at once in compressed time.
+    /// The most sessions that an archive, gateway or courier runs at once in compressed time.
     #[arg(long, value_name = "COUNT", default_value_t = 32, value_parser = clap::value_parser!(u16).range(1..))]
     pub archive_sessions: u16,
     /// Keep the data directories and logs here [default: a temporary directory, which is removed].

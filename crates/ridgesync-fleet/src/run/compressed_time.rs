@@ -39,7 +39,7 @@ pub(super) fn play_steps(fleet: &Fleet, index: usize, device: &Mutex<Device>) ->
         let mut unfinished = VecDeque::new();
         for &(at, step) in &fleet.plan.steps[index] {
             fleet.failures.check_abort()?;
-            let is_concurrent = matches!(step, Step::Session(_)) && fleet.scenario.devices[index].archive;
+            let is_concurrent = matches!(step, Step::Session(_)) && !player.is_tablet(index);
             let kept_count =
                 if is_concurrent { usize::from(fleet.arguments.archive_sessions) - 1 } else { 0 };
             player.wait_for_sessions(unfinished.drain(..unfinished.len().saturating_sub(kept_count)))?;
@@ -117,19 +117,28 @@ impl Player<'_, '_> {
         })
     }
 
-    /// Whether this archive may run `later` before `earlier` has finished.
+    /// Whether this archive or relay may run `later` before `earlier` has finished.
     fn can_overlap(&self, earlier: usize, later: usize) -> bool {
         let plan = &self.fleet.plan;
         let (earlier_session, later_session) = (&plan.sessions[earlier], &plan.sessions[later]);
         let is_within_window =
             later_session.at - earlier_session.at < self.fleet.arguments.reorder_window_s.into();
+        let has_same_peer = plan.get_contact(earlier).devices == plan.get_contact(later).devices;
+        if self.fleet.is_relay[self.index] {
+            let meets_tablet =
+                |session| plan.get_contact(session).devices.into_iter().any(|device| self.is_tablet(device));
+            return !has_same_peer && is_within_window && meets_tablet(earlier) && meets_tablet(later);
+        }
         let is_slow = |session| self.is_slow(session);
         // The plan gives a contact that opens beside another one a second session for what the first missed.
         let opens_beside =
             later_session.is_first && plan.get_contact(earlier).interval.end > later_session.at;
-        let has_same_peer = plan.get_contact(earlier).devices == plan.get_contact(later).devices;
         let is_independent = opens_beside || !plan.is_receiver(earlier, self.index);
         !has_same_peer && (is_independent || (is_within_window && (is_slow(earlier) || is_slow(later))))
+    }
+
+    fn is_tablet(&self, device: usize) -> bool {
+        !self.fleet.scenario.devices[device].archive && !self.fleet.is_relay[device]
     }
 
     fn is_slow(&self, session: usize) -> bool {

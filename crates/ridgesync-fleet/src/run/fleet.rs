@@ -27,6 +27,8 @@ use crate::scenario::Scenario;
 pub(super) struct Fleet {
     pub arguments: RunArguments,
     pub scenario: Scenario,
+    /// By device: whether it is a gateway or a courier, which starts without boards.
+    pub is_relay: Vec<bool>,
     pub plan: Plan,
     pub shards: Shards,
     pub signals: Arc<Signals>,

@@ -36,12 +36,9 @@ pub(super) fn create_fleet(
     ridgesync::raise_descriptor_limit();
     let hosts = options.hosts.as_deref().map(read_hosts).transpose()?.unwrap_or_default();
     let (plan, host_count) = (Plan::new(&scenario), hosts.len());
-    let shards = Shards::new(
-        &scenario.devices,
-        &scenario.list_initial_boards(),
-        hosts,
-        options.shard_index.unwrap_or(0),
-    )?;
+    let devices = scenario.devices.iter().zip(scenario.list_initial_boards());
+    let is_relay: Vec<_> = devices.map(|(device, boards)| !device.archive && boards.is_empty()).collect();
+    let shards = Shards::new(&scenario.devices, &is_relay, hosts, options.shard_index.unwrap_or(0))?;
     let run_description = (scenario.to_string(), plan.sessions.len(), host_count, options.start_time);
     let fingerprint = xxh3_64(format!("{run_description:?}").as_bytes());
     let failures = Arc::new(Failures::default());
@@ -86,6 +83,7 @@ pub(super) fn create_fleet(
         progress: Progress::new(step_times),
         arguments,
         scenario,
+        is_relay,
         plan,
         shards,
         signals,

@@ -23,10 +23,10 @@ pub(super) struct Shards {
 
 impl Shards {
     /// Neighbors in `devices` share a shard, because crews are declared together and meet most often. Gateways
-    /// and couriers, which have no initial `boards`, are the busiest devices, so they go to the shards in turn.
+    /// and couriers, which `is_relay` marks, are the busiest devices, so they go to the shards in turn.
     pub fn new(
         devices: &[Device],
-        boards: &[Vec<usize>],
+        is_relay: &[bool],
         hosts: Vec<SocketAddr>,
         own_index: usize,
     ) -> Result<Self> {
@@ -39,15 +39,14 @@ impl Shards {
         let has_room = shard_count >= archive_count * MIN_SHARDS_PER_DEDICATED_ARCHIVE;
         let dedicated_count = if has_room { archive_count } else { 0 };
         let shared_count = shard_count - dedicated_count;
-        let is_relay = |index: usize| !devices[index].archive && boards[index].is_empty();
-        let relay_count = (0..devices.len()).filter(|&index| is_relay(index)).count();
+        let relay_count = is_relay.iter().filter(|is_relay| **is_relay).count();
         let (mut archive_indexes, mut relay_indexes, mut other_indexes) = (0.., 0.., 0..);
         let take_index = |indexes: &mut RangeFrom<usize>| indexes.next().expect("the range has no end");
         let (mut placements, mut device_counts) = (Vec::new(), vec![0; shard_count]);
         for (index, device) in devices.iter().enumerate() {
             let shard = if device.archive && has_room {
                 take_index(&mut archive_indexes)
-            } else if is_relay(index) {
+            } else if is_relay[index] {
                 dedicated_count + take_index(&mut relay_indexes) % shared_count
             } else {
                 let other_count = devices.len() - dedicated_count - relay_count;
@@ -126,8 +125,8 @@ mod tests {
         let create_device =
             |index| Device { name: format!("d{index}"), archive: index == 0, ..Device::default() };
         let hosts = (0..shard_count).map(|index| (Ipv4Addr::LOCALHOST, first_port + 100 * index).into());
-        let boards: Vec<_> = (0..7).map(|index| Vec::from_iter((index < 5).then_some(0))).collect();
-        Shards::new(&(0..7).map(create_device).collect::<Vec<_>>(), &boards, hosts.collect(), own_index)
+        let is_relay: Vec<_> = (0..7).map(|index| index >= 5).collect();
+        Shards::new(&(0..7).map(create_device).collect::<Vec<_>>(), &is_relay, hosts.collect(), own_index)
     }
 
     #[test]
