@@ -7,7 +7,7 @@ use crate::codec::{DifferencePiece, SlotPosition};
 use crate::delivery::Download;
 use crate::state::{Event, PreparedBoards};
 use crate::store::{Store, StoreError};
-use crate::{DeviceId, Time};
+use crate::{BoardSet, Cut, DeviceId, Time};
 
 /// A response that has delivered nothing for this long counts as interrupted.
 const DOWNLOAD_TIMEOUT_MS: u64 = 30_000;
@@ -20,6 +20,17 @@ pub(super) struct Downloads {
     has_caused_repair: bool,
     /// The boards of the staged transfer that have been applied to copies, and the id of that transfer.
     prepared: (PreparedBoards, u64),
+    /// The state in which the incomplete staged transfer was last found applicable. That check is linear in the fleet.
+    checked: Option<CheckedTransfer>,
+}
+
+/// The id of a transfer, and the parts of the state whose change can make it inapplicable.
+#[derive(Debug, PartialEq)]
+struct CheckedTransfer {
+    id: u64,
+    visible: Cut,
+    active: BoardSet,
+    write_off_digest: u32,
 }
 
 impl Downloads {
@@ -79,7 +90,13 @@ impl<S: Store> Replica<S> {
         if self.downloads.prepared.1 != id {
             self.downloads.prepared = (PreparedBoards::default(), id);
         }
-        let event = if !self.state.can_apply_transfer(&transfer, &self.store)? {
+        let (visible, active) = (self.state.visible.clone(), self.state.active.clone());
+        let checked =
+            CheckedTransfer { id, visible, active, write_off_digest: self.state.compute_write_off_digest() };
+        let is_applicable = (transfer.next.is_some() && self.downloads.checked.as_ref() == Some(&checked))
+            || self.state.can_apply_transfer(&transfer, &self.store)?;
+        self.downloads.checked = (is_applicable && transfer.next.is_some()).then_some(checked);
+        let event = if !is_applicable {
             self.downloads.prepared = Default::default();
             Event::TransferDropped
         } else if transfer.prepare_boards(&mut self.downloads.prepared.0, &self.state) {

@@ -3,7 +3,7 @@
 //! They are smaller than the entries that they stand for (journal/net-differences.md), but leave a gap on the
 //! active boards, and are valid only on top of exactly their base. One is staged until its last piece has arrived.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -29,13 +29,18 @@ pub struct StateTransfer {
     /// The slots below `next`, or all if that is `None`.
     pub(crate) difference: Difference,
     pub(crate) next: Option<SlotPosition>,
+    /// Caches [`StateTransfer::compute_id`], which takes time linear in the fleet and is needed for each piece.
+    #[serde(skip)]
+    pub(crate) id: OnceLock<u64>,
 }
 
 impl StateTransfer {
     /// Equal for two transfers with the same slots.
     pub(crate) fn compute_id(&self) -> u64 {
-        let cuts = [&self.base, &self.archived, &self.cut].map(DotSet::compute_hash);
-        compute_hash(&(cuts, &self.scope, self.write_off_digest))
+        *self.id.get_or_init(|| {
+            let cuts = [&self.base, &self.archived, &self.cut].map(DotSet::compute_hash);
+            compute_hash(&(cuts, &self.scope, self.write_off_digest))
+        })
     }
 
     /// Applies a further part of the complete boards to copies of those of `state`. Returns whether more remain.
