@@ -52,7 +52,12 @@ The figures are in [the manual](../docs/writers.md#measurements). The changes we
   45 MB per catch-up. Those sessions still listed the ranges of whole cuts.
 - With the new sessions, whose sets move to the replica's present table, an idle session takes 0.2 MB, and two current tablets first meet in 7 to 27 kB.
 - `short_windows` still failed then. The parts of a long cut were stored, but the next session proposed only the archived cut, so they were sent again.
-- The first measurement of a start on day 120 was 148 ms against 86 ms on day 3, a third of it in loading the table.
+- The first measurement of a start on day 120 was 148 ms against 86 ms on day 3, a third of it in loading the table. Reading the rows device by device
+  gave 143 against 78 ms, which is no gain beyond the noise. The target of 1.25 times is missed.
+- Removing expired entries 4,096 ranges at a time lowered the peak during an expiry on day 120 from 56 to 48 MB.
+- The slowest commit during an expiry was 49, 137 and 122 ms on days 3, 30 and 120, against 173, 2,061 and 15,149 ms. At a load average of up to 100 that shows little.
+- `archive_load` still fails, with 29 MB per catch-up. I assumed that something still listed the writers. It does not: 12 sessions peak at 482 MB with 720,000 writers,
+  and at 424 MB without restarts. Most page faults of the sessions are in `History::select_entries`, and then in coalescing and the dictionary.
 
 ## Also found
 

@@ -85,8 +85,9 @@ pub(crate) fn reduce_heads(
     mut unvisited: Vec<&[Edge]>,
 ) -> DotSet {
     let find_position = |dot: Dot| Some((indices.get_index(dot.writer)?, dot.sequence));
-    for (index, sequence) in base.last_dots().filter_map(find_position) {
-        split_edges(&mut unvisited[index], sequence);
+    // `base` has every writer of the season, and `indices` only the recent ones.
+    for (&writer, &index) in indices.0.iter().filter(|_| !base.is_empty()) {
+        split_edges(&mut unvisited[index as usize], base.get_prefix_length(writer));
     }
     let (mut referenced, mut reached) = (vec![0; unvisited.len()], vec![0; unvisited.len()]);
     heads.last_dots().filter_map(find_position).for_each(|(index, sequence)| reached[index] = sequence);

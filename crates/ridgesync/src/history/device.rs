@@ -16,7 +16,7 @@ pub(crate) fn read_device_changes(
     query: &DeviceChangesQuery,
     limit: usize,
 ) -> Result<DeviceChanges, StoreError> {
-    let dots = view.visible_cut().filter_ranges(|range| range.writer.device() == device);
+    let dots = view.visible_cut().select_device(device);
     let mut cursors = collect_in_parallel(reader, &dots, |entry, cursors| {
         let cursor = HistoryCursor { stamp: entry.stamp, dot: entry.dot };
         if Some(cursor) > query.after

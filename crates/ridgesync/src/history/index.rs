@@ -62,6 +62,11 @@ impl HistoryIndex {
     /// The new segment also replaces those that are not much larger, so the number of segments that are not
     /// full is logarithmic.
     pub(crate) fn add_segment(&self, view: &View, reader: &dyn StoreReader) -> Result<bool, StoreError> {
+        {
+            // Read from the segments, the set has a range for each writer of the season.
+            let mut contents = self.lock_contents();
+            contents.dots = Arc::new(contents.dots.share_table(view.visible_cut()));
+        }
         let contents = self.get_contents();
         let mut dots = view.visible_cut().difference(&contents.dots).intersection(view.whole_dots());
         if dots.is_empty() {
