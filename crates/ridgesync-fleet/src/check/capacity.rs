@@ -45,11 +45,12 @@ pub(super) struct Knowledge {
     /// The start of the last exchange with any device.
     pub last_exchange_at: f64,
     round_trips: RoundTrips,
-    /// The last join or disk loss. An answer to an earlier request may be of no use.
+    /// The last join, disk loss or news of a write-off. An answer to an earlier request may be of no use.
     changed_at: f64,
     lost_disk_at: Option<f64>,
-    /// The size of the entries that the device knows to be archived.
-    archived_bytes: usize,
+    known_archived: EntrySet,
+    /// When the device had news of the latest write-off that it knows of.
+    pub write_off_known_at: Option<f64>,
     /// Of an archive: the part of its entries that is closed under happens-before.
     closed: Option<Frontier>,
 }
@@ -110,7 +111,7 @@ struct Offer {
     unarchived: EntrySet,
     archive_states: Vec<Arc<ArchiveState>>,
     archive_times: HashMap<usize, f64>,
-    archived_bytes: usize,
+    known_archived: EntrySet,
     round_trips: RoundTrips,
     /// What each device that has room for it takes of `round_trips`.
     relayed: HashMap<usize, RoundTrips>,
@@ -143,6 +144,7 @@ struct AssuredFlood<'a> {
     expired: Archived<'a>,
     retention_s: f64,
     committed_bytes: usize,
+    last_write_off_at: Option<f64>,
     offers: HashMap<usize, Offer>,
     /// The contacts whose exchange ends, or whose next one starts, by the bits of that time.
     timers: BinaryHeap<Reverse<(u64, usize)>>,
@@ -180,6 +182,7 @@ impl<'a> AssuredFlood<'a> {
             archived,
             retention_s: (retention_s - find_largest_clock_step_s(run)).max(0.0),
             committed_bytes: 0,
+            last_write_off_at: None,
             offers: HashMap::default(),
             timers: BinaryHeap::new(),
             findings: Findings::default(),
@@ -200,10 +203,12 @@ impl<'a> AssuredFlood<'a> {
     /// Whether the budget of `device` holds the state of all boards, every entry that it does not know to be
     /// archived, and `extra_bytes`. Entries count twice, since the size of a move is a guess.
     fn has_room(&self, device: usize, extra_bytes: usize) -> bool {
-        let unarchived_bytes = self.committed_bytes.saturating_sub(self.knowledge[device].archived_bytes);
-        let needed_bytes = self.sizes.state_bytes + 2 * (unarchived_bytes + extra_bytes);
+        let count_needed_bytes = || {
+            let archived_bytes = self.sizes.sum_entry_bytes(&self.knowledge[device].known_archived);
+            self.sizes.state_bytes + 2 * (self.committed_bytes.saturating_sub(archived_bytes) + extra_bytes)
+        };
         self.is_relay[device]
-            || self.run.scenario.devices[device].relay_budget_bytes >= Some(needed_bytes as u64)
+            || self.run.scenario.devices[device].relay_budget_bytes >= Some(count_needed_bytes() as u64)
     }
 
     fn apply_events(&mut self, device: usize, now: f64) {
@@ -215,6 +220,7 @@ impl<'a> AssuredFlood<'a> {
                 HoldingsEvent::Joined => knowledge.changed_at = *at,
                 HoldingsEvent::DiskFailed => knowledge.round_trips = RoundTrips::default(),
                 HoldingsEvent::WrittenOff(entries) => {
+                    self.last_write_off_at = Some(*at);
                     let lost = entries.difference(&knowledge.holdings.collect_received());
                     for entry in entries.difference(&lost).ranges().flatten() {
                         self.findings.add(Promise::Saved, device, *at, || {
@@ -278,7 +284,7 @@ impl<'a> AssuredFlood<'a> {
                 let closed = knowledge.closed.take().unwrap_or_else(|| run.entries.create_empty_frontier());
                 let closed = run.causality.find_closed_frontier(closed, &received.to_frontier(run.entries));
                 let entries = EntrySet::from_frontier(run.entries, knowledge.closed.insert(closed));
-                knowledge.archived_bytes = self.sizes.sum_entry_bytes(&entries);
+                knowledge.known_archived = knowledge.known_archived.union(&entries);
                 knowledge.archive_times.insert(device, at);
                 offer.archive_states.push(Arc::new(ArchiveState { archive: device, at, entries }));
                 offer.entries = offer.entries.union(&received);
@@ -291,7 +297,7 @@ impl<'a> AssuredFlood<'a> {
                 offer.unarchived = offer.unarchived.union(&retained.difference(&self.archived.entries));
                 offer.entries = offer.entries.union(&retained);
             }
-            offer.archived_bytes = offer.archived_bytes.max(knowledge.archived_bytes);
+            offer.known_archived = offer.known_archived.union(&knowledge.known_archived);
             if is_relay {
                 join_times(&mut offer.archive_times, &knowledge.archive_times);
             }
@@ -306,7 +312,9 @@ impl<'a> AssuredFlood<'a> {
             let knowledge = &self.knowledge[device];
             let own = match knowledge.lost_disk_at {
                 _ if !self.is_archive(device) => RoundTrips::from_request(device, offer.start),
-                Some(lost_at) => RoundTrips::from_refill_request(device, lost_at),
+                Some(lost_at) => {
+                    RoundTrips::from_refill_request(device, lost_at, offer.known_archived.clone())
+                }
                 None => continue,
             };
             *round_trips = round_trips.union(&knowledge.round_trips.union(&own));
@@ -376,6 +384,7 @@ impl<'a> AssuredFlood<'a> {
             if self.is_archive(device) {
                 self.accept_at_archive(device, offer);
             } else {
+                self.learn_write_off(at, device, offer);
                 self.accept_answers(device, offer);
                 self.accept_entries(index, device, offer);
             }
@@ -384,7 +393,7 @@ impl<'a> AssuredFlood<'a> {
                 knowledge.add_answer(state, offer.start);
             }
             join_times(&mut knowledge.archive_times, &offer.archive_times);
-            knowledge.archived_bytes = knowledge.archived_bytes.max(offer.archived_bytes);
+            knowledge.known_archived = knowledge.known_archived.union(&offer.known_archived);
             knowledge.last_exchange_at = knowledge.last_exchange_at.max(offer.start);
         }
         let period_s = MIN_EXCHANGE_PERIOD_S.max((contact.end - contact.start) / MAX_EXCHANGE_COUNT);
@@ -401,6 +410,20 @@ impl<'a> AssuredFlood<'a> {
             knowledge.lost_disk_at.and_then(|lost_at| offer.round_trips.find_refill(device, lost_at));
         if let Some(entries) = refill.filter(|_| offer.has_answers) {
             knowledge.holdings.add_offered(entries);
+        }
+    }
+
+    /// After a write-off a tablet needs snapshots, which it can request only once it has had news of that.
+    fn learn_write_off(&mut self, at: f64, device: usize, offer: &Offer) {
+        let (Some(written_off_at), knowledge) = (self.last_write_off_at, &mut self.knowledge[device]) else {
+            return;
+        };
+        let answered_at = offer.round_trips.find_answer(device).map(|answer| answer.state.at);
+        let has_news =
+            offer.archive_times.values().copied().chain(answered_at).any(|at| at >= written_off_at);
+        if has_news && knowledge.write_off_known_at.is_none_or(|known_at| known_at < written_off_at) {
+            let known_at = if offer.archive_states.is_empty() { at } else { offer.start };
+            (knowledge.changed_at, knowledge.write_off_known_at) = (known_at, Some(known_at));
         }
     }
 

@@ -99,7 +99,10 @@ fn check_ending_with_archive<'a>(
     archive: &'a LiveDevice<'a>,
     findings: &mut Findings,
 ) -> Vec<&'a LiveDevice<'a>> {
-    let last_progress_at = archive.result.last_progress_at;
+    // A device that held a written-off transaction reissues it, which the archive lists under an id that no client knows.
+    let has_write_off = run.write_off_past.is_some();
+    let last_progress_at =
+        archive.result.last_progress_at.max(if has_write_off { archive.result.last_change_at } else { 0.0 });
     report_open_joins(run, live_devices, findings, |device, _, since| {
         let times = device.knowledge.answer_times.get(&archive.index);
         times.is_some_and(|&(answered_at, requested_at)| {
@@ -108,9 +111,13 @@ fn check_ending_with_archive<'a>(
     });
     let archived = archive.knowledge.holdings.collect_received();
     let is_settled = |device: &&LiveDevice| {
-        let Knowledge { archive_times, answer_times, holdings, .. } = device.knowledge;
-        let is_answered = answer_times.get(&archive.index).is_some_and(|&(at, _)| at > last_progress_at);
-        let has_news = archive_times.get(&archive.index).is_some_and(|&at| at > last_progress_at);
+        let Knowledge { archive_times, answer_times, holdings, write_off_known_at, .. } = device.knowledge;
+        let is_answered = answer_times.get(&archive.index).is_some_and(|&(at, requested_at)| {
+            at > last_progress_at
+                && (!has_write_off || write_off_known_at.is_some_and(|known_at| known_at <= requested_at))
+        });
+        let has_news =
+            !has_write_off && archive_times.get(&archive.index).is_some_and(|&at| at > last_progress_at);
         device.index != archive.index
             && (is_answered || has_news && archived.is_subset(&holdings.collect_received_slices()))
     };

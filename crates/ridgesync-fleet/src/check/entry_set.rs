@@ -37,6 +37,10 @@ impl EntrySet {
         self.combine(other, |is_in_self, is_in_other| is_in_self && !is_in_other)
     }
 
+    pub fn intersection(&self, other: &Self) -> Self {
+        self.combine(other, |is_in_self, is_in_other| is_in_self && is_in_other)
+    }
+
     pub fn is_subset(&self, other: &Self) -> bool {
         self.difference(other).bounds.is_empty()
     }
@@ -102,6 +106,7 @@ mod tests {
             prop_assert_eq!(&actual_left.ranges().flatten().collect::<BTreeSet<_>>(), left);
             prop_assert_eq!(actual_left.union(&actual_right), convert(&(left | right)));
             prop_assert_eq!(actual_left.difference(&actual_right), convert(&(left - right)));
+            prop_assert_eq!(actual_left.intersection(&actual_right), convert(&(left & right)));
             prop_assert_eq!(actual_left.is_subset(&actual_right), left.is_subset(right));
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! At each meeting a tablet *requests* its boards. Relays pass the request on, and an archive *answers* it with all
 //! that it shows then. The answer returns through relays that already had the request. An archive that has lost its
-//! disk requests a *refill* in the same way, and each author answers with what it wrote.
+//! disk requests a *refill* in the same way, of the entries that its peers know to be archived, and each author answers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,6 +36,8 @@ struct Request {
 struct Refill {
     /// When the archive lost its disk.
     lost_at: f64,
+    requested: EntrySet,
+    /// The part of `requested` that authors have sent.
     entries: EntrySet,
 }
 
@@ -53,8 +55,8 @@ impl RoundTrips {
         Self { requests: Arc::new(vec![Request { tablet, requested_at, answer: None }]), ..Self::default() }
     }
 
-    pub fn from_refill_request(archive: usize, lost_at: f64) -> Self {
-        let refill = Refill { lost_at, entries: EntrySet::default() };
+    pub fn from_refill_request(archive: usize, lost_at: f64, requested: EntrySet) -> Self {
+        let refill = Refill { lost_at, requested, entries: EntrySet::default() };
         Self { refills: BTreeMap::from([(archive, refill)]), ..Self::default() }
     }
 
@@ -64,7 +66,8 @@ impl RoundTrips {
             match refills.get_mut(&archive) {
                 Some(known) if known.lost_at > refill.lost_at => {}
                 Some(known) if known.lost_at == refill.lost_at => {
-                    known.entries = known.entries.union(&refill.entries)
+                    known.requested = known.requested.union(&refill.requested);
+                    known.entries = known.entries.union(&refill.entries);
                 }
                 _ => drop(refills.insert(archive, refill.clone())),
             }
@@ -83,7 +86,9 @@ impl RoundTrips {
 
     /// Adds the entries that an author in the meeting wrote.
     pub fn answer_refills(&mut self, written: &EntrySet) {
-        self.refills.values_mut().for_each(|refill| refill.entries = refill.entries.union(written));
+        self.refills.values_mut().for_each(|refill| {
+            refill.entries = refill.entries.union(&written.intersection(&refill.requested))
+        });
     }
 
     /// What a relay that carries `known` takes of `self`: every request, and the new answers to requests that it had.
@@ -101,8 +106,10 @@ impl RoundTrips {
         };
         let select_refill = |(&archive, refill): (&usize, &Refill)| {
             let known = known.refills.get(&archive).filter(|known| known.lost_at == refill.lost_at);
-            let entries = known.map(|known| refill.entries.difference(&known.entries)).unwrap_or_default();
-            (archive, Refill { lost_at: refill.lost_at, entries })
+            let entries = known
+                .map(|known| refill.entries.intersection(&known.requested).difference(&known.entries))
+                .unwrap_or_default();
+            (archive, Refill { entries, ..refill.clone() })
         };
         Self {
             requests: Arc::new(self.requests.iter().map(select_request).collect()),

@@ -5,7 +5,7 @@
 use ridgesync_core::{Dot, DotSet, MissingTransactions};
 use serde_json::Value;
 
-use super::script::{Script, build_meeting, build_write};
+use super::script::{Script, build_meeting, build_write, get_dot};
 use crate::history::Disk;
 
 const ARCHIVE: usize = 0;
@@ -105,13 +105,17 @@ fn an_answer_is_not_due_after_a_join_or_at_a_relay_without_room() {
     assert_eq!(script.count_undelivered(), 0);
 }
 
-/// The tablet's write reaches the archive and expires. The archive loses it at 90 s, and `peers` follow.
+/// The tablet's write reaches the archive, which tells the relay and lets it expire. The archive loses it at 90 s, and `peers` follow.
 fn script_archive_loss(peers: &str) -> (Script, Dot) {
     let visits = (0..)
         .zip(peers.chars())
         .map(|(index, peer)| build_meeting(100 + index * 50, 40, "wifi", ["b", &peer.to_string()]));
-    let mut script =
-        Script::new(&[build_write(1, "c", &["x"])].into_iter().chain(visits).collect::<Vec<_>>());
+    let mut script = Script::new(
+        &[build_write(1, "c", &["x"]), build_meeting(10, 40, "wifi", ["b", "a"])]
+            .into_iter()
+            .chain(visits)
+            .collect::<Vec<_>>(),
+    );
     script.scenario.devices[ARCHIVE].archive = true;
     script.recorders[ARCHIVE].record_retention(60);
     script.recorders[ARCHIVE].record_backup(0.5);
@@ -125,6 +129,23 @@ fn script_archive_loss(peers: &str) -> (Script, Dot) {
 fn an_archive_refills_from_the_authors_in_one_round_trip() {
     for (peers, expected) in [("ca", 0), ("aca", 1)] {
         assert_eq!(script_archive_loss(peers).0.count_undelivered(), expected, "peers {peers}");
+    }
+}
+
+#[test]
+fn an_archive_cannot_request_what_none_of_its_peers_knows_to_be_archived() {
+    let (mut script, _) = script_archive_loss("aca");
+    script.recorders[RELAY].record_restart(95.0, Disk::Wiped, &[], &DotSet::new());
+    assert_eq!(script.count_undelivered(), 0);
+}
+
+#[test]
+fn news_of_a_write_off_voids_the_answer_that_brings_it() {
+    for (peers, expected) in [("cac", 0), ("caccac", 1)] {
+        let (mut script, unknown) = (script_chain("<slow>", peers), get_dot(9, 0));
+        script.recorders[ARCHIVE]
+            .record_write_off(50.0, &MissingTransactions { first: unknown, last: unknown });
+        assert_eq!(script.count_undelivered(), expected, "peers {peers}");
     }
 }
 
