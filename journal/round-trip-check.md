@@ -47,14 +47,15 @@ pair is excused in four topologies, so the rules are not vacuous.
 
 In 21 of the 29, the first failure is an archive that does not refill, or that writes off what a live author has.
 
-## Two rules that the first version lacked
+## Three rules that the first version lacked
 
-Both blamed the new sessions for something that no engine can do, or that was not promised.
+Each blamed the new sessions for something that no engine can do, or that was not promised.
 
 | # | Change | Found by |
 |---|---|---|
 | 13 | A refill covers only the entries that a peer of the archive knows to be archived. A restored archive cannot know that its disk is old, and a new gateway cannot tell it. | Seed 156 |
 | 14 | News of a write-off voids a tablet's earlier requests, since it must first ask for snapshots. It is settled only by the answer to a later request, given after the archive's last change of any kind. | Seed 187, with one round after the write-off |
+| 15 | A device has room only if the boards fit in three quarters of its budget, since the engine reserves a quarter for unarchived entries. A gateway whose boards do not fit still leaves its tablets behind, so this is a limit of the product, and the weakest of these rules. | Seed 59: a gateway with 120,000 B held 87,731 B and lacked a board |
 
 ## What is left out
 

@@ -27,15 +27,20 @@ pub(super) fn measure_small_syncs(testbed: &Testbed, tablet_names: &[String]) ->
             tablet.process.stop()?;
             tablet = Device::start(&command)?;
         }
-        let meeting = tablet.run_meeting(&archive, testbed.create_satellite_link(0), false)?;
+        let meeting = tablet.run_meeting(&archive, testbed.create_satellite_link(0), testbed.relay)?;
         table.add_row(label, &[("bytes", meeting.bytes), ("ms", meeting.duration_s * 1e3)]);
     }
 
     let tasks = tablet.create_tasks(EDIT_COUNT)?;
     let link = archive.open_link(testbed.create_satellite_link(0))?;
-    tablet
-        .client
-        .change_peers(&[PeerConfig { relay: false, ..PeerConfig::new(link.address().to_string()) }], &[])?;
+    tablet.client.change_peers(
+        &[PeerConfig {
+            relay: testbed.relay,
+            metered: link.is_metered(),
+            ..PeerConfig::new(link.address().to_string())
+        }],
+        &[],
+    )?;
     wait_until(POLL_INTERVAL, || {
         Ok(tablet.client.list_sessions()?.iter().any(|session| session.is_complete))
     })?;

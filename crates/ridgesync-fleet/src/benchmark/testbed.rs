@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ridgesync::http::client::Client;
-use ridgesync::http::types::ReadRequest;
+use ridgesync::http::types::{ReadRequest, SyncRequest};
 use ridgesync::{PeerConfig, SyncReport};
 use ridgesync_core::items::Operation;
 use ridgesync_core::{BoardId, BoardStatus};
@@ -33,7 +33,7 @@ pub(super) struct Testbed {
     executable: PathBuf,
     prepared_directory: PathBuf,
     work_directory: TempDir,
-    pub is_unshaped: bool,
+    is_unshaped: bool,
     /// The `relay` parameter of the measured meetings.
     pub relay: bool,
 }
@@ -129,11 +129,7 @@ impl Testbed {
 
     /// Lets `tablet` meet `peer` over the satellite link with `link_index`.
     pub fn run_catch_up(&self, tablet: &Device, peer: &Device, link_index: usize) -> Result<CatchUp> {
-        let link = self.create_satellite_link(link_index);
-        let meeting = match self.relay && self.is_unshaped {
-            true => tablet.meet_until_current(peer, link)?,
-            false => tablet.run_meeting(peer, link, self.relay)?,
-        };
+        let meeting = tablet.run_meeting(peer, self.create_satellite_link(link_index), self.relay)?;
         let SyncReport { current_after_bytes: Some(bytes), current_after_ms: Some(duration_ms), .. } =
             meeting.report
         else {
@@ -150,7 +146,9 @@ impl Testbed {
     /// Like [`Testbed::create_satellite_link`], with another `round_trip`.
     pub fn create_slow_link(&self, index: usize, round_trip: Duration) -> LinkConditions {
         let conditions = match self.is_unshaped {
-            true => LinkConditions { handshake_delay: round_trip, ..LinkConditions::default() },
+            true => {
+                LinkConditions { is_metered: true, handshake_delay: round_trip, ..LinkConditions::default() }
+            }
             false => LinkConditions::shaped(SATELLITE_BYTES_PER_S, round_trip),
         };
         LinkConditions { address_index: index as u32 + 1, ..conditions }
@@ -185,7 +183,13 @@ impl Device {
     /// Holds a meeting over `link`, which may end incomplete.
     pub fn try_meet(&self, link: &Proxy, relay: bool) -> Result<Meeting> {
         let (start, initial_bytes) = (Instant::now(), link.byte_count());
-        let report = self.client.sync(&link.address().to_string(), relay)?;
+        let (address, metered) = (link.address().to_string(), link.is_metered());
+        let report = self.client.sync_with_options(&SyncRequest {
+            address,
+            relay: Some(relay),
+            metered,
+            ..Default::default()
+        })?;
         let duration_s = start.elapsed().as_secs_f64();
         if report.complete {
             // The last acknowledgement is still in flight, and tells the archive that its repairs are stored.
@@ -203,19 +207,6 @@ impl Device {
         let meeting = self.try_meet(&peer.open_link(conditions)?, relay)?;
         ensure!(meeting.report.complete, "the meeting ended incomplete: {:?}", meeting.report.error);
         Ok(meeting)
-    }
-
-    /// Holds a meeting with relay data, and cuts it once the own boards are current.
-    fn meet_until_current(&self, peer: &Self, conditions: LinkConditions) -> Result<Meeting> {
-        let link = peer.open_link(conditions)?;
-        thread::scope(|scope| {
-            let meeting = scope.spawn(|| self.try_meet(&link, true));
-            let is_current =
-                || anyhow::Ok(self.client.list_sessions()?.iter().any(|session| session.is_current));
-            let result = wait_until(POLL_INTERVAL, || Ok(meeting.is_finished() || is_current()?));
-            link.cut();
-            result.and(join_thread(meeting))
-        })
     }
 
     pub fn list_active_boards(&self) -> Result<Vec<BoardId>> {

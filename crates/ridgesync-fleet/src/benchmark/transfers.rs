@@ -25,11 +25,7 @@ pub(super) fn measure_joins(testbed: &Testbed, tablet_names: &[String]) -> Resul
     let boards: Vec<_> = absent_boards.map(|board| board.id).take(JOINED_BOARD_COUNT).collect();
     ensure!(!boards.is_empty(), "tablet {:?} holds every board", tablet_names[0]);
     tablet.client.change_replica_set(&boards, &[])?;
-    let meeting = tablet.run_meeting(
-        &archive,
-        testbed.create_satellite_link(0),
-        testbed.relay && !testbed.is_unshaped,
-    )?;
+    let meeting = tablet.run_meeting(&archive, testbed.create_satellite_link(0), testbed.relay)?;
     let joined = tablet.client.read(&ReadRequest { boards: Some(boards), ..Default::default() })?.boards;
     tablet.check_boards(&archive)?;
     let items: Vec<_> = joined.values().map(|content| &content.items).collect();

@@ -201,11 +201,13 @@ impl<'a> AssuredFlood<'a> {
     }
 
     /// Whether the budget of `device` holds the state of all boards, every entry that it does not know to be
-    /// archived, and `extra_bytes`. Entries count twice, since the size of a move is a guess.
+    /// archived, and `extra_bytes`. Entries count twice, since the size of a move is a guess, and a quarter of a budget
+    /// is reserved for them.
     fn has_room(&self, device: usize, extra_bytes: usize) -> bool {
         let count_needed_bytes = || {
             let archived_bytes = self.sizes.sum_entry_bytes(&self.knowledge[device].known_archived);
-            self.sizes.state_bytes + 2 * (self.committed_bytes.saturating_sub(archived_bytes) + extra_bytes)
+            let entry_bytes = 2 * (self.committed_bytes.saturating_sub(archived_bytes) + extra_bytes);
+            self.sizes.state_bytes + entry_bytes.max(self.sizes.state_bytes / 3)
         };
         self.is_relay[device]
             || self.run.scenario.devices[device].relay_budget_bytes >= Some(count_needed_bytes() as u64)

@@ -12,7 +12,7 @@ use super::segment::Columns;
 use super::{Catalog, Segment};
 
 /// The format's name and version. The scenario's fingerprint follows it.
-const MAGIC: &[u8; 8] = b"RSHIST01";
+const MAGIC: &[u8; 8] = b"RSHIST02";
 /// The strongest level takes about a second for this many bytes. Larger frames get a faster one.
 const MAX_STRONGLY_COMPRESSED_LENGTH: usize = 4 << 20;
 

@@ -79,6 +79,8 @@ pub struct LinkConditions {
     /// Delays only the target's first reply. Both peers then measure a slow TLS handshake, and treat the
     /// link as slow, while the rest of the session runs at full speed.
     pub handshake_delay: Duration,
+    /// Whether the dialer should declare the link metered, so that it is an uplink at any rate.
+    pub is_metered: bool,
     /// The link is cut once it has delivered exactly this many bytes, over all connections.
     pub byte_limit: Option<u64>,
     /// The link is cut at this time.
@@ -119,6 +121,11 @@ pub struct Proxy {
 }
 
 impl Proxy {
+    /// See [`LinkConditions::is_metered`].
+    pub fn is_metered(&self) -> bool {
+        self.link.conditions.is_metered
+    }
+
     /// Starts listening on a free loopback port.
     pub fn start(target: SocketAddr, conditions: LinkConditions) -> io::Result<Self> {
         let _context = RUNTIME.enter();

@@ -158,6 +158,21 @@ fn a_share_of_the_campaign_passes() {
     }
 }
 
+#[test]
+fn a_share_of_the_campaign_without_direct_meetings_passes() {
+    let path_counts: Vec<PathCounts> = (0..40)
+        .into_par_iter()
+        .map(|seed| campaign::check_seed(seed, true).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")))
+        .collect();
+    for path in [ProtocolPath::FoundStale, ProtocolPath::SnapshotsCarried, ProtocolPath::RefillCarried] {
+        assert!(
+            path_counts.iter().any(|counts| counts[path as usize] > 0),
+            "no seed takes path {}",
+            path.label()
+        );
+    }
+}
+
 /// Variant 0 is the author's entry, 1 to 15 are trimmed forms of it, and 16 is another whole entry.
 fn create_entry(dot: Dot, variant: u8) -> Entry {
     let operations = [dot.sequence as u8, u8::from(variant == 16)];
