@@ -26,6 +26,7 @@ tablet that showed a draw with its edit reverted, or one task twice, for 72 hour
 | 7 | A move may be refused with `item_exists` if the id has several creates. | Weaker, as the new rules require |
 | 8 | After a write-off, an item is exempt on a device that has not applied one of its operations in the written-off entries' causal past. | New |
 | 9 | In a scenario of up to 2,000 events, the simulator reads every board after every write that changes one, instead of only after meetings. | Stricter |
+| 10 | A task may be absent if a delete that is concurrent with one of its moves is older than the retention period, whatever followed the move. | Weaker, as the new rules require |
 
 ## Injected defects
 

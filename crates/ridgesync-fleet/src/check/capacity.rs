@@ -21,7 +21,7 @@ use super::round_trips::{ArchiveState, RoundTrips};
 use super::run::Run;
 use super::sizes::Sizes;
 use crate::report::Promise;
-use crate::scenario::{Device, EventKind, Fault};
+use crate::scenario::Device;
 
 /// What an exchange costs before any entry: time, round trips, and bytes for each device and chain.
 const SETUP_S: f64 = 2.0;
@@ -64,15 +64,13 @@ pub(super) struct FinalKnowledge {
     pub findings: Findings,
 }
 
-/// `retention_s` is the shortest retention period of any device.
 pub(super) fn compute_assured_knowledge(
     run: &Run,
     sizes: &Sizes,
     schedule: &Schedule,
     devices: &[DeviceResult],
-    retention_s: f64,
 ) -> FinalKnowledge {
-    let mut flood = AssuredFlood::new(run, sizes, schedule, devices, retention_s);
+    let mut flood = AssuredFlood::new(run, sizes, schedule, devices);
     let mut backups = vec![None; devices.len()];
     for &(at, occurrence) in &schedule.occurrences {
         flood.advance(at);
@@ -140,9 +138,8 @@ struct AssuredFlood<'a> {
     /// The events of each device that its `knowledge` does not reflect yet.
     device_events: Vec<TimedEvents<'a>>,
     archived: Archived<'a>,
-    /// What was archived `retention_s` ago.
+    /// What was archived one retention period ago.
     expired: Archived<'a>,
-    retention_s: f64,
     committed_bytes: usize,
     last_write_off_at: Option<f64>,
     offers: HashMap<usize, Offer>,
@@ -152,13 +149,7 @@ struct AssuredFlood<'a> {
 }
 
 impl<'a> AssuredFlood<'a> {
-    fn new(
-        run: &'a Run<'a>,
-        sizes: &'a Sizes,
-        schedule: &'a Schedule,
-        results: &'a [DeviceResult],
-        retention_s: f64,
-    ) -> Self {
+    fn new(run: &'a Run<'a>, sizes: &'a Sizes, schedule: &'a Schedule, results: &'a [DeviceResult]) -> Self {
         let devices = &run.scenario.devices;
         let is_relay = |device: &Device| {
             device.archive
@@ -180,7 +171,6 @@ impl<'a> AssuredFlood<'a> {
             device_events,
             expired: archived.clone(),
             archived,
-            retention_s: (retention_s - find_largest_clock_step_s(run)).max(0.0),
             committed_bytes: 0,
             last_write_off_at: None,
             offers: HashMap::default(),
@@ -256,7 +246,7 @@ impl<'a> AssuredFlood<'a> {
     fn start_exchange(&mut self, at: f64, index: usize) {
         let contact = &self.contacts[index];
         contact.devices.iter().for_each(|&device| self.apply_events(device, at));
-        self.expired.advance(at - self.retention_s);
+        self.expired.advance(at - self.run.retention_s);
         let mut offer = self.collect_entries(at, &contact.devices);
         self.collect_round_trips(&mut offer, &contact.devices);
 
@@ -485,17 +475,6 @@ fn take_events<'a>(events: &mut TimedEvents<'a>, now: f64) -> TimedEvents<'a> {
     let due;
     (due, *events) = events.split_at(events.iter().take_while(|(at, _)| *at <= now).count());
     due
-}
-
-/// By how much a clock can step forward, which makes entries expire early.
-fn find_largest_clock_step_s(run: &Run) -> f64 {
-    let (mut lowest, mut highest) = (0f64, 0f64);
-    for event in &run.scenario.events {
-        if let EventKind::Fault { fault: Fault::ClockSkew { offset_s }, .. } = event.kind {
-            (lowest, highest) = (lowest.min(offset_s), highest.max(offset_s));
-        }
-    }
-    highest - lowest
 }
 
 fn join_times(times: &mut HashMap<usize, f64>, other: &HashMap<usize, f64>) {

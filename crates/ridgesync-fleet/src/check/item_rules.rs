@@ -33,6 +33,8 @@ pub(super) struct Reach {
     is_initial_location_certain: bool,
     /// Whether `possible` is just `certain` on all boards that the item was ever on.
     pub is_complete: bool,
+    /// Whether a delete may have won against all later moves.
+    has_expired_delete: bool,
 }
 
 /// A create, or the set-up.
@@ -122,7 +124,7 @@ impl<'a> ItemModel<'a> {
         };
         let is_initial_location_certain =
             self.initial.is_some_and(|(initial_board, _)| initial_board == board || is_complete);
-        Reach { certain, possible, is_initial_location_certain, is_complete }
+        Reach { certain, possible, is_initial_location_certain, is_complete, has_expired_delete: false }
     }
 
     /// The reach on every board once the `surviving` entries and all their repairs have spread.
@@ -133,7 +135,25 @@ impl<'a> ItemModel<'a> {
             certain,
             is_initial_location_certain: self.initial.is_some(),
             is_complete: true,
+            has_expired_delete: false,
         }
+    }
+
+    /// A delete whose entry `is_expired` beats a concurrent move that an archive gets afterwards, and with it every
+    /// operation that follows that move.
+    pub fn add_expired_deletes(&self, mut reach: Reach, is_expired: impl Fn(u32) -> bool) -> Reach {
+        let is_contested = |delete: usize| {
+            reach
+                .possible
+                .ones()
+                .any(|other| self.log[other].is_move() && are_concurrent(self.log, delete, other))
+        };
+        reach.has_expired_delete = reach.possible.ones().any(|index| {
+            self.log[index].get_location() == Some(None)
+                && is_expired(self.log[index].entry)
+                && is_contested(index)
+        });
+        reach
     }
 
     /// The boards that the item may be on, with `None` if it may be deleted or not there yet.
@@ -143,7 +163,7 @@ impl<'a> ItemModel<'a> {
         let writes: Vec<_> =
             self.initial.map(|(board, _)| (None, Some(board))).into_iter().chain(logged).collect();
         let (mut locations, has_certain_write) = self.list_candidates(&writes, &reach.certain);
-        if !has_certain_write && !reach.is_initial_location_certain {
+        if reach.has_expired_delete || !has_certain_write && !reach.is_initial_location_certain {
             locations.push(None);
         }
         locations

@@ -33,7 +33,6 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use ridgesync_core::ReplicaConfig;
 
 use self::causality::Causality;
 use self::contacts::Schedule;
@@ -41,7 +40,7 @@ use self::device::DeviceResult;
 use self::entries::Entries;
 use self::findings::Findings;
 use self::item_logs::ItemLogs;
-use self::run::{Run, compute_initial_checksums};
+use self::run::{Run, compute_initial_checksums, compute_retention_s};
 use self::sizes::Sizes;
 use self::timeline::Timeline;
 use self::values::ValueChecker;
@@ -88,9 +87,18 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
     let initial_boards = scenario.list_initial_boards();
     let causality = Causality::new(entries, &timelines, &initial_boards);
     let initial_checksums = compute_initial_checksums(scenario, catalog);
+    let retention_s = compute_retention_s(scenario, &authorships);
     let write_off_past = write_offs::collect_past(&authorships, entries, &causality);
-    let run =
-        &Run { scenario, catalog, entries, causality, initial_boards, initial_checksums, write_off_past };
+    let run = &Run {
+        scenario,
+        catalog,
+        entries,
+        causality,
+        initial_boards,
+        initial_checksums,
+        retention_s,
+        write_off_past,
+    };
     let schedule = Schedule::new(scenario, &authorships);
 
     let mut logs = ItemLogs::new(catalog, entries, &authorships);
@@ -103,8 +111,6 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
     }
 
     let values = ValueChecker::new(run, &logs);
-    let retentions_s = authorships.iter().filter_map(|authorship| authorship.retention_s);
-    let retention_s = retentions_s.min().unwrap_or(ReplicaConfig::DEFAULT_RETENTION_S) as f64;
     let ((lower_bound, read_findings), knowledge) = rayon::join(
         || {
             rayon::join(
@@ -112,15 +118,7 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
                 || values.check_reads(&devices),
             )
         },
-        || {
-            capacity::compute_assured_knowledge(
-                run,
-                &Sizes::new(run, &logs),
-                &schedule,
-                &devices,
-                retention_s,
-            )
-        },
+        || capacity::compute_assured_knowledge(run, &Sizes::new(run, &logs), &schedule, &devices),
     );
     let (ending, ending_findings) = ending::check_ending(&values, &devices, &knowledge);
     let findings = findings.merge(read_findings).merge(ending_findings).merge(knowledge.findings);

@@ -1,9 +1,12 @@
 //! What all checks of one run share.
 
+use ridgesync_core::ReplicaConfig;
+
+use super::authorship::Authorship;
 use super::causality::Causality;
 use super::entries::{Entries, Frontier, compute_initial_checksum};
 use crate::history::Catalog;
-use crate::scenario::Scenario;
+use crate::scenario::{EventKind, Fault, Scenario};
 
 pub(super) struct Run<'a> {
     pub scenario: &'a Scenario,
@@ -12,6 +15,8 @@ pub(super) struct Run<'a> {
     pub causality: Causality,
     pub initial_boards: Vec<Vec<usize>>,
     pub initial_checksums: Vec<u32>,
+    /// See [`compute_retention_s`].
+    pub retention_s: f64,
     /// The time of the first write-off, and all that happens before a written-off entry.
     pub write_off_past: Option<(f64, Frontier)>,
 }
@@ -41,4 +46,16 @@ pub(super) fn compute_initial_checksums(scenario: &Scenario, catalog: &Catalog) 
             .fold(0, u32::wrapping_add)
     };
     (0..scenario.boards.len()).map(compute_checksum).collect()
+}
+
+/// The shortest retention period of any device, less the largest step of a clock, which makes entries expire early.
+pub(super) fn compute_retention_s(scenario: &Scenario, authorships: &[Authorship]) -> f64 {
+    let (mut lowest, mut highest) = (0f64, 0f64);
+    for event in &scenario.events {
+        if let EventKind::Fault { fault: Fault::ClockSkew { offset_s }, .. } = event.kind {
+            (lowest, highest) = (lowest.min(offset_s), highest.max(offset_s));
+        }
+    }
+    let retention_s = authorships.iter().filter_map(|authorship| authorship.retention_s).min();
+    (retention_s.unwrap_or(ReplicaConfig::DEFAULT_RETENTION_S) as f64 - (highest - lowest)).max(0.0)
 }

@@ -125,6 +125,10 @@ impl<'a> ValueChecker<'a> {
         count_promise: Promise,
         compute_reach: impl Fn(&ItemModel, usize, f64) -> Option<Reach> + Sync,
     ) -> Findings {
+        let compute_reach = |model: &ItemModel, board: usize, at: f64| {
+            let is_expired = |entry: u32| self.run.entries.get(entry).at + self.run.retention_s <= at;
+            Some(model.add_expired_deletes(compute_reach(model, board, at)?, is_expired))
+        };
         // The item, the index in `boards`, and how many items with that id are shown or pending there.
         let check_board = |(index, &(observation, pending)): (usize, &(&Observation, &[u32]))| {
             let (mut findings, mut counts, board) =
