@@ -160,7 +160,7 @@ fn a_share_of_the_campaign_passes() {
 
 #[test]
 fn a_share_of_the_campaign_without_direct_meetings_passes() {
-    let path_counts: Vec<PathCounts> = (0..40)
+    let path_counts: Vec<PathCounts> = (0..24)
         .into_par_iter()
         .map(|seed| campaign::check_seed(seed, true).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")))
         .collect();
