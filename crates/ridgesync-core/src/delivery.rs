@@ -64,7 +64,9 @@ pub enum Delivery {
     Notices(Vec<SignedNotice>),
     /// The boards of tablets that are one, two and three meetings away.
     Neighbors([BoardSet; 3]),
-    /// A device's open request for snapshots.
+    /// The number of meetings over which the latest news of an archive has arrived.
+    ArchiveHopCount(u8),
+    /// A device's open request for snapshots or history.
     JoinRequest(JoinRequest),
     /// An archive's request for the entries that it has lost.
     RefillRequest(DeviceId, RefillRequest),

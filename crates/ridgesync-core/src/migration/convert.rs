@@ -328,6 +328,7 @@ impl From<store3::JoinRequest> for JoinRequest {
             version: Stamp(stored.version),
             boards: stored.boards.into(),
             hop_count: stored.hop_count,
+            needs_snapshots: true,
         }
     }
 }

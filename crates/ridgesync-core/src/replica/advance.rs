@@ -173,10 +173,14 @@ impl<S: Store> Replica<S> {
     fn publish_join_request(&mut self, now: Time) -> Result<(), StoreError> {
         let state = &self.state;
         // A gateway passes on the requests of its tablets.
-        let boards = if state.is_gateway() { BoardSet::default() } else { state.list_needed_snapshots() };
+        let mut boards = if state.is_gateway() { BoardSet::default() } else { state.list_needed_snapshots() };
+        let needs_snapshots = !boards.is_empty();
+        if state.neighborhood.is_remote && !state.is_gateway() {
+            boards = boards.union(&state.active);
+        }
         let is_published = match state.neighborhood.requests.get(&state.device) {
             Some((request, wall_s)) => {
-                request.boards == boards
+                (&request.boards, request.needs_snapshots) == (&boards, needs_snapshots)
                     && (boards.is_empty() || wall_s.abs_diff(now.wall_s) < REQUEST_RENEWAL_S)
             }
             None => boards.is_empty(),
@@ -189,6 +193,7 @@ impl<S: Store> Replica<S> {
             version: self.state.counters.clock.issue_stamp(now.wall_s),
             boards,
             hop_count: 0,
+            needs_snapshots,
         };
         self.record(Event::JoinRequested { request, wall_s: now.wall_s })
     }

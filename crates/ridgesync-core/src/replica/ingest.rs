@@ -75,6 +75,7 @@ impl<S: Store> Replica<S> {
                 self.state.volatile.neighbors_learned_s = wall_s;
                 self.record(Event::NeighborsLearned(boards))
             }
+            Delivery::ArchiveHopCount(hop_count) => self.record(Event::ArchiveHopCountLearned(hop_count)),
             Delivery::JoinRequest(request) => self.learn_request(request, wall_s),
             Delivery::RefillRequest(_, _) if state.is_archive => Ok(()),
             Delivery::RefillRequest(archive, request) => {

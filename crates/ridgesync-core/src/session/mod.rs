@@ -283,13 +283,20 @@ impl Components {
                     two_hops.set,
                 ]));
             }
-            Message::JoinRequest(wire::JoinRequest { device, version, boards, hop_count }) => {
+            Message::JoinRequest(wire::JoinRequest {
+                device,
+                version,
+                boards,
+                hop_count,
+                needs_snapshots,
+            }) => {
                 self.gossip.record_join_request(device, version);
                 channel.deliveries.push(Delivery::JoinRequest(JoinRequest {
                     device,
                     version,
                     boards: boards.set,
                     hop_count,
+                    needs_snapshots,
                 }));
             }
             Message::RefillRequest(wire::RefillRequest { archive, time_s, dots }) => {

@@ -11,8 +11,15 @@ pub(super) fn receive_inventory(
     channel: &mut Channel,
 ) {
     let state = inputs.state;
-    if !inventory.archived.is_subset(&state.archived) {
+    let has_news = !inventory.archived.is_subset(&state.archived);
+    if has_news {
         channel.deliveries.push(Delivery::Archived(inventory.archived.set.clone()));
+    }
+    let (known_count, hop_count) =
+        (state.neighborhood.archive_hop_count, inventory.archive_hop_count.saturating_add(1));
+    let is_shorter = || hop_count < known_count && state.archived.is_subset(&inventory.archived);
+    if !state.is_archive && hop_count != known_count && (has_news || is_shorter()) {
+        channel.deliveries.push(Delivery::ArchiveHopCount(hop_count));
     }
     let age = inventory.age.filter(|age| state.accepts_age(*age, &inventory.archived));
     channel.deliveries.extend(age.map(|age| Delivery::Age(age, inventory.archived.set.clone())));

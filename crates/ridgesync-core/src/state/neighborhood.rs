@@ -25,13 +25,28 @@ const MAX_REFILL_REQUEST_COUNT: usize = 16;
 /// Index `n` has the boards of the tablets that are `n + 1` meetings away.
 pub(crate) type BoardsByDistance = [BoardSet; 3];
 
-/// The boards of which `device` needs snapshots. An empty set closes its earlier request.
+/// The relay that meets an archive learns the boards of the tablets that are at most this many meetings from that.
+const MAX_KNOWN_HOP_COUNT: u8 = 4;
+
+/// A tablet at most this many meetings from an archive meets that relay itself, which can give it state.
+const MAX_DIRECT_HOP_COUNT: u8 = 2;
+
+/// The number of entries that archives are known to store, and the latest archive time that a device has heard of.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ArchiveNews {
+    pub entry_count: u64,
+    pub time_s: Option<u64>,
+}
+
+/// The boards that `device` needs from any relay. An empty set closes its earlier request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JoinRequest {
     pub(crate) device: DeviceId,
     pub(crate) version: Stamp,
     pub(crate) boards: BoardSet,
     pub(crate) hop_count: u8,
+    /// If not, it needs only their history.
+    pub(crate) needs_snapshots: bool,
 }
 
 /// The entries that an archive knows to be archived and lacks. An empty set closes its earlier request.
@@ -50,9 +65,15 @@ pub(crate) struct Neighborhood {
     /// Each request with the time of its arrival. This device's own has `hop_count` 0.
     pub requests: OrdMap<DeviceId, (JoinRequest, u64)>,
     pub refill_requests: OrdMap<DeviceId, RefillRequest>,
-    /// The result of `collect_requested_boards`, which each poll of a session needs.
+    /// The number of meetings over which the latest news of an archive has arrived.
+    pub archive_hop_count: u8,
+    /// What archives had when a meeting first left this device behind, until it has caught up with that.
+    pub lag: Option<ArchiveNews>,
+    /// Whether this device must request its boards' history, since a metered uplink leaves it out.
+    pub is_remote: bool,
+    /// The results of `collect_requested_boards` and `collect_history_boards`, which each poll of a session needs.
     #[serde(skip)]
-    requested_boards: OnceLock<BoardSet>,
+    requested_boards: OnceLock<[BoardSet; 2]>,
 }
 
 impl Neighborhood {
@@ -66,6 +87,19 @@ impl Neighborhood {
 
     pub fn insert_boards(&mut self, boards: &BoardsByDistance) {
         self.current.iter_mut().zip(boards).for_each(|(known, new)| *known = known.union(new));
+    }
+
+    /// A meeting has ended with `shown_count` of the archived entries of `news` in the visible cut.
+    ///
+    /// A device is remote if it lags and the relay with the uplink cannot know its boards, or if further news has
+    /// arrived without ending the lag. That relay may have the boards only as state, which travels no further.
+    pub fn update_remoteness(&mut self, shown_count: u64, news: ArchiveNews) {
+        self.lag = self.lag.into_iter().chain([news]).find(|lag| shown_count < lag.entry_count);
+        self.is_remote = match self.archive_hop_count {
+            ..=MAX_DIRECT_HOP_COUNT => false,
+            hop_count if hop_count <= MAX_KNOWN_HOP_COUNT => self.lag.is_some_and(|lag| lag != news),
+            _ => self.is_remote || self.lag.is_some(),
+        };
     }
 
     pub fn is_expiry_due(&self, wall_s: u64) -> bool {
@@ -133,12 +167,26 @@ impl Neighborhood {
 
     /// The boards of which any device is known to need snapshots.
     pub fn collect_requested_boards(&self) -> BoardSet {
-        let collect = || {
-            self.requests
-                .values()
-                .fold(BoardSet::default(), |boards, (request, _)| boards.union(&request.boards))
+        self.get_requested_boards()[0].clone()
+    }
+
+    /// The boards whose history a device needs that is more than one meeting away, or has asked for nothing else.
+    pub fn collect_history_boards(&self) -> BoardSet {
+        self.get_requested_boards()[1].clone()
+    }
+
+    fn get_requested_boards(&self) -> &[BoardSet; 2] {
+        let collect = |predicate: fn(&JoinRequest) -> bool| {
+            let requests =
+                self.requests.values().map(|(request, _)| request).filter(|request| predicate(request));
+            requests.fold(BoardSet::default(), |boards, request| boards.union(&request.boards))
         };
-        self.requested_boards.get_or_init(collect).clone()
+        self.requested_boards.get_or_init(|| {
+            [
+                collect(|request| request.needs_snapshots),
+                collect(|request| request.hop_count > u8::from(request.needs_snapshots)),
+            ]
+        })
     }
 }
 

@@ -210,3 +210,49 @@ fn archived_entries_that_are_held_back_stay_bounded_whoever_sent_them() {
     fleet.run_meeting(behind, ARCHIVE, false);
     assert_eq!(fleet.get_count(behind, 'a'), Some(5_001));
 }
+
+#[test]
+fn a_metered_uplink_delays_a_chain_of_any_length_by_one_round_trip_at_most() {
+    for (relay_count, replica_set) in
+        [(1, ""), (2, ""), (3, ""), (3, "Z"), (4, ""), (4, "Z"), (7, ""), (12, "Z")]
+    {
+        let mut fleet = Fleet::new(&["*", "ABZ", "AB", "AB"]);
+        let relays: Vec<usize> = (0..relay_count).map(|_| fleet.add_device(replica_set)).collect();
+        let mut network = Network { relay: true, ..Network::new(fleet, ARCHIVE) };
+        network.configure = |config| ridgesync_core::SessionConfig { is_metered: true, ..config };
+        let chain = [&[CREW[0]], &relays[..], &[ARCHIVE]].concat();
+        dispatch(&mut network.fleet);
+        for _ in 0..2 {
+            for pair in chain.windows(2).chain(chain.windows(2).rev().skip(1)) {
+                network.connect([pair[0], pair[1]], SATELLITE_ROUND_TRIP_MS);
+                network.complete_meetings();
+            }
+        }
+        assert_eq!(
+            network.fleet.get_count(CREW[0], 'A'),
+            Some(1),
+            "{relay_count} relays with {replica_set:?}"
+        );
+    }
+}
+
+#[test]
+fn a_tablet_beyond_a_courier_gets_history_that_the_gateway_has_only_as_state() {
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "AB"]);
+    let (gateway, courier) = (fleet.add_device(""), fleet.add_device(""));
+    let mut network = Network { relay: true, ..Network::new(fleet, ARCHIVE) };
+    network.configure = |config| ridgesync_core::SessionConfig { is_metered: true, ..config };
+    dispatch(&mut network.fleet);
+    network.meet_archive(gateway);
+    network.fleet.run_meeting(CREW[1], gateway, true);
+    network.meet_archive(gateway);
+    for _ in 0..3 {
+        network.fleet.now.wall_s += 60;
+        network.fleet.run_meeting(CREW[0], courier, true);
+        network.fleet.run_meeting(courier, gateway, true);
+        network.meet_archive(gateway);
+        network.fleet.run_meeting(courier, gateway, true);
+        network.fleet.run_meeting(CREW[0], courier, true);
+    }
+    assert_eq!(network.fleet.get_count(CREW[0], 'A'), Some(1));
+}

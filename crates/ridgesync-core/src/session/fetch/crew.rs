@@ -6,6 +6,7 @@
 use crate::ProtocolPath;
 use crate::session::channel::{Channel, Inputs};
 use crate::session::hub::{Crew, LinkState};
+use crate::session::link::Link;
 use crate::session::sets::BaselineHint;
 use crate::session::wire::{BaselineSets, Claim, Phase};
 
@@ -27,9 +28,7 @@ pub struct CrewRole {
     forwarding_start_ms: Option<u64>,
     has_started: bool,
     pub has_followed: bool,
-    /// Whether a local peer had the uplink's relay data when this session started.
-    has_relay_leader: bool,
-    /// The baseline of that peer, and this session's own.
+    /// The baseline of a local peer that has been served, and this session's own.
     pub leader_baseline: Option<BaselineHint>,
     pub baseline: Option<BaselineSets>,
 }
@@ -67,9 +66,19 @@ impl CrewRole {
         members
     }
 
-    /// Whether a local peer downloads the uplink's relay data, so that this device gets it from there.
-    pub fn is_relay_delegated(&self, inputs: &Inputs<'_>) -> bool {
-        self.has_relay_leader && find_relay_leader(&collect_crew(inputs), inputs)
+    /// Whether a local peer downloads the uplink's relay data, so that this device gets it from there. Of several that
+    /// have led a download, the one with the lowest id does.
+    pub fn is_relay_delegated(&self, inputs: &Inputs<'_>, link: &Link) -> bool {
+        // A courier wants more than a leader downloads, and a gateway serves tablets that the leader never meets.
+        let state = inputs.state;
+        if !link.is_uplink() || inputs.config.is_courier || state.is_gateway() || state.is_archive {
+            return false;
+        }
+        collect_crew(inputs).members.iter().any(|member| {
+            matches!(get_phase(member, inputs), Some(Phase::Downloading | Phase::Served))
+                && member.peer_claim.as_ref().is_some_and(|claim| claim.relay)
+                && (self.phase.is_none() || member.peer < state.device)
+        })
     }
 
     fn elect_leader(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
@@ -88,7 +97,6 @@ impl CrewRole {
             return false;
         }
         let served = crew.members.iter().find(|member| get_phase(member, inputs) == Some(Phase::Served));
-        self.has_relay_leader = find_relay_leader(&crew, inputs);
         self.leader_baseline = served.and_then(|member| {
             let claim = member.peer_claim.as_ref().filter(|claim| claim.peer == inputs.config.peer)?;
             Some((member.peer, claim.baseline.as_ref()?.into()))
@@ -146,15 +154,4 @@ fn get_phase(member: &LinkState, inputs: &Inputs<'_>) -> Option<Phase> {
     let is_same_peer =
         |claim: &&Claim| claim.peer == config.peer || (claim.is_peer_archive && config.is_peer_archive);
     member.peer_claim.as_ref().filter(is_same_peer).map(|claim| claim.phase)
-}
-
-fn find_relay_leader(crew: &Crew, inputs: &Inputs<'_>) -> bool {
-    let is_relaying = |member: &LinkState| member.peer_claim.as_ref().is_some_and(|claim| claim.relay);
-    // A courier wants more than a leader downloads, and a gateway serves tablets that the leader never meets.
-    !inputs.config.is_courier
-        && !inputs.state.is_gateway()
-        && crew
-            .members
-            .iter()
-            .any(|member| get_phase(member, inputs) == Some(Phase::Served) && is_relaying(member))
 }

@@ -5,6 +5,7 @@
 
 mod crew;
 mod needs;
+mod neighborhood;
 mod receiver;
 mod relay_requests;
 mod requests;
@@ -18,10 +19,10 @@ pub(super) use self::crew::CrewRole;
 use self::needs::{
     ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
-use self::needs::{Round, SNAPSHOTS, STREAMS, UNARCHIVED};
+use self::needs::{Round, SNAPSHOTS, STREAMS, Situation, UNARCHIVED};
 use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
-use self::requests::{Situation, create_urgent_request};
+use self::requests::create_urgent_request;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::wire::{CatchUp, Purpose, Request, Response, Stream};
@@ -120,7 +121,7 @@ impl Fetch {
         for (stream, open) in std::mem::take(&mut self.ended) {
             self.conclude_stream(stream, &open, inputs, channel);
         }
-        self.cancel_streams(inputs, channel);
+        self.cancel_streams(inputs, crew, channel);
         if !self.refreshed_boards.is_empty() && !channel.wait_until(self.refresh_ms.0, inputs.now) {
             self.refreshed_boards = BoardSet::default();
             self.rounds[URGENT].iter_mut().for_each(|round| round.news_count = u64::MAX);
@@ -193,7 +194,7 @@ impl Fetch {
     ) -> Vec<(Stream, Request)> {
         let followers = crew.list_followers(inputs);
         let deferred_boards = self.list_deferred_boards(index, inputs, channel);
-        let takes_relay_data = inputs.is_relaying() && !crew.is_relay_delegated(inputs);
+        let takes_relay_data = inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
         let is_allowed =
             |stream| index == URGENT || takes_relay_data || (stream == NAMES && inputs.config.names);
         let mut requests = Vec::new();
@@ -272,15 +273,16 @@ impl Fetch {
     }
 
     /// Cancels the streams that another session serves, and those that the link no longer carries.
-    fn cancel_streams(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+    fn cancel_streams(&mut self, inputs: &Inputs<'_>, crew: &CrewRole, channel: &mut Channel) {
         let now_ms = inputs.now.monotonic_ms;
         for (stream, open) in self.streams.iter_mut().filter(|(_, open)| !open.outcome.is_cancelled) {
             let is_from_tablet = !inputs.config.is_peer_archive && inputs.state.is_gateway();
             let is_unwanted = match *stream {
-                ARCHIVED => is_history_metered(inputs, &channel.link) || !inputs.is_relaying(),
+                ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
                 NAMES => false,
-                stream => !stream.is_urgent() && !inputs.is_relaying(),
+                stream if stream.is_urgent() => false,
+                _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };
             open.was_local = !channel.link.is_uplink();
             if is_unwanted

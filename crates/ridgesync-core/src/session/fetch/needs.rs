@@ -3,6 +3,9 @@
 use std::collections::BTreeMap;
 
 use crate::BoardSet;
+use crate::session::channel::{Inputs, Peer};
+use crate::session::hub::LinkState;
+use crate::session::link::Link;
 use crate::session::wire::{Request, Stream};
 use crate::state::State;
 
@@ -103,9 +106,41 @@ impl Demand {
             ..Self::default()
         };
         if !is_urgent {
-            demand.requested_boards = state.neighborhood.collect_requested_boards();
+            demand.requested_boards = state
+                .neighborhood
+                .collect_requested_boards()
+                .union(&state.neighborhood.collect_history_boards());
             demand.one_hop_boards = state.neighborhood.get_boards(0);
         }
         demand
+    }
+}
+
+/// What the choice of a request depends on.
+pub struct Situation<'a> {
+    pub inputs: Inputs<'a>,
+    pub peer: &'a Peer,
+    pub link: &'a Link,
+    pub round: &'a Round,
+    /// The open streams, ascending.
+    pub open_streams: &'a [Stream],
+    /// On an uplink: the tablets on the local links for which this device downloads.
+    pub crew: &'a [LinkState],
+    /// The boards whose snapshots are not asked for: a local peer may have them.
+    pub deferred_boards: &'a BoardSet,
+    /// The boards whose staged snapshots this session has lately asked to replace.
+    pub refreshed_boards: &'a BoardSet,
+    /// The scope of the last request on the active boards, in any round.
+    pub announced_scope: Option<&'a BoardSet>,
+}
+
+impl Situation<'_> {
+    pub fn is_open(&self, stream: Stream) -> bool {
+        self.open_streams.contains(&stream)
+    }
+
+    /// Whether the boards of the state are final for this round, so that other requests can build on their cut.
+    pub fn has_active_response(&self) -> bool {
+        !self.is_open(ACTIVE)
     }
 }

@@ -1,17 +1,15 @@
 //! The requests for relay data: what other devices need from this one.
 
-use std::collections::BTreeMap;
-
 use super::needs::{
-    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, MULTI_HOP_BOARDS, NAMES, ONE_HOP_BOARDS, REFILL,
-    UNARCHIVED,
+    ARCHIVED, CARRIED_SNAPSHOTS, MULTI_HOP_BOARDS, NAMES, ONE_HOP_BOARDS, REFILL, Situation, UNARCHIVED,
 };
-use super::requests::{Situation, collect_boards, request_entries, request_own_boards, request_snapshots};
+use super::neighborhood::request_neighborhood;
+use super::requests::{collect_boards, request_entries, request_own_boards, request_snapshots};
 use crate::session::channel::Inputs;
 use crate::session::link::Link;
-use crate::session::wire::{CatchUp, Entries, Inventory, Purpose, Request, Stream};
+use crate::session::wire::{Entries, Inventory, Request, Stream};
 use crate::state::{JoinRequest, Piece, State};
-use crate::{BoardSet, Cut, DotSet};
+use crate::{BoardSet, DotSet};
 
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
 pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
@@ -97,7 +95,9 @@ fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) ->
 fn select_neighborhood(stream: Stream, situation: &Situation<'_>) -> Option<BoardSet> {
     let Situation { inputs: Inputs { state, .. }, link, .. } = *situation;
     let neighborhood = &state.neighborhood;
-    let one_hop = neighborhood.get_boards(0).union(&neighborhood.collect_requested_boards());
+    let history_boards = neighborhood.collect_history_boards();
+    let one_hop =
+        neighborhood.get_boards(0).union(&neighborhood.collect_requested_boards()).union(&history_boards);
     let multi_hop = neighborhood.get_boards(1).union(&neighborhood.get_boards(2)).difference(&one_hop);
     // The urgent responses change the coverage of these boards.
     let urgent_boards = if state.is_gateway() {
@@ -119,69 +119,15 @@ fn select_neighborhood(stream: Stream, situation: &Situation<'_>) -> Option<Boar
     let serves_other_crews = !state.is_gateway() && !one_hop.union(&multi_hop).is_subset(&urgent_boards);
     let boards =
         if serves_other_crews { one_hop.union(&state.active) } else { one_hop.difference(&urgent_boards) };
-    (!has_urgent_stream).then_some(boards)
+    (!has_urgent_stream).then(|| boards.union(&history_boards))
 }
 
-/// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut. Nobody needs the entries
-/// of the cut `floor`.
-pub fn request_neighborhood(
-    stream: Stream,
-    boards: &BoardSet,
-    floor: &DotSet,
-    situation: &Situation<'_>,
-) -> Option<Request> {
-    let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
-    let (boards, request_count) = (boards.difference(&round.served_boards), round.count_requests(stream));
-    if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.count_free_relay_bytes() == 0 {
-        return None;
-    }
-    let floor = Cut::find_within(floor.union(&state.relay_floor));
-    let goal = situation.peer.inventory.as_ref()?.archived.difference(&floor);
-    // An archive moves on during a round. Reaching the active boards' cut is what lets this device serve others.
-    let is_reached = config.is_peer_archive && situation.has_active_response() && !state.needs_rebase();
-    let goal = if is_reached { goal.intersection(&state.visible) } else { goal };
-    let mut classes = state.coverage.partition(&boards, &state.whole);
-    classes.retain(|(_, covered)| !goal.is_subset(covered));
-    let is_last_request = request_count + 1 == MAX_REQUEST_COUNT;
-    let (boards, covered) = if is_last_request {
-        classes
-            .iter()
-            .cloned()
-            .reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))?
-    } else {
-        classes.iter().max_by_key(|(boards, _)| boards.len())?.clone()
-    };
-    let covered = covered.union(&floor);
-    let from = state.join_known_cuts(&floor, &covered);
-    let covered = covered.intersection(&state.archived).union(&from);
-    let surplus_counts = if is_last_request && !config.is_peer_archive {
-        count_surpluses(&classes, &state.archived.difference(&covered))
-    } else {
-        Vec::new()
-    };
-    let purpose = Purpose::Neighborhood { surplus_counts, backlog_limit: state.get_backlog_limit() };
-    Some(Request::CatchUp(CatchUp {
-        scope: boards.into(),
-        from: from.into(),
-        covered: covered.into(),
-        purpose,
-    }))
-}
-
-/// For each board of `classes`, in ascending order, how many of `dots` its class covers.
-fn count_surpluses(classes: &[(BoardSet, DotSet)], dots: &DotSet) -> Vec<u64> {
-    let mut counts = BTreeMap::new();
-    for (boards, covered) in classes {
-        counts.extend(boards.iter().zip(std::iter::repeat(covered.intersection(dots).count_dots())));
-    }
-    counts.into_values().collect()
-}
-
-/// The open join requests of other devices than this one and the peer.
+/// The open requests for snapshots of other devices than this one and the peer.
 fn list_foreign_requests<'a>(situation: &Situation<'a>) -> impl Iterator<Item = &'a JoinRequest> {
     let Inputs { state, config, .. } = situation.inputs;
     let requests = state.neighborhood.requests.values().map(|(request, _)| request);
-    requests.filter(|request| request.hop_count > 0 && request.device != config.peer)
+    requests
+        .filter(|request| request.needs_snapshots && request.hop_count > 0 && request.device != config.peer)
 }
 
 fn collect_foreign_requests(situation: &Situation<'_>) -> BoardSet {

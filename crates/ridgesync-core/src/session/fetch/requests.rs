@@ -1,10 +1,11 @@
 //! The requests for what this device's own boards need. They are functions of the state and of the round so far.
 
-use super::needs::{ACTIVE, CREW_BOARDS, CUSTODY, GAPS, MAX_REQUEST_COUNT, OWN_ENTRIES, Round, SNAPSHOTS};
-use super::relay_requests::request_neighborhood;
-use crate::session::channel::{Inputs, Peer};
+use super::needs::{
+    ACTIVE, CREW_BOARDS, CUSTODY, GAPS, MAX_REQUEST_COUNT, OWN_ENTRIES, SNAPSHOTS, Situation,
+};
+use super::neighborhood::request_neighborhood;
+use crate::session::channel::Inputs;
 use crate::session::hub::LinkState;
-use crate::session::link::Link;
 use crate::session::sets::encode_heads;
 use crate::session::wire::{
     ActiveBoards, CatchUp, Entries, Purpose, Request, Snapshots, Stream, TransferSets,
@@ -14,35 +15,6 @@ use crate::{BoardSet, DotSet};
 
 /// After this many state transfers were overtaken before their end, a tablet asks for steps, which keep what arrives.
 const MAX_LOST_TRANSFER_COUNT: u32 = 2;
-
-/// What the choice of a request depends on.
-pub struct Situation<'a> {
-    pub inputs: Inputs<'a>,
-    pub peer: &'a Peer,
-    pub link: &'a Link,
-    pub round: &'a Round,
-    /// The open streams, ascending.
-    pub open_streams: &'a [Stream],
-    /// On an uplink: the tablets on the local links for which this device downloads.
-    pub crew: &'a [LinkState],
-    /// The boards whose snapshots are not asked for: a local peer may have them.
-    pub deferred_boards: &'a BoardSet,
-    /// The boards whose staged snapshots this session has lately asked to replace.
-    pub refreshed_boards: &'a BoardSet,
-    /// The scope of the last request on the active boards, in any round.
-    pub announced_scope: Option<&'a BoardSet>,
-}
-
-impl Situation<'_> {
-    pub fn is_open(&self, stream: Stream) -> bool {
-        self.open_streams.contains(&stream)
-    }
-
-    /// Whether the boards of the state are final for this round, so that other requests can build on their cut.
-    pub fn has_active_response(&self) -> bool {
-        !self.is_open(ACTIVE)
-    }
-}
 
 /// The next request on the urgent `stream`, if the peer has anything to add to it.
 pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {

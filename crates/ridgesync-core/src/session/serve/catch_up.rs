@@ -39,7 +39,7 @@ pub fn plan_catch_up(
             source,
         });
     }
-    plan.choose_target()?;
+    plan.choose_target(channel.link.is_uplink())?;
     let mut opening = Vec::from_iter(plan.lost_cut.take().map(|cut| Response::Stale(cut.into())));
     let (has_boards, archived) = (plan.has_boards(), &inputs.state.archived);
     let min_count = get_min_transfer_count(&plan, peer, channel).filter(|_| has_boards);

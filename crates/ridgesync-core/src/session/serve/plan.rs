@@ -79,7 +79,7 @@ impl<'a> Plan<'a> {
     }
 
     /// Sets `target` to the largest cut that this device covers and the requester needs.
-    pub fn choose_target(&mut self) -> Result<(), StoreError> {
+    pub fn choose_target(&mut self, is_uplink: bool) -> Result<(), StoreError> {
         let Inputs { state, store, hub, .. } = self.inputs;
         // An archive has all history, but past the retention period snapshots are smaller.
         let prefers_snapshots =
@@ -90,8 +90,12 @@ impl<'a> Plan<'a> {
                 hub.count_path(ProtocolPath::LongCatchUp);
             }
             let shows_share = state.select_own_dots(&self.collect_known()).is_subset(&self.base);
-            self.repairs =
-                RepairShare::new(&self.inputs, &self.base.union(&self.peer_whole), is_long, shows_share)?;
+            self.repairs = RepairShare::new(
+                &self.inputs,
+                &self.base.union(&self.peer_whole),
+                (is_long, is_uplink),
+                shows_share,
+            )?;
             self.peer_whole = self.peer_whole.union(&self.repairs.handed_over);
         }
         let known = self.collect_known();

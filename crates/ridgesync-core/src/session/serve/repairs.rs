@@ -31,7 +31,7 @@ impl RepairShare {
     pub fn new(
         inputs: &Inputs<'_>,
         peer_stored: &DotSet,
-        is_long: bool,
+        (is_long, is_uplink): (bool, bool),
         shows_share: bool,
     ) -> Result<Self, StoreError> {
         let Inputs { state, store, hub, now, .. } = *inputs;
@@ -42,7 +42,7 @@ impl RepairShare {
         let unclaimed = repairs.iter().copied().filter(|dot| !claimed.contains(*dot));
         let max_count =
             inputs.get_tuning().max_undivided_repair_count.min(unclaimed.clone().count() + SHARE_COUNT);
-        let is_divided = repairs.len() > max_count && (is_long || session_count > 1);
+        let is_divided = repairs.len() > max_count && (is_long || (is_uplink && session_count > 1));
         let handed_over = match (is_long, is_divided) {
             (true, _) if !shows_share => DotSet::new(),
             (true, true) => limit_share(store, unclaimed.take(SHARE_COUNT))?,
@@ -50,7 +50,9 @@ impl RepairShare {
             (false, true) => unclaimed.take(SHARE_COUNT.max(repairs.len() / session_count)).collect(),
             (false, false) => DotSet::new(),
         };
-        claims.claim_share(hub.id, handed_over.clone(), now.monotonic_ms);
+        if is_long || is_uplink {
+            claims.claim_share(hub.id, handed_over.clone(), now.monotonic_ms);
+        }
         let is_included = |dot: &Dot| !is_divided || peer_stored.contains(*dot) || handed_over.contains(*dot);
         let deferred: DotSet = latest.iter().copied().skip_while(is_included).collect();
         for (dots, path) in

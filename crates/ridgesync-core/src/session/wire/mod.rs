@@ -157,6 +157,8 @@ pub(super) struct Inventory {
     pub name_count: u32,
     /// `archived` has all that an archive had then.
     pub age: Option<Age>,
+    /// The number of meetings over which `archived` has arrived.
+    pub archive_hop_count: u8,
     /// Whether the receiver should ask again, and whether also for its neighborhood.
     pub has_news: bool,
     pub has_steps: bool,
@@ -169,6 +171,7 @@ pub(super) struct JoinRequest {
     pub version: Stamp,
     pub boards: SetRef<BoardSet>,
     pub hop_count: u8,
+    pub needs_snapshots: bool,
 }
 
 /// See [`crate::state::RefillRequest`].

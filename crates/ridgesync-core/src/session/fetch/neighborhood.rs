@@ -1,0 +1,63 @@
+//! The request for steps on boards that other tablets store.
+
+use std::collections::BTreeMap;
+
+use super::needs::{MAX_REQUEST_COUNT, Situation};
+use crate::session::channel::Inputs;
+use crate::session::wire::{CatchUp, Purpose, Request, Stream};
+use crate::{BoardSet, Cut, DotSet};
+
+/// Asks for the largest class of `boards` whose coverage is behind the peer's archived cut. Nobody needs the entries
+/// of the cut `floor`.
+pub fn request_neighborhood(
+    stream: Stream,
+    boards: &BoardSet,
+    floor: &DotSet,
+    situation: &Situation<'_>,
+) -> Option<Request> {
+    let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
+    let (boards, request_count) = (boards.difference(&round.served_boards), round.count_requests(stream));
+    if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.count_free_relay_bytes() == 0 {
+        return None;
+    }
+    let floor = Cut::find_within(floor.union(&state.relay_floor));
+    let goal = situation.peer.inventory.as_ref()?.archived.difference(&floor);
+    // An archive moves on during a round. Reaching the active boards' cut is what lets this device serve others.
+    let is_reached = config.is_peer_archive && situation.has_active_response() && !state.needs_rebase();
+    let goal = if is_reached { goal.intersection(&state.visible) } else { goal };
+    let mut classes = state.coverage.partition(&boards, &state.whole);
+    classes.retain(|(_, covered)| !goal.is_subset(covered));
+    let is_last_request = request_count + 1 == MAX_REQUEST_COUNT;
+    let (boards, covered) = if is_last_request {
+        classes
+            .iter()
+            .cloned()
+            .reduce(|left, right| (left.0.union(&right.0), left.1.intersection(&right.1)))?
+    } else {
+        classes.iter().max_by_key(|(boards, _)| boards.len())?.clone()
+    };
+    let covered = covered.union(&floor);
+    let from = state.join_known_cuts(&floor, &covered);
+    let covered = covered.intersection(&state.archived).union(&from);
+    let surplus_counts = if is_last_request && !config.is_peer_archive {
+        count_surpluses(&classes, &state.archived.difference(&covered))
+    } else {
+        Vec::new()
+    };
+    let purpose = Purpose::Neighborhood { surplus_counts, backlog_limit: state.get_backlog_limit() };
+    Some(Request::CatchUp(CatchUp {
+        scope: boards.into(),
+        from: from.into(),
+        covered: covered.into(),
+        purpose,
+    }))
+}
+
+/// For each board of `classes`, in ascending order, how many of `dots` its class covers.
+fn count_surpluses(classes: &[(BoardSet, DotSet)], dots: &DotSet) -> Vec<u64> {
+    let mut counts = BTreeMap::new();
+    for (boards, covered) in classes {
+        counts.extend(boards.iter().zip(std::iter::repeat(covered.intersection(dots).count_dots())));
+    }
+    counts.into_values().collect()
+}
