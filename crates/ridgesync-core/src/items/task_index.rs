@@ -9,7 +9,7 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
-use super::{Birth, BoardMap, BoardState, ItemKey, Slot};
+use super::{Birth, BoardMap, BoardState, ItemKey, Slot, SlotData};
 use crate::BoardId;
 
 /// Follows the changes of one device's boards.
@@ -97,8 +97,13 @@ impl TaskIndex {
     /// Returns the hash of the key of `slot`, unless no other board can have the item.
     fn insert_slot(&mut self, board: BoardId, slot: &Slot) -> Option<u64> {
         let key = slot.key();
-        let is_unmoved =
-            key.birth.board() == Some(board) && slot.tallies().slice_count == 1 && slot.is_located();
+        let is_at_create =
+            |data: SlotData<'_>| data.location().is_some_and(|key| key.stamp == data.content.created);
+        // After an expiry, the one slice of a slot on the board of the create can be a move.
+        let is_unmoved = key.birth.board() == Some(board)
+            && slot.tallies().slice_count == 1
+            && slot.is_located()
+            && is_at_create(slot.parse());
         if !slot.is_due() && (is_unmoved || (matches!(key.birth, Birth::Supply { .. }) && slot.is_located()))
         {
             return None;

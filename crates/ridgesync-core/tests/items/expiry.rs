@@ -71,6 +71,21 @@ fn a_task_passes_through_expired_slots_without_a_repair() {
 }
 
 #[test]
+fn a_task_that_returns_to_the_expired_slot_of_its_create_is_shown_once() {
+    let mut network = Network::new(&[&[X, Y, Z][..], &[X, Z], &[X, Y], &[Y, Z]]);
+    network.commit(0, &[create_task(Z, "t", &[])]);
+    network.commit(0, &[move_task(Z, "t", X)]);
+    network.expire_slots(0);
+    network.converge();
+    network.remove_expired_slots(3);
+    network.commit(2, &[move_task(X, "t", Y)]);
+    network.commit(1, &[move_task(X, "t", Z)]);
+    (3..5).for_each(|index| network.deliver(3, index));
+    network.devices.drain(..3);
+    network.assert_task("t", Z, json!({}));
+}
+
+#[test]
 fn a_create_after_the_expiry_is_another_task() {
     let mut network = create_network(&[move_task(X, "t", Y)]);
     let mut snapshot = BoardState::default();
