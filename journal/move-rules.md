@@ -47,7 +47,10 @@ The price is that old items have no birth, and are joined only along location ke
 4. *Equal slice counts prove equal slots.* An expiry lowers the count, and a late move passed as stated, which left a duplicate.
 5. *Any repair that does not cover an expired slot must be answered.* Devices answered each other without end. One restatement now ends the expiry.
 
-The simulator found one more: xxh3 only adds its seed to a short input, so `t34` of generation 1 and `t35` of generation 0 collided in the dictionary.
+An audit on real nodes found two more, both in the index of a tablet's slots after an expiry: a task that had returned to the board of its create counted as
+unmoved, and a repair was dropped when it started from a slot that a snapshot had omitted. The model judges only the archive once slots expire.
+
+The simulator found one: xxh3 only adds its seed to a short input, so `t34` of generation 1 and `t35` of generation 0 collided in the dictionary.
 
 ## The cost of immediate repair
 
@@ -95,5 +98,7 @@ item keeps its id: otherwise a repeated import would take the birth of a task th
 
 ## Left
 
-- A tablet without the record shows a late operation as its author saw it until an archive's repair arrives.
+- A tablet without the record shows a late operation as its author saw it until an archive's repair arrives. That can be an overwritten value, and an audit met it
+  in about one of four runs in which a crew was away for 9 days. Withholding such an arrival needs a rule that does not depend on whether it came before the expiry.
+- `TaskIndex::update` takes about 40% of a tablet's writer thread in a reference catch-up.
 - Which move lost is exact only where the repairer stores the losing branch, or the losing board is read.

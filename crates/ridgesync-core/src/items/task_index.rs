@@ -69,7 +69,8 @@ impl TaskIndex {
             if key.birth != Birth::Unknown {
                 let is_alone = start_boards.is_empty()
                     || (is_stated && !self.stores_every_board && start_boards[..] == [board]);
-                start_boards.truncate(usize::from(!is_alone));
+                // A listed board may have lost its slot to a snapshot or to an expiry.
+                start_boards = (!is_alone).then_some(board).into_iter().collect();
             }
             start_boards.retain(|board| {
                 RepairScope::new(boards, self.list_boards(key).chain([*board]), key).is_inconsistent()

@@ -86,6 +86,20 @@ fn a_task_that_returns_to_the_expired_slot_of_its_create_is_shown_once() {
 }
 
 #[test]
+fn a_slot_that_a_snapshot_omits_does_not_prevent_a_repair() {
+    let mut network = Network::new(&[[X, Y, Z]; 3]);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.converge();
+    network.devices[2].boards.insert(X, BoardState::default());
+    network.commit(0, &[move_task(Y, "t", Z)]);
+    network.commit(1, &[set_field(Y, "t", "a", Some(2))]);
+    (2..4).for_each(|index| network.deliver(2, index));
+    network.devices.drain(..2);
+    network.assert_task("t", Z, json!({"a": 2}));
+}
+
+#[test]
 fn a_create_after_the_expiry_is_another_task() {
     let mut network = create_network(&[move_task(X, "t", Y)]);
     let mut snapshot = BoardState::default();
