@@ -41,6 +41,11 @@ The model engine of `check/tests` has one defect for each rule. The first four a
 | A conflicted task is pending although its device stores every board | 70 |
 | A create removes a moved task with the same id | 9 |
 
+## What it found
+
+With slot expiry, 3 of 600 campaign seeds fail (373, and 143 and 182 with `--relays-only`): a tablet that stores every board lists a task as pending, or shows it on a
+board that it has left. Each passes with a retention period longer than the scenario.
+
 ## What is left out
 
 - With more than 200 boards the simulator records hashes, so a large fleet's items are checked only at the end.

@@ -62,3 +62,16 @@ Each blamed the new sessions for something that no engine can do, or that was no
 - The entries that create the boards of hour 0 have no author in the fleet. So a single archive loses its disk by a restore of hour 0, and only one of two is wiped.
 - An archive's own entries are not due in a refill, since the checker does not know which device has their custody. Their successors are then not due either.
 - Several short meetings do not add up to a long one, although transfers resume.
+
+An independent review added these:
+
+- Only archives answer requests. If no archive is reachable, a tablet is owed no archived entry through an uplink, or after its expiry, although another holder has it.
+- A join voids the whole answer, also for the boards that were active all along.
+- The bound of one round trip is tested only by the third of the seeds that have no final round or one, and few of those have a stale tablet behind two relays.
+  This scenario has one, and the first version of the new sessions failed it with 68 undelivered pairs while it passed 200 seeds:
+
+```sh
+ridgesync fleet generate --seed 1 --tablets 4 --tablets-per-crew 2 --boards 4 --boards-per-tablet 3 --items-per-board 4 --hours 480 --transactions-per-day 1 \
+    --meeting-rate 0.1 --replica-changes-per-day 0 --relays-only --final-rounds 1 --gateways --couriers 1 -o chain.jsonl
+ridgesync fleet simulate chain.jsonl --retention-s 86400
+```

@@ -21,4 +21,25 @@ A record of 16 KiB was acknowledged only whole, and exceeds the window of 8 KiB 
 
 ## Engine or tool
 
-RESULTS
+One run each of `--workload uneven --seed 1001` with `--sample-interval 16`, built without link-time optimization, on a machine with a load of 60 to 130 for 32 cores.
+The CPU times compare with each other only.
+
+| Engine | 40 tablets, 36 hours | 100 tablets, 48 hours |
+|---|---|---|
+| The move rules and sessions of 0.3.0 | 27 s, 287 repairs, 58 MB | 128 s, 1,408 repairs, 599 MB |
+| Immediate repairs, first version | 43 s, 1,387 repairs, 113 MB | Stopped after 990 s |
+| The new sessions, and fewer repairs | | Stopped after five minutes, in the final phase |
+| The same with `--reorder-window-s 1800` | | 240 s, 5,625 repairs, 1,180 MB; 746 MB of memory |
+
+In the profiles, the simulator's store and scheduler take about a tenth. Applying slices takes 25 to 30%, encoding 13 to 45%, and finding and writing repairs 15%. So the engine
+is at fault, in two ways:
+
+- Each holder of a busy board applies every transaction and every repair on it, and holders that see a conflict before its repair each write their own.
+- In the final phase most tablets have a live session with the archive. Each upload makes every other one request steps, which the archive codes with a primed dictionary
+  that sampling cannot skip. That is quadratic in the tablets. Forks hide it, since a fork sees no later upload. The reference workload with 400 tablets needs them too.
+
+The tool had three faults. It printed no progress without a terminal; it now prints a line every 15 s. A fork would have written immediate repairs under the archive's id, and
+now writes none. And with forks, two final rounds no longer settle the tablets (1 of 102 devices), since each writes repairs in the last; that one remains.
+
+The target of 1,000 tablets for 72 hours in 15 minutes and 16 GB was not run, and these figures suggest a miss. With the first immediate repairs, 400 tablets had used 45 minutes of
+CPU and 5 GB when they were stopped.
