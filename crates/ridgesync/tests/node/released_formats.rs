@@ -7,7 +7,7 @@ use std::time::UNIX_EPOCH;
 use ridgesync::core::{BoardId, BoardInfo, Dot};
 use ridgesync::http::ApiServer;
 use ridgesync::http::client::Client;
-use ridgesync::http::types::{BoardContent, Conflict, ReadRequest};
+use ridgesync::http::types::{BoardContent, ReadRequest};
 use ridgesync::{Node, NodeConfig};
 use serde::Deserialize;
 
@@ -34,7 +34,7 @@ struct Expected {
 struct ExpectedDevice {
     boards: Vec<BoardInfo>,
     items: Items,
-    conflicts: Vec<Conflict>,
+    conflicts: Vec<BTreeMap<String, serde_json::Value>>,
     status: BTreeMap<String, serde_json::Value>,
 }
 
@@ -132,7 +132,14 @@ async fn every_device_shows_what_the_released_binary_showed() {
                 assert_eq!(node.view().list_boards(), expected.boards, "{name}");
                 assert_eq!(read_items(node).await, expected.items, "{name}");
                 let conflicts = call_api(node, |client| client.list_conflicts(None).unwrap()).await;
-                assert_eq!(conflicts, expected.conflicts, "{name}");
+                assert_eq!(conflicts.len(), expected.conflicts.len(), "the conflicts of {name}");
+                // Later releases add fields, such as `id`.
+                for (conflict, expected) in conflicts.iter().zip(&expected.conflicts) {
+                    let conflict = serde_json::to_value(conflict).unwrap();
+                    expected
+                        .iter()
+                        .for_each(|(key, value)| assert_eq!(&conflict[key], value, "{key} of {name}"));
+                }
                 let status = serde_json::to_value(node.get_status().await.unwrap()).unwrap();
                 for (key, value) in &expected.status {
                     assert_eq!(&status[key], value, "{key} of {name}");
