@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
+from functools import partial
 from typing import Any
 
 from client import Client
@@ -39,25 +40,41 @@ def commit_transactions(client: Client, count: int, padding_length: int = 0) -> 
 class Backlog:
     """`authors` write the backlog. `readers` are offline meanwhile, and edit the same items."""
 
-    def __init__(self, archive: Node, authors: list[Client], readers: list[Client]) -> None:
+    def __init__(
+        self, archive: Node, authors: list[Client], readers: list[Client], others: list[Node]
+    ) -> None:
         self.archive = archive
+        # The other archives and the gateways.
+        self.others = others
+        # The peer of the readers' next window.
+        self.source = archive
         self.authors = authors
         self.readers = readers
         self.window_bytes = WINDOW_BYTES
         self.counts: Counter[str] = Counter()
 
-    def write_transactions(self, padding_length: int) -> None:
+    def write_transactions(self, padding_length: int, length_factor: int) -> None:
+        for gateway in (node for node in self.others if not node.is_archive):
+            for peer in (*(reader.node for reader in self.readers), self.archive):
+                gateway.sync(peer)
         for reader in self.readers:
             commit_transactions(reader, 60)
         with ThreadPoolExecutor() as executor:
-            list(executor.map(self.run_writers, self.authors, itertools.repeat(padding_length)))
+            list(
+                executor.map(
+                    self.run_writers,
+                    self.authors,
+                    itertools.repeat(padding_length),
+                    itertools.repeat(length_factor),
+                )
+            )
         for author in self.authors * 2:
             author.node.sync(self.archive)
 
-    def run_writers(self, author: Client, padding_length: int) -> None:
+    def run_writers(self, author: Client, padding_length: int, length_factor: int) -> None:
         for index in range(WRITER_COUNT // len(self.authors)):
             author.node.restart()
-            commit_transactions(author, TRANSACTIONS_PER_WRITER, padding_length)
+            commit_transactions(author, length_factor * TRANSACTIONS_PER_WRITER, padding_length)
             if index % 8 == 0:
                 author.node.sync(self.archive)
 
@@ -90,6 +107,29 @@ class Backlog:
         self.window_bytes = NO_BYTE_LIMIT
         self.catch_up_as_crew()
 
+    def catch_up_at_changing_peers(self) -> None:
+        """Each window is at another archive or a gateway, after a crash of either side."""
+        sources = itertools.cycle([*self.others, self.archive])
+
+        def change_source(reader: Client) -> None:
+            self.advance_archive()
+            self.source = next(sources)
+            # A peer continues a transfer only if it shows all that the reader does.
+            for node in self.others:
+                node.sync(self.archive)
+            reader.generator.choice([reader.node, self.source]).restart()
+
+        first, second, *crew = self.readers
+        for node in self.others:
+            node.sync(self.archive)
+        for reader in (first, second):
+            self.catch_up_in_windows([reader], partial(change_source, reader))
+        count = self.counts["coalesced steps"]
+        require(count >= 2, f"resumption: {count} coalesced steps, expected 2")
+        crew[0].node.options += ["--peer", Proxy(lambda: crew[1].node.listen_address).address]
+        crew[0].node.restart()
+        self.catch_up_in_windows(crew, partial(change_source, crew[0]))
+
     def catch_up_with_joins(self) -> None:
         """Each reader joins, leaves, writes and meets the others while its uncut catch-up is arriving."""
         proxy = Proxy(lambda: self.archive.listen_address, 0.11, THROTTLED_BYTES_PER_S)
@@ -120,6 +160,7 @@ class Backlog:
                 results = list(executor.map(self.run_window, readers))
             events = [event for _, events in results for event in events]
             self.counts["coalesced steps"] += sum(bool(event["replaced_boards"]) for event in events)
+            self.counts["windows"] += 1
             if all(is_complete for is_complete, _ in results):
                 break
             require(window_count < MAX_WINDOW_COUNT, f"progress: not complete after {window_count} windows")
@@ -140,5 +181,5 @@ class Backlog:
         """Returns whether the meeting with the archive completed, and the change events during it."""
         reader.read_boards()
         assert reader.cursor
-        result = reader.node.meet(self.archive, relay=False, round_trip_s=0.11, byte_limit=self.window_bytes)
+        result = reader.node.meet(self.source, relay=False, round_trip_s=0.11, byte_limit=self.window_bytes)
         return result["complete"], reader.node.list_changes(reader.cursor[0])

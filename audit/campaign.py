@@ -31,16 +31,21 @@ class Profile:
     disk_faults: tuple[str, ...] = ()
     # The devices that disk faults hit. The other disks stay intact, as the guarantees require.
     victims: tuple[str, ...] = ()
+    # The devices without boards.
+    relays: tuple[str, ...] = ()
     is_live: bool = False
+    has_write_offs: bool = False
     # With it, the load follows a backlog and this catch-up on it.
     catch_up: Callable[[Backlog], None] | None = None
     tasks_per_board: int = 12
     # The bytes that each transaction of the backlog also writes to a field that the next one overwrites.
     padding_length: int = 0
+    # Multiplies the backlog's number of transactions. Each state transfer needs 4,096 that remain.
+    length_factor: int = 1
     node_options: tuple[str, ...] = ()
 
 
-PROFILES = {
+DIRECT_PROFILES = {
     "compaction": Profile(),
     "no-archive": Profile(archive_count=0),
     "archive-loss": Profile(1, ("restore", "empty"), ("archive0",)),
@@ -51,11 +56,16 @@ PROFILES = {
     "live-mesh": Profile(2, is_live=True),
     "live-archive-loss": Profile(2, ("restore", "empty"), ("archive0",), is_live=True),
     "coalescing": Profile(catch_up=Backlog.catch_up_separately, tasks_per_board=50),
-    "coalesced-steps": Profile(catch_up=Backlog.catch_up_in_steps, tasks_per_board=50, padding_length=20_000),
+    "coalesced-steps": Profile(
+        catch_up=Backlog.catch_up_in_steps, tasks_per_board=50, padding_length=20_000, length_factor=2
+    ),
     "crew-windows": Profile(catch_up=Backlog.catch_up_as_crew, tasks_per_board=50),
     "crew-coalescing": Profile(catch_up=Backlog.catch_up_as_crew_uncut, tasks_per_board=50),
     "long-refills": Profile(
         2, ("restore", "empty"), ("archive0",), catch_up=Backlog.catch_up_as_crew_uncut, padding_length=2_000
+    ),
+    "changing-peers": Profile(
+        2, relays=("gateway",), catch_up=Backlog.catch_up_at_changing_peers, tasks_per_board=50
     ),
     "catch-up-joins": Profile(
         catch_up=Backlog.catch_up_with_joins, tasks_per_board=50, node_options=("--no-coalescing",)
@@ -72,21 +82,30 @@ class Campaign:
         self.stop_event = threading.Event()
         self.counts: Counter[str] = Counter()
         self.archives = [self.add_node(f"archive{index}") for index in range(profile.archive_count)]
+        self.history.archives = self.archives
+        self.history.has_births = not fleet.is_upgrade_pending()
         self.tablets = [self.add_node(f"tablet{index}") for index in range(TABLET_COUNT)]
         self.boards = [tablet.create_board() for tablet in self.tablets]
-        self.initial_boards: dict[str, str] = {}
+        self.relays = [self.add_node(name) for name in profile.relays]
         self.proxies: list[Proxy] = []
         self.clients = {
             node.name: Client(node, self.history, self.boards, self.generator.getrandbits(32))
             for node in fleet.nodes
         }
+        for client in self.clients.values():
+            client.records_tasks = not fleet.is_upgrade_pending()
         self.victims = [self.clients[name] for name in profile.victims]
         self.injector = FaultInjector(fleet, self.history, list(self.clients.values()), seed)
 
-    def add_node(self, name: str) -> Node:
+    def choose_options(self, name: str) -> list[str]:
+        if name in self.profile.relays:
+            return []
         retention_s = "604800" if self.profile.catch_up else self.generator.choice(["1", "5", "604800"])
         options = ["--retention-s", retention_s, *self.profile.node_options]
-        options += ["--relay-budget", self.generator.choice(["0", "4000", "60000", "268435456"])]
+        return [*options, "--relay-budget", self.generator.choice(["0", "4000", "60000", "268435456"])]
+
+    def add_node(self, name: str) -> Node:
+        options = self.choose_options(name)
         parent = None
         if "fill" in self.profile.disk_faults and name in self.profile.victims:
             parent = self.fleet.directory / f"{name}.disk"
@@ -97,7 +116,7 @@ class Campaign:
     def populate_boards(self) -> None:
         for number, (tablet, board) in enumerate(zip(self.tablets, self.boards, strict=True)):
             tasks = [f"task-{number}-{index}" for index in range(self.profile.tasks_per_board)]
-            self.initial_boards.update(dict.fromkeys(tasks, board))
+            self.history.initial_boards.update(dict.fromkeys(tasks, board))
             ledger = {"op": "create", "board": board, "item": "ledger", "counters": {"0": 0}}
             tablet.commit(ledger, *({"op": "create", "board": board, "item": task} for task in tasks))
             client = self.clients[tablet.name]
@@ -119,8 +138,8 @@ class Campaign:
             client.replica_set.update(absent if client in authors else absent[1:])
             client.node.join_boards(*client.replica_set)
         self.run_meeting_round()
-        backlog = Backlog(self.archives[0], authors, readers)
-        backlog.write_transactions(self.profile.padding_length)
+        backlog = Backlog(self.archives[0], authors, readers, self.archives[1:] + self.relays)
+        backlog.write_transactions(self.profile.padding_length, self.profile.length_factor)
         return backlog
 
     def connect_mesh(self) -> None:
@@ -174,15 +193,27 @@ class Campaign:
         )
 
     def run_load(self, duration_s: float) -> None:
-        self.stop_event.clear()
-        actions = [(partial(self.run_client_iteration, client), 0.04) for client in self.clients.values()]
+        actions: list[tuple[Callable[[], None], float]] = [
+            (partial(self.run_client_iteration, client), 0.04)
+            for client in self.clients.values()
+            if client.node not in self.relays
+        ]
         for _ in range(3):
             actions.append((partial(self.run_random_meeting, random.Random(self.generator.random())), 0.03))
         actions.append((partial(self.inject_random_fault), 0.25))
+        self.run_actions(actions, partial(self.stop_event.wait, duration_s))
+
+    def run_actions(
+        self, actions: list[tuple[Callable[[], None], float]], wait: Callable[[], object]
+    ) -> None:
+        """Repeats each action, with its pause in seconds, until `wait` returns."""
+        self.stop_event.clear()
         with ThreadPoolExecutor(len(actions)) as executor:
             futures = [executor.submit(self.repeat_action, *action) for action in actions]
-            self.stop_event.wait(duration_s)
-            self.stop_event.set()
+            try:
+                wait()
+            finally:
+                self.stop_event.set()
         # A failure of the fault injector also fails the clients, so it is reported first.
         for future in reversed(futures):
             future.result()
@@ -190,6 +221,7 @@ class Campaign:
     def run_meeting_round(self) -> list[str]:
         """Every tablet meets every archive, or every tablet if there is none. Returns the failures."""
         pairs = [*itertools.product(self.tablets, self.archives), *itertools.combinations(self.archives, 2)]
+        pairs += itertools.product(self.relays, self.archives)
         results = [
             (node, peer, node.meet(peer)) for node, peer in pairs or itertools.combinations(self.tablets, 2)
         ]
@@ -207,6 +239,7 @@ class Campaign:
             shown, status = client.read_boards(), client.node.get_status()
             expected = set(self.boards) if client.node.is_archive else client.replica_set
             problems += [f"{name} lacks {board}" for board in expected - set(shown)]
+            problems += [f"{name} has pending {[*tasks]}" for tasks in client.pending_tasks.values() if tasks]
             for board, items in shown.items():
                 reference = boards.setdefault(board, items)
                 if items != reference:
@@ -255,6 +288,8 @@ class Campaign:
                 if not backlog:
                     self.run_load(duration_s)
                 self.fleet.upgrade_nodes(upgrade_binary)
+                for client in self.clients.values():
+                    client.records_tasks = True
             if backlog and self.profile.catch_up:
                 self.profile.catch_up(backlog)
                 self.counts += backlog.counts
@@ -263,7 +298,8 @@ class Campaign:
             boards = self.wait_for_convergence()
             checker = Checker(self.history)
             checker.check_records()
-            checker.check_final_state(boards, self.initial_boards)
+            checker.check_final_state(boards)
+            self.counts += checker.tasks.exception_counts
         finally:
             self.history.write(self.fleet.directory / "history.jsonl")
         kinds = Counter(record["kind"] for record in self.history.records)

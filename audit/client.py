@@ -6,6 +6,7 @@ from typing import Any
 
 from fleet import ApiError, Node, NodeUnavailable, require
 from history import History, Items, decode_ledger
+from tasks import collect_copies
 
 STATES = ["saved", "forwarded", "archived"]
 # Another device's transaction can arrive between a client's read and its commit.
@@ -23,6 +24,11 @@ class Client:
         self.pinned_boards: set[str] = set()
         self.refusal_codes = set(RACE_CODES)
         self.is_damaged = False
+        # Releases before 0.4.0 promise nothing for a task while its conflict is open.
+        self.records_tasks = True
+        # Ages are comparable only while the archives' clocks are right.
+        self.records_ages = False
+        self.pending_tasks: dict[str, Items] = {}
         self.cursor: tuple[str, int] | None = None
         # The transactions whose request ids the device must remember, with the last state of each.
         self.states: dict[int, str] = {}
@@ -39,7 +45,14 @@ class Client:
 
     def read_boards(self) -> dict[str, Items]:
         stop_count = self.node.stop_count
+        details: dict[str, Any] = {}
+        if self.records_ages and not self.node.is_archive:
+            details["ages"] = self.list_ages()
         response = self.node.call("POST", "/v1/read", {})
+        details |= self.describe_time() | {"horizon_s": self.history.get_horizon_s()}
+        self.pending_tasks = {
+            board: content.get("pending", {}) for board, content in response["boards"].items()
+        }
         boards = {board: content["items"] for board, content in response["boards"].items()}
         if self.node.is_archive or self.is_damaged:
             # A device that is replaying its log can show a board from before its first transaction.
@@ -50,9 +63,19 @@ class Client:
             )
             shown = {board: decode_ledger(items) for board, items in boards.items()}
         events = self.list_events(response["cursor"])
-        self.history.append("read", self.node.name, shown=shown, events=events)
+        if self.records_tasks and all(boards.values()):
+            details["copies"] = collect_copies(response["boards"])
+        self.history.append("read", self.node.name, shown=shown, events=events, **details)
         self.cursor = response["cursor"], stop_count
         return {board: items for board, items in boards.items() if items}
+
+    def list_ages(self) -> dict[str, int | None]:
+        boards = self.node.call("GET", "/v1/boards")["boards"]
+        return {board["id"]: board.get("current_as_of_s") for board in boards if board["state"] == "active"}
+
+    def describe_time(self) -> dict[str, float]:
+        is_recorded = self.records_ages and self.node.is_archive
+        return {"archive_time_s": time.time() + self.node.elapsed_s} if is_recorded else {}
 
     def list_events(self, last_cursor: str) -> list[Any] | None:
         """The events from the previous read to `last_cursor`, or `None` if they may have expired."""
@@ -81,7 +104,7 @@ class Client:
         operations: dict[str, dict[str, Any]] = {}
         for _ in range(generator.randint(1, 3)):
             board, choice = generator.choice(names), generator.random()
-            item = generator.choice(sorted(boards[board]))
+            item = generator.choice(sorted(boards[board] | self.pending_tasks[board]))
             operation: dict[str, Any] = {"op": "set", "board": board, "item": item, "fields": {}}
             if choice < 0.08:
                 operation.update(op="create", item=f"reused-{generator.randrange(6)}")
@@ -112,6 +135,8 @@ class Client:
 
     def commit_transaction(self, operations: list[dict[str, Any]]) -> None:
         index = self.history.begin_transaction(self.node.name, operations)
+        transaction = self.history.transactions[index]
+        transaction.clock_s = self.node.get_clock_s()
         try:
             transaction_id = self.send_transaction(index)
         except ApiError as error:
@@ -119,7 +144,8 @@ class Client:
                 raise
             self.history.append("refuse", self.node.name, index=index, code=error.code)
             return
-        self.history.transactions[index].id = transaction_id
+        transaction.id = transaction_id
+        transaction.clock_s = min(transaction.clock_s, self.node.get_clock_s())
         self.history.append("acknowledge", self.node.name, index=index, id=transaction_id)
         self.states[index] = "saved"
 

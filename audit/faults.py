@@ -24,6 +24,7 @@ class FaultInjector:
         self.clients = clients
         self.generator = random.Random(seed)
         self.counts: Counter[str] = Counter()
+        self.archive_loss_count = 0
         self.backups: dict[str, tuple[Path, set[str]]] = {}
 
     def inject_fault(self, name: str, victims: list[Client]) -> None:
@@ -41,6 +42,8 @@ class FaultInjector:
             "compact": self.compact_history,
         }
         client = self.generator.choice(victims if name in disk_faults else self.clients)
+        if name == "clock" and client.node.is_archive and client.records_ages:
+            return
         self.history.append("fault", client.node.name, name=name)
         (disk_faults | other_faults)[name](client)
         self.counts[name] += 1
@@ -89,7 +92,10 @@ class FaultInjector:
 
     def replace_disk(self, client: Client, path: Path, is_empty: bool) -> None:
         unarchived = client.list_unarchived()
-        self.history.append("restore", client.node.name, is_empty=is_empty, unarchived=unarchived)
+        self.history.append(
+            "restore", client.node.name, is_empty=is_empty, unarchived=unarchived, **client.describe_time()
+        )
+        self.archive_loss_count += client.node.is_archive
         client.node.replace_directory(path)
         client.states.clear()
         client.cursor = None

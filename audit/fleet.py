@@ -2,18 +2,21 @@
 
 import contextlib
 import http.client
+import itertools
 import json
 import re
 import shutil
 import signal
 import subprocess
 import threading
+import time
 from pathlib import Path
 from typing import Any
 
 from proxy import NO_BYTE_LIMIT, Address, Proxy
 
 REQUEST_TIMEOUT_S = 90
+DEFAULT_RETENTION_S = 604_800
 # No fault changes the bytes of a session, so a decoding error is a defect, even if a retry succeeds.
 DEFECT_PATTERN = re.compile("panicked|session failed.*(malformed data|protocol violation)")
 
@@ -55,15 +58,21 @@ class Node:
         self.listen_address: Address | None = None
         self.api_address: Address | None = None
         self.stop_count = 0
+        # The simulated time that has passed. Unlike a fault's clock error, it outlasts a restart.
+        self.elapsed_s = 0
+        self.clock_error_s = 0
+        self.max_clock_offset_s = 0
         self.request_timeout_s = REQUEST_TIMEOUT_S
         # Held for one iteration of the client, so that a disk is never replaced in the middle of it.
         self.client_lock = threading.Lock()
 
     def build_command(self) -> list[str]:
         command = [str(self.binary), "node", "--data-dir", str(self.directory), "--no-discovery"]
+        command += ["--clock-offset-s", str(self.elapsed_s)]
         return [*command, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", *self.options]
 
     def start(self, *command_prefix: str) -> None:
+        self.clock_error_s = 0
         command = [*command_prefix, *self.build_command()]
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log)
@@ -155,7 +164,21 @@ class Node:
         self.call("POST", "/v1/compact")
 
     def set_clock(self, offset_s: int) -> None:
-        self.call("PUT", "/v1/clock", {"offset_s": offset_s})
+        self.clock_error_s = offset_s
+        self.max_clock_offset_s = max(self.max_clock_offset_s, self.elapsed_s + offset_s)
+        self.call("PUT", "/v1/clock", {"offset_s": self.elapsed_s + offset_s})
+
+    def get_clock_s(self) -> float:
+        return time.time() + self.elapsed_s + self.clock_error_s
+
+    def get_horizon_s(self) -> float:
+        """What is older than this time can have outlasted the retention period on this node's clock."""
+        options = dict(itertools.pairwise(self.options))
+        return time.time() + self.max_clock_offset_s - int(options.get("--retention-s", DEFAULT_RETENTION_S))
+
+    def advance_clock(self, duration_s: int) -> None:
+        self.elapsed_s += duration_s
+        self.set_clock(0)
 
     def meet(
         self, peer: "Node", relay: bool = True, round_trip_s: float = 0, byte_limit: int = NO_BYTE_LIMIT
@@ -168,6 +191,9 @@ class Node:
 
     def dial_address(self, address: str, relay: bool = True) -> Any:
         return self.call("POST", "/v1/sync", {"address": address, "relay": relay})
+
+    def dial_metered(self, address: str) -> Any:
+        return self.call("POST", "/v1/sync", {"address": address, "metered": True})
 
     def sync(self, peer: "Node", relay: bool = True) -> None:
         """A meeting that must complete."""
@@ -213,6 +239,9 @@ class Fleet:
         for node in self.nodes:
             node.binary = binary
             node.start()
+
+    def is_upgrade_pending(self) -> bool:
+        return self.upgrade_binary not in (None, self.binary)
 
     def empty_disk(self, node: Node) -> None:
         node.replace_directory(self.directory / f"{node.name}.empty")

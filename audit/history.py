@@ -4,15 +4,18 @@ Transaction `index` adds bit `index` to the counters of the supply `ledger` on e
 So a read returns the exact set of transactions that each board shows, and a set is a Python integer.
 """
 
+import bisect
 import dataclasses
 import json
+import math
 import threading
+import time
 from collections import defaultdict
-from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
-from fleet import require
+from fleet import Node, require
+from tasks import VERSION_FIELDS, TaskChecker, iterate_bits
 
 BITS_PER_COUNTER = 60
 Items = dict[str, Any]
@@ -29,13 +32,6 @@ def decode_ledger(items: Items) -> int:
     return sum(value << (BITS_PER_COUNTER * int(name)) for name, value in counters)
 
 
-def iterate_bits(mask: int) -> Iterator[int]:
-    while mask:
-        index = mask.bit_length() - 1
-        yield index
-        mask ^= 1 << index
-
-
 def format_bits(mask: int) -> str:
     return f"{mask.bit_count()} transactions {sorted(iterate_bits(mask))[:8]}"
 
@@ -45,6 +41,8 @@ class Transaction:
     device: str
     operations: list[dict[str, Any]]
     id: str | None = None
+    # A lower bound of its stamp.
+    clock_s: float = 0
     # A lower bound of the causal past, set by the checker.
     past: int = 0
 
@@ -52,11 +50,20 @@ class Transaction:
 class History:
     def __init__(self) -> None:
         self.lock = threading.Lock()
+        # Whether release 0.4.0 or a later one created the tasks.
+        self.has_births = True
+        self.archives: list[Node] = []
+        self.start_s = int(time.time())
+        # The first board of each task.
+        self.initial_boards: dict[str, str] = {}
         self.transactions: list[Transaction] = []
         self.records: list[dict[str, Any]] = []
 
     def append(self, kind: str, device: str, **values: Any) -> None:
         self.records.append({"kind": kind, "device": device, **values})
+
+    def get_horizon_s(self) -> float:
+        return max((archive.get_horizon_s() for archive in self.archives), default=-math.inf)
 
     def begin_transaction(self, device: str, operations: list[dict[str, Any]]) -> int:
         """Adds the markers to `operations`, and the transaction's index to its `set` operations."""
@@ -65,7 +72,7 @@ class History:
             index = len(self.transactions)
             for operation in operations:
                 if operation["op"] == "set":
-                    operation["fields"]["version"] = index
+                    operation["fields"] |= {"version": index, VERSION_FIELDS[1 + index % 3]: index}
             operations += [create_marker(board, index) for board in sorted(boards)]
             self.transactions.append(Transaction(device, operations))
             self.append("begin", device, index=index, operations=operations)
@@ -94,6 +101,26 @@ class Checker:
         self.acknowledged = 0
         self.refused = sum(1 << record["index"] for record in history.records if record["kind"] == "refuse")
         self.losable = 0
+        self.tasks = TaskChecker(
+            history.initial_boards,
+            lambda index: self.transactions[index].past,
+            self.is_expirable,
+            history.has_births,
+        )
+        self.horizon_s = -math.inf
+        # A write-off ends the causal order through its transactions, and removes their effects.
+        self.is_order_lost = False
+        # For each archive, its reads with the latest time at which each can have been taken.
+        self.archive_reads: dict[str, list[tuple[float, dict[str, int]]]] = defaultdict(list)
+        for record in history.records:
+            if "archive_time_s" in record:
+                self.archive_reads[record["device"]].append(
+                    (record["archive_time_s"], record.get("shown", {}))
+                )
+
+    def is_expirable(self, index: int) -> bool:
+        """Whether an archive can have expired the slot that a move or delete of this transaction left."""
+        return self.transactions[index].clock_s < self.horizon_s + 1
 
     def check_records(self) -> None:
         id_count = sum(entry.id is not None for entry in self.transactions)
@@ -107,6 +134,8 @@ class Checker:
                     self.transactions[record["index"]].past = self.past[device]
                     for operation in record["operations"]:
                         self.touching[operation["board"]] |= 1 << record["index"]
+                        if not self.refused >> record["index"] & 1:
+                            self.tasks.add_operation(record["index"], operation)
                 case "acknowledge":
                     self.acknowledged |= 1 << record["index"]
                     self.past[device] |= 1 << record["index"]
@@ -115,11 +144,22 @@ class Checker:
                 case "restore":
                     self.past[device] = 0 if record["is_empty"] else self.backups[device]
                     self.losable |= sum(1 << index for index in record["unarchived"])
+                case "destroy":
+                    self.losable |= sum(1 << index for index in record["indexes"])
+                case "write_off":
+                    self.is_order_lost = True
                 case "damage":
                     self.damaged.add(device)
                 case "read":
                     context = f"record {position}, {device}"
                     self.check_read(context, device, record["shown"])
+                    if self.is_order_lost:
+                        continue
+                    self.horizon_s = max(self.horizon_s, record.get("horizon_s", -math.inf))
+                    if "copies" in record:
+                        is_archive = any(archive.name == device for archive in self.history.archives)
+                        self.tasks.check_read(context, record["shown"], record["copies"], is_archive)
+                    self.check_ages(context, record.get("ages", {}), record["shown"])
                     if record["events"] is not None:
                         self.check_events(context, self.previous_reads[device], record)
                     self.previous_reads[device] = record["shown"]
@@ -130,6 +170,8 @@ class Checker:
             unexpected = mask & (~self.touching[board] | self.refused)
             require(not unexpected, f"{context}: {board} shows refused or unsent {format_bits(unexpected)}")
             union |= mask
+        if self.is_order_lost:
+            return
         closure = union
         for index in iterate_bits(union & ~self.past[device]):
             closure |= self.transactions[index].past
@@ -138,6 +180,27 @@ class Checker:
                 missing = expected & self.touching[board] & ~mask
                 require(not missing, f"{promise}: {context}: {board} lacks {format_bits(missing)}")
         self.past[device] |= closure
+
+    def check_ages(self, context: str, ages: dict[str, float | None], shown: dict[str, int]) -> None:
+        """A board has all that one of the archives showed in its last read before `current_as_of_s`."""
+        for board, age_s in ages.items():
+            if age_s is None or board not in shown or not self.archive_reads:
+                continue
+            missing_masks = []
+            for reads in self.archive_reads.values():
+                position = bisect.bisect(reads, age_s, key=lambda read: read[0])
+                # A disk loss within the second of `age_s` can precede that time.
+                nearby = reads[
+                    max(position - 1, 0) : bisect.bisect(reads, age_s + 1, key=lambda read: read[0])
+                ]
+                missing_masks += (
+                    [read.get(board, 0) & ~shown[board] for _, read in nearby] if position else [0]
+                )
+            missing = min(missing_masks)
+            require(
+                not missing,
+                f"age: {context}: {board} is current as of {age_s} without {format_bits(missing)}",
+            )
 
     def check_events(self, context: str, before: dict[str, int], record: dict[str, Any]) -> None:
         """The events between two reads explain exactly their difference."""
@@ -154,21 +217,25 @@ class Checker:
             difference = (record["shown"][board] & ~before[board]) ^ (listed & self.touching[board])
             require(not difference, f"change stream: {context}: {board} differs by {format_bits(difference)}")
 
-    def check_final_state(self, boards: dict[str, Items], initial_boards: dict[str, str]) -> None:
-        """`boards` is the state on which all devices agree. `initial_boards` has each task's first board."""
+    def check_final_state(self, boards: dict[str, Items]) -> None:
+        """`boards` is the state on which all devices agree."""
         shown = 0
         for items in boards.values():
             shown |= decode_ledger(items)
         self.check_read("final state", "", {board: decode_ledger(items) for board, items in boards.items()})
         lost = self.acknowledged & ~self.losable & ~shown
         require(not lost, f"saved: the final state lacks {format_bits(lost)}")
+        if self.is_order_lost:
+            return
         writes: dict[tuple[str, bool], dict[int, dict[str, Any]]] = defaultdict(dict)
         for index in iterate_bits(shown):
             for operation in self.transactions[index].operations:
                 writes[operation["item"], operation["op"] == "set"][index] = operation
-        for task, initial_board in initial_boards.items():
+        for task, initial_board in self.history.initial_boards.items():
             moves = writes[task, False]
             expected = {moves[index].get("to") for index in self.select_maximal(moves)} or {initial_board}
+            if self.tasks.has_expirable_delete(task):
+                expected.add(None)
             actual: list[str | None] = [board for board, items in boards.items() if task in items]
             require(
                 len(actual) <= 1 and (actual or [None])[0] in expected,

@@ -28,6 +28,8 @@ class Proxy:
         # While it is cleared, the link is silent: neither bytes nor the end of a stream pass.
         self.forwarding_event = threading.Event()
         self.forwarding_event.set()
+        # Nothing is delivered before these times, towards the target and from it.
+        self.stall_end_times = [0.0, 0.0]
         self.sockets: list[socket.socket] = []
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
@@ -36,6 +38,9 @@ class Proxy:
     def cut_connections(self) -> None:
         sockets, self.sockets = self.sockets, []
         shut_down_sockets(*sockets)
+
+    def stall(self, direction: int, duration_s: float) -> None:
+        self.stall_end_times[direction] = time.monotonic() + duration_s
 
     def close(self) -> None:
         shut_down_sockets(self.listener)
@@ -57,20 +62,23 @@ class Proxy:
             client.close()
             return
         self.sockets += [client, server]
-        for source, destination in ((client, server), (server, client)):
+        for direction, (source, destination) in enumerate(((client, server), (server, client))):
             destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
             chunks: queue.Queue[tuple[float, bytes]] = queue.Queue()
-            threading.Thread(target=self.read_chunks, args=(source, chunks), daemon=True).start()
+            threading.Thread(target=self.read_chunks, args=(source, direction, chunks), daemon=True).start()
             threading.Thread(target=write_chunks, args=(chunks, source, destination), daemon=True).start()
 
-    def read_chunks(self, source: socket.socket, chunks: queue.Queue[tuple[float, bytes]]) -> None:
+    def read_chunks(
+        self, source: socket.socket, direction: int, chunks: queue.Queue[tuple[float, bytes]]
+    ) -> None:
         remaining_bytes = self.byte_limit
         with contextlib.suppress(OSError):
             while remaining_bytes and (data := source.recv(min(16_384, remaining_bytes))):
                 remaining_bytes -= len(data)
                 time.sleep(len(data) / self.bytes_per_s)
                 self.forwarding_event.wait()
-                chunks.put((time.monotonic() + self.round_trip_s / 2, data))
+                sent_time = max(time.monotonic(), self.stall_end_times[direction])
+                chunks.put((sent_time + self.round_trip_s / 2, data))
         self.forwarding_event.wait()
         chunks.put((0.0, b""))
 

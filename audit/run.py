@@ -12,10 +12,12 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from campaign import PROFILES, Campaign
+from campaign import DIRECT_PROFILES, Campaign
+from camps import CAMP_PROFILES, CampCampaign
 from cases import CASES, SLOW_CASES, UPGRADE_CASES
 from fleet import Fleet
 
+PROFILES = CAMP_PROFILES | DIRECT_PROFILES
 # A private mount namespace, in which an unprivileged user may mount a small file system.
 UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
 REQUIRED_TOOLS = {"disk-full": UNSHARE, "sync-before-acknowledgement": ["strace", "-Dz", "-o", "/dev/null"]}
@@ -42,6 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         if path and not path.is_file():
             parser.error(f"{option} {path} is not a file")
     slow_names = SLOW_CASES | {name for name, profile in PROFILES.items() if profile.catch_up}
+    slow_names.update(CAMP_PROFILES)
     names = [*PROFILES, *CASES]
     if arguments.upgrades == "only":
         if not arguments.previous_binary:
@@ -68,7 +71,8 @@ def run_worker(arguments: argparse.Namespace) -> int:
     fleet = Fleet(binary, arguments.worker_directory, upgrade_binary)
     try:
         if name in PROFILES:
-            counts = Campaign(fleet, PROFILES[name], arguments.seed).run(arguments.duration_s)
+            campaign_type = CampCampaign if name in CAMP_PROFILES else Campaign
+            counts = campaign_type(fleet, PROFILES[name], arguments.seed).run(arguments.duration_s)
         else:
             CASES[name](fleet)
         fleet.check_logs()

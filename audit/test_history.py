@@ -5,6 +5,7 @@ from typing import Any
 
 from fleet import Violation
 from history import Checker, History, Items
+from tasks import Copy
 
 
 def create_history() -> History:
@@ -48,12 +49,55 @@ class CheckerTest(unittest.TestCase):
             with self.assertRaisesRegex(Violation, "change stream"):
                 self.check_reads({"X": 0}, {"X": 1}, events=events)
 
+    def test_rejects_wrong_tasks(self) -> None:
+        """Transaction 2 and then 3 edit the task on X, concurrently with its move to Y."""
+
+        def check_copies(shown: dict[str, int], *copies: Copy) -> None:
+            history = create_history()
+            history.initial_boards.update(task="X")
+            for index in (2, 3):
+                history.begin_transaction(
+                    "editor", [{"op": "set", "board": "X", "item": "task", "fields": {}}]
+                )
+                history.append("acknowledge", "editor", index=index)
+            history.append("read", "reader", shown=shown, events=None, copies={"task": [*copies]})
+            Checker(history).check_records()
+
+        shown, versions = {"X": 0b1101, "Y": 1}, {"version": 3, "version-0": 3, "version-2": 2}
+        check_copies(shown, Copy("Y", versions, []))
+        check_copies({"Y": 1}, Copy("Y", {}, []))
+        check_copies({"X": 0b1101})
+        wrong_copies = [
+            ("one copy", [Copy("X", versions, []), Copy("Y", versions, [])]),
+            ("location", [Copy("X", versions, [])]),
+            ("location", []),
+            ("overwritten", [Copy("Y", versions | {"version": 2}, [])]),
+            ("overwritten", [Copy("Y", {}, [])]),
+            ("pending", [Copy("Y", versions, ["version"])]),
+        ]
+        for promise, copies in wrong_copies:
+            with self.subTest(promise), self.assertRaisesRegex(Violation, promise):
+                check_copies(shown, *copies)
+
+    def test_rejects_an_age_that_the_board_does_not_have(self) -> None:
+        def check_age(age_s: int) -> None:
+            history = create_history()
+            history.append("read", "archive", shown={"X": 1}, events=None, archive_time_s=100.5)
+            history.append("read", "reader", shown={"X": 0}, events=None, ages={"X": age_s})
+            Checker(history).check_records()
+
+        check_age(100)
+        with self.assertRaisesRegex(Violation, "age"):
+            check_age(101)
+
     def test_rejects_wrong_final_states(self) -> None:
-        checker = Checker(create_history())
+        history = create_history()
+        history.initial_boards["task"] = "X"
+        checker = Checker(history)
         checker.check_records()
         boards = {"X": create_board(1), "Y": create_board(1, "task"), "Z": create_board(2)}
         for promise, change in (("saved", {"Z": create_board(0)}), ("conflicts", {"X": boards["Y"]})):
             checker.past.clear()
             with self.subTest(promise), self.assertRaisesRegex(Violation, promise):
-                checker.check_final_state(boards | change, {"task": "X"})
-        checker.check_final_state(boards, {"task": "X"})
+                checker.check_final_state(boards | change)
+        checker.check_final_state(boards)

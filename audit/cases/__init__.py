@@ -3,6 +3,7 @@
 # Importing a module registers its cases.
 from . import (  # noqa: F401
     archives,
+    chains,
     clocks,
     durability,
     joins,
@@ -30,9 +31,13 @@ SLOW_CASES = {
     "cut-summaries",
     "join-beside-leader",
     "merged-item-above-frame-limit",
+    "metered-chain-without-archive",
     "refill-in-causal-order",
     "repair-share-lost-with-archive",
     "repair-shares-after-restored-archive",
+    "round-trip-over-courier",
+    "round-trip-over-gateway",
+    "round-trip-over-long-chain",
     "satellite-stall",
     "shared-slow-link",
     "silent-link",

@@ -1,0 +1,163 @@
+"""Checks each task in each read, also while its conflicts are open.
+
+A `set` writes its transaction's index into fields, so a read names the write that each value comes from.
+A device has *applied* an operation if the ledger of a board that the operation names shows its transaction.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+from typing import Any, NamedTuple
+
+from fleet import require
+
+# Each `set` writes the first and one of the others, so concurrent ones both conflict and merge.
+VERSION_FIELDS = ("version", "version-0", "version-1", "version-2")
+
+
+class Copy(NamedTuple):
+    """A task as one board shows it or lists it as pending."""
+
+    board: str
+    versions: dict[str, int]
+    missing_fields: list[str]
+
+
+def iterate_bits(mask: int) -> Iterator[int]:
+    while mask:
+        index = mask.bit_length() - 1
+        yield index
+        mask ^= 1 << index
+
+
+def collect_copies(boards: dict[str, Any]) -> dict[str, list[Copy]]:
+    """`boards` is that key of a response to `POST /v1/read`."""
+    copies = defaultdict(list)
+    for board, content in boards.items():
+        for name, item in [*content["items"].items(), *content.get("pending", {}).items()]:
+            versions = {field: item["fields"][field] for field in VERSION_FIELDS if field in item["fields"]}
+            copies[name].append(Copy(board, versions, item.get("missing_fields", [])))
+    return dict(copies)
+
+
+class Register:
+    """The writes to one field of a task, or to its location."""
+
+    def __init__(self) -> None:
+        self.values: dict[int, object] = {}
+        self.masks_by_board: dict[str, int] = defaultdict(int)
+
+    def add_write(self, index: int, value: object, *boards: str) -> None:
+        self.values[index] = value
+        for board in boards:
+            self.masks_by_board[board] |= 1 << index
+
+    def select_applied(self, shown: dict[str, int]) -> int:
+        applied = 0
+        for board, mask in self.masks_by_board.items():
+            applied |= mask & shown.get(board, 0)
+        return applied
+
+
+class TaskChecker:
+    def __init__(
+        self,
+        initial_boards: dict[str, str],
+        get_past: Callable[[int], int],
+        is_expirable: Callable[[int], bool],
+        has_births: bool,
+    ) -> None:
+        self.initial_boards = initial_boards
+        self.board_count = len(set(initial_boards.values()))
+        self.get_past = get_past
+        self.is_expirable = is_expirable
+        self.has_births = has_births
+        # The tasks in reads that are right only under an exception of docs/items.md.
+        self.exception_counts: Counter[str] = Counter()
+        self.departures: dict[tuple[str, str], list[int]] = defaultdict(list)
+        self.locations: dict[str, Register] = defaultdict(Register)
+        self.fields: dict[tuple[str, str], Register] = defaultdict(Register)
+
+    def add_operation(self, index: int, operation: dict[str, Any]) -> None:
+        task, board = operation["item"], operation["board"]
+        if operation["op"] == "set":
+            for field in operation["fields"]:
+                self.fields[task, field].add_write(index, index, board)
+        elif operation["op"] in ("move", "delete"):
+            self.locations[task].add_write(index, operation.get("to"), board, operation.get("to", board))
+            self.departures[task, board].append(index)
+
+    def has_expirable_delete(self, task: str) -> bool:
+        """An expired delete beats every move, also one that has already won on some devices."""
+        return any(
+            board is None and self.is_expirable(index) for index, board in self.locations[task].values.items()
+        )
+
+    def select_unexpired(self, task: str, shown: dict[str, int]) -> dict[str, int]:
+        """The part of `shown` whose boards surely still have their slots of `task`."""
+        return {
+            board: mask
+            for board, mask in shown.items()
+            if not any(map(self.is_expirable, self.departures[task, board]))
+        }
+
+    def find_overwritten(self, applied: int) -> int:
+        overwritten = 0
+        for index in iterate_bits(applied):
+            if not overwritten >> index & 1:
+                overwritten |= self.get_past(index)
+        return overwritten
+
+    def check_read(
+        self, context: str, shown: dict[str, int], copies: dict[str, list[Copy]], is_archive: bool
+    ) -> None:
+        for task, initial_board in self.initial_boards.items():
+            task_copies = copies.get(task, [])
+            problem = self.find_problem(task, initial_board, shown, shown, task_copies)
+            # Only location keys link the slots of a task from before 0.4.0, and only through stored boards.
+            if problem and not self.has_births and not set(self.locations[task].masks_by_board) <= set(shown):
+                self.exception_counts["exceptions for upgraded tasks"] += 1
+                continue
+            if problem and not is_archive:
+                problem = self.find_problem(
+                    task, initial_board, shown, self.select_unexpired(task, shown), task_copies
+                )
+                self.exception_counts["exceptions for expired slots"] += 1
+            require(not problem, f"{problem} in {context}")
+
+    def find_problem(
+        self, task: str, initial_board: str, shown: dict[str, int], known: dict[str, int], copies: list[Copy]
+    ) -> str | None:
+        """`known` is the part of `shown` whose operations on `task` the device must not contradict."""
+        if len(copies) > 1:
+            return f"one copy: {task} is shown as {copies}"
+        location = self.locations[task]
+        applied, contradicted = location.select_applied(shown), location.select_applied(known)
+        overwritten = self.find_overwritten(contradicted)
+        # A repair can bring news of a move between boards that are not stored. `None` is any of those.
+        expected = {
+            board if board in shown else None
+            for index, board in location.values.items()
+            if not overwritten >> index & 1 and (board not in shown or applied >> index & 1)
+        }
+        if self.has_expirable_delete(task):
+            expected.add(None)
+        if not applied:
+            expected.add(initial_board if initial_board in shown else None)
+        actual = copies[0].board if copies else None
+        if actual not in expected:
+            return f"location: {task} is on {actual}, expected one of {expected},"
+        for copy in copies:
+            if copy.missing_fields and len(shown) >= self.board_count and known == shown:
+                return f"pending: {task} lacks {copy.missing_fields}, although every board is stored,"
+            for field in set(VERSION_FIELDS) - set(copy.missing_fields):
+                register, version = self.fields[task, field], copy.versions.get(field)
+                applied = register.select_applied(known)
+                if version is None:
+                    is_current = not applied
+                else:
+                    is_current = (
+                        version in register.values and not self.find_overwritten(applied) >> version & 1
+                    )
+                if not is_current:
+                    return f"overwritten: {task} has {field} {version} after {[*iterate_bits(applied)][:8]}"
+        return None
