@@ -175,7 +175,7 @@ impl<S: Store> Replica<S> {
         // A gateway passes on the requests of its tablets.
         let mut boards = if state.is_gateway() { BoardSet::default() } else { state.list_needed_snapshots() };
         let needs_snapshots = !boards.is_empty();
-        if state.neighborhood.is_remote && !state.is_gateway() {
+        if state.lag.needs_history && !state.is_gateway() {
             boards = boards.union(&state.active);
         }
         let is_published = match state.neighborhood.requests.get(&state.device) {

@@ -16,7 +16,7 @@ pub(super) fn receive_inventory(
         channel.deliveries.push(Delivery::Archived(inventory.archived.set.clone()));
     }
     let (known_count, hop_count) =
-        (state.neighborhood.archive_hop_count, inventory.archive_hop_count.saturating_add(1));
+        (state.lag.archive_hop_count, inventory.archive_hop_count.saturating_add(1));
     let is_shorter = || hop_count < known_count && state.archived.is_subset(&inventory.archived);
     if !state.is_archive && hop_count != known_count && (has_news || is_shorter()) {
         channel.deliveries.push(Delivery::ArchiveHopCount(hop_count));

@@ -193,7 +193,7 @@ impl State {
             }
             GatewayBoardsChanged { join, leave } => return Ok(self.change_gateway_boards(&join, &leave)),
             BoardsRebuilt => return self.rebuild_boards(store).map(Some),
-            ArchiveHopCountLearned(hop_count) => self.neighborhood.archive_hop_count = hop_count,
+            ArchiveHopCountLearned(hop_count) => self.lag.archive_hop_count = hop_count,
             NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
             JoinRequested { request, wall_s } => self.neighborhood.insert_request(request, wall_s),
             NeighborhoodExpired { wall_s } => self.neighborhood.expire(wall_s),
@@ -321,9 +321,7 @@ impl State {
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {
         self.unshared_boards = BoardSet::default();
         self.meetings.insert(peer, (wall_s, is_archive));
-        let time_s = self.ages.iter().map(|(age, _)| age.time_s).max();
-        let news = super::neighborhood::ArchiveNews { entry_count: self.archived.count_dots(), time_s };
-        self.neighborhood.update_remoteness(self.find_evictable().count_dots(), news);
+        self.update_lag(wall_s);
         if is_archive {
             self.lost_transfer_count = 0;
         }

@@ -7,6 +7,7 @@ mod cuts;
 mod events;
 mod invariants;
 mod labels;
+mod lag;
 mod neighborhood;
 mod prepared_boards;
 mod slice_batch;
@@ -118,6 +119,7 @@ pub(crate) struct State {
     pub closing_boards: BoardSet,
     pub notices: OrdMap<Notice, SignedNotice>,
     pub neighborhood: Neighborhood,
+    pub lag: lag::Lag,
     /// The wall time at which the own boards were last current with each peer, and whether it is an archive.
     pub meetings: OrdMap<DeviceId, (u64, bool)>,
     pub counters: Counters,

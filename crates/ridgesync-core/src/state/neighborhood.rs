@@ -25,19 +25,6 @@ const MAX_REFILL_REQUEST_COUNT: usize = 16;
 /// Index `n` has the boards of the tablets that are `n + 1` meetings away.
 pub(crate) type BoardsByDistance = [BoardSet; 3];
 
-/// The relay that meets an archive learns the boards of the tablets that are at most this many meetings from that.
-const MAX_KNOWN_HOP_COUNT: u8 = 4;
-
-/// A tablet at most this many meetings from an archive meets that relay itself, which can give it state.
-const MAX_DIRECT_HOP_COUNT: u8 = 2;
-
-/// The number of entries that archives are known to store, and the latest archive time that a device has heard of.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ArchiveNews {
-    pub entry_count: u64,
-    pub time_s: Option<u64>,
-}
-
 /// The boards that `device` needs from any relay. An empty set closes its earlier request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct JoinRequest {
@@ -65,12 +52,6 @@ pub(crate) struct Neighborhood {
     /// Each request with the time of its arrival. This device's own has `hop_count` 0.
     pub requests: OrdMap<DeviceId, (JoinRequest, u64)>,
     pub refill_requests: OrdMap<DeviceId, RefillRequest>,
-    /// The number of meetings over which the latest news of an archive has arrived.
-    pub archive_hop_count: u8,
-    /// What archives had when a meeting first left this device behind, until it has caught up with that.
-    pub lag: Option<ArchiveNews>,
-    /// Whether this device must request its boards' history, since a metered uplink leaves it out.
-    pub is_remote: bool,
     /// The results of `collect_requested_boards` and `collect_history_boards`, which each poll of a session needs.
     #[serde(skip)]
     requested_boards: OnceLock<[BoardSet; 2]>,
@@ -87,19 +68,6 @@ impl Neighborhood {
 
     pub fn insert_boards(&mut self, boards: &BoardsByDistance) {
         self.current.iter_mut().zip(boards).for_each(|(known, new)| *known = known.union(new));
-    }
-
-    /// A meeting has ended with `shown_count` of the archived entries of `news` in the visible cut.
-    ///
-    /// A device is remote if it lags and the relay with the uplink cannot know its boards, or if further news has
-    /// arrived without ending the lag. That relay may have the boards only as state, which travels no further.
-    pub fn update_remoteness(&mut self, shown_count: u64, news: ArchiveNews) {
-        self.lag = self.lag.into_iter().chain([news]).find(|lag| shown_count < lag.entry_count);
-        self.is_remote = match self.archive_hop_count {
-            ..=MAX_DIRECT_HOP_COUNT => false,
-            hop_count if hop_count <= MAX_KNOWN_HOP_COUNT => self.lag.is_some_and(|lag| lag != news),
-            _ => self.is_remote || self.lag.is_some(),
-        };
     }
 
     pub fn is_expiry_due(&self, wall_s: u64) -> bool {

@@ -256,3 +256,32 @@ fn a_tablet_beyond_a_courier_gets_history_that_the_gateway_has_only_as_state() {
     }
     assert_eq!(network.fleet.get_count(CREW[0], 'A'), Some(1));
 }
+
+#[test]
+fn a_tablet_asks_for_snapshots_when_a_courier_has_dropped_the_history() {
+    let mut fleet = Fleet::new(&["*", "ABZ", "AB", "AB"]);
+    let relays = [fleet.add_device("Z"), fleet.add_device("Z")];
+    run_round_trip(&mut fleet, &relays);
+    dispatch(&mut fleet);
+    fleet.run_meeting(relays[1], ARCHIVE, true);
+    fleet.compact(relays[1]);
+    for _ in 0..4 {
+        fleet.now.wall_s += 60;
+        run_round_trip(&mut fleet, &relays);
+    }
+    assert_eq!(CREW.map(|tablet| fleet.get_count(tablet, 'A')), [Some(1); 2]);
+}
+
+#[test]
+fn a_holder_serves_a_tablet_through_a_relay_after_nine_days_without_an_archive() {
+    let mut fleet = Fleet::new(&["*", "ABZ", "AB", "AB"]);
+    let relay = fleet.add_device("Z");
+    dispatch(&mut fleet);
+    (0..9).for_each(|_| fleet.pass_day());
+    for _ in 0..2 {
+        for [dialer, listener] in [[CREW[0], relay], [relay, DISPATCHER], [CREW[0], relay]] {
+            fleet.run_meeting(dialer, listener, true);
+        }
+    }
+    assert_eq!(fleet.get_count(CREW[0], 'A'), Some(1));
+}

@@ -193,6 +193,10 @@ fn run_crew_catch_up(has_offline_mate: bool) {
         .into_iter()
         .zip(replica_sets)
         .for_each(|(tablet, boards)| assert_current(&network.fleet, tablet, boards));
+    if has_offline_mate {
+        network.fleet.run_meeting(5, 2, true);
+        assert_current(&network.fleet, 5, "X");
+    }
 }
 
 #[test]

@@ -120,7 +120,7 @@ impl Announce {
                 .then(|| state.directory.clone().into()),
             name_count: state.directory.len() as u32,
             age: state.find_age(&state.archived, inputs.store, inputs.now.wall_s)?,
-            archive_hop_count: state.neighborhood.archive_hop_count,
+            archive_hop_count: state.lag.archive_hop_count,
             ..Inventory::default()
         };
         let has_steps = std::mem::replace(&mut self.known_step_count, step_count) != step_count;

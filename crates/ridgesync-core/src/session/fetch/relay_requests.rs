@@ -159,8 +159,10 @@ fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let requested = collect_foreign_requests(situation);
     let candidates =
         requested.difference(&state.active).difference(&state.joining).difference(&round.snapshot_boards);
+    let stranded = find_stranded_boards(situation, &candidates);
     let is_missing = |board: &_| match snapshots.get_staged(*board) {
-        Some(pieces) => !situation.refreshed_boards.contains(*board) && pieces.iter().any(is_outdated),
+        Some(_) if situation.refreshed_boards.contains(*board) => false,
+        Some(pieces) => stranded.contains(*board) || pieces.iter().any(is_outdated),
         None => true,
     };
     let missing: BoardSet = candidates.iter().filter(is_missing).collect();
@@ -175,4 +177,18 @@ fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let held_cut = held_cut.intersection(&state.archived);
     let byte_limit = state.count_free_snapshot_bytes() + snapshots.count_staged_bytes(&held_boards);
     request_snapshots(state, &boards, (held_boards, held_cut), byte_limit)
+}
+
+/// Those of `boards` whose carried snapshots the peer has left with a gap below its own cut. It has them only as state.
+fn find_stranded_boards(situation: &Situation<'_>, boards: &BoardSet) -> BoardSet {
+    let (state, snapshots) = (situation.inputs.state, &situation.inputs.state.snapshots);
+    let has_steps_pending = situation.open_streams.first().is_some_and(|open| *open < CARRIED_SNAPSHOTS);
+    let is_carried = |board: &_| !has_steps_pending && snapshots.get_staged(*board).is_some();
+    let goal = situation.peer.visible.intersection(&state.archived);
+    let mut classes = state.coverage.partition(&boards.iter().filter(is_carried).collect(), &state.whole);
+    classes.retain(|(boards, covered)| {
+        let gap = goal.difference(covered);
+        snapshots.list_staged_cuts(boards).any(|cut| !gap.is_subset(cut))
+    });
+    classes.iter().fold(BoardSet::default(), |all, (boards, _)| all.union(boards))
 }
