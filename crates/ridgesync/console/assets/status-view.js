@@ -35,10 +35,16 @@ export async function renderStatus(status) {
       createFigure("Others' edits here that no archive has", status.undelivered_count),
     ]),
     createSection("Freshness", [
-      createFigure("The boards have all that an archive had", status.is_archive ? "now" : formatAge(status.current_as_of_s, "unknown")),
+      createFigure(
+        "The boards have all that an archive had",
+        status.is_archive ? "now" : formatAge(status.current_as_of_s, "unknown"),
+      ),
       ...createWarning(status.needs_snapshots && "The boards wait for new copies from a peer."),
     ]),
-    createSection("Connections", [...status.peer_failures.map(createFailureRow), ...status.sessions.map(createSessionRow)]),
+    createSection("Connections", [
+      ...status.peer_failures.map(createFailureRow),
+      ...status.sessions.map(createSessionRow),
+    ]),
     createSection("Links today", [
       createFigure("Uplinks", formatBytes(sumBytes(status.links, true))),
       createFigure("Local networks", formatBytes(sumBytes(status.links, false))),
@@ -91,7 +97,10 @@ function describeDelivery(status) {
   if (status.peer_failures.length)
     return { className: "warning", textContent: `${formatCount(status.peer_failures.length, "peer")} not connected` };
   if (status.undelivered_count && !status.unarchived_count)
-    return { className: "warning", textContent: `Holds ${formatCount(status.undelivered_count, "edit")} for an archive` };
+    return {
+      className: "warning",
+      textContent: `Holds ${formatCount(status.undelivered_count, "edit")} for an archive`,
+    };
   return { className: "success", textContent: status.unarchived_count ? "All edits on a peer" : "No edits waiting" };
 }
 

@@ -59,9 +59,7 @@ export async function runSync(request) {
   const stopProgress = showProgress(address, controller);
   /** @type {Promise<SyncReport>} */
   const meeting = requestJson("POST", "v1/sync", { ...request, address }, controller.signal);
-  const result = await meeting.then(describeReport,
-    (error) => describeFailure(address, error, controller.signal),
-  );
+  const result = await meeting.then(describeReport, (error) => describeFailure(address, error, controller.signal));
   stopProgress();
   if (runningSync === controller) showNotice("sync", result.text, result.severity);
   dispatchEvent(new Event("formsubmitted"));
