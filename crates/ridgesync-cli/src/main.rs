@@ -21,8 +21,8 @@ use serde_json::json;
 
 use crate::client::WithClient;
 use crate::commands::{
-    board, compact, conflicts, enrollment, history, item, links, node, notice, status, sync, transaction,
-    watch,
+    board, compact, conflicts, contacts, enrollment, history, item, links, node, notice, status, sync,
+    transaction, watch,
 };
 use crate::interchange::{export, import};
 
@@ -64,6 +64,10 @@ enum Command {
     Conflicts(WithClient<conflicts::ConflictsArguments>),
     /// List who changed an item, or what a device changed
     History(WithClient<history::HistoryArguments>),
+    /// On an archive, list each device's last contact, its path, its release and the age of its boards
+    Contacts(WithClient<contacts::ContactsArguments>),
+    /// On an archive, list the devices that are known to show a transaction, and those that are not
+    Holders(WithClient<contacts::HoldersArguments>),
     /// Show the bytes of each link and day
     Links(WithClient<links::LinksArguments>),
     /// Load boards from a CSV or JSON Lines file
@@ -126,6 +130,8 @@ fn run_command(command: Command) -> Result<()> {
         Command::Status(arguments) => arguments.run(status::print_status),
         Command::Conflicts(arguments) => arguments.run(conflicts::review_conflicts),
         Command::History(arguments) => arguments.run(history::print_history),
+        Command::Contacts(arguments) => arguments.run(contacts::list_contacts),
+        Command::Holders(arguments) => arguments.run(contacts::list_holders),
         Command::Links(arguments) => arguments.run(links::list_links),
         Command::Import(arguments) => arguments.run(import::import_file),
         Command::Export(arguments) => arguments.run(export::export_boards),

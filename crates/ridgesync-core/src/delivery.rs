@@ -2,7 +2,9 @@
 
 use crate::board_set::Scope;
 use crate::codec::{DifferencePiece, SlotPosition};
-use crate::state::{Age, JoinRequest, KnownCut, Origin, Piece, RefillRequest, StateTransfer};
+use crate::state::{
+    Age, JoinRequest, KnownCut, Origin, Piece, Profile, RefillRequest, Report, StateTransfer,
+};
 use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Entry, SignedNotice};
 
 /// Validated data or knowledge from a peer. Deliveries of one session must be ingested in order.
@@ -76,6 +78,17 @@ pub enum Delivery {
         peer: DeviceId,
         /// Whether it is an archive.
         is_archive: bool,
+    },
+    /// A device's report, with its profile unless the peer knows that this device has it.
+    Report(Report, Option<Profile>),
+    /// The peer has stored a report that this device carries.
+    ReportConfirmed {
+        /// The report as it was sent.
+        report: Report,
+        /// Whether the peer is an archive.
+        is_archive: bool,
+        /// Whether the peer has the report's profile.
+        has_profile: bool,
     },
     /// A value that saves bytes in a later session; `None` removes the key.
     Cache(Vec<u8>, Option<Vec<u8>>),

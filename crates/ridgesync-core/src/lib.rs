@@ -6,6 +6,7 @@
 
 #![forbid(unsafe_code)]
 
+mod arrivals;
 mod board_set;
 mod causality;
 mod change;
@@ -14,6 +15,7 @@ pub mod codec;
 mod conflicts;
 mod coverage;
 mod delivery;
+mod devices;
 pub mod dot_set;
 pub mod entry;
 mod error;
@@ -40,6 +42,7 @@ pub use board_set::{BoardSet, Scope};
 pub use change::{Change, Cursor};
 pub use clock::Time;
 pub use delivery::{Delivery, Download};
+pub use devices::{DeviceContact, Holders};
 pub use dot_set::{Cut, DeviceCounts, DotRange, DotSet};
 pub use entry::{Entry, EntryRef};
 pub use error::ReplicaError;

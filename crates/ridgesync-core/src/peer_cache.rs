@@ -1,11 +1,12 @@
-//! The values that sessions keep in [`Table::Baselines`] for later sessions. Losing one costs only bytes.
+//! The values that sessions keep in [`Table::Baselines`] for later sessions. Losing them costs bytes, and
+//! what an archive knows of the fleet until the next reports.
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::state::serialize;
 use crate::store::{StoreReader, Table};
-use crate::{Delivery, DeviceId};
+use crate::{Delivery, DeviceId, WriterId};
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) enum CacheKey {
@@ -14,6 +15,11 @@ pub(crate) enum CacheKey {
     PartialFrame(Option<DeviceId>),
     /// The round trip of the last session with the peer, if that was measured as an uplink.
     UplinkRoundTrip(DeviceId),
+    /// The boards in the device's latest profile.
+    ReportedBoards(DeviceId),
+    /// On an archive, the arrivals of one block of a writer's entries, and that of all entries before the record began.
+    Arrivals(WriterId, u32),
+    FirstArrival,
 }
 
 impl CacheKey {

@@ -42,6 +42,7 @@ pub use node::Node;
 pub use recovery::{open_replica, open_replica_with};
 pub use ridgesync_core as core;
 pub use status::{
-    DiskUsage, NodeStatus, PeerFailure, SessionKind, SessionStatus, SyncReport, Totals, WaitingCounts,
+    DeviceStatus, DiskUsage, NodeStatus, PeerFailure, SessionKind, SessionStatus, SyncReport, Totals,
+    TransactionHolders, WaitingCounts,
 };
 pub use store::{DiskReader, DiskStore, STORE_FORMAT_VERSION};

@@ -52,6 +52,37 @@ pub struct NodeStatus {
     pub totals: Totals,
 }
 
+/// What an archive knows of another device. `null` means unknown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct DeviceStatus {
+    /// Its index in the register.
+    #[schema(value_type = u32)]
+    pub device: DeviceId,
+    /// Its name, or `#INDEX` until that has arrived.
+    pub name: String,
+    /// Whether the fleet authority has revoked it.
+    pub is_revoked: bool,
+    /// The release that it runs.
+    pub release: Option<String>,
+    /// When it last met this archive or a relay, in Unix seconds.
+    pub last_contact_s: u64,
+    /// The names of the relays that brought that news, from the device outward. Empty for a direct contact.
+    pub path: Vec<String>,
+    /// The Unix time up to which its boards had everything that an archive had.
+    pub current_as_of_s: Option<u64>,
+    /// Its active boards.
+    pub board_count: Option<u64>,
+}
+
+/// The names of the devices that have reported storing a board of a transaction. Each list is ascending.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct TransactionHolders {
+    /// Those that are known to show it.
+    pub shown: Vec<String>,
+    /// The others, which may show it or not.
+    pub unconfirmed: Vec<String>,
+}
+
 /// Why a live peer has no session.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct PeerFailure {

@@ -3,6 +3,7 @@
 pub mod board;
 pub mod compact;
 pub mod conflicts;
+pub mod contacts;
 pub mod enrollment;
 pub mod history;
 pub mod item;

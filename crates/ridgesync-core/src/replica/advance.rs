@@ -61,6 +61,7 @@ impl Frontier {
 impl<S: Store> Replica<S> {
     /// Does one bounded unit of applying, activating or repairing. Returns whether there may be more.
     pub fn advance(&mut self, now: Time) -> Result<bool, StoreError> {
+        self.wall_s = now.wall_s;
         self.run_staged(|replica| {
             replica.state.volatile.wall_s = Some(now.wall_s);
             let has_worked = replica.apply_write_offs()?

@@ -10,6 +10,7 @@ use crate::{BoardId, Cut, Delivery, Dot, DotSet, Entry, EntryRef, SignedNotice, 
 impl<S: Store> Replica<S> {
     /// Stages `delivery`. Call [`Replica::advance`] afterwards.
     pub fn ingest(&mut self, delivery: Delivery, now: Time) -> Result<(), StoreError> {
+        self.wall_s = now.wall_s;
         self.run_staged(|replica| replica.ingest_delivery(delivery, now))
     }
 
@@ -82,6 +83,10 @@ impl<S: Store> Replica<S> {
                 self.record(Event::RefillRequested(archive, request))
             }
             Delivery::Met { peer, is_archive } => self.record(Event::Met { peer, is_archive, wall_s }),
+            Delivery::Report(report, profile) => self.learn_report(report, profile, wall_s),
+            Delivery::ReportConfirmed { report, is_archive, has_profile } => {
+                self.confirm_report(&report, is_archive, has_profile)
+            }
             Delivery::Cache(key, value) => self.store.put_value(Table::Baselines, &key, value.as_deref()),
             Delivery::Damaged(range) => {
                 self.damaged.push(range);

@@ -140,6 +140,7 @@ impl<S: Store> Replica<S> {
                 None => {}
             }
         }
+        self.wall_s = now.wall_s;
         self.run_staged(Self::repair_inconsistent_tasks)?;
         let mut clock = self.state.counters.clock;
         let stamp = clock.issue_stamp(now.wall_s);

@@ -11,6 +11,7 @@ mod ingest;
 mod local_writes;
 mod persistence;
 mod repair;
+mod reports;
 mod requests;
 mod sharing;
 mod slot_expiry;
@@ -23,6 +24,7 @@ use self::downloads::Downloads;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::slot_expiry::ExpiryProgress;
+use crate::arrivals::record_arrivals;
 use crate::items::{BoardMap, TaskIndex};
 use crate::state::{Event, State, compute_hash};
 use crate::store::{Store, StoreError};
@@ -94,6 +96,8 @@ pub struct Replica<S> {
     /// The number of values drawn from `config.seed`.
     draw_count: u64,
     next_board_counter: u64,
+    /// The wall time of the latest commit, ingest or advance.
+    wall_s: u64,
     frontier: Frontier,
     /// The boards that may have slots that became due, or stopped being due.
     unchecked_boards: BoardSet,
@@ -136,6 +140,7 @@ impl<S: Store> Replica<S> {
             failed_writer: None,
             draw_count: 0,
             next_board_counter: 0,
+            wall_s: 0,
             frontier: Frontier::default(),
             searched_boards: BoardMap::new(),
             expiry: ExpiryProgress::default(),
@@ -174,6 +179,14 @@ impl<S: Store> Replica<S> {
             replica.repair_inconsistent_tasks()?;
             replica.apply_board_updates()?;
             replica.check_invariants()?;
+            if replica.state.is_archive {
+                record_arrivals(
+                    &mut replica.store,
+                    &replica.flushed.0.visible,
+                    &replica.state.visible,
+                    replica.wall_s,
+                )?;
+            }
             replica.write_journal_record()?;
             replica.store.commit()
         })?;

@@ -22,7 +22,7 @@ mod wire;
 
 use std::sync::Arc;
 
-use self::announce::{Announce, NeighborGossip, send_likely_neighbors};
+use self::announce::{Announce, NeighborGossip, ReportExchange, send_likely_neighbors};
 use self::channel::{Channel, Inputs, Peer};
 use self::chunks::Reassembly;
 pub use self::codec::{EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
@@ -74,6 +74,7 @@ struct Components {
     serve: Serve,
     announce: Announce,
     gossip: NeighborGossip,
+    reports: ReportExchange,
     reassembly: Reassembly,
     retired_set_count: usize,
     /// What the peer and the replica have been told.
@@ -120,6 +121,7 @@ impl Session {
             serve: Serve::default(),
             announce: Announce::default(),
             gossip: NeighborGossip::default(),
+            reports: ReportExchange::default(),
             reassembly,
             retired_set_count: 0,
             is_unsubscribed: false,
@@ -135,6 +137,12 @@ impl Session {
     /// Replaces the [`WireCodec`] of a new session. The peer needs a matching `codec`.
     pub fn with_codec(mut self, codec: Arc<dyn EntryCodec>) -> Self {
         self.components.channel.codec = codec;
+        self
+    }
+
+    /// Makes a new session report this device under `name`, for the fleet view of archives.
+    pub fn with_device_name(mut self, name: &str) -> Self {
+        self.components.reports.device_name = Some(name.into());
         self
     }
 
@@ -324,6 +332,10 @@ impl Components {
                 inputs,
                 channel,
             ),
+            Message::Report(report) => self.reports.receive_report(report, inputs, channel)?,
+            Message::ReportsStored { count, without_profile } => {
+                self.reports.receive_confirmation(count, &without_profile, inputs, channel)?
+            }
             Message::Synced => self.is_peer_synced = true,
             Message::Request(stream, request) => {
                 if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &*request {
@@ -401,6 +413,7 @@ impl Components {
             }
             self.poll_announcements(inputs)?;
             self.poll_responses(inputs)?;
+            self.reports.poll_reports(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
         }
         self.report_progress(inputs);
         Ok(())
@@ -457,7 +470,10 @@ impl Components {
         channel.progress.is_current |= start_s.zip(state.get_current_age()).is_some_and(|(start_s, age)| {
             age.archive == config.peer && age.time_s >= start_s && self.crew.has_followed
         });
-        if self.fetch.has_finished() && !std::mem::replace(&mut self.has_sent_synced, true) {
+        if self.fetch.has_finished()
+            && self.reports.is_settled(inputs)
+            && !std::mem::replace(&mut self.has_sent_synced, true)
+        {
             channel.send(Message::Synced);
         }
         channel.progress.is_complete = self.has_sent_synced && self.is_peer_synced;

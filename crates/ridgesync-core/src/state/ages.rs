@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::arrivals::find_arrival;
 use crate::items::find_wall_s;
 use crate::store::{StoreError, StoreReader};
 use crate::{DeviceId, DotSet};
@@ -17,6 +18,14 @@ pub struct Age {
     pub archive: DeviceId,
     /// Unix seconds by its clock, but no later than the clock of any device that has passed it on.
     pub time_s: u64,
+    /// The size of the archive's visible cut at that instant, which orders the instants of one second.
+    pub entry_count: u64,
+}
+
+impl Age {
+    fn get_order(self) -> (u64, u64) {
+        (self.time_s, self.entry_count)
+    }
 }
 
 impl State {
@@ -48,20 +57,29 @@ impl State {
             has_times &= committed_s <= wall_s;
             time_s = time_s.min(committed_s.saturating_sub(1));
         })?;
-        Ok(has_times.then_some(Age { archive: self.device, time_s }))
+        let mut entry_count = self.visible.count_dots();
+        for dot in first_dots.iter() {
+            let arrival = find_arrival(store, dot)?;
+            entry_count = entry_count.min(arrival.map_or(0, |arrival| arrival.entry_count.saturating_sub(1)));
+        }
+        Ok(has_times.then_some(Age { archive: self.device, time_s, entry_count }))
     }
 
     /// Whether it is news that `cut` has all that an archive had at `age`.
     pub fn accepts_age(&self, age: Age, cut: &DotSet) -> bool {
         let implies_it = |(known_age, known_cut): &(Age, DotSet)| {
-            known_age.time_s >= age.time_s && (known_cut.is_subset(&self.visible) || known_cut.is_subset(cut))
+            known_age.get_order() >= age.get_order()
+                && (known_cut.is_subset(&self.visible) || known_cut.is_subset(cut))
         };
         !self.is_archive && !self.ages.iter().any(implies_it)
     }
 
     pub(super) fn learn_age(&mut self, age: Age, cut: DotSet) {
-        self.ages.retain(|(known_age, known_cut)| known_age.time_s > age.time_s || !cut.is_subset(known_cut));
-        self.ages.insert(self.ages.partition_point(|(known, _)| known.time_s <= age.time_s), (age, cut));
+        self.ages.retain(|(known_age, known_cut)| {
+            known_age.get_order() > age.get_order() || !cut.is_subset(known_cut)
+        });
+        self.ages
+            .insert(self.ages.partition_point(|(known, _)| known.get_order() <= age.get_order()), (age, cut));
         let current_index = self.ages.iter().rposition(|(_, cut)| cut.is_subset(&self.visible));
         self.ages.drain(..current_index.unwrap_or(0));
         let first_later_index = usize::from(current_index.is_some());

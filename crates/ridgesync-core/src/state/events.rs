@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Age, BoardLabel, BoardsByDistance, JoinRequest, KnownCut, LoadedStep, Origin, Piece, PreparedBoards,
-    RefillRequest, State, StateTransfer,
+    RefillRequest, State, StateTransfer, StoredReport,
 };
 use crate::board_set::Scope;
 use crate::codec::SlotPosition;
@@ -85,6 +85,8 @@ pub(crate) enum Event {
     BoardLabeled(BoardId, BoardLabel),
     /// This tablet leaves the board once archives have its entries.
     BoardClosing(BoardId),
+    /// `None` removes the report.
+    ReportStored(DeviceId, Option<Box<StoredReport>>),
     /// The active boards are computed again from the log.
     BoardsRebuilt,
     /// The sets of later events refer to the extended table.
@@ -140,6 +142,8 @@ impl State {
                 self.directory = self.directory.union(&names.iter().map(|(board, _)| *board).collect());
                 self.names.extend(names);
             }
+            ReportStored(device, Some(stored)) => drop(self.reports.insert(device, *stored)),
+            ReportStored(device, None) => drop(self.reports.remove(&device)),
             BoardLabeled(board, label) => {
                 self.labels.insert(board, label);
                 if !label.is_closed {

@@ -10,6 +10,7 @@ mod labels;
 mod lag;
 mod neighborhood;
 mod prepared_boards;
+mod reports;
 mod slice_batch;
 mod snapshots;
 mod stored;
@@ -31,6 +32,8 @@ pub(crate) use self::labels::BoardLabel;
 pub(crate) use self::neighborhood::{BoardsByDistance, Neighborhood};
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
+pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
+pub use self::reports::{Profile, Report};
 pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece};
 pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, take_value};
@@ -117,6 +120,8 @@ pub(crate) struct State {
     pub labels: OrdMap<BoardId, BoardLabel>,
     /// The active boards that were closed while this tablet stored them. One that it joins when closed is not here.
     pub closing_boards: BoardSet,
+    /// The latest report of each other device that has reached this one.
+    pub reports: OrdMap<DeviceId, StoredReport>,
     pub notices: OrdMap<Notice, SignedNotice>,
     pub neighborhood: Neighborhood,
     pub lag: lag::Lag,

@@ -23,8 +23,9 @@ import { openLinkUsage } from "./links.js";
  * @property {number} device
  * @property {string} name
  * @property {string | null} release
- * @property {number | null} last_contact_s
- * @property {string | null} via
+ * @property {number} last_contact_s
+ * @property {string[]} path
+ * @property {boolean} is_revoked
  * @property {number | null} current_as_of_s
  * @property {number | null} board_count
  */
@@ -47,7 +48,7 @@ export class FleetView {
   async refresh() {
     /** @type {{devices: Device[]}} */
     const { devices } = await getJson("v1/devices", { search: getInput("device-filter").value });
-    devices.sort((left, right) => (left.last_contact_s ?? 0) - (right.last_contact_s ?? 0));
+    devices.sort((left, right) => left.last_contact_s - right.last_contact_s);
     const pageCount = Math.max(1, Math.ceil(devices.length / PAGE_SIZE));
     this.#pageIndex = Math.min(this.#pageIndex, pageCount - 1);
     const rows = devices.slice(this.#pageIndex * PAGE_SIZE, (this.#pageIndex + 1) * PAGE_SIZE).map(createDeviceRow);
@@ -67,14 +68,14 @@ export class FleetView {
 
 /** @param {Device} device */
 function createDeviceRow(device) {
-  const path = device.last_contact_s === null ? "" : device.via ? `, through ${isolateText(device.via)}` : ", directly";
+  const path = device.path.length ? `, through ${device.path.map(isolateText).join(", ")}` : ", directly";
   const boards = device.board_count === null ? "Boards" : formatCount(device.board_count, "board");
   const details = [
-    `Last contact: ${formatAge(device.last_contact_s, "unknown")}${path}. Release: ${device.release ?? "unknown"}.`,
+    `Last contact: ${formatAge(device.last_contact_s)}${path}. Release: ${device.release ?? "unknown"}.`,
     `${boards}, current as of: ${formatAge(device.current_as_of_s, "unknown")}.`,
   ];
   const button = createButton("Edits", () => openDeviceChanges(device));
-  return setKey(String(device.device), createRow(isolateText(device.name), details, button));
+  return setKey(String(device.device), createRow(isolateText(device.name) + (device.is_revoked ? " (revoked)" : ""), details, button));
 }
 
 /** @param {Device} device */

@@ -16,7 +16,9 @@ use super::ADDRESS_FILE_NAME;
 use super::resolver::AddressResolver;
 use super::types::*;
 use crate::history::{DeviceChanges, DeviceChangesQuery, ItemHistory, ItemHistoryQuery};
-use crate::{NodeStatus, PeerConfig, SessionStatus, SyncReport, read_api_token};
+use crate::{
+    DeviceStatus, NodeStatus, PeerConfig, SessionStatus, SyncReport, TransactionHolders, read_api_token,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 /// Small, because a fleet runner keeps thousands of connections.
@@ -277,6 +279,17 @@ impl Client {
     /// `GET /v1/sessions`
     pub fn list_sessions(&self) -> Result<Vec<SessionStatus>> {
         Ok(self.get_json::<SessionList>("/v1/sessions")?.sessions)
+    }
+
+    /// `GET /v1/devices`
+    pub fn list_devices(&self, search: Option<&str>) -> Result<Vec<DeviceStatus>> {
+        let query = encode_query(&DevicesQuery { search: search.map(Into::into) });
+        Ok(self.get_json::<DeviceList>(&format!("/v1/devices?{query}"))?.devices)
+    }
+
+    /// `GET /v1/transactions/ID/holders`
+    pub fn list_holders(&self, id: Dot) -> Result<TransactionHolders> {
+        self.get_json(&format!("/v1/transactions/{id}/holders"))
     }
 
     /// `GET /v1/links`

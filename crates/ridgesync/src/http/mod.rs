@@ -10,6 +10,7 @@ pub mod client;
 mod conflicts;
 mod connections;
 mod console;
+mod devices;
 mod error;
 mod extract;
 mod history;

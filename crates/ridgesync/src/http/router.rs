@@ -13,7 +13,8 @@ use super::error::ApiError;
 use super::state::ApiState;
 use super::types::ErrorResponse;
 use super::{
-    access, boards, changes, conflicts, console, history, maintenance, monitoring, peers, read, transactions,
+    access, boards, changes, conflicts, console, devices, history, maintenance, monitoring, peers, read,
+    transactions,
 };
 
 #[derive(utoipa::OpenApi)]
@@ -81,6 +82,8 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(transactions::get_transaction_state))
         .routes(routes!(transactions::find_request))
         .routes(routes!(transactions::resolve_request))
+        .routes(routes!(devices::list_devices))
+        .routes(routes!(devices::list_holders))
         .routes(routes!(read::read_snapshot))
         .routes(routes!(changes::stream_changes))
         .routes(routes!(peers::sync_with_peer))

@@ -14,7 +14,7 @@ pub use crate::conflicts::{Conflict, ConflictKind, ConflictList, ConflictsQuery}
 pub use crate::links::{LinkDay, LinkUsage};
 pub use crate::query::{FieldSummary, IdentifiedItem, ItemPage, ItemsQuery};
 use crate::schemas;
-use crate::{PeerConfig, SessionStatus};
+use crate::{DeviceStatus, PeerConfig, SessionStatus};
 
 /// The body of every failure. A failed request changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -320,6 +320,22 @@ pub struct SyncRequest {
     /// Keeps the session after the response, until the link drops.
     #[serde(default)]
     pub live: bool,
+}
+
+/// Selects devices.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct DevicesQuery {
+    /// Selects the devices whose name contains each of these words, ignoring case and accents.
+    pub search: Option<String>,
+}
+
+/// The devices that an archive knows of.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct DeviceList {
+    /// Ascending by index.
+    pub devices: Vec<DeviceStatus>,
 }
 
 /// Selects the days of the link record.

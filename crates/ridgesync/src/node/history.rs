@@ -55,7 +55,10 @@ impl Node {
 
     /// The devices called `name` that this device knows, ascending.
     pub fn find_devices(&self, name: &str) -> Vec<DeviceId> {
-        let mut names = self.writer().list_peer_names();
+        let (mut names, view) = (self.writer().list_peer_names(), self.view());
+        for device in view.list_contacts().into_iter().map(|contact| contact.device) {
+            names.extend(view.get_device_name(device).map(|name| (device, name.to_owned())));
+        }
         names.insert(self.0.info.device, self.0.info.name.clone());
         names.into_iter().filter(|(_, other)| other == name).map(|(device, _)| device).collect()
     }

@@ -1,6 +1,7 @@
 //! The handle of a running device.
 
 mod boards;
+mod devices;
 mod dialer;
 mod disk_usage;
 mod history;
@@ -97,7 +98,7 @@ impl Node {
         let is_revoked = Box::new(move |device| publisher.get_state().view.is_revoked(device));
         let endpoint = Endpoint::new(&identity, is_revoked, config.silence_timeout)
             .map_err(|reason| Error::invalid_file(&config.data_directory, reason))?;
-        let host = SessionHost::new(writer, clock, identity.trust, &config, info.is_archive)
+        let host = SessionHost::new(writer, clock, identity.trust, &config, &info)
             .map(Arc::new)
             .map_err(|cause| Error::Io { action: "start the compute threads".into(), cause })?;
         let network =
@@ -341,12 +342,14 @@ impl Node {
         self.host().registry.list_sessions().iter().map(|session| session.get_status()).collect()
     }
 
-    /// The name of `device`, if it is this device or one that this device has met.
+    /// The name of `device`, if it is this device or one that this device has met or has a report of.
     pub fn get_peer_name(&self, device: DeviceId) -> Option<String> {
         if device == self.0.info.device {
             Some(self.0.info.name.clone())
         } else {
-            self.writer().get_peer_name(device)
+            self.writer()
+                .get_peer_name(device)
+                .or_else(|| self.view().get_device_name(device).map(str::to_owned))
         }
     }
 

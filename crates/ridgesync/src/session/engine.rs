@@ -125,8 +125,11 @@ impl Engine {
     }
 
     fn take_session(&mut self, context: &Context<'_>) -> Session {
-        let create_session =
-            || Session::new(self.config, &self.host.hub, context).with_codec(self.host.codec.clone());
+        let create_session = || {
+            Session::new(self.config, &self.host.hub, context)
+                .with_codec(self.host.codec.clone())
+                .with_device_name(&self.host.device_name)
+        };
         self.session.take().unwrap_or_else(create_session)
     }
 }

@@ -25,7 +25,7 @@ use crate::identity::FleetTrust;
 use crate::links::LinkLog;
 use crate::net::Connection;
 use crate::writer::Writer;
-use crate::{NodeConfig, SessionKind, SyncOptions};
+use crate::{DeviceInfo, NodeConfig, SessionKind, SyncOptions};
 
 /// Each thread keeps an allocator arena, and a tablet has few busy sessions.
 const MAX_TABLET_PLANNER_COUNT: usize = 3;
@@ -42,6 +42,7 @@ pub(crate) struct SessionHost {
     pub links: LinkLog,
     /// See [`NodeConfig::is_courier`].
     is_courier: bool,
+    device_name: String,
     pub tasks: TaskTracker,
     pub silence_timeout: Duration,
     codec: Arc<ParallelCodec>,
@@ -62,9 +63,9 @@ impl SessionHost {
         clock: Arc<Clock>,
         trust: FleetTrust,
         config: &NodeConfig,
-        is_archive: bool,
+        info: &DeviceInfo,
     ) -> std::io::Result<Self> {
-        let planner_count = get_core_count().min(if is_archive {
+        let planner_count = get_core_count().min(if info.is_archive {
             MAX_ARCHIVE_PLANNER_COUNT
         } else {
             MAX_TABLET_PLANNER_COUNT
@@ -75,6 +76,7 @@ impl SessionHost {
             trust,
             registry: SessionRegistry::default(),
             links: LinkLog::new(&config.data_directory, config.uplink_quota_bytes),
+            device_name: info.name.clone(),
             is_courier: config.is_courier,
             tasks: TaskTracker::new(),
             silence_timeout: config.silence_timeout,

@@ -3,6 +3,7 @@
 mod access;
 mod board_updates;
 mod changes;
+mod devices;
 mod history;
 mod invalid_input;
 mod openapi;

@@ -57,7 +57,7 @@ fn validate(description: &Value, content: &Value, instance: &Value) -> Result<()
 fn every_operation_matches_its_description() {
     let fleet = Fleet::new();
     let (device, peer, lost) =
-        (fleet.start_device("device"), fleet.start_device("peer"), fleet.start_device("lost"));
+        (fleet.start_device("archive"), fleet.start_device("peer"), fleet.start_device("lost"));
     let mut description = device.send("GET /openapi.json", "").parse_json();
     assert_eq!(description, json!(build_openapi()));
     forbid_undescribed_keys(&mut description);
@@ -103,6 +103,8 @@ fn every_operation_matches_its_description() {
         "GET /v1/devices/{device}/changes",
         "GET /v1/transactions/{id}",
         "GET /v1/status",
+        "GET /v1/devices",
+        "GET /v1/transactions/{id}/holders",
         "GET /v1/links",
         "GET /v1/sessions",
         "GET /v1/peers",
@@ -123,7 +125,7 @@ fn every_operation_matches_its_description() {
         let request_line = template
             .replace("{board}", &board.to_string())
             .replace("{id}", &transaction.to_string())
-            .replace("{device}", "device");
+            .replace("{device}", "archive");
         if !body.is_null() {
             assert_eq!(validate(&description, &operation["requestBody"]["content"], &body), Ok(()), "{name}");
         }

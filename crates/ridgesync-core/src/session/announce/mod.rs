@@ -2,9 +2,11 @@
 
 mod neighbors;
 mod push;
+mod reports;
 
 pub(super) use self::neighbors::{NeighborGossip, send_likely_neighbors};
 use self::push::Pushes;
+pub(super) use self::reports::ReportExchange;
 use super::channel::{Channel, Inputs, Peer};
 use super::link::IDLE_KEEP_ALIVE_INTERVAL_MS;
 use super::sets::{Encoding, WireSet};

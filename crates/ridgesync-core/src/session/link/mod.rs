@@ -52,7 +52,7 @@ pub struct Link {
     pub sent_bytes: u64,
     pub acked_bytes: u64,
     last_ack_ms: u64,
-    received_bytes: u64,
+    pub received_bytes: u64,
     reported_bytes: u64,
     /// Whether the next write has an acknowledgement, whatever the number of bytes since the last.
     pub is_ack_due: bool,

@@ -20,7 +20,7 @@ pub const PROTOCOL_VERSION: u32 = 5;
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 23;
+const MESSAGE_KIND_COUNT: u64 = 25;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -65,6 +65,12 @@ pub(super) enum Message {
     /// Makes `End` the next response of a stream, unless that has ended already.
     Cancel(Stream),
     Response(Stream, Response),
+    Report(Report),
+    /// The sender has stored the next `count` reports, and lacks the profiles of these devices.
+    ReportsStored {
+        count: u32,
+        without_profile: Vec<DeviceId>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -180,6 +186,23 @@ pub(super) struct RefillRequest {
     pub archive: DeviceId,
     pub time_s: u64,
     pub dots: SetRef<DotSet>,
+}
+
+/// A report of the sender or of a device that it has heard of. The path does not include the sender.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Report {
+    pub report: crate::state::Report,
+    pub profile: Option<Profile>,
+}
+
+/// See [`crate::state::Profile`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Profile {
+    pub name: String,
+    pub release: String,
+    pub reference: SetRef<BoardSet>,
+    /// Coded against `reference`.
+    pub boards: Vec<u8>,
 }
 
 /// Tells the tablets on a local network about a download that they can wait for.
@@ -439,6 +462,9 @@ impl Message {
             }
             Self::Neighbors(sets) => sets.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
             Self::JoinRequest(request) => visitor.visit_boards(&mut request.boards),
+            Self::Report(Report { profile: Some(profile), .. }) => {
+                visitor.visit_boards(&mut profile.reference)
+            }
             Self::RefillRequest(request) => visitor.visit_dots(&mut request.dots),
             Self::Request(_, request) => request.visit_sets(visitor),
             Self::Response(_, response) => response.visit_sets(visitor),

@@ -3,13 +3,16 @@ use proptest::prelude::*;
 use super::*;
 
 /// One message of each kind, in the order of the variants, and then one of each kind of request and response.
+/// The reports come last.
 fn list_messages() -> Vec<Message> {
     fn refer<Set: Default>(id: u32) -> SetRef<Set> {
         SetRef { id, set: Set::default() }
     }
     let (device, stamp, bytes) = (DeviceId(7), Stamp(9), || vec![0xab]);
-    let (age, position) =
-        (Some(Age { archive: device, time_s: 300 }), SlotPosition { board: BoardId(5), item: bytes() });
+    let (age, position) = (
+        Some(Age { archive: device, time_s: 300, entry_count: 2 }),
+        SlotPosition { board: BoardId(5), item: bytes() },
+    );
     let code = || SetCode { reference_id: 3, difference: bytes() };
     let baseline = || BaselineSets { cut: refer(1), scope: refer(2), directory: refer(3) };
     let sets = || TransferSets { base: refer(1), archived: refer(2), cut: refer(3), scope: refer(4) };
@@ -140,6 +143,16 @@ fn list_messages() -> Vec<Message> {
         respond(Response::Slots(Frame::Bulk(bytes()))),
         respond(Response::Names(bytes())),
         respond(Response::Chunk(Chunk { hash: 1, total_length: 2, offset: 3, bytes: bytes() })),
+        Message::Report(Report {
+            report: crate::state::Report { device, contact_s: 4, path: vec![device], age, profile_hash: 5 },
+            profile: Some(Profile {
+                name: "a".into(),
+                release: "b".into(),
+                reference: refer(1),
+                boards: bytes(),
+            }),
+        }),
+        Message::ReportsStored { count: 2, without_profile: vec![device] },
     ]
 }
 

@@ -1,0 +1,53 @@
+//! `ridgesync contacts` and `ridgesync holders`: an archive's view of the fleet.
+
+use anyhow::Result;
+use ridgesync::core::Dot;
+use ridgesync::http::client::Client;
+use serde_json::json;
+
+use crate::output::{Output, format_list, format_time};
+
+#[derive(clap::Args)]
+pub struct ContactsArguments {
+    /// Only the devices whose name contains each word of this text
+    search: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct HoldersArguments {
+    /// The transaction's id, as a commit or `ridgesync history` prints it
+    transaction: Dot,
+}
+
+pub fn list_contacts(arguments: ContactsArguments, client: &Client, output: Output) -> Result<()> {
+    let mut devices = client.list_devices(arguments.search.as_deref())?;
+    devices.sort_by_key(|device| device.last_contact_s);
+    output.print(&json!({ "devices": devices }), || {
+        let rows = devices.iter().map(|device| {
+            let [release, board_count, current_as_of] = [
+                device.release.clone(),
+                device.board_count.map(|count| count.to_string()),
+                device.current_as_of_s.map(format_time),
+            ]
+            .map(|text| text.unwrap_or_else(|| "unknown".to_owned()));
+            let name = device.name.clone() + if device.is_revoked { " (revoked)" } else { "" };
+            let path = if device.path.is_empty() { "direct".to_owned() } else { device.path.join(", ") };
+            [name, format_time(device.last_contact_s), path, release, board_count, current_as_of]
+        });
+        format_list(
+            ["DEVICE", "LAST CONTACT", "THROUGH", "RELEASE", "BOARDS", "CURRENT AS OF"],
+            rows,
+            "No devices.",
+        )
+    })
+}
+
+pub fn list_holders(arguments: HoldersArguments, client: &Client, output: Output) -> Result<()> {
+    let holders = client.list_holders(arguments.transaction)?;
+    output.print(&holders, || {
+        let groups = [(&holders.unconfirmed, "not confirmed"), (&holders.shown, "shown")].into_iter();
+        let rows =
+            groups.flat_map(|(names, state)| names.iter().map(move |name| [name.clone(), state.to_owned()]));
+        format_list(["DEVICE", "TRANSACTION"], rows, "No device has reported storing one of its boards.")
+    })
+}

@@ -1,0 +1,106 @@
+//! An archive's view of the fleet: each device's last contact, and who shows a transaction.
+
+use serde::{Deserialize, Serialize};
+
+use crate::arrivals::find_arrival;
+use crate::peer_cache::CacheKey;
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardSet, DeviceId, Dot, View};
+
+/// What is known of another device. `None` means unknown.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceContact {
+    /// The device.
+    pub device: DeviceId,
+    /// The release that it runs.
+    pub release: Option<String>,
+    /// When it last met this device or a relay, in Unix seconds.
+    pub last_contact_s: u64,
+    /// The relays through which that is known, from the device outward.
+    pub path: Vec<DeviceId>,
+    /// The Unix time up to which its boards had everything that an archive had.
+    pub current_as_of_s: Option<u64>,
+    /// Its active boards.
+    pub board_count: Option<u64>,
+}
+
+/// The devices that have reported storing a board of a transaction. Each list is ascending.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Holders {
+    /// Those that are known to show it.
+    pub shown: Vec<DeviceId>,
+    /// The others, which may show it or not.
+    pub unconfirmed: Vec<DeviceId>,
+}
+
+impl View {
+    /// The name in the last report of `device` that has reached this one.
+    pub fn get_device_name(&self, device: DeviceId) -> Option<&str> {
+        Some(&self.0.reports.get(&device)?.profile.as_ref()?.name)
+    }
+
+    /// The devices that this one has met or has a report of, ascending.
+    pub fn list_contacts(&self) -> Vec<DeviceContact> {
+        let state = &self.0;
+        let reported = state.reports.values().map(|stored| {
+            let (report, profile) =
+                (&stored.report, stored.profile.as_ref().filter(|_| stored.has_profile()));
+            DeviceContact {
+                device: report.device,
+                release: profile.map(|profile| profile.release.clone()),
+                last_contact_s: report.contact_s,
+                path: report.path.clone(),
+                current_as_of_s: report.age.map(|age| age.time_s),
+                board_count: profile.map(|profile| profile.board_count),
+            }
+        });
+        let mut contacts: std::collections::BTreeMap<_, _> =
+            reported.map(|contact| (contact.device, contact)).collect();
+        for (&device, &(met_s, _)) in &state.meetings {
+            let unknown = DeviceContact {
+                device,
+                release: None,
+                last_contact_s: met_s,
+                path: Vec::new(),
+                current_as_of_s: None,
+                board_count: None,
+            };
+            let contact = contacts.entry(device).or_insert(unknown);
+            if met_s > contact.last_contact_s {
+                (contact.last_contact_s, contact.path) = (met_s, Vec::new());
+            }
+        }
+        contacts.into_values().collect()
+    }
+
+    /// The holders of `transaction` on an archive, or `None` if it does not show that transaction.
+    ///
+    /// A holder is known to show it if it is the author, or if its boards have everything that this archive had after
+    /// the transaction's arrival.
+    pub fn list_holders(
+        &self,
+        store: &dyn StoreReader,
+        transaction: Dot,
+    ) -> Result<Option<Holders>, StoreError> {
+        let (state, mut touched) = (&self.0, None::<BoardSet>);
+        if state.visible.contains(transaction) {
+            let dots = [transaction].into_iter().collect();
+            store.scan_dots(&dots, &mut |entry| {
+                touched = Some(entry.slices().map(|(board, _)| board).collect())
+            })?;
+        }
+        let Some(touched) = touched else { return Ok(None) };
+        let (arrival, mut holders) = (find_arrival(store, transaction)?, Holders::default());
+        for (&device, stored) in state.reports.iter().filter(|(device, _)| !self.is_revoked(**device)) {
+            let boards: BoardSet = CacheKey::ReportedBoards(device).load_value(store).unwrap_or_default();
+            if boards.intersection(&touched).is_empty() {
+                continue;
+            }
+            let age = stored.report.age.filter(|age| age.archive == state.device && stored.has_profile());
+            let is_shown = device == transaction.writer.device()
+                || arrival.zip(age).is_some_and(|(arrival, age)| arrival.precedes(age));
+            if is_shown { &mut holders.shown } else { &mut holders.unconfirmed }.push(device);
+        }
+        Ok(Some(holders))
+    }
+}

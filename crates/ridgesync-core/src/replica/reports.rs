@@ -1,0 +1,67 @@
+//! Stores the reports of other devices, and what has become of them.
+
+use super::Replica;
+use crate::peer_cache::CacheKey;
+use crate::state::{Event, Profile, ProfileSummary, Report, StoredReport, serialize};
+use crate::store::{Store, StoreError, Table};
+use crate::{BoardSet, DeviceId};
+
+impl<S: Store> Replica<S> {
+    /// Keeps `report` unless a later one of its device is here. A report straight from the device is the latest.
+    pub(super) fn learn_report(
+        &mut self,
+        mut report: Report,
+        profile: Option<Profile>,
+        wall_s: u64,
+    ) -> Result<(), StoreError> {
+        report.contact_s = if report.path.is_empty() { wall_s } else { report.contact_s.min(wall_s) };
+        let (device, known) = (report.device, self.state.reports.get(&report.device));
+        let is_outdated = known.is_some_and(|known| {
+            let is_later =
+                known.report.get_version() > report.get_version() && known.report.contact_s <= wall_s;
+            is_later && !report.path.is_empty()
+        });
+        if is_outdated || device == self.state.device {
+            return Ok(());
+        }
+        let mut stored = StoredReport {
+            profile: known.and_then(|known| known.profile.clone()),
+            is_delivered: false,
+            archived_profile_hash: known.and_then(|known| known.archived_profile_hash),
+            report,
+        };
+        if let Some(Profile { name, release, boards }) = profile.filter(|_| !stored.has_profile()) {
+            let (hash, board_count) = (stored.report.profile_hash, boards.len() as u64);
+            stored.profile = Some(ProfileSummary { hash, name, release, board_count });
+            self.store_reported_boards(device, Some(&boards))?;
+        }
+        self.record(Event::ReportStored(device, Some(Box::new(stored))))?;
+        let Some(evicted) = self.state.find_evicted_report() else { return Ok(()) };
+        self.store_reported_boards(evicted, None)?;
+        self.record(Event::ReportStored(evicted, None))
+    }
+
+    /// Notes that a peer has stored `report`. If it lacks the profile, the report is sent again with that.
+    pub(super) fn confirm_report(
+        &mut self,
+        report: &Report,
+        is_archive: bool,
+        has_profile: bool,
+    ) -> Result<(), StoreError> {
+        let Some(mut stored) = self.state.reports.get(&report.device).cloned() else { return Ok(()) };
+        stored.is_delivered |= has_profile && stored.report == *report;
+        if is_archive {
+            stored.archived_profile_hash = has_profile.then_some(report.profile_hash);
+        }
+        self.record(Event::ReportStored(report.device, Some(Box::new(stored))))
+    }
+
+    fn store_reported_boards(
+        &mut self,
+        device: DeviceId,
+        boards: Option<&BoardSet>,
+    ) -> Result<(), StoreError> {
+        let key = CacheKey::ReportedBoards(device).to_bytes();
+        self.store.put_value(Table::Baselines, &key, boards.map(serialize).as_deref())
+    }
+}

@@ -1,0 +1,41 @@
+//! An archive's view of the fleet.
+
+use axum::Json;
+use axum::extract::State;
+use ridgesync_core::Dot;
+
+use super::blocking::run_blocking;
+use super::error::{ApiError, ApiResult};
+use super::extract::{PathId, QueryString};
+use super::types::{DeviceList, DevicesQuery};
+use crate::text::Search;
+use crate::{Node, TransactionHolders};
+
+/// On an archive, lists the devices that it has met or that relays have told it of.
+#[utoipa::path(get, path = "/v1/devices", params(DevicesQuery), responses((status = OK, body = DeviceList)))]
+pub(super) async fn list_devices(
+    State(node): State<Node>,
+    QueryString(query): QueryString<DevicesQuery>,
+) -> ApiResult<Json<DeviceList>> {
+    run_blocking(move || {
+        let (mut devices, mut search) =
+            (node.list_device_statuses()?, Search::new(&query.search.unwrap_or_default()));
+        devices.retain(|device| search.is_match([&device.name]));
+        Ok(Json(DeviceList { devices }))
+    })
+    .await
+}
+
+/// On an archive, lists the devices that store a board of a transaction, by whether they are known to show it.
+#[utoipa::path(
+    get, path = "/v1/transactions/{id}/holders", params(("id" = String, Path)),
+    responses((status = OK, body = TransactionHolders))
+)]
+pub(super) async fn list_holders(
+    State(node): State<Node>,
+    PathId(id): PathId<Dot>,
+) -> ApiResult<Json<TransactionHolders>> {
+    let create_error =
+        || ApiError::new("not_found", format!("transaction {id} has not reached this archive"));
+    node.list_holders(id).await?.map(Json).ok_or_else(create_error)
+}

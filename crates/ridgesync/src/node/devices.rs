@@ -1,0 +1,51 @@
+//! An archive's view of the fleet.
+
+use ridgesync_core::{DeviceId, Dot};
+
+use super::Node;
+use crate::{DeviceStatus, Error, Result, TransactionHolders};
+
+impl Node {
+    /// On an archive, the devices that it has met or that relays have told it of, ascending by index.
+    pub fn list_device_statuses(&self) -> Result<Vec<DeviceStatus>> {
+        self.check_archive()?;
+        let view = self.view();
+        let statuses = view.list_contacts().into_iter().map(|contact| DeviceStatus {
+            device: contact.device,
+            name: self.describe_device(contact.device),
+            is_revoked: view.is_revoked(contact.device),
+            release: contact.release,
+            last_contact_s: contact.last_contact_s,
+            path: contact.path.into_iter().map(|relay| self.describe_device(relay)).collect(),
+            current_as_of_s: contact.current_as_of_s,
+            board_count: contact.board_count,
+        });
+        Ok(statuses.collect())
+    }
+
+    /// On an archive, the devices that store a board of `transaction`, or `None` if it does not show that transaction.
+    pub async fn list_holders(&self, transaction: Dot) -> Result<Option<TransactionHolders>> {
+        self.check_archive()?;
+        let read =
+            self.read_store(move |published| published.view.list_holders(&published.reader, transaction));
+        let list_names = |devices: Vec<DeviceId>| {
+            let mut names: Vec<_> = devices.into_iter().map(|device| self.describe_device(device)).collect();
+            names.sort_unstable();
+            names
+        };
+        Ok(read.await?.map(|holders| TransactionHolders {
+            shown: list_names(holders.shown),
+            unconfirmed: list_names(holders.unconfirmed),
+        }))
+    }
+
+    fn describe_device(&self, device: DeviceId) -> String {
+        self.get_peer_name(device).unwrap_or_else(|| format!("#{}", device.0))
+    }
+
+    fn check_archive(&self) -> Result<()> {
+        let message =
+            || format!("device {:?} is not an archive: only archives know the fleet", self.0.info.name);
+        if self.0.info.is_archive { Ok(()) } else { Err(Error::InvalidArgument(message())) }
+    }
+}
