@@ -178,9 +178,13 @@ fn a_full_disk_keeps_the_entries_on_joining_boards() {
     assert_eq!((fleet.get_count(joiner, 'a'), fleet.get_count(holder, 'a')), (Some(1), Some(1)));
 }
 
+/// The first byte of a key is its kind. Those from this one on hold reports and arrivals, which belong to no peer.
+const FIRST_FLEET_KEY_KIND: u8 = 3;
+
 fn count_cached_values(fleet: &Fleet, device: usize) -> usize {
     let mut value_count = 0;
-    fleet.replicas[device].store().scan_table(Table::Baselines, &mut |_, _| value_count += 1).unwrap();
+    let count_value = &mut |key: &[u8], _: &[u8]| value_count += usize::from(key[0] < FIRST_FLEET_KEY_KIND);
+    fleet.replicas[device].store().scan_table(Table::Baselines, count_value).unwrap();
     value_count
 }
 

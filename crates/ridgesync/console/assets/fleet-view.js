@@ -75,7 +75,10 @@ function createDeviceRow(device) {
     `${boards}, current as of: ${formatAge(device.current_as_of_s, "unknown")}.`,
   ];
   const button = createButton("Edits", () => openDeviceChanges(device));
-  return setKey(String(device.device), createRow(isolateText(device.name) + (device.is_revoked ? " (revoked)" : ""), details, button));
+  return setKey(
+    String(device.device),
+    createRow(isolateText(device.name) + (device.is_revoked ? " (revoked)" : ""), details, button),
+  );
 }
 
 /** @param {Device} device */

@@ -15,7 +15,8 @@ test("after a day at a camp, headquarters sees who has an order, who drew, and w
   };
   /** @param {number} hour */
   const setHour = async (hour) => {
-    for (const device of [archive, gateway, engine, hotshots]) await device.request("PUT", "/v1/clock", { offset_s: hour * 3600 });
+    for (const device of [archive, gateway, engine, hotshots])
+      await device.request("PUT", "/v1/clock", { offset_s: hour * 3600 });
   };
   for (let round = 0; round < 2; round += 1) {
     await useUplink();
@@ -69,7 +70,12 @@ test("the fleet view pages 4,000 devices, and shows what is unknown as unknown",
   const [archive] = await startDevices(context, "hq");
   const { page, assertClean } = await openConsole(context, archive);
   const unknown = { release: null, current_as_of_s: null, board_count: null, path: [], is_revoked: false };
-  const devices = Array.from({ length: 4000 }, (_, device) => ({ ...unknown, device, name: `tablet-${device}`, last_contact_s: 1e9 - device }));
+  const devices = Array.from({ length: 4000 }, (_, device) => ({
+    ...unknown,
+    device,
+    name: `tablet-${device}`,
+    last_contact_s: 1e9 - device,
+  }));
   await page.route("**/v1/devices?*", (route) => route.fulfill({ json: { devices } }));
   await tapButton(page, "Fleet");
   await page.getByText("Page 1 of 80").waitFor();
