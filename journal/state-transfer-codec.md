@@ -1,0 +1,133 @@
+# The codec of state transfers, and its floor
+
+This supersedes the difference codec of net-differences.md and the figures of catch-up-floor.md.
+
+## Problem
+
+A 48-hour catch-up should take at most 0.5 of Yrs's bytes on every tablet of five workloads, with medians of 0.33 on *reference* and 0.45 on *hot* and
+*uneven*. Release 0.3 took 0.39, 0.55, 0.60, 1.04, and 0.64 to 1.09 on uneven workloads. **Only the reference meets 0.5, and the three medians are missed.** The new sessions also need
+frames in (board, id) order that can start at any position, and one codec for catch-ups and joins. The old codec went item by item and could do neither.
+
+Unless stated, figures are kB from `codec_accounts`, the mean of eight tablets, on the seeds of net-differences.md and seed 11 for uneven. Those tablets are offline,
+upload, and get the archive's repairs. Bytes are exact. The machine's load average was 40 to 140, so times are not.
+
+## What the slots cost
+
+Before the move rules changed, I removed parts of the old differences and coded them with the old codec, without uploads:
+
+| a departed slot keeps | reference | text | open | hot |
+|---|--:|--:|--:|--:|
+| Its values (release 0.3) | 144 | 375 | 564 | 1,325 |
+| **The stamps of all fields (release 0.4)** | **143** | **335** | **492** | **661** |
+| The stamps of the fields that were written on its board | 139 | 332 | 488 | 635 |
+| Its latest field stamp | 139 | 332 | 488 | 616 |
+| No field stamp | 132 | 325 | 480 | 560 |
+| And nothing at all if the task only passed through the scope | 127 | 321 | 452 | 464 |
+| And tasks that arrive from outside have no stamps of carried fields | 121 | 316 | 444 | 455 |
+| What the median's target leaves for the difference, about | 124 | 335 | 460 | 570 |
+
+The expectation that dropping departed values gives 0.36 on the reference came from an experiment that dropped their stamps too. Keeping only a slot's winning location key
+gains under 0.5%.
+
+Only rows below the second reach the targets of reference, open and hot, and each of them breaks a promise:
+
+- **Fewer field stamps.** The model check of the move rules shows a new `b` beside an old `a` when an older copy returns (move-rules.md).
+- **No slot for a task that passed through.** A concurrent, older move to that board is then shown here and hidden on every other device, until a repair arrives.
+  The receiver cannot tell such a move from a first arrival. A filter that holds it back would delay transactions that are ready.
+- **No stamps of carried fields.** A stranded edit must be compared with them.
+
+One option keeps the promises, and I did not build it: such a slot could have a 48-bit hash in place of its id and birth. From the counts I estimate 10% on uneven and 3% on open, and
+nothing with numbered ids. It needs slots without keys in `items`, and the sender would no longer know the order of the receiver's slots.
+
+## Design
+
+**Board order, with references both ways.** A departure to a later board announces the slot there. A slot on an earlier board is named by that board and an index, and then
+the destination and the stamp of the move are free. Each slot inherits the fields of the item's other slots, so one symbol names what differs. Buffering whole items on the receiver
+would have kept the old order, but a cut link would lose the buffer, and a position would not be a range of ids.
+
+**Births** were new, and cost 1.8 kB with numbered ids, since the birth lies between those of the nearest ids. With random ids they cost 11 kB.
+
+**No span.** The old time histogram needed the first and the last stamp of the whole difference. The bins now widen with their distance from one origin, so the source is read
+board by board.
+
+## Roofline
+
+| column | reference | text | open | hot | uneven |
+|---|--:|--:|--:|--:|--:|
+| Values and amounts | 47.8 | 251.5 | 292.6 | 355.5 | 355.6 |
+| Stamps | 57.1 | 49.2 | 59.8 | 194.6 | 147.4 |
+| Ids and births of new items | 12.5 | 11.9 | 118.5 | 40.3 | 256.7 |
+| Destinations and source boards | 10.1 | 8.5 | 10.9 | 43.5 | 30.5 |
+| Which slots and fields, priming, tallies, framing | 13.1 | 13.2 | 13.3 | 34.8 | 26.3 |
+| **Difference** | **140.6** | **334.3** | **495.1** | **668.7** | **816.5** |
+| Upload | 5.1 | 19.4 | 18.7 | 17.7 | 18.3 |
+| Cut | 3.1 | 3.0 | 3.0 | 0.8 | 3.0 |
+| New stamps, count | 19,145 | 16,278 | 20,730 | 63,831 | 47,603 |
+| New items, count | 5,367 | 4,541 | 7,148 | 22,450 | 15,434 |
+
+These floors are estimates from the generators' distributions, not proofs:
+
+| column | measured | floor |
+|---|---|---|
+| Stamps | 23 to 25 bits per distinct stamp | A second in 48 hours with nights takes 17 bits. The rest says which other slots and fields have the same stamp, for which I know no bound. |
+| Random ids, open | 120.0 bits per new item, with the counts | 122 random bits, less about 3 for their order on a board |
+| Numbered ids and births, reference | 18.6 bits | About 15, which would be 1.7% of the difference |
+| Free text | Unchanged | 2% less, by the oracle of text-model.md |
+| Structured values | Unchanged | 3% less, by catch-up-codec.md |
+
+So a lossless codec has about 3% left in the columns with a floor, where the targets need 8 to 15% at the medians. Values and ids alone, without any stamp, are 0.42 of Yrs's bytes on open.
+
+## What each change gains by itself
+
+| change | gain |
+|---|---|
+| The new codec with births and conflicts, against the old one on the second row above | Reference 142.6 to 140.6; without uploads 137.9. Text 335.0 to 334.3; 329.8. Open 492.0 to 495.1; 492.8. |
+| Joins through the same codec | 0.75, 0.70, 0.79, 0.96 and 0.94 of the shown items as JSON under zstd -19, with 9,000 to 46,000 departures included |
+| In entry streams, the birth first, then the id near those born on the same or adjacent boards. It replaces the stems of two digits. | Relay data 23.3 to 19.7 B an entry with the next row; uploads 5.6 to 5.1 kB. Nothing with random ids. |
+| No prior for adjacent devices and boards | Costs 0.13 B an entry of relay data, and 30 B of a difference |
+
+A transfer that is resumed halfway takes 8.6, 12.0, 9.9, 25.3 and 52.8 kB more. Most of that is items whose first slots were in the first half.
+
+## What failed or gained too little
+
+- **Birth first for the ids of boards with under 64 new items,** as in entry streams. I expected 2 kB less on the reference, and got 2.0 kB more: ids fell by 2.5 kB, but births
+  rose by 3.8 kB and create stamps by 0.9 kB.
+- **Proofs from the receiver's upload** (`61a3536`, reverted). A tablet's own concurrent edit changes its slice count, so the sender cannot prove that it has the task's values. That
+  costs 2.7 kB on the reference, and 14 kB on the text tablet with 1,254 own transactions. Reading the upload again recovered 0.7 kB and 6.6 kB, for 110 lines. It also failed a
+  checksum within 1,500 random histories, probably on two writes with equal stamps.
+
+## Result
+
+All TCP bytes until current as a share of Yrs's, from `fleet benchmark catch-up --unshaped` on seed 207, which nothing was tuned on. One run each, at `a83c264`.
+
+| workload | median | range | tablets above 0.5 |
+|---|--:|---|--:|
+| reference | 0.368 (release 0.3: 0.370) | 0.34 to 0.41 | 0 |
+| text | 0.511 | 0.49 to 0.57 | 6 |
+| open | 0.561 | 0.53 to 0.63 | 8 |
+| hot | 0.537 | 0.52 to 0.55 | 8 |
+| uneven | 0.538 | 0.49 to 0.61 | 6 |
+
+The worst tablets are those with uploads of 40 to 125 kB. An upload has whole entries and no dictionary, while Yrs's figure has those transactions as net state.
+
+The text model is unchanged. On two corpora that it was not tuned on, paragraphs of Perl's manuals and of crates' READMEs, it takes 0.62 and 0.59 of zstd -19 with a
+dictionary, and 0.81 and 0.84 without.
+
+## CPU
+
+The target was half the tablet's CPU per transaction. **On the reference it doubled instead.** The median of eight tablets took 125, 140 and 150 ms with release 0.3, and 285, 300
+and 240 ms in the alternating runs of `8776c0b`, at a load average of 65 to 100. The archive went from 270 to 320 ms to 415 to 470 ms. On uneven the median is 15.5 us per transaction,
+in one run at a load average above 100, against the 27 us that were measured for release 0.3 on another uneven workload.
+
+The writer thread has about half of the tablet's time, and the session's thread, which decodes, two fifths. Hashing and checking the staged transfer once, instead of for each piece, took
+the median from 280 to 335 ms to these figures, in runs that did not alternate.
+
+For reference tablet 00338, callgrind counts 377 M instructions to decode, against 298 M in release 0.3, and 112 M to apply. Slots are larger now: a departure lists its fields.
+The archive takes 166 M to coalesce and 573 M to encode. Both profiles are flat. An encoder holds about 10 MB with the dictionary, by the sizes of its tables, not the 1 MB that was asked for, so sessions
+encode ahead and free it.
+
+## Left
+
+- **Ids in uploads.** An archive could resolve a 24-bit hash among a board's slots. That would save about 30% of an upload with random ids, and needs a fallback for other receivers.
+- **Relay data at 12 B an entry.** It takes 19.7 B as whole entries of the reference, of which 5.7 B are values and 4.2 B dots, stamps and dependencies.
+- **The task index** takes more of the writer's time than applying the difference does.
