@@ -68,7 +68,7 @@ class Node:
 
     def build_command(self) -> list[str]:
         command = [str(self.binary), "node", "--data-dir", str(self.directory), "--no-discovery"]
-        command += ["--clock-offset-s", str(self.elapsed_s)]
+        command += ["--clock-offset-s", str(self.elapsed_s)] if self.elapsed_s else []
         return [*command, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", *self.options]
 
     def start(self, *command_prefix: str) -> None:
