@@ -25,6 +25,9 @@ pub struct Tuning {
     pub max_backlog_count: u32,
     /// One tablet's upload causes fewer repair entries than this. An archive divides more among its sessions.
     pub max_undivided_repair_count: usize,
+    /// While the planned responses of all sessions hold this much memory, no further one of relay data is planned. That
+    /// also bounds the CPU time that relay data takes from catch-ups, since each response is paced by its link.
+    pub max_planned_bytes: usize,
 }
 
 impl Default for Tuning {
@@ -40,6 +43,7 @@ impl Default for Tuning {
             max_set_range_count: 16_384,
             max_backlog_count: 3_000,
             max_undivided_repair_count: 48,
+            max_planned_bytes: 512 << 20,
         }
     }
 }
@@ -63,6 +67,8 @@ impl Tuning {
             max_set_range_count: choose(7, [1, 4, default.max_set_range_count]),
             max_backlog_count: choose(8, [2, default.max_backlog_count as usize, 16]) as u32,
             max_undivided_repair_count: choose(9, [0, 1, default.max_undivided_repair_count]),
+            // A small value would let one slow link use up another's meeting, which delivery checks do not allow for.
+            max_planned_bytes: default.max_planned_bytes,
         }
     }
 }

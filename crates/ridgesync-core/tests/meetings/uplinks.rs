@@ -191,3 +191,28 @@ fn devices_with_different_codecs_catch_up_and_join_in_the_plain_encoding() {
     assert_eq!(network.fleet.get_count(TABLET, 'X'), Some(0));
     assert!(plain_bytes > compact_bytes, "{plain_bytes} against {compact_bytes}");
 }
+
+#[test]
+fn relay_data_waits_for_the_memory_of_other_responses_and_catch_ups_do_not() {
+    let mut network = create_backlog('X', 4_000);
+    network.configure = |config| SessionConfig { is_metered: true, ..config };
+    network.fleet.tuning.max_planned_bytes = 1;
+    network.fleet.restart(ARCHIVES[0]);
+    let stranger = network.fleet.add_device("X");
+    let tablets = [TABLET, TABLET + 1];
+    tablets.into_iter().for_each(|tablet| _ = network.fleet.run_meeting(tablet, stranger, true));
+    network.fleet.add(ARCHIVES[0], "A");
+
+    network.dial_archive(tablets[0]);
+    network.run_until(400, |network| network.links[0].byte_count > 20_000);
+    network.links[0].is_stalled = true;
+    network.dial_archive(tablets[1]);
+    network.run_for(20_000);
+    assert_current(&network, tablets[1]);
+    assert!(network.links[1].byte_count < 5_000, "{} B while waiting", network.links[1].byte_count);
+
+    network.links.remove(0);
+    network.complete_meetings();
+    network.fleet.run_meeting(stranger, tablets[1], false);
+    assert_eq!(network.fleet.hash_board(stranger, 'X'), network.fleet.hash_board(ARCHIVES[0], 'X'));
+}

@@ -2,6 +2,7 @@
 
 mod paths;
 mod repair_claims;
+mod reservation;
 mod scheduler;
 mod unarchived_index;
 
@@ -11,6 +12,8 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub use self::paths::ProtocolPath;
 pub(super) use self::repair_claims::RepairClaims;
+use self::reservation::PlannedBytes;
+pub(super) use self::reservation::Reservation;
 pub(super) use self::scheduler::{Crew, LinkState, Scheduler};
 use self::unarchived_index::UnarchivedIndex;
 use super::history::SharedHistory;
@@ -31,6 +34,7 @@ struct Shared {
     repair_claims: Mutex<RepairClaims>,
     /// On an archive, the active boards of each tablet that has asked it since its start.
     replica_sets: Mutex<BTreeMap<DeviceId, BoardSet>>,
+    planned_bytes: PlannedBytes,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
 }
 
@@ -79,6 +83,10 @@ impl Registration {
 
     pub fn lock_replica_sets(&self) -> MutexGuard<'_, BTreeMap<DeviceId, BoardSet>> {
         lock(&self.hub.0.replica_sets)
+    }
+
+    pub fn get_planned_bytes(&self) -> &PlannedBytes {
+        &self.hub.0.planned_bytes
     }
 
     pub fn has_archive_session(&self) -> bool {

@@ -20,6 +20,7 @@ use self::source::Source;
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::split_response;
 use super::config::SessionError;
+use super::hub::Reservation;
 use super::link::ACK_INTERVAL_BYTES;
 use super::names::encode_names;
 use super::wire::{Message, Purpose, Request, Response, Stream};
@@ -29,6 +30,9 @@ use crate::DotSet;
 /// frame then leaves early, and its entries and models are soon freed.
 const ENCODE_AHEAD_FACTOR: usize = 8;
 const MAX_ENCODE_AHEAD_LENGTH: usize = 1 << 20;
+
+/// A response of relay data that waits for memory checks this often.
+const MEMORY_CHECK_INTERVAL_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct Serve {
@@ -41,6 +45,8 @@ struct Reply {
     request: Option<Request>,
     /// Until it has produced `End`.
     source: Option<Box<dyn Source>>,
+    /// The memory of `source`.
+    reservation: Option<Reservation>,
     queue: VecDeque<Response>,
     /// The lengths of the frames produced, and of those written.
     produced_length: usize,
@@ -154,6 +160,11 @@ impl Reply {
                 if holds.awaits_upload && !request.from.is_subset(&state.visible) {
                     return Ok(false);
                 }
+                let planned_bytes = inputs.hub.get_planned_bytes();
+                if !stream.is_urgent() && planned_bytes.get_total() >= inputs.get_tuning().max_planned_bytes {
+                    channel.wait_until(inputs.now.monotonic_ms + MEMORY_CHECK_INTERVAL_MS, inputs.now);
+                    return Ok(false);
+                }
                 let planned = plan_catch_up(*inputs, request, peer, channel)?;
                 // Entries were evicted during the planning. A newer view follows.
                 if inputs.store.get_removal_count() != state.volatile.removal_count {
@@ -163,6 +174,7 @@ impl Reply {
                     peer.visible = peer.visible.union(&planned.cut);
                     self.active_cut = Some(planned.cut);
                 }
+                self.reservation = Some(planned_bytes.reserve_bytes(planned.source.count_bytes()));
                 (self.queue, self.source) = (planned.opening.into(), Some(planned.source));
             }
             Request::Snapshots(request) => self.source = Some(Box::new(SnapshotSource::new(state, request))),
@@ -209,7 +221,9 @@ impl Reply {
     ) -> Result<(), SessionError> {
         let source = self.source.as_mut().expect("a reply without a source has End in its queue");
         let responses = source.produce_responses(inputs.store, channel)?;
-        self.source.take_if(|_| matches!(responses.last(), Some(Response::End { .. })));
+        if matches!(responses.last(), Some(Response::End { .. })) {
+            (self.source, self.reservation) = (None, None);
+        }
         for response in responses {
             self.produced_length += measure_frame(&response);
             self.queue.extend(split_response(

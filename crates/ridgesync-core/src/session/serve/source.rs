@@ -12,4 +12,9 @@ pub trait Source: Send + Sync {
         store: &dyn StoreReader,
         channel: &mut Channel,
     ) -> Result<Vec<Response>, StoreError>;
+
+    /// About the memory that it holds until its end, if that grows with the response.
+    fn count_bytes(&self) -> usize {
+        0
+    }
 }

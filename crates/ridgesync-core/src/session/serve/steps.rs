@@ -20,6 +20,9 @@ const MAX_STEP_GROWTH: usize = 6;
 /// which keeps the cuts near 3% of the bytes.
 const STEP_LENGTH_PER_DEVICE: usize = 32;
 
+/// The memory of a planned entry beyond its body: its handle, its allocations and its part of the encoder's models.
+const BYTES_PER_ENTRY: usize = 192;
+
 pub struct StepSource {
     /// The archive's own entries that precede the steps.
     handed_over: Vec<Entry>,
@@ -137,6 +140,10 @@ impl StepSource {
 }
 
 impl Source for StepSource {
+    fn count_bytes(&self) -> usize {
+        self.entries.iter().map(|entry| BYTES_PER_ENTRY + entry.body.len()).sum()
+    }
+
     fn produce_responses(
         &mut self,
         _: &dyn StoreReader,
