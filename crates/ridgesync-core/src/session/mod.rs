@@ -152,6 +152,12 @@ impl Session {
         self.config.relay = relay;
     }
 
+    /// Tells the session that the host has computed, written or queued for it for `working_ms` since the last such call,
+    /// instead of waiting for the link. Without these calls, a slow device takes a local link for an uplink.
+    pub fn record_work(&mut self, working_ms: u32) {
+        self.components.channel.link.record_work(working_ms);
+    }
+
     /// Processes the next bytes of the stream, in any chunking. Empty `bytes` say that the link has carried a part of
     /// the next ones, which keeps a slow link from timing out.
     pub fn receive(&mut self, bytes: &[u8], context: &Context<'_>) -> Result<(), SessionError> {
@@ -233,7 +239,8 @@ impl Components {
         }
         match message {
             Message::Hello(hello) => self.opening.receive_hello(hello, peer, channel),
-            Message::Ack(byte_count) => {
+            Message::Ack(byte_count, working_ms) => {
+                channel.link.record_peer_work(working_ms);
                 if let Some(is_uplink) = channel.link.record_ack(byte_count, inputs.now.monotonic_ms) {
                     channel.send(Message::LinkMeasured { is_uplink });
                     self.opening.remember_class(is_uplink, inputs, channel);
@@ -501,7 +508,8 @@ impl Components {
             self.fetch.is_awaiting_urgent(),
             now.monotonic_ms,
         ) {
-            channel.send(Message::Ack(byte_count));
+            let working_ms = channel.link.take_unreported_work();
+            channel.send(Message::Ack(byte_count, working_ms));
         }
         (!channel.output.is_empty()).then(|| {
             channel.link.record_write(

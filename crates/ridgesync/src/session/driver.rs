@@ -166,6 +166,7 @@ impl<'a> Driver<'a> {
                 self.next_update_time =
                     Instant::now() + UPDATE_INTERVAL_PER_SESSION * session_count.saturating_sub(1);
             };
+            let idle_start = Instant::now();
             tokio::select! {
                 () = self.input.wait_for_bytes() => {}
                 () = self.output.wait_for_backlog_below(engine.get_backlog_limit()), if !is_drained => {}
@@ -174,6 +175,7 @@ impl<'a> Driver<'a> {
                 () = completion.wait_for_deadline() => {}
                 () = wait_for_update => {}
             }
+            engine.record_idle_time(idle_start.elapsed());
         }
     }
 

@@ -1,6 +1,7 @@
 //! The calls into the protocol, which can take 100 ms or more and so run on the compute pool.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use ridgesync_core::{Context, Delivery, Progress, Session, SessionConfig, SessionError};
 
@@ -24,6 +25,8 @@ pub(super) struct Engine {
     output: Output,
     /// Created by the first call.
     session: Option<Session>,
+    /// The start of the last call, postponed by the time for which the session has been idle since.
+    work_start: Instant,
 }
 
 /// What one call did.
@@ -54,12 +57,17 @@ impl Engine {
                 handle.kind != SessionKind::Accepted,
             )
         };
-        Self { host, config, output, session: None }
+        Self { host, config, output, session: None, work_start: Instant::now() }
     }
 
     /// The session makes no more frames while this many bytes wait for the kernel.
     pub(super) fn get_backlog_limit(&self) -> usize {
         get_backlog_limit(self.session.as_ref().is_none_or(|session| session.progress().is_uplink))
+    }
+
+    /// Records that the session has waited for its link, or for news, for `duration`.
+    pub(super) fn record_idle_time(&mut self, duration: Duration) {
+        self.work_start += duration;
     }
 
     /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
@@ -73,6 +81,8 @@ impl Engine {
     ) -> CallOutcome {
         let context = Context { view: &published.view, store: &published.reader, now: self.host.clock.now() };
         let mut session = self.take_session(&context);
+        let working_ms = std::mem::replace(&mut self.work_start, Instant::now()).elapsed().as_millis();
+        session.record_work(working_ms.try_into().unwrap_or(u32::MAX));
         let is_over_quota = session.progress().is_uplink && self.host.links.is_over_quota(context.now.wall_s);
         session.set_relay(self.config.relay && !is_over_quota);
         let mut result = input.map_or(Ok(false), |bytes| session.receive(bytes, &context).map(|()| false));

@@ -45,6 +45,10 @@ pub struct Link {
     /// The class until then: a link between a tablet and an archive is an uplink, and any other is local.
     presumed: bool,
     meter: RateMeter,
+    /// Working time of either side that has delayed the timed writes, and is not yet subtracted from their time.
+    working_ms: u64,
+    /// This side's working time since its last acknowledgement.
+    unreported_working_ms: u32,
     window: Window,
     min_round_trip_ms: u64,
     /// The timed writes that are not acknowledged.
@@ -79,6 +83,8 @@ impl Link {
             measured: None,
             presumed,
             meter: RateMeter::default(),
+            working_ms: 0,
+            unreported_working_ms: 0,
             window: Window::new(presumed || config.is_metered),
             min_round_trip_ms: config.round_trip_ms,
             in_flight: VecDeque::new(),
@@ -139,6 +145,22 @@ impl Link {
             .then(|| (window_bytes as usize / 4).min(MAX_BULK_FRAME_LENGTH))
     }
 
+    /// Working time counts only on a local link. On an uplink, an overloaded archive would otherwise measure a high rate.
+    pub fn record_work(&mut self, working_ms: u32) {
+        if !self.is_uplink() {
+            self.working_ms += u64::from(working_ms);
+            self.unreported_working_ms = self.unreported_working_ms.saturating_add(working_ms);
+        }
+    }
+
+    pub fn record_peer_work(&mut self, working_ms: u32) {
+        self.working_ms += if self.is_uplink() { 0 } else { working_ms.into() };
+    }
+
+    pub fn take_unreported_work(&mut self) -> u32 {
+        std::mem::take(&mut self.unreported_working_ms)
+    }
+
     pub fn record_received(&mut self, length: usize, now_ms: u64) {
         self.received_bytes += length as u64;
         self.last_received_ms = now_ms;
@@ -168,6 +190,9 @@ impl Link {
         self.sent_bytes += length as u64;
         self.last_sent_ms = now_ms;
         if is_timed && length as u64 >= MIN_TIMED_LENGTH {
+            if self.in_flight.is_empty() {
+                self.working_ms = 0;
+            }
             let unacked_bytes = self.sent_bytes - self.acked_bytes;
             self.in_flight.push_back(TimedWrite {
                 end_offset: self.sent_bytes,
@@ -198,7 +223,11 @@ impl Link {
         let earliest_ack_ms = first_sent_ms + self.min_round_trip_ms + PROCESSING_ALLOWANCE_MS;
         let busy_ms =
             now_ms.saturating_sub(std::mem::replace(&mut self.last_ack_ms, now_ms).max(earliest_ack_ms));
-        self.meter.record_ack(new_bytes, busy_ms).filter(|is_uplink| self.record_class(*is_uplink))
+        let working_ms = self.working_ms.min(busy_ms);
+        self.working_ms -= working_ms;
+        self.meter
+            .record_ack(new_bytes, busy_ms - working_ms)
+            .filter(|is_uplink| self.record_class(*is_uplink))
     }
 
     /// Records whether a request is open in either direction, or the first round is not complete.

@@ -71,3 +71,21 @@ fn one_pause_of_the_peer_does_not_make_a_local_link_an_uplink() {
     link.record_write(60_000, true, 0);
     assert_eq!((link.record_ack(60_000, 5_000), link.is_uplink()), (None, false));
 }
+
+#[test]
+fn the_working_time_of_either_side_does_not_make_a_local_link_an_uplink() {
+    // Each frame is acknowledged after 200 ms, which is 20,000 B/s.
+    for (presumes_uplink, working_ms, peer_working_ms, expected) in
+        [(false, 0, 190, false), (false, 100, 90, false), (false, 20, 20, true), (true, 100, 90, true)]
+    {
+        let mut link = create_link(presumes_uplink, 20);
+        for index in 0..100 {
+            link.record_write(FRAME_LENGTH as usize, true, index * 200);
+            link.record_work(working_ms);
+            link.record_peer_work(peer_working_ms);
+            link.record_ack(link.sent_bytes, (index + 1) * 200);
+            assert_ne!(link.measured, Some(!expected), "working for {working_ms} + {peer_working_ms} ms");
+        }
+        assert_eq!(link.measured, Some(expected), "working for {working_ms} + {peer_working_ms} ms");
+    }
+}

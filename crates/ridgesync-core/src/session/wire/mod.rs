@@ -26,8 +26,9 @@ const MESSAGE_KIND_COUNT: u64 = 25;
 pub(super) enum Message {
     /// The first message of each side.
     Hello(Hello),
-    /// The number of bytes that the sender has received and processed. Also the keep-alive.
-    Ack(u64),
+    /// The number of bytes that the sender has received and processed, and on a local link the milliseconds for which it
+    /// has worked since its last `Ack`. Also the keep-alive.
+    Ack(u64, u32),
     /// The class of the link, by the sender's latest measurement.
     LinkMeasured {
         is_uplink: bool,

@@ -29,7 +29,7 @@ fn list_messages() -> Vec<Message> {
             archive_time_s: Some(8),
             ..Hello::default()
         }),
-        Message::Ack(300),
+        Message::Ack(300, 4),
         Message::LinkMeasured { is_uplink: true },
         Message::Notices(vec![SignedNotice {
             notice: crate::Notice::Revocation { device },
@@ -178,9 +178,9 @@ fn every_message_has_its_frozen_bytes() {
 fn messages_and_fields_of_a_later_release_are_skipped() {
     let mut input = Vec::new();
     write_prefixed(&mut input, &[MESSAGE_KIND_COUNT as u8, 1, 2, 3]);
-    write_prefixed(&mut input, &[serialize(&Message::Ack(300)), vec![1, 2, 3]].concat());
+    write_prefixed(&mut input, &[serialize(&Message::Ack(300, 4)), vec![1, 2, 3]].concat());
     let mut remaining = &input[..];
-    assert_eq!((read_frame(&mut remaining), remaining), (Ok(Some(Message::Ack(300))), &[][..]));
+    assert_eq!((read_frame(&mut remaining), remaining), (Ok(Some(Message::Ack(300, 4))), &[][..]));
     assert!(
         deserialize::<Message>(&[MESSAGE_KIND_COUNT as u8; 40]).is_err(),
         "MESSAGE_KIND_COUNT is too low"
