@@ -16,7 +16,7 @@ pub struct Change {
     pub transactions: Vec<Dot>,
     /// The active boards that those transactions touch.
     pub boards: Vec<BoardId>,
-    /// The boards that were created, activated, or changed by a snapshot or a coalesced catch-up. They show all of `cut`.
+    /// The boards that were created, activated, or changed by a snapshot or a state transfer. They show all of `cut`.
     pub replaced_boards: Vec<BoardId>,
     /// The boards that were left.
     pub removed_boards: Vec<BoardId>,

@@ -6,8 +6,8 @@
 //!
 //! let open = |id| Replica::open(ReplicaConfig::new(DeviceId(id), false, id.into()), MemoryStore::new());
 //! let (mut holder, mut joiner, now) = (open(1)?, open(2)?, Time::default());
-//! let board = holder.create_board("Division A tasks", now)?;
-//! joiner.change_replica_set(&[board], &[], now)?;
+//! let board = holder.create_board("Division A tasks")?;
+//! joiner.change_replica_set(&[board], &[])?;
 //! local::run_meeting(&mut joiner, &mut holder, true, now)?;
 //! assert!(joiner.view().get_board(board).is_ok());
 //! # Ok::<(), Box<dyn std::error::Error>>(())

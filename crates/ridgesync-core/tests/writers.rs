@@ -25,7 +25,7 @@ fn ingest(replica: &mut Replica<MemoryStore>, delivery: Delivery, now: Time) {
 }
 
 fn create_board(replica: &mut Replica<MemoryStore>) -> BoardId {
-    let board = replica.create_board("board", NOW).unwrap();
+    let board = replica.create_board("board").unwrap();
     replica.flush().unwrap();
     board
 }
@@ -176,7 +176,7 @@ fn an_empty_board_that_was_left_keeps_no_cut_past_retention() {
         ingest(&mut replica, Delivery::NeededEntries(entries.collect()), NOW);
         ingest(&mut replica, Delivery::Archived(dots.clone().collect()), NOW);
         let boards = [create_board(&mut replica)];
-        replica.change_replica_set(&[], &boards[..leave_count], NOW).unwrap();
+        replica.change_replica_set(&[], &boards[..leave_count]).unwrap();
         replica.compact(NOW).unwrap();
         ingest(&mut replica, Delivery::Archived(dots.collect()), NOW);
         measure_state(&mut replica)

@@ -229,7 +229,7 @@ pub struct Change {
     pub transactions: Vec<TransactionId>,
     /// The boards that changed.
     pub boards: Vec<BoardId>,
-    /// The boards that became active, or were changed by a snapshot or a coalesced catch-up.
+    /// The boards that became active, or were changed by a snapshot or a state transfer.
     pub replaced_boards: Vec<BoardId>,
     /// The boards that this device left.
     pub removed_boards: Vec<BoardId>,

@@ -157,7 +157,7 @@ fn open_with_mirror(
     let (joined, left): (Vec<_>, Vec<_>) =
         mirror.memberships.keys().partition(|board| mirror.memberships[board]);
     if !config.is_archive {
-        replica.change_replica_set(&joined, &left, now)?;
+        replica.change_replica_set(&joined, &left)?;
     }
     let created_boards = mirror.created_boards.iter().filter(|(board, _)| mirror.memberships[board]);
     let (boards, names): (Vec<_>, _) =

@@ -32,7 +32,7 @@ fn measure_usage(writer_count: u32, backlog_count: u32) -> Usage {
     init_fleet(&fleet_directory).unwrap();
     enroll_device(&fleet_directory, &data_directory, "tablet", false).unwrap();
     let (mut replica, now) = (open_replica(&data_directory).unwrap(), Time::default());
-    let board = replica.create_board("supplies", now).unwrap();
+    let board = replica.create_board("supplies").unwrap();
     let counters = BTreeMap::from([("count".to_owned(), 0)]);
     let create = Operation::Create { board, item: "hose".into(), fields: BTreeMap::new(), counters };
     let add = Operation::Add { board, item: "hose".into(), counter: "count".into(), delta: 1 };

@@ -17,8 +17,8 @@ pub const MAX_REPLICA_SET_SIZE: usize = 250_000;
 
 impl<S: Store> Replica<S> {
     /// Creates a board that is active here at once.
-    pub fn create_board(&mut self, name: &str, now: Time) -> Result<BoardId, ReplicaError> {
-        self.create_board_once(name, None, now)
+    pub fn create_board(&mut self, name: &str) -> Result<BoardId, ReplicaError> {
+        self.create_board_once(name, None)
     }
 
     /// Like [`Replica::create_board`]. A repeated `request_id` returns the first board and writes nothing.
@@ -26,7 +26,6 @@ impl<S: Store> Replica<S> {
         &mut self,
         name: &str,
         request_id: Option<&str>,
-        _now: Time,
     ) -> Result<BoardId, ReplicaError> {
         if let Some(request_id) = request_id {
             match self.find_request(request_id)? {
@@ -67,12 +66,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Starts joining the boards `join`, and hides the boards `leave` at once.
-    pub fn change_replica_set(
-        &mut self,
-        join: &[BoardId],
-        leave: &[BoardId],
-        _now: Time,
-    ) -> Result<(), ReplicaError> {
+    pub fn change_replica_set(&mut self, join: &[BoardId], leave: &[BoardId]) -> Result<(), ReplicaError> {
         let (join, leave): (BoardSet, BoardSet) =
             (join.iter().copied().collect(), leave.iter().copied().collect());
         if let Some(board) = join.intersection(&leave).iter().next() {

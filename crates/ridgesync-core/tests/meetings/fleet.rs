@@ -49,7 +49,7 @@ impl Fleet {
             if self.boards.contains_key(&name) {
                 self.change_replica_set(device, &name.to_string(), "");
             } else {
-                let board = self.replicas[device].create_board(&name.to_string(), self.now).unwrap();
+                let board = self.replicas[device].create_board(&name.to_string()).unwrap();
                 self.boards.insert(name, board);
                 self.commit(
                     device,
@@ -79,7 +79,7 @@ impl Fleet {
     pub fn change_replica_set(&mut self, device: usize, join: &str, leave: &str) {
         let [join, leave] =
             [join, leave].map(|names| names.chars().map(|name| self.boards[&name]).collect::<Vec<_>>());
-        self.replicas[device].change_replica_set(&join, &leave, self.now).unwrap();
+        self.replicas[device].change_replica_set(&join, &leave).unwrap();
         self.flush(device);
     }
 

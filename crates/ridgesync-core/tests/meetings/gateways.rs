@@ -83,7 +83,7 @@ fn a_gateway_shows_none_of_its_boards_and_they_create_no_dependency() {
     assert!(view.get_board(fleet.boards[&'A']).is_err() && status.relay_bytes > 0);
 
     // Its first own entry is shown by a device that has nothing else of the fleet.
-    let board = fleet.replicas[gateway].create_board("own", fleet.now).unwrap();
+    let board = fleet.replicas[gateway].create_board("own").unwrap();
     fleet.boards.insert('G', board);
     let dot = fleet.commit(gateway, serde_json::json!([{"op": "create", "board": board, "item": "task"}]));
     let other_archive = fleet.add_device("*");

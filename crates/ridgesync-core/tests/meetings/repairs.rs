@@ -51,7 +51,7 @@ fn without_an_archive_the_authors_repair_a_board_that_they_have_left() {
     fleet.commit(0, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
     fleet.commit(1, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
     for device in 0..2 {
-        fleet.replicas[device].change_replica_set(&[], &[source], fleet.now).unwrap();
+        fleet.replicas[device].change_replica_set(&[], &[source]).unwrap();
         fleet.flush(device);
     }
     fleet.meet_all();
@@ -63,7 +63,7 @@ fn without_an_archive_the_authors_repair_a_board_that_they_have_left() {
         let task = view.get_board(destination).unwrap().get_item(destination, "task").unwrap();
         assert_eq!(json!(task.fields), json!({"a": 1}));
     }
-    fleet.replicas[0].change_replica_set(&[source], &[], fleet.now).unwrap();
+    fleet.replicas[0].change_replica_set(&[source], &[]).unwrap();
     assert_eq!(fleet.replicas[0].flush().unwrap()[0].replaced_boards, [source]);
 }
 

@@ -139,7 +139,7 @@ impl Execution {
             990..994 if !self.has_lost_disk => self.lose_disk(device),
             _ => {}
         }
-        self.network.settle(device, Vec::new());
+        self.network.ingest_and_advance(device, Vec::new());
     }
 
     fn choose_device(&mut self) -> usize {
@@ -153,17 +153,16 @@ impl Execution {
     fn create_board(&mut self, device: usize) -> BoardId {
         let now = self.network.get_time(device);
         let replica = &mut self.network.devices[device].replica;
-        let board = replica.create_board("board", now).unwrap();
+        let board = replica.create_board("board").unwrap();
         let create = json!({"op": "create", "board": board, "item": "supply", "counters": {"count": 0}});
         replica.commit(&[serde_json::from_value::<Operation>(create).unwrap()], None, now).unwrap();
-        self.network.settle(device, Vec::new());
+        self.network.ingest_and_advance(device, Vec::new());
         board
     }
 
     fn change_replica_set(&mut self, device: usize, join: &[BoardId], leave: &[BoardId]) {
-        let now = self.network.get_time(device);
-        self.network.devices[device].replica.change_replica_set(join, leave, now).unwrap();
-        self.network.settle(device, Vec::new());
+        self.network.devices[device].replica.change_replica_set(join, leave).unwrap();
+        self.network.ingest_and_advance(device, Vec::new());
     }
 
     fn commit(&mut self, device: usize) {

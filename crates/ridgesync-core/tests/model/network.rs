@@ -43,7 +43,7 @@ impl Network {
     }
 
     /// Ingests and advances like a node, flushing and checking after each unit of work.
-    pub fn settle(&mut self, index: usize, deliveries: Vec<Delivery>) {
+    pub fn ingest_and_advance(&mut self, index: usize, deliveries: Vec<Delivery>) {
         let now = self.get_time(index);
         let device = &mut self.devices[index];
         for delivery in deliveries {
@@ -74,7 +74,7 @@ impl Network {
             &mut device.observed,
             &format!("{}, restart of {index}", self.label),
         );
-        self.settle(index, Vec::new());
+        self.ingest_and_advance(index, Vec::new());
     }
 
     pub fn disconnect(&mut self, device: usize) {
@@ -167,7 +167,7 @@ impl Network {
         let result = call(session, &Context { view: &replica.view(), store: replica.store(), now });
         let deliveries = session.take_deliveries();
         if !deliveries.is_empty() {
-            self.settle(device, deliveries);
+            self.ingest_and_advance(device, deliveries);
         }
         result
     }

@@ -60,7 +60,7 @@ impl Execution {
 
     fn write_off(&mut self, archive: usize, range: DotRange) {
         let notice = SignedNotice { notice: Notice::WriteOff { range }, signature: Vec::new() };
-        self.network.settle(archive, vec![Delivery::Notices(vec![notice])]);
+        self.network.ingest_and_advance(archive, vec![Delivery::Notices(vec![notice])]);
     }
 
     fn check_whole_transactions(&mut self, write_offs: &[DotRange]) {

@@ -79,7 +79,7 @@ impl InitialBoards {
     ) -> Result<()> {
         let now = self.convert_time(0.0);
         let boards: Vec<BoardId> = boards.iter().map(|&board| self.board_ids[board]).collect();
-        tablet.change_replica_set(&boards, &[], now)?;
+        tablet.change_replica_set(&boards, &[])?;
         apply_deliveries(
             tablet,
             [vec![self.list_names(scenario)], source.create_bootstrap(&boards)].concat(),

@@ -37,7 +37,7 @@ impl RandomFleet {
         };
         let mut replicas: Vec<_> = directories.iter().enumerate().map(open_replica).collect();
         let now = Time { wall_s: 1_800_000_000, monotonic_ms: 0 };
-        let boards: Vec<_> = (0..4).map(|_| replicas[0].create_board("board", now).unwrap()).collect();
+        let boards: Vec<_> = (0..4).map(|_| replicas[0].create_board("board").unwrap()).collect();
         replicas[0].flush().unwrap();
         let random = StdRng::seed_from_u64(seed);
         let mut fleet = Self { replicas, boards, commits: BTreeMap::new(), random, now, directories };
@@ -47,7 +47,7 @@ impl RandomFleet {
                 .commit(0, Operation::Create { board, item: item.into(), fields, counters: BTreeMap::new() });
         }
         for tablet in 1..4 {
-            fleet.replicas[tablet].change_replica_set(&fleet.boards, &[], now).unwrap();
+            fleet.replicas[tablet].change_replica_set(&fleet.boards, &[]).unwrap();
             fleet.replicas[tablet].flush().unwrap();
             fleet.meet(tablet, 0);
         }

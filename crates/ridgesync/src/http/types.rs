@@ -284,7 +284,7 @@ pub struct ChangeEvent {
     /// The boards that changed.
     #[schema(value_type = Vec<String>)]
     pub boards: Vec<BoardId>,
-    /// The boards that became active, or were changed by a snapshot or a coalesced catch-up.
+    /// The boards that became active, or were changed by a snapshot or a state transfer.
     #[schema(value_type = Vec<String>)]
     pub replaced_boards: Vec<BoardId>,
     /// The boards that this device left.

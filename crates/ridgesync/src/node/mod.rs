@@ -188,7 +188,7 @@ impl Node {
     ) -> Result<BoardId> {
         let name = name.into();
         let write = self.writer().write(move |mut context| {
-            let board = context.replica.create_board_once(&name, request_id.as_deref(), context.now)?;
+            let board = context.replica.create_board_once(&name, request_id.as_deref())?;
             // After a repeated request, the flushed view has the board, with its membership already mirrored.
             if context.replica.view().get_board_info(board).name.is_none() {
                 context.record_membership(MirrorRecord::Joined { board, name: Some(&name) });
@@ -201,7 +201,7 @@ impl Node {
     /// Joins and leaves boards. A joined board is `joining` until a meeting brings its data.
     pub async fn change_replica_set(&self, join: Vec<BoardId>, leave: Vec<BoardId>) -> Result<()> {
         let write = self.writer().write(move |mut context| {
-            context.replica.change_replica_set(&join, &leave, context.now)?;
+            context.replica.change_replica_set(&join, &leave)?;
             let joins = join.iter().map(|&board| MirrorRecord::Joined { board, name: None });
             let leaves = leave.iter().map(|&board| MirrorRecord::Left { board });
             joins.chain(leaves).for_each(|record| context.record_membership(record));
@@ -261,16 +261,6 @@ impl Node {
     }
 
     /// Like [`Node::sync`]. Calls `on_progress` ten times a second, when the boards become current, and last.
-    pub async fn sync_with_progress(
-        &self,
-        address: &str,
-        relay: bool,
-        on_progress: impl FnMut(SessionStatus) + Send,
-    ) -> Result<SyncReport> {
-        self.sync_with_options(address, SyncOptions { relay, ..SyncOptions::default() }, on_progress).await
-    }
-
-    /// Like [`Node::sync_with_progress`], and can leave the session open.
     pub async fn sync_with_options(
         &self,
         address: &str,

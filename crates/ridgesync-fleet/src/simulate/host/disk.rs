@@ -37,7 +37,7 @@ impl Host<'_> {
             self.next_disk.take().unwrap_or_else(|| (Disk::Kept, self.replica.store().clone()));
         self.start_count += 1;
         self.replica = open_replica(self.environment, (self.index, self.start_count), self.id, store)?;
-        let (view, now) = (self.replica.view(), self.get_time());
+        let view = self.replica.view();
         let active = self.list_indexes(view.boards().keys());
         self.recorder.record_restart(to_seconds(self.now), disk, &active, view.visible_cut());
         self.recorder.record_identity(to_seconds(self.now), self.id);
@@ -45,7 +45,7 @@ impl Host<'_> {
         if disk == Disk::Wiped && !self.is_archive() {
             let boards: Vec<_> =
                 self.replica_set.iter().map(|&board| self.environment.board_ids[board]).collect();
-            change_boards(&mut self.replica, &boards, &[], now)?;
+            change_boards(&mut self.replica, &boards, &[])?;
         }
         self.ingest_deliveries(Vec::new());
         self.record_read();

@@ -148,7 +148,7 @@ impl<'a> Host<'a> {
     pub fn change_replica_set(&mut self, board: usize, is_join: bool) {
         let ids = [self.environment.board_ids[board]];
         let (join, leave) = if is_join { (&ids[..], &[][..]) } else { (&[][..], &ids[..]) };
-        let Some(((), changes)) = self.write(|replica, now| change_boards(replica, join, leave, now)) else {
+        let Some(((), changes)) = self.write(|replica, _| change_boards(replica, join, leave)) else {
             return;
         };
         if is_join {
@@ -309,9 +309,8 @@ fn change_boards(
     replica: &mut SimulatedReplica,
     join: &[BoardId],
     leave: &[BoardId],
-    now: Time,
 ) -> Result<(), StoreError> {
-    replica.change_replica_set(join, leave, now).map_err(|error| match error {
+    replica.change_replica_set(join, leave).map_err(|error| match error {
         ReplicaError::Store(error) => error,
         error => panic!("the replica set change was refused: {error}"),
     })
