@@ -8,7 +8,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from campaign import LIVE_CONVERGENCE_TIMEOUT_S, MAX_FINAL_ROUND_COUNT, Campaign, Profile
+from campaign import LIVE_CONVERGENCE_TIMEOUT_S, Campaign, Profile
 from client import Client
 from faults import DAY_S
 from fleet import ApiError, Fleet, Node, require
@@ -25,6 +25,9 @@ RELAYS = ("gateway0", "gateway1", "courier")
 RELAY_BUDGETS = ("600000", "268435456")
 # One round trip takes the news of a lost disk to the authors, and the next returns their entries.
 REFILL_ROUND_TRIP_COUNT = 2
+# The bound of docs/guarantees.md where a relay lacks the history that a tablet needs.
+MAX_ROUND_TRIP_COUNT = 4
+ROUND_TRIP_DURATION_S = 60
 
 CAMP_PROFILES = {
     "gateways": Profile(1, ("restore", "empty"), RELAYS, RELAYS),
@@ -166,19 +169,12 @@ class CampCampaign(Campaign):
                         problems.append(f"{tablet.name} lacks {format_bits(missing)} on {board}")
         return problems
 
-    def describe_delay(self, expected: dict[str, int]) -> str:
-        for count in range(1, MAX_FINAL_ROUND_COUNT):
-            self.run_meeting_round()
-            if not self.list_undelivered(expected):
-                return f"delivered after {count} more"
-        return "stalled"
-
     def check_round_trip(self) -> None:
-        """What an archive shows must reach every tablet in one round trip, while the clients write."""
+        """What an archive shows must reach every tablet in bounded round trips, while the clients write."""
         archive = self.clients[self.archives[-1].name]
         expected = {board: decode_ledger(items) for board, items in archive.read_boards().items()}
         loss_count = self.injector.archive_loss_count
-        round_trip_count = 1 + REFILL_ROUND_TRIP_COUNT * (loss_count > self.checked_loss_count)
+        max_count = MAX_ROUND_TRIP_COUNT + REFILL_ROUND_TRIP_COUNT * (loss_count > self.checked_loss_count)
         # The entries of absentees are missing from a refill until they return.
         if loss_count and self.day in OFFLINE_DAYS and len(self.archives) == 1:
             return
@@ -186,17 +182,20 @@ class CampCampaign(Campaign):
 
         def require_delivery() -> None:
             deadline = time.monotonic() + LIVE_CONVERGENCE_TIMEOUT_S
-            problems = []
-            if self.profile.is_live:
-                while self.list_undelivered(expected) and time.monotonic() < deadline:
+            count = 0
+            while problems := self.list_undelivered(expected):
+                has_time = time.monotonic() < deadline if self.profile.is_live else count < max_count
+                require(has_time, f"round trip: day {self.day}, after {count} attempts: {problems[:6]}")
+                count += 1
+                if self.profile.is_live:
                     time.sleep(0.5)
-            else:
-                for _ in range(round_trip_count):
-                    problems += self.run_meeting_round()
-            problems += self.list_undelivered(expected)
-            if problems and not self.profile.is_live:
-                problems.insert(0, self.describe_delay(expected))
-            require(not problems, f"round trip: day {self.day}, {round_trip_count} trips: {problems[:6]}")
+                    continue
+                for node in self.fleet.nodes:
+                    node.advance_clock(ROUND_TRIP_DURATION_S)
+                failures = self.run_meeting_round()
+                require(not failures, f"round trip: day {self.day}: {failures}")
+            if not self.profile.is_live and max_count == MAX_ROUND_TRIP_COUNT:
+                self.counts[f"deliveries in {count} round trips"] += 1
 
         def commit_transaction(client: Client) -> None:
             if boards := client.read_boards():
@@ -206,7 +205,6 @@ class CampCampaign(Campaign):
             (partial(commit_transaction, client), 0.3) for client in self.clients.values()
         ]
         self.run_actions(writers, require_delivery)
-        self.counts["checked round trips"] += 1
 
     def lose_transactions(self) -> None:
         """An author loses its disk and the archive is restored, after a compaction everywhere."""
@@ -232,6 +230,8 @@ class CampCampaign(Campaign):
         archive = self.archives[0]
         for missing in archive.get_status()["missing"]:
             self.history.append("write_off", archive.name, **missing)
+            for client in self.clients.values():
+                client.has_write_offs = True
             self.fleet.run_command(
                 "write-off", missing["first"], missing["last"], "--yes", "--data-dir", str(archive.directory)
             )

@@ -24,6 +24,8 @@ class Client:
         self.pinned_boards: set[str] = set()
         self.refusal_codes = set(RACE_CODES)
         self.is_damaged = False
+        # A written-off transaction has the state of its reissue, which starts as `saved`.
+        self.has_write_offs = False
         # Releases before 0.4.0 promise nothing for a task while its conflict is open.
         self.records_tasks = True
         # Ages are comparable only while the archives' clocks are right.
@@ -153,7 +155,7 @@ class Client:
         index = self.generator.choice(list(self.states)[-self.generator.choice([5, 5_000]) :])
         expected, actual = self.history.transactions[index].id, self.send_transaction(index)
         require(actual == expected, f"request_id: {self.node.name} returned {actual}, expected {expected}")
-        if not self.is_damaged:
+        if not self.is_damaged and not self.has_write_offs:
             previous, state = self.states[index], self.node.get_transaction_state(actual)
             require(
                 STATES.index(state) >= STATES.index(previous),
