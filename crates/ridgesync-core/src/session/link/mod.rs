@@ -24,6 +24,10 @@ pub const ACK_INTERVAL_BYTES: u64 = 3 << 10;
 /// The same during an urgent response on a link whose class is known, since no window limits that.
 const URGENT_ACK_INTERVAL_BYTES: u64 = 32 << 10;
 
+/// The same on a local link, where the peer would measure the wait for an acknowledgement as a low rate. It is a few
+/// times the length of an `Ack`, so that acknowledgements do not answer each other for ever.
+const LOCAL_ACK_INTERVAL_BYTES: u64 = 64;
+
 /// Shorter writes are not timed, since the peer's CPU time would outweigh their time on the link.
 const MIN_TIMED_LENGTH: u64 = 1 << 10;
 
@@ -169,8 +173,13 @@ impl Link {
     /// The byte count to acknowledge, if an acknowledgement is due. `is_urgent` says that an urgent response is open.
     pub fn take_ack(&mut self, has_output: bool, is_urgent: bool, now_ms: u64) -> Option<u64> {
         let is_known = self.is_metered || self.measured.is_some();
-        let interval_bytes =
-            if is_urgent && is_known { URGENT_ACK_INTERVAL_BYTES } else { ACK_INTERVAL_BYTES };
+        let interval_bytes = if !self.is_uplink() {
+            LOCAL_ACK_INTERVAL_BYTES
+        } else if is_urgent && is_known {
+            URGENT_ACK_INTERVAL_BYTES
+        } else {
+            ACK_INTERVAL_BYTES
+        };
         let is_due = std::mem::take(&mut self.is_ack_due)
             || self.received_bytes - self.reported_bytes >= interval_bytes
             || (!has_output && now_ms >= self.get_keep_alive_ms());

@@ -89,3 +89,16 @@ fn the_working_time_of_either_side_does_not_make_a_local_link_an_uplink() {
         assert_eq!(link.measured, Some(expected), "working for {working_ms} + {peer_working_ms} ms");
     }
 }
+
+#[test]
+fn occasional_short_writes_do_not_make_a_local_link_an_uplink() {
+    let (mut sender, mut receiver) = (create_link(false, 2), create_link(false, 2));
+    for now_ms in (0..60_000).step_by(2_000) {
+        sender.record_write(1_200, true, now_ms);
+        receiver.record_received(1_200, now_ms + 1);
+        if let Some(byte_count) = receiver.take_ack(true, false, now_ms + 1) {
+            sender.record_ack(byte_count, now_ms + 2);
+        }
+    }
+    assert!(!sender.is_uplink());
+}
