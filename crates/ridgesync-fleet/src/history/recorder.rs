@@ -1,6 +1,6 @@
 //! Records the history of one device.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ridgesync_core::{DeviceId, Dot, DotRange, DotSet, MissingTransactions};
@@ -45,6 +45,8 @@ pub struct Recorder {
     held_back_count: u64,
     /// The pending items of each board that has any.
     pending_items: BTreeMap<usize, Vec<u32>>,
+    /// The boards for which an earlier recorder of this device may have recorded pending items.
+    inherited_boards: BTreeSet<usize>,
 }
 
 impl Recorder {
@@ -56,7 +58,14 @@ impl Recorder {
             encoder: SegmentEncoder::default(),
             held_back_count: 0,
             pending_items: BTreeMap::new(),
+            inherited_boards: BTreeSet::new(),
         }
+    }
+
+    /// Continues the history of an earlier recorder, whose last pending items on `boards` are not known.
+    pub fn forget_pending_items(&mut self, boards: impl IntoIterator<Item = usize>) {
+        self.inherited_boards.extend(boards);
+        self.pending_items.retain(|board, _| !self.inherited_boards.contains(board));
     }
 
     /// One event of the change stream. `cut`, the whole visible cut, matters only with `replaced_boards`.
@@ -154,7 +163,8 @@ impl Recorder {
     pub fn record_pending<'a>(&mut self, at: f64, board: usize, ids: impl Iterator<Item = &'a str>) {
         let mut items: Vec<u32> = ids.map(|id| self.catalog.find_item(id)).collect();
         items.sort_unstable();
-        if self.pending_items.remove(&board).unwrap_or_default() != items {
+        let has_changed = self.pending_items.remove(&board).unwrap_or_default() != items;
+        if self.inherited_boards.remove(&board) || has_changed {
             self.push_kind(at, RecordKind::Pending { board, items: items.clone() });
         }
         self.pending_items.extend((!items.is_empty()).then_some((board, items)));

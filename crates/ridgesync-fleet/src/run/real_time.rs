@@ -49,6 +49,7 @@ pub(super) fn resume_device(fleet: &Fleet, index: usize, device: &mut Device) ->
             _ => None,
         };
     }
+    device.recorder.forget_pending_items(0..fleet.scenario.boards.len());
     device.advance_time(now)?;
     device.adopt_disk()?;
     device.recover()?;

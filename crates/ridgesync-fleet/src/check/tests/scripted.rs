@@ -147,3 +147,13 @@ fn the_command_merges_shards_and_names_a_missing_one() {
     let report: Value = serde_json::from_slice(&std::fs::read(report_path).unwrap()).unwrap();
     assert_eq!((&report["violation_count"], &report["delay_s"]["count"]), (&json!(0), &json!(1)));
 }
+
+#[test]
+fn a_resumed_recorder_ends_the_pending_items_of_the_earlier_one() {
+    let mut script = Script::new(&[]);
+    let recorder = &mut script.recorders[0];
+    recorder.record_pending(100.0, 0, ["x"].into_iter());
+    recorder.forget_pending_items([0]);
+    recorder.record_pending(400.0, 0, std::iter::empty());
+    assert_eq!(script.check().pending_s.max.round(), 300.0);
+}
