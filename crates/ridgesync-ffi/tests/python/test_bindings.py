@@ -78,7 +78,9 @@ class BindingsTest(unittest.TestCase):
     def test_a_new_device_joins_by_name_and_sorts_the_board(self) -> None:
         self.dispatcher.commit(
             [
-                Operation.CREATE(self.tasks, f"t{index}", {"rank": Value.INT(index), "odd": Value.BOOL(index % 2 == 1)}, {})
+                Operation.CREATE(
+                    self.tasks, f"t{index}", {"rank": Value.INT(index), "odd": Value.BOOL(index % 2 == 1)}, {}
+                )
                 for index in range(12)
             ]
         )
@@ -122,7 +124,9 @@ class BindingsTest(unittest.TestCase):
         self.crew.update_board(self.supplies, name="Returned", closed=True)
         self.sync_nodes()
         self.assertEqual(self.dispatcher.list_conflicts(self.supplies), [])
-        self.assertEqual([board.name for board in self.dispatcher.list_boards() if board.closed], ["Returned"])
+        self.assertEqual(
+            [board.name for board in self.dispatcher.list_boards() if board.closed], ["Returned"]
+        )
         self.assert_error("board_closed", lambda: self.draw_hose(self.dispatcher, 1))
 
     def test_failures_have_the_codes_of_the_http_api(self) -> None:
