@@ -41,9 +41,10 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 
 | entry | decision | status |
 |---|---|---|
+| [state-transfer-codec](state-transfer-codec.md) | The codec of state transfers, and its floor | |
 | [catch-up-codec](catch-up-codec.md) | The range coder, the dictionary, and what each model gains | The snapshot codec **superseded** by state-transfer |
-| [net-differences](net-differences.md) | Send each slot's net change | Values of hidden slots **superseded** by move-rules |
-| [catch-up-floor](catch-up-floor.md) | How far a lossless catch-up can shrink | The floor for hot boards **superseded** by move-rules |
+| [net-differences](net-differences.md) | Send each slot's net change | Its codec **superseded** by state-transfer-codec, and the values of hidden slots by move-rules |
+| [catch-up-floor](catch-up-floor.md) | How far a lossless catch-up can shrink | **Superseded** by state-transfer-codec |
 | [text-model](text-model.md) | Words, phrases and priming | |
 | [codec-cpu](codec-cpu.md) | The codec's CPU time | |
 | [larger-fleets](larger-fleets.md) | Bytes per transaction with 40,000 tablets | |
@@ -69,6 +70,8 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 |---|---|---|
 | [http](http.md) | Streamed reads, errors, OpenAPI and idle connections | |
 | [api-connections](api-connections.md) | Half-closed clients, JSON memory and exact numbers | |
+| [board-properties](board-properties.md) | Renaming and closing boards, and accepting conflicts | |
+| [device-reports](device-reports.md) | What an archive knows about each device | |
 | [command-line](command-line.md) | The allocator, repeated imports and reading CSV | |
 | [text-and-import](text-and-import.md) | One key for names and search, and cells that an import keeps | |
 
@@ -93,4 +96,5 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 |---|---|
 | [baseline](baseline.md) | Commit `99d2743`, against which later versions are measured |
 | [release-0.2](release-0.2.md), [release-0.3](release-0.3.md) | Each release against the previous one |
+| [release-0.3-results](release-0.3-results.md) | Every figure that the manual of 0.3.0 published |
 | [code-review](code-review.md) | A review of the code before 0.3.0 |

@@ -50,6 +50,24 @@ A `set` does not say what it overwrote, and entries carry no vectors. So "the wi
 | 1,200 (chosen, for slack below 200 ms) | 133 ms | 2,345 |
 | None (20 queries) | 1,225 ms | |
 
+## Cost
+
+At `f87e040`. Median and maximum, in ms, of 200 random queries (18 to 30 for the command line). The device query covers 48 hours.
+
+| archive | query | Rust | HTTP | command line |
+|---|---|--:|--:|--:|
+| 20 tablets, 2,857 transactions | Item | 3, 9 | 4, 18 | 16, 21 |
+| | Device | 1, 6 | 1, 12 | 12, 21 |
+| 4,000 tablets, 36 million transactions | Item | 10, 150 | 11, 119 | 80, 212 |
+| | Device | 17, 90 | 23, 150 | 63, 121 |
+
+`cargo bench -p ridgesync --bench history -- DATA_DIR` times the first two interfaces. The figures are from a busy 32-core virtual machine
+with the files in memory. The large archive is ten days from `fleet prepare-catch-up`, repeated twelve times under new writers. The command line
+spends about 50 ms of its time on the names of 20,000 boards.
+
+On that archive the index takes 2.1 GB beside a store of 9 GB, and is built in 107 s on one core with about 100 MB of memory. About a fifth of the changes have
+`is_loss_undetermined`, and `exact=true` took up to 1.2 s. A device query reads all of that device's transactions, so its time grows with their number.
+
 ## Left
 
 The prepared fleet is always connected, so it has no conflicts, and its paths are short. Its repeated tasks also arrive twelve times on each board, which

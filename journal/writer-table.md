@@ -44,9 +44,41 @@ new writer is the device's highest old key with a suffix, so no block is rewritt
 The measurement is a unit test with 3 restarts at random among 150 entries, whose positions alone take 7 bits. The aim was 4 bytes. 24 bits would meet it, and
 save 3 kB of a 48-hour catch-up, for four times the risk of a reused dot. I kept 26. A restore from a recent backup is riskier than in 0.3.0, and an emptied disk is safer.
 
+## Measurements
+
+At about `bac1b96`, with a script that is not in the repository. The commands only prepare the data.
+
+One tablet with 365 boards in a fleet of 4,000, after 8.5 further days of meetings and restarts. The three columns have about 20,000,
+200,000 and 740,000 writers, and three days of history each. Release 0.3.0 is in parentheses, prepared by its own binary. The
+build had no link-time optimization. The machine had 32 shared cores, so wall times are left out.
+
+```sh
+ridgesync fleet generate --hours 72 --output fleet.jsonl.zst
+ridgesync fleet prepare-catch-up fleet.jsonl.zst --tablet tablet-00000 tablet-00001 --restarts 4 --earlier-restarts 180 --output-dir day-120
+```
+
+| | day 3 | day 30 | day 120 |
+|---|--:|--:|--:|
+| Memory at start, MB | 39 (36) | 40 (120) | 44 (373) |
+| CPU time of a start, median of 5, ms | 78 (73) | 101 (359) | 143 (1,146) |
+| CPU time of a commit, median of 3 runs, ms | 1.4 (1.2) | 1.6 (1.9) | 1.2 (13.3) |
+| CPU time of the 1.5 s around an expiry, ms | 74 (98) | 73 (629) | 100 (2,347) |
+| Written by an expiry, MB | 4.9 (17) | 4.9 (154) | 5.1 (567) |
+| Memory per subscriber, MB | under 0.03 (0.4) | 0.03 (3.3) | under 0.03 (11.6) |
+| Memory per stalled read of all boards, MB | 0.75 (1.0) | 0.8 (4.0) | 0.8 (12.4) |
+| Memory per empty board that was left, until its cut expires, MB | 0.2 (0.5) | 0.1 (3.5) | 0.2 (12.7) |
+
+The first start after an upgrade converts a store of 0.3.0 with 740,000 writers:
+
+| store | CPU time until the first commit | peak memory | memory at the next start |
+|---|--:|--:|--:|
+| The tablet above, with 10 left boards: 309 MB | 6.1 s | 535 MB | 45 MB |
+| A freshly prepared tablet: 59 MB | 0.7 s | 81 MB | 36 MB |
+| The archive: 815 MB | 8.7 s | 599 MB | 511 MB |
+
 ## Results
 
-The figures are in [the manual](../docs/writers.md#measurements). The changes were not measured one by one, except:
+The changes were not measured one by one, except:
 
 - The table alone, under the old sessions, passed `commit_cpu` (1.15 ms), `subscriber_cuts` and `season_state` (30 MB), but left 13 to 27 MB per session and
   45 MB per catch-up. Those sessions still listed the ranges of whole cuts.

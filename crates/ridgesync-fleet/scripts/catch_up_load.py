@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lets prepared tablets catch up at once over the kernel's TCP, on any number of machines (docs/fleet-run.md).
+"""Lets prepared tablets catch up at once over the kernel's TCP, on any number of machines (docs/tools.md).
 
 `start` and `measure` run on each machine of tablets. `hashes` runs on all machines once they have settled, and
 `report` merges their output. Any release since 0.3.0 can be measured.

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prints the figures of docs/performance.md, from generated scenarios alone.
+# Prints the figures of docs/results.md, from generated scenarios alone.
 set -euo pipefail
 
 usage() {
