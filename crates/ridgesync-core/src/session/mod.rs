@@ -204,6 +204,7 @@ impl Session {
     /// Returns an acknowledgement or a keep-alive, if one is due. It plans and encodes nothing. A host calls it while
     /// it postpones [`Session::poll_transmit`], which keeps the peer's window open and the peer from timing out.
     pub fn poll_keep_alive(&mut self, now: Time) -> Option<Vec<u8>> {
+        self.components.channel.link.report_postponement(now.monotonic_ms);
         self.components.take_output(now)
     }
 

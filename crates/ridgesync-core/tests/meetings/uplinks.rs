@@ -216,3 +216,13 @@ fn relay_data_waits_for_the_memory_of_other_responses_and_catch_ups_do_not() {
     network.fleet.run_meeting(stranger, tablets[1], false);
     assert_eq!(network.fleet.hash_board(stranger, 'X'), network.fleet.hash_board(ARCHIVES[0], 'X'));
 }
+
+#[test]
+fn a_busy_archive_keeps_its_turn_so_that_nothing_is_downloaded_twice() {
+    let mut network = create_backlog('A', 5_000);
+    ARCHIVES.into_iter().for_each(|archive| network.connect([TABLET, archive], SATELLITE_ROUND_TRIP_MS));
+    network.links[0].queued_until_ms = network.fleet.now.monotonic_ms + 9_000;
+    network.run_until(400, |network| network.links[0].get_dialer_progress().is_current);
+    assert_current(&network, TABLET);
+    assert_eq!(network.hubs[TABLET].get_path_count(ProtocolPath::TurnTakenOver), 0);
+}

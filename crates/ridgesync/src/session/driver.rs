@@ -27,8 +27,10 @@ const NEIGHBOR_SILENCE_TIMEOUT: Duration = Duration::from_secs(25);
 /// 500 a second on the whole node. The first write after a pause is still sent at once.
 const UPDATE_INTERVAL_PER_SESSION: Duration = Duration::from_millis(2);
 
-/// How often a session that waits for a planner checks whether a keep-alive is due.
-const QUEUED_POLL_INTERVAL: Duration = Duration::from_secs(5);
+/// How often a session that waits for a planner or the writer sends a keep-alive: up to `MAX_QUEUED_DURATION`, and
+/// after it. The peer takes the second interval for a stall, and then asks another device too.
+const QUEUED_POLL_INTERVALS: (Duration, Duration) = (Duration::from_millis(1_500), Duration::from_secs(8));
+const MAX_QUEUED_DURATION: Duration = Duration::from_secs(20);
 
 /// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
 const MIN_OVERLAP_LENGTH: usize = 64 << 10;
@@ -208,10 +210,22 @@ impl<'a> Driver<'a> {
                 self.handle.set_progress(outcome.progress, byte_count);
                 (engine, outcome) = next?;
             } else {
-                ingest(&mut outcome).await?;
+                self.wait_with_keep_alives(&mut engine, ingest(&mut outcome)).await?;
             }
         }
         Ok((engine, outcome, has_delivered))
+    }
+
+    async fn wait_with_keep_alives<T>(&self, engine: &mut Engine, future: impl Future<Output = T>) -> T {
+        let (mut future, start) = (pin!(future), Instant::now());
+        loop {
+            let (short, long) = QUEUED_POLL_INTERVALS;
+            match timeout(if start.elapsed() < MAX_QUEUED_DURATION { short } else { long }, &mut future).await
+            {
+                Ok(output) => return output,
+                Err(_) => engine.send_keep_alive(&self.host.writer.publisher.get_state()),
+            }
+        }
     }
 
     async fn call_session(
@@ -223,7 +237,7 @@ impl<'a> Driver<'a> {
             (&self.host.admission_permits, !self.is_admitted),
             (&self.host.planning_permits, !self.is_streaming),
         ];
-        let mut acquire_permits = pin!(async {
+        let acquire_permits = async {
             let mut permits = Vec::new();
             for (semaphore, is_needed) in queues {
                 if is_needed {
@@ -231,13 +245,10 @@ impl<'a> Driver<'a> {
                 }
             }
             permits
-        });
-        let permits = loop {
-            match timeout(QUEUED_POLL_INTERVAL, &mut acquire_permits).await {
-                Ok(permits) => break permits,
-                Err(_) if may_transmit => engine.send_keep_alive(&self.host.writer.publisher.get_state()),
-                Err(_) => {}
-            }
+        };
+        let permits = match may_transmit {
+            true => self.wait_with_keep_alives(&mut engine, acquire_permits).await,
+            false => acquire_permits.await,
         };
         self.hub_versions.mark_unchanged();
         let published = self.published_states.borrow_and_update().clone();

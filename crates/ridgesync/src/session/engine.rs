@@ -125,7 +125,7 @@ impl Engine {
         }
     }
 
-    /// Keeps the peer from timing out while the next call waits for a planner.
+    /// Keeps the peer from timing out while the next call waits for a planner or the writer.
     pub(super) fn send_keep_alive(&mut self, published: &PublishedState) {
         let context = Context { view: &published.view, store: &published.reader, now: self.host.clock.now() };
         let session = self.take_session(&context);

@@ -15,6 +15,9 @@ use super::config::SessionConfig;
 const KEEP_ALIVE_INTERVAL_MS: u64 = 10_000;
 pub const IDLE_KEEP_ALIVE_INTERVAL_MS: u64 = 160_000;
 
+/// The shortest keep-alive interval, while a response is postponed.
+const POSTPONED_ACK_INTERVAL_MS: u64 = 1_000;
+
 /// A session ends when a keep-alive is this late. A satellite stall can last 70 s.
 const SILENCE_MARGIN_MS: u64 = 90_000;
 
@@ -187,6 +190,12 @@ impl Link {
             self.reported_bytes = self.received_bytes;
             self.received_bytes
         })
+    }
+
+    /// Makes an acknowledgement due after a short silence, while this side postpones a response. The peer would
+    /// otherwise take the link for stalled, and ask another device for the same data.
+    pub fn report_postponement(&mut self, now_ms: u64) {
+        self.is_ack_due |= self.is_uplink() && now_ms >= self.last_sent_ms + POSTPONED_ACK_INTERVAL_MS;
     }
 
     /// Makes an acknowledgement due if the peer has timed any of the bytes since the last.

@@ -32,7 +32,7 @@ const ENCODE_AHEAD_FACTOR: usize = 8;
 const MAX_ENCODE_AHEAD_LENGTH: usize = 1 << 20;
 
 /// A response of relay data that waits for memory checks this often.
-const MEMORY_CHECK_INTERVAL_MS: u64 = 2_000;
+const MEMORY_CHECK_INTERVAL_MS: u64 = 1_500;
 
 #[derive(Default)]
 pub(super) struct Serve {
@@ -162,6 +162,7 @@ impl Reply {
                 }
                 let planned_bytes = inputs.hub.get_planned_bytes();
                 if !stream.is_urgent() && planned_bytes.get_total() >= inputs.get_tuning().max_planned_bytes {
+                    channel.link.report_postponement(inputs.now.monotonic_ms);
                     channel.wait_until(inputs.now.monotonic_ms + MEMORY_CHECK_INTERVAL_MS, inputs.now);
                     return Ok(false);
                 }
