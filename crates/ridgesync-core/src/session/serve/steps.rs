@@ -22,6 +22,8 @@ const STEP_LENGTH_PER_DEVICE: usize = 32;
 
 /// The memory of a planned entry beyond its body: its handle, its allocations and its part of the encoder's models.
 const BYTES_PER_ENTRY: usize = 192;
+/// On a link that is presumed local, fewer entries are not worth the CPU time of priming a dictionary.
+const MIN_COMPACT_ENTRY_COUNT: usize = 256;
 
 pub struct StepSource {
     /// The archive's own entries that precede the steps.
@@ -66,10 +68,10 @@ impl StepSource {
     ) -> Result<(Self, Steps), StoreError> {
         let (state, added) = (plan.inputs.state, plan.target.difference(&plan.base));
         let handed_over = read_entries(plan.inputs.store, &plan.repairs.handed_over)?;
-        // The active boards get the compact encoding also on a link that has not been measured.
-        let bulk_length =
-            choose_bulk_length(channel, plan.active.is_some() && !channel.link.is_known_local())
-                .or((selection.entries.is_empty() && handed_over.is_empty()).then_some(0));
+        // Many entries on the active boards get the compact encoding also on a link that has not been measured.
+        let is_many = plan.active.is_some() && selection.entries.len() >= MIN_COMPACT_ENTRY_COUNT;
+        let bulk_length = choose_bulk_length(channel, is_many && !channel.link.is_known_local())
+            .or((selection.entries.is_empty() && handed_over.is_empty()).then_some(0));
         let uses_dictionary = uses_dictionary && bulk_length.is_none() && !selection.entries.is_empty();
         let header = Steps {
             base: plan.base.clone().into(),
