@@ -27,7 +27,7 @@ The verdicts on the first four are estimates; none was simulated.
 
 Each inventory says over how many meetings its news of an archive has come. Beyond four, the uplink cannot know the tablet's boards, so it
 requests their history at once. At three or four it waits for further news, which proves a round trip without the data. After more news, or when
-what it lacks is three days old, it declares itself stale. That last rule covers every cause, since snapshots need no history.
+its boards are four days old, it declares itself stale. That last rule covers every cause, since snapshots need no history.
 
 ## Result
 

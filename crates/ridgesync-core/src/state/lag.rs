@@ -14,9 +14,9 @@ const MAX_DIRECT_HOP_COUNT: u8 = 2;
 /// That device learns the boards of the tablets that are at most this many meetings from the archive.
 const MAX_KNOWN_HOP_COUNT: u8 = 4;
 
-/// A device asks for snapshots after further news has arrived this often, or when what it lacks is this old.
+/// A device asks for snapshots after further news has arrived this often, or when its boards are this old.
 const MAX_NEWS_COUNT: u8 = 2;
-const MAX_LAG_S: u64 = 3 * 86_400;
+const MAX_LAG_S: u64 = 4 * 86_400;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Lag {
@@ -29,7 +29,7 @@ pub(crate) struct Lag {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 struct OpenLag {
-    /// The number of archived entries when a meeting first left this device behind, and a time when they existed.
+    /// The number of archived entries when a meeting first left this device behind, and when it was last current.
     entry_count: u64,
     since_s: u64,
     /// The number of archived entries and the latest archive time at the last meeting, and how often they have changed.
@@ -41,7 +41,7 @@ impl State {
     /// Updates `lag` at the end of a meeting.
     pub(super) fn update_lag(&mut self, wall_s: u64) {
         let news = (self.archived.count_dots(), self.ages.iter().map(|(age, _)| age.time_s).max());
-        let since_s = news.1.unwrap_or(wall_s).min(wall_s);
+        let since_s = self.get_current_age().map_or(wall_s, |age| age.time_s.min(wall_s));
         let (shown_count, lag) = (self.find_evictable().count_dots(), &mut self.lag);
         let new = OpenLag { entry_count: news.0, since_s, news, news_count: 0 };
         lag.open = lag.open.into_iter().chain([new]).find(|open| shown_count < open.entry_count);

@@ -1,0 +1,368 @@
+//! Routes each message to the component that handles it, and polls the components in order.
+
+use super::announce::{Announce, NeighborGossip, ReportExchange, send_likely_neighbors};
+use super::channel::{Channel, Inputs, Peer};
+use super::chunks::Reassembly;
+use super::config::SessionError;
+use super::fetch::{CrewRole, Fetch};
+use super::opening::Opening;
+use super::peer_messages::{deliver_peer_boards, observe_request, receive_inventory, record_stored_entries};
+use super::serve::{Holds, Serve};
+use super::sets::{Baseline, Encoding, WireSet};
+use super::wire::{self, Message, Phase, Purpose, Request};
+use crate::delivery::Download;
+use crate::state::{JoinRequest, RefillRequest};
+use crate::store::StoreError;
+use crate::{BoardSet, Delivery, DotSet, ProtocolPath, Time};
+
+/// The peer keeps a set until this side acknowledges its removal, which it does after this many.
+const MAX_RETIRED_SET_COUNT: usize = 4;
+
+/// A live session records that the peer was met at most this often.
+const MEETING_INTERVAL_S: u64 = 600;
+
+/// The parts of a session that change.
+pub(super) struct Components {
+    pub channel: Channel,
+    pub peer: Peer,
+    opening: Opening,
+    crew: CrewRole,
+    fetch: Fetch,
+    pub serve: Serve,
+    announce: Announce,
+    gossip: NeighborGossip,
+    pub reports: ReportExchange,
+    reassembly: Reassembly,
+    retired_set_count: usize,
+    /// What the peer and the replica have been told.
+    is_unsubscribed: bool,
+    has_sent_synced: bool,
+    download: Option<Download>,
+    /// The wall time of the last `Met`, and the number of names that the peer had then.
+    last_meeting: Option<(u64, u32)>,
+    is_peer_synced: bool,
+    /// Whether the peer's first request on its active boards spanned many archived entries.
+    has_long_catch_up: bool,
+}
+
+impl Components {
+    pub fn new(channel: Channel, opening: Opening, reassembly: Reassembly) -> Self {
+        Self {
+            channel,
+            peer: Peer::default(),
+            opening,
+            crew: CrewRole::default(),
+            fetch: Fetch::default(),
+            serve: Serve::default(),
+            announce: Announce::default(),
+            gossip: NeighborGossip::default(),
+            reports: ReportExchange::default(),
+            reassembly,
+            retired_set_count: 0,
+            is_unsubscribed: false,
+            has_sent_synced: false,
+            download: None,
+            last_meeting: None,
+            is_peer_synced: false,
+            has_long_catch_up: false,
+        }
+    }
+
+    pub fn receive_message(&mut self, mut message: Message, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let (channel, peer) = (&mut self.channel, &mut self.peer);
+        channel.share_table(peer, inputs.state);
+        if matches!(message, Message::Hello(_)) == peer.hello.is_some() {
+            return Err(SessionError::Unexpected { message: "Hello", circumstance: "twice, or not first" });
+        }
+        match message {
+            Message::Hello(hello) => self.opening.receive_hello(hello, peer, channel),
+            Message::Ack(byte_count, working_ms) => {
+                channel.link.record_peer_work(working_ms);
+                if let Some(is_uplink) = channel.link.record_ack(byte_count, inputs.now.monotonic_ms) {
+                    channel.send(Message::LinkMeasured { is_uplink });
+                    self.opening.remember_class(is_uplink, inputs, channel);
+                }
+                channel.sets.record_ack(channel.link.acked_bytes);
+            }
+            Message::LinkMeasured { is_uplink } => {
+                channel.link.record_class(is_uplink);
+                self.opening.remember_class(is_uplink, inputs, channel);
+            }
+            Message::Notices(notices) => channel.deliveries.push(Delivery::Notices(notices)),
+            Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
+            Message::BaseRejected(mismatch) => {
+                self.opening.receive_rejection(mismatch.as_ref(), channel)?;
+                (self.fetch, self.announce, self.gossip, channel.sent_dots) = Default::default();
+                self.is_unsubscribed = false;
+            }
+            // The dialer has sent it before it learned of the rejection.
+            _ if !self.opening.has_sets => {}
+            Message::Dots(code) => channel.sets.receive_dots(&code)?,
+            Message::DotsPart(bytes) => {
+                channel.deliveries.push(Delivery::KnownDots(channel.sets.receive_dots_part(&bytes)?))
+            }
+            Message::Boards(code) => channel.sets.receive_boards(&code)?,
+            _ => {
+                self.opening.confirm_base();
+                self.retired_set_count += channel.sets.import_sets(&mut message)?;
+                if self.retired_set_count >= MAX_RETIRED_SET_COUNT {
+                    (self.retired_set_count, channel.link.is_ack_due) = (0, true);
+                }
+                self.route_message(message, inputs)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Handles a message whose sets are filled in.
+    fn route_message(&mut self, message: Message, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let (channel, peer) = (&mut self.channel, &mut self.peer);
+        match message {
+            Message::Inventory(inventory) => {
+                if self.serve.is_idle() {
+                    peer.known_dots = peer.known_dots.union(&std::mem::take(&mut channel.sent_dots));
+                }
+                receive_inventory(inventory, inputs, peer, channel);
+            }
+            Message::Baseline(sets) => {
+                channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer));
+                self.crew.baseline = Some(sets);
+            }
+            Message::Neighbors([one_hop, two_hops]) => {
+                channel.deliveries.push(Delivery::Neighbors([
+                    BoardSet::default(),
+                    one_hop.set,
+                    two_hops.set,
+                ]));
+            }
+            Message::JoinRequest(wire::JoinRequest {
+                device,
+                version,
+                boards,
+                hop_count,
+                needs_snapshots,
+            }) => {
+                self.gossip.record_join_request(device, version);
+                channel.deliveries.push(Delivery::JoinRequest(JoinRequest {
+                    device,
+                    version,
+                    boards: boards.set,
+                    hop_count,
+                    needs_snapshots,
+                }));
+            }
+            Message::RefillRequest(wire::RefillRequest { archive, time_s, dots }) => {
+                self.gossip.record_refill_request(archive, time_s);
+                let (request, is_direct) =
+                    (RefillRequest { time_s, dots: dots.set }, archive == inputs.config.peer);
+                if inputs.state.neighborhood.accepts_refill_request(archive, &request, is_direct) {
+                    channel.deliveries.push(Delivery::RefillRequest(archive, request));
+                }
+            }
+            Message::Claim(number, claim) => {
+                // The end of the peer's download counts only after this device has fetched its share of it.
+                let is_served = claim.as_ref().is_some_and(|claim| claim.phase == Phase::Served);
+                peer.news_count += u64::from(is_served);
+                inputs.hub.update_link(|link| {
+                    (link.peer_claim, link.is_settled) = (claim, link.is_settled && !is_served)
+                });
+                peer.unconfirmed_claim_number = Some(number);
+            }
+            Message::ClaimSeen(number) => inputs.hub.update_link(|link| link.seen_claim_number = number),
+            Message::Subscribed(is_subscribed) => peer.is_unsubscribed = !is_subscribed,
+            Message::Push(push) => self.announce.receive_push(&push, channel)?,
+            Message::Receipt(bytes) => record_stored_entries(
+                DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?,
+                inputs,
+                channel,
+            ),
+            Message::Report(report) => self.reports.receive_report(report, inputs, channel)?,
+            Message::ReportsStored { count, without_profile } => {
+                self.reports.receive_confirmation(count, &without_profile, inputs, channel)?
+            }
+            Message::Synced => self.is_peer_synced = true,
+            Message::Request(stream, request) => {
+                if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &*request {
+                    let span = || inputs.state.archived.difference(from).count_dots();
+                    self.has_long_catch_up =
+                        inputs.state.is_archive && span() >= inputs.get_tuning().min_long_span;
+                }
+                observe_request(stream, &request, inputs, peer, channel);
+                self.serve.receive_request(stream, *request)?;
+            }
+            Message::Cancel(stream) => self.serve.cancel_stream(stream, channel),
+            Message::Response(stream, response) => {
+                if let Some(response) =
+                    self.reassembly.insert_response(stream, response, &mut channel.deliveries)?
+                {
+                    self.fetch.receive_response((stream, response), inputs, channel)?;
+                }
+            }
+            _ => unreachable!("receive_message handles the other messages"),
+        }
+        Ok(())
+    }
+
+    /// Completes the deliveries from `first_index` on, which one call of `receive` has made.
+    pub fn finish_receiving(&mut self, first_index: usize, inputs: &Inputs<'_>) {
+        let (channel, config) = (&mut self.channel, inputs.config);
+        self.fetch.deliver_buffered(channel);
+        channel.deliveries.extend(self.reassembly.take_delivery());
+        self.announce.count_peer_steps(&channel.deliveries[first_index..]);
+        let has_deliveries = channel.deliveries.len() > first_index;
+        // It precedes the entries, so that they are never stored without being pinned.
+        if config.is_peer_archive && !inputs.state.is_archive && has_deliveries {
+            let dots = channel.received_dots.filter_devices(|device| device == config.peer);
+            channel
+                .deliveries
+                .splice(first_index..first_index, (!dots.is_empty()).then_some(Delivery::Pinned(dots)));
+        }
+        let download = self.fetch.describe_download(inputs.state.is_archive);
+        // The first report replaces that of an earlier session, which may have ended within a response.
+        if (has_deliveries || self.download.is_some())
+            && (self.download.replace(download) != Some(download)
+                || (has_deliveries && download != Download::Idle))
+        {
+            channel.deliveries.push(Delivery::Download(config.peer, download));
+        }
+        inputs.hub.update_link(|link| link.is_uplink = channel.link.is_uplink());
+    }
+
+    pub fn poll_components(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let (channel, peer) = (&mut self.channel, &mut self.peer);
+        channel.share_table(peer, inputs.state);
+        self.opening.send_notices(inputs.state, channel);
+        let may_fetch = self.crew.poll_start(inputs, channel);
+        // On an uplink the first sets are named as late as possible, when the least differs.
+        if !self.opening.has_sets
+            && inputs.config.is_dialer
+            && may_fetch
+            && (!channel.link.is_uplink() || Fetch::take_urgent_turn(inputs, channel))
+        {
+            self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
+        }
+        if self.opening.has_sets {
+            let requests = if may_fetch {
+                self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel)
+            } else {
+                Vec::new()
+            };
+            for (stream, request) in requests {
+                if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &request {
+                    // The request must follow in any case, since its stream counts as open.
+                    let result = self.announce.prepare_request(from, inputs, channel);
+                    channel.deliveries.extend(result.err().map(report_damage).transpose()?);
+                }
+                channel.send(Message::Request(stream, Box::new(request)));
+            }
+            self.poll_announcements(inputs)?;
+            self.poll_responses(inputs)?;
+            self.reports.poll_reports(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
+        }
+        self.report_progress(inputs);
+        Ok(())
+    }
+
+    fn poll_announcements(&mut self, inputs: &Inputs<'_>) -> Result<(), StoreError> {
+        let (channel, peer) = (&mut self.channel, &mut self.peer);
+        self.announce.poll_announcements(self.serve.is_serving_urgent(), inputs, peer, channel)?;
+        self.gossip.poll_requests(inputs, peer, channel);
+        let claim = self.gossip.take_changed_claim(inputs, channel);
+        for message in claim.into_iter().chain(peer.unconfirmed_claim_number.take().map(Message::ClaimSeen)) {
+            // A leader needs its followers' cuts, and they need to know what it has got.
+            self.announce.send_inventory(false, inputs, channel)?;
+            channel.send(message);
+        }
+        let is_standby = inputs.is_standby();
+        if std::mem::replace(&mut self.is_unsubscribed, is_standby) != is_standby {
+            peer.news_count += u64::from(!is_standby);
+            channel.send(Message::Subscribed(!is_standby));
+        }
+        Ok(())
+    }
+
+    fn poll_responses(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
+        let (channel, peer, config) = (&mut self.channel, &mut self.peer, inputs.config);
+        // Of two devices at most one waits for the other's entries.
+        let takes_uploads = inputs.state.is_archive
+            || (inputs.state.is_gateway() && !config.is_dialer && !config.is_peer_archive);
+        let is_awaiting_urgent = self.fetch.is_awaiting_urgent();
+        let holds = Holds { is_awaiting_urgent, awaits_upload: takes_uploads && is_awaiting_urgent };
+        if let Some(cut) = self.serve.poll_responses(inputs, (peer, holds), channel)? {
+            self.opening.renew_baseline(cut, inputs, peer, channel);
+            if std::mem::take(&mut self.has_long_catch_up) && channel.link.is_uplink() && peer.is_relaying() {
+                send_likely_neighbors(inputs, peer, channel);
+            }
+            // Announcements have waited for the response.
+            channel.wake_ms = inputs.now.monotonic_ms;
+        }
+        if std::mem::take(&mut channel.sets.has_sent_parts) {
+            inputs.hub.count_path(ProtocolPath::SetInParts);
+        }
+        Ok(())
+    }
+
+    fn report_progress(&mut self, inputs: &Inputs<'_>) {
+        let (channel, Inputs { state, config, now, .. }) = (&mut self.channel, *inputs);
+        // A leader's download can have brought all that the archive had at the start of this session.
+        let start_s = self
+            .peer
+            .hello
+            .as_ref()
+            .and_then(|hello| hello.archive_time_s)
+            .filter(|_| !channel.progress.is_current);
+        channel.progress.is_current |= start_s.zip(state.get_current_age()).is_some_and(|(start_s, age)| {
+            age.archive == config.peer && age.time_s >= start_s && self.crew.has_followed
+        });
+        if self.fetch.has_finished()
+            && self.reports.is_settled(inputs)
+            && !std::mem::replace(&mut self.has_sent_synced, true)
+        {
+            channel.send(Message::Synced);
+        }
+        channel.progress.is_complete = self.has_sent_synced && self.is_peer_synced;
+        let is_busy = !channel.progress.is_complete || self.fetch.is_awaiting() || !self.serve.is_idle();
+        channel.link.set_busy(is_busy, now.monotonic_ms);
+        let name_count = self.peer.inventory.as_ref().map_or(0, |inventory| inventory.name_count);
+        let is_due = |(met_s, count): (u64, u32)| {
+            met_s.abs_diff(now.wall_s) >= MEETING_INTERVAL_S || count != name_count
+        };
+        if channel.progress.is_current
+            && !self.fetch.is_awaiting_urgent()
+            && self.last_meeting.is_none_or(is_due)
+        {
+            self.last_meeting = Some((now.wall_s, name_count));
+            deliver_peer_boards(inputs, &self.peer, channel);
+            channel.deliveries.push(Delivery::Met { peer: config.peer, is_archive: config.is_peer_archive });
+        }
+    }
+
+    /// Adds an acknowledgement if one is due.
+    pub fn take_output(&mut self, now: Time) -> Option<Vec<u8>> {
+        let channel = &mut self.channel;
+        if let Some(byte_count) = channel.link.take_ack(
+            !channel.output.is_empty(),
+            self.fetch.is_awaiting_urgent(),
+            now.monotonic_ms,
+        ) {
+            let working_ms = channel.link.take_unreported_work();
+            channel.send(Message::Ack(byte_count, working_ms));
+        }
+        (!channel.output.is_empty()).then(|| {
+            channel.link.record_write(
+                channel.output.len(),
+                std::mem::take(&mut channel.is_output_timed),
+                now.monotonic_ms,
+            );
+            std::mem::take(&mut channel.output)
+        })
+    }
+}
+
+/// The delivery that makes the replica forget damaged entries. Any other error ends the session.
+fn report_damage(error: StoreError) -> Result<Delivery, StoreError> {
+    match error {
+        StoreError::DamagedEntries(range) => Ok(Delivery::Damaged(range)),
+        _ => Err(error),
+    }
+}
