@@ -1,4 +1,4 @@
-//! When an archive first showed each entry, so that an [`Age`] proves which entries a device has.
+//! When an archive first showed each entry, so that an [`Age`](crate::state::Age) proves which entries a device has.
 //!
 //! The record has one value for each block of a writer's sequence numbers. If the table is lost, the record starts
 //! again, and all earlier entries count as having arrived then.
@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::peer_cache::CacheKey;
-use crate::state::{Age, serialize};
+use crate::serialization::serialize;
 use crate::store::{Store, StoreError, StoreReader, Table};
 use crate::{Dot, DotSet};
 
@@ -22,14 +22,6 @@ pub(crate) struct Arrival {
 
 /// The arrivals of one block, each with the last sequence number that it brought. Ascending.
 type Block = Vec<(u32, Arrival)>;
-
-impl Arrival {
-    /// Whether the archive had the entry at `age`. A restored archive counts from a lower number again, so the time
-    /// must agree too.
-    pub fn precedes(self, age: Age) -> bool {
-        self.entry_count <= age.entry_count && self.wall_s <= age.time_s
-    }
-}
 
 /// Records that the visible cut has grown from `previous` to `visible`.
 pub(crate) fn record_arrivals(

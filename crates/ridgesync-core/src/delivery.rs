@@ -2,6 +2,8 @@
 
 use crate::board_set::Scope;
 use crate::codec::{DifferencePiece, SlotPosition};
+use crate::peer_cache::CacheKey;
+use crate::serialization::serialize;
 use crate::state::{
     Age, JoinRequest, KnownCut, Origin, Piece, Profile, RefillRequest, Report, StateTransfer,
 };
@@ -111,5 +113,17 @@ impl Delivery {
     /// Whether its session can go on before the replica has ingested it.
     pub fn is_advisory(&self) -> bool {
         matches!(self, Self::PeerStores(_) | Self::Met { .. } | Self::Cache(..))
+    }
+}
+
+impl CacheKey {
+    /// The delivery that stores `value`.
+    pub fn store_value(self, value: &impl serde::Serialize) -> Delivery {
+        Delivery::Cache(self.to_bytes(), Some(serialize(value)))
+    }
+
+    /// The delivery that removes the value.
+    pub fn remove_value(self) -> Delivery {
+        Delivery::Cache(self.to_bytes(), None)
     }
 }

@@ -30,6 +30,7 @@ mod peer_cache;
 mod precondition;
 mod range_list;
 mod replica;
+mod serialization;
 mod session;
 mod state;
 mod status;

@@ -4,9 +4,9 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::state::serialize;
+use crate::serialization::serialize;
 use crate::store::{StoreReader, Table};
-use crate::{Delivery, DeviceId, WriterId};
+use crate::{DeviceId, WriterId};
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) enum CacheKey {
@@ -36,15 +36,5 @@ impl CacheKey {
     /// The stored value, unless it is unreadable.
     pub fn load_value<T: DeserializeOwned>(self, store: &dyn StoreReader) -> Option<T> {
         postcard::from_bytes(&store.get_value(Table::Baselines, &self.to_bytes()).ok()??).ok()
-    }
-
-    /// The delivery that stores `value`.
-    pub fn store_value(self, value: &impl Serialize) -> Delivery {
-        Delivery::Cache(self.to_bytes(), Some(serialize(value)))
-    }
-
-    /// The delivery that removes the value.
-    pub fn remove_value(self) -> Delivery {
-        Delivery::Cache(self.to_bytes(), None)
     }
 }

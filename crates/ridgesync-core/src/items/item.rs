@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::encoding::Element;
 use super::value::to_str;
 use super::{Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
-use crate::state::compute_hash;
+use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
 
 /// An item as a board shows it. The JSON form has `fields` and `counters`.

@@ -6,9 +6,10 @@ use foldhash::HashMap;
 use super::store3;
 use crate::clock::Clock;
 use crate::items::{BoardState, Difference};
+use crate::serialization::compute_hash;
 use crate::state::{
     Counters, Event, HeadSummary, JoinRequest, KnownCut, Neighborhood, Origin, Piece, SavedBoard, Snapshots,
-    State, StateTransfer, compute_hash,
+    State, StateTransfer,
 };
 use crate::store::{StoreError, describe_damage};
 use crate::{

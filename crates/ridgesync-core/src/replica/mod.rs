@@ -26,7 +26,8 @@ pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::slot_expiry::ExpiryProgress;
 use crate::arrivals::record_arrivals;
 use crate::items::{BoardMap, TaskIndex};
-use crate::state::{Event, State, compute_hash};
+use crate::serialization::compute_hash;
+use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardSet, Change, DeviceId, Dot, DotRange, DotSet, Tuning, View, WriterId};
 

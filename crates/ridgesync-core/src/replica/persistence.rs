@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use super::{Replica, ReplicaConfig};
 use crate::migration::{ReleasedFormat, remove_released_rows};
-use crate::state::{Event, PresentFormat, SavedBoard, State, StoredFormat, serialize};
+use crate::serialization::serialize;
+use crate::state::{Event, PresentFormat, SavedBoard, State, StoredFormat};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::{BoardId, BoardSet};
 

@@ -2,7 +2,8 @@
 
 use super::Replica;
 use crate::peer_cache::CacheKey;
-use crate::state::{Event, Profile, ProfileSummary, Report, StoredReport, serialize};
+use crate::serialization::serialize;
+use crate::state::{Event, Profile, ProfileSummary, Report, StoredReport};
 use crate::store::{Store, StoreError, Table};
 use crate::{BoardSet, DeviceId};
 

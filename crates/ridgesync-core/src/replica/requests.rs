@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Replica;
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
-use crate::state::serialize;
+use crate::serialization::serialize;
 use crate::store::{Store, StoreError, Table};
 use crate::{BoardId, Dot, Entry, WriterId};
 

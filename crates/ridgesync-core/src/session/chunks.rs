@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::frames::LARGE_VALUE_LENGTH;
 use super::wire::{Chunk, MAX_FRAME_LENGTH, Response, Stream, deserialize};
 use crate::peer_cache::CacheKey;
-use crate::state::serialize;
+use crate::serialization::serialize;
 use crate::store::StoreReader;
 use crate::{DecodeError, Delivery, DeviceId};
 

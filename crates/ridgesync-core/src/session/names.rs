@@ -1,7 +1,8 @@
 //! The response to `Names`.
 
 use super::wire::{Response, deserialize};
-use crate::state::{State, serialize};
+use crate::serialization::serialize;
+use crate::state::State;
 use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
 
 const NAMES_PER_FRAME: usize = 512;

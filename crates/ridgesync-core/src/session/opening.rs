@@ -5,7 +5,8 @@ use super::config::SessionError;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
 use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
 use crate::peer_cache::CacheKey;
-use crate::state::{State, compute_hash};
+use crate::serialization::compute_hash;
+use crate::state::State;
 use crate::{DotSet, ProtocolPath};
 
 /// A live session renews its baseline this often.

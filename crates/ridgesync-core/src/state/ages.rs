@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::arrivals::find_arrival;
+use crate::arrivals::{Arrival, find_arrival};
 use crate::items::find_wall_s;
 use crate::store::{StoreError, StoreReader};
 use crate::{DeviceId, DotSet};
@@ -25,6 +25,14 @@ pub struct Age {
 impl Age {
     fn get_order(self) -> (u64, u64) {
         (self.time_s, self.entry_count)
+    }
+}
+
+impl Arrival {
+    /// Whether the archive had the entry at `age`. A restored archive counts from a lower number again, so the time
+    /// must agree too.
+    pub fn precedes(self, age: Age) -> bool {
+        self.entry_count <= age.entry_count && self.wall_s <= age.time_s
     }
 }
 

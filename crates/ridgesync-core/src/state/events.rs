@@ -10,6 +10,7 @@ use crate::board_set::Scope;
 use crate::codec::SlotPosition;
 use crate::dot_set::TableExtension;
 use crate::items::Difference;
+use crate::serialization::compute_hash;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, SignedNotice};
 
@@ -214,8 +215,7 @@ impl State {
         let cursor = &mut self.counters.cursor;
         let summary =
             (*cursor, &change.transactions, &change.replaced_boards, source, &change.removed_boards);
-        *cursor =
-            Cursor { change_count: cursor.change_count + 1, digest: super::compute_hash(&summary) as u32 };
+        *cursor = Cursor { change_count: cursor.change_count + 1, digest: compute_hash(&summary) as u32 };
         *cursor
     }
 

@@ -304,12 +304,3 @@ impl State {
         self.count_free_relay_bytes().saturating_sub(self.get_relay_reserve_bytes())
     }
 }
-
-/// A hash of the serialized form of `value`, equal on every device.
-pub(crate) fn compute_hash(value: &impl Serialize) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(&serialize(value))
-}
-
-pub(crate) fn serialize(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("serializing to a vector cannot fail")
-}

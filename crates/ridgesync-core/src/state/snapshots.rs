@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use crate::items::BoardState;
+use crate::serialization::compute_hash;
 use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};
 
 /// The cut at which a holder took one or more snapshots.
@@ -19,7 +20,7 @@ pub struct Origin {
 
 impl Origin {
     pub(crate) fn compute_id(&self) -> u64 {
-        super::compute_hash(&(self.cut.compute_hash(), Self { cut: Cut::new(), ..self.clone() }))
+        compute_hash(&(self.cut.compute_hash(), Self { cut: Cut::new(), ..self.clone() }))
     }
 }
 

@@ -4,10 +4,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::snapshots::board_bytes;
-use super::{Counters, Event, State, serialize};
+use super::{Counters, Event, State};
 use crate::DotSet;
 use crate::dot_set::{TableExtension, WriterTable};
 use crate::items::BoardState;
+use crate::serialization::serialize;
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
 
 /// The key of the state in [`Table::State`]. A store without it is empty, or has a released format.

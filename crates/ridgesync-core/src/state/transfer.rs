@@ -7,9 +7,10 @@ use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Age, HeadSummary, PreparedBoards, State, compute_hash};
+use super::{Age, HeadSummary, PreparedBoards, State};
 use crate::codec::SlotPosition;
 use crate::items::Difference;
+use crate::serialization::compute_hash;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, Change, DotSet};
 

@@ -4,9 +4,10 @@
 //! under a dot that derives from the old one, so its content reaches every device once, as an ordinary entry.
 
 use super::slice_batch::SliceBatch;
-use super::{Origin, State, compute_hash};
+use super::{Origin, State};
 use crate::board_set::BoardFilter;
 use crate::items::BoardState;
+use crate::serialization::compute_hash;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Dot, DotSet, Entry, EntryRef, Notice, Stamp, WriterId};
 

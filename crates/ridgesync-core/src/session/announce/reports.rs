@@ -7,11 +7,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::peer_cache::CacheKey;
+use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::sets::WireSet;
 use crate::session::wire::{self, Message};
-use crate::state::{MAX_PATH_LENGTH, Profile, Report, State, compute_hash};
+use crate::state::{MAX_PATH_LENGTH, Profile, Report, State};
 use crate::{BoardSet, DecodeError, Delivery, DeviceId, View};
 
 /// The least time between two rounds of reports to a collector, and to any other peer. A report whose age has no new

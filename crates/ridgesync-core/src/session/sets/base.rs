@@ -11,8 +11,9 @@ use super::coding::{Encoding, decode_counts, encode_counts};
 use crate::causality::select_prefix_by_stamp;
 use crate::dot_set::{DeviceCounts, get_bucket};
 use crate::peer_cache::CacheKey;
+use crate::serialization::compute_hash;
 use crate::session::wire::{Base, BaselineSets, Mismatch};
-use crate::state::{State, compute_hash};
+use crate::state::State;
 use crate::store::StoreReader;
 use crate::{BoardSet, DecodeError, Delivery, DeviceId, DotSet};
 

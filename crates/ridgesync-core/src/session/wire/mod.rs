@@ -9,7 +9,8 @@ use std::ops::Deref;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::SlotPosition;
-use crate::state::{Age, serialize};
+use crate::serialization::serialize;
+use crate::state::Age;
 use crate::varint::{Reader, write_prefixed};
 use crate::{BoardId, BoardSet, Cut, DecodeError, DeviceId, DotSet, SignedNotice, Stamp};
 
