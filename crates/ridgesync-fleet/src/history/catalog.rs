@@ -7,7 +7,7 @@ use indexmap::IndexSet;
 use rayon::prelude::*;
 use ridgesync_core::WriterId;
 
-use super::content::{list_initial_hashes, sum_hashes};
+use super::hashes::{list_initial_hashes, sum_hashes};
 use crate::scenario::{Action, Counters, EventKind, ItemSelector, Scenario, Text};
 
 /// Stands for an id that the scenario never names.

@@ -6,16 +6,16 @@
 mod catalog;
 mod content;
 mod file;
+mod hashes;
 mod record;
 mod recorder;
 mod segment;
 
 pub use catalog::Catalog;
 pub use content::BoardContent;
-pub(crate) use content::{
-    ItemChanges, ValueHash, get_counter_weight, hash_counter, hash_field, list_initial_hashes,
-};
+pub(crate) use content::{ItemChanges, ValueHash};
 pub use file::{HistoryWriter, read_history};
+pub(crate) use hashes::{get_counter_weight, hash_counter, hash_field, list_initial_hashes};
 pub(crate) use record::{BoardRead, Commit, CommitResult, Record, RecordKind};
 pub use record::{CatchUp, Disk, Traffic};
 pub use recorder::{Detail, Outcome, Recorder};

@@ -10,9 +10,22 @@ use ridgesync_core::{DeviceId, SignedNotice};
 use ring::digest::{SHA256, digest};
 use ring::signature::{ED25519, ED25519_PUBLIC_KEY_LEN, UnparsedPublicKey};
 use rustls::pki_types::{CertificateDer, TrustAnchor, UnixTime};
+use serde::{Deserialize, Serialize};
 use webpki::{EndEntityCert, KeyUsage};
 
-use super::DeviceInfo;
+/// What a device's certificate says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct DeviceInfo {
+    /// The index in the fleet's register.
+    #[schema(value_type = u32)]
+    pub device: DeviceId,
+    /// The name given at enrollment.
+    pub name: String,
+    /// Whether the device stores every board.
+    pub is_archive: bool,
+    /// The fingerprint of the fleet's authority, 16 hexadecimal digits.
+    pub fleet: String,
+}
 
 /// The longest device name, in UTF-8 bytes.
 pub const MAX_DEVICE_NAME_LENGTH: usize = 64;

@@ -4,31 +4,15 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
 
-use ridgesync_core::DeviceId;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use serde::{Deserialize, Serialize};
 
-use super::certificate::FleetTrust;
+use super::certificate::{DeviceInfo, FleetTrust};
 use crate::{Error, Result};
 
 /// The device's private key, its certificate and the authority's certificate.
 pub(super) const IDENTITY_FILE_NAME: &str = "identity.pem";
 pub(super) const TOKEN_FILE_NAME: &str = "api-token";
-
-/// What a device's certificate says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
-pub struct DeviceInfo {
-    /// The index in the fleet's register.
-    #[schema(value_type = u32)]
-    pub device: DeviceId,
-    /// The name given at enrollment.
-    pub name: String,
-    /// Whether the device stores every board.
-    pub is_archive: bool,
-    /// The fingerprint of the fleet's authority, 16 hexadecimal digits.
-    pub fleet: String,
-}
 
 /// Reads which device `data_directory` belongs to. The node may be running.
 pub fn read_device_info(data_directory: &Path) -> Result<DeviceInfo> {

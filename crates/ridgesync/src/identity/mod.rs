@@ -10,7 +10,7 @@ pub use authority::{
     sign_notice,
 };
 pub(crate) use certificate::FleetTrust;
-pub use certificate::MAX_DEVICE_NAME_LENGTH;
+pub use certificate::{DeviceInfo, MAX_DEVICE_NAME_LENGTH};
 pub(crate) use device::Identity;
-pub use device::{DeviceInfo, read_api_token, read_device_info};
+pub use device::{read_api_token, read_device_info};
 pub use register::{DeviceRecord, list_devices};

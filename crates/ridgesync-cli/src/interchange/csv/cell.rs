@@ -8,7 +8,7 @@ use ridgesync::text::compose_text;
 
 use super::formula::{escape_inner_formulas, has_inner_formula, starts_formula, unescape_inner_formulas};
 use super::number::is_number;
-use super::totals::has_total_word;
+use super::total_labels::has_total_word;
 
 /// The content of a cell.
 pub enum Cell<'a> {

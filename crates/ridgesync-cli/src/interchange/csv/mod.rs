@@ -8,6 +8,7 @@ mod header;
 mod number;
 mod read;
 mod records;
+mod total_labels;
 mod totals;
 mod write;
 

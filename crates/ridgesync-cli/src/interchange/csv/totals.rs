@@ -3,43 +3,13 @@
 use std::collections::HashMap;
 
 use ridgesync::core::items::Value;
-use ridgesync::text::fold_name;
 
 use super::cell::{Cell, parse_cell};
 use super::column::Column;
 use super::header::ColumnType;
 use super::number::{DecimalMark, convert_whole_float, is_number, normalize_number, parse_number};
 use super::records::Record;
-
-/// The words with which spreadsheets label a sum, as [`fold_name`] returns them.
-const TOTAL_WORDS: [&str; 14] = [
-    "total",
-    "totals",
-    "subtotal",
-    "subtotals",
-    "sum",
-    "totales",
-    "suma",
-    "totale",
-    "totaal",
-    "somme",
-    "summe",
-    "gesamt",
-    "gesamtergebnis",
-    "zwischensumme",
-];
-/// Words that only qualify a total word.
-const QUALIFIERS: [&str; 4] = ["grand", "sub", "general", "sous"];
-/// Longer text is not a label.
-const MAX_LABEL_LENGTH: usize = 256;
-
-#[derive(PartialEq)]
-enum Label {
-    /// `Total:` or `Grand total`.
-    Whole,
-    /// `Cache total` or `Total station`.
-    Partial,
-}
+use super::total_labels::{Label, classify_words};
 
 /// Classifies the records of one file, in file order.
 #[derive(Default)]
@@ -96,23 +66,9 @@ impl Totals {
     }
 }
 
-/// Whether a row with the item id `text` could be taken for a row of totals.
-pub fn has_total_word(text: &str) -> bool {
-    classify_words(text).is_some()
-}
-
 /// A cell with a leading apostrophe is never a label.
 fn parse_label(cell: &str) -> Option<Label> {
     classify_words(cell).filter(|_| matches!(parse_cell(cell), Cell::Plain(_)))
-}
-
-fn classify_words(text: &str) -> Option<Label> {
-    let key = fold_name(Some(text).filter(|text| text.len() <= MAX_LABEL_LENGTH)?);
-    let words = || key.split(|character: char| !character.is_alphanumeric()).filter(|word| !word.is_empty());
-    let is_whole = || words().all(|word| TOTAL_WORDS.contains(&word) || QUALIFIERS.contains(&word));
-    words()
-        .any(|word| TOTAL_WORDS.contains(&word))
-        .then(|| if is_whole() { Label::Whole } else { Label::Partial })
 }
 
 /// The decimal mark is not known yet, so this takes the mark under which `cell` is a whole number.
