@@ -177,7 +177,11 @@ impl<'a> Plan<'a> {
             } else {
                 selection.history = History::read_scope(store, &trimmed, &filter)?;
             }
-            selection.entries.extend(selection.history.select_entries(&trimmed, &filter));
+            let whole_entries = std::mem::replace(
+                &mut selection.entries,
+                selection.history.select_entries(&trimmed, &filter),
+            );
+            selection.entries.extend(whole_entries);
             if has_boards {
                 selection.unsent =
                     selection.history.select_entries(&later.difference(&trimmed).difference(&whole), &filter);
