@@ -39,6 +39,15 @@ impl Link {
     pub fn get_dialer_progress(&self) -> Progress {
         self.sessions[0].progress()
     }
+
+    /// The delivered bytes and those in flight.
+    pub fn count_written_bytes(&self) -> usize {
+        self.byte_count + self.in_flight[0].len() + self.in_flight[1].len()
+    }
+
+    pub fn get_listener_progress(&self) -> Progress {
+        self.sessions[1].progress()
+    }
 }
 
 impl Network {

@@ -226,3 +226,24 @@ fn a_busy_archive_keeps_its_turn_so_that_nothing_is_downloaded_twice() {
     assert_current(&network, TABLET);
     assert_eq!(network.hubs[TABLET].get_path_count(ProtocolPath::TurnTakenOver), 0);
 }
+
+#[test]
+fn entries_that_are_encoded_ahead_count_as_sent_only_when_written() {
+    let mut network = create_backlog('X', 4_000);
+    network.configure = |config| SessionConfig { is_metered: true, ..config };
+    let stranger = network.fleet.add_device("X");
+    network.fleet.run_meeting(TABLET, stranger, true);
+
+    network.dial_archive(TABLET);
+    network.run_until(400, |network| network.links[0].byte_count > 20_000);
+    let sent_count = network.links[0].get_listener_progress().entries_sent;
+    // The random text of each entry takes at least 30 bytes.
+    let max_count = network.links[0].count_written_bytes() as u64 / 30;
+    assert!(
+        max_count < 4_000 && (1..=max_count).contains(&sent_count),
+        "{sent_count} of at most {max_count}"
+    );
+
+    let link = network.complete_meetings().remove(0);
+    assert_eq!(link.get_listener_progress().entries_sent, link.get_dialer_progress().entries_received);
+}

@@ -45,14 +45,25 @@ struct Reply {
     request: Option<Request>,
     /// Until it has produced `End`.
     source: Option<Box<dyn Source>>,
-    /// The memory of `source`.
+    /// The memory of `source`. A response that is encoded at once keeps it until its last frame is written, so that
+    /// the links' rates limit how often an archive spends that CPU time.
     reservation: Option<Reservation>,
-    queue: VecDeque<Response>,
+    /// Whether it is encoded [`MAX_ENCODE_AHEAD_LENGTH`] ahead from its start. An archive does that with relay data
+    /// for an uplink: the frames take a tenth of the memory of `source`, and the link needs a minute for them.
+    is_encoded_at_once: bool,
+    queue: VecDeque<(Response, SentCounts)>,
     /// The lengths of the frames produced, and of those written.
     produced_length: usize,
     written_length: usize,
     /// The cut that a response on the peer's active boards reaches.
     active_cut: Option<DotSet>,
+}
+
+/// What a queued response adds to the session's progress when it is written.
+#[derive(Default)]
+struct SentCounts {
+    entry_count: u64,
+    operation_length: u64,
 }
 
 /// What this side's own download means for its responses.
@@ -115,21 +126,22 @@ impl Serve {
             if is_held || !reply.plan(stream, inputs, (peer, holds), channel)? {
                 break;
             }
-            let ahead_length = (ENCODE_AHEAD_FACTOR * reply.written_length).min(MAX_ENCODE_AHEAD_LENGTH);
-            let target_length = reply.written_length + if stream.is_urgent() { ahead_length } else { 0 };
+            let target_length = reply.written_length + reply.get_ahead_length(stream);
             while reply.queue.is_empty() || (reply.source.is_some() && reply.produced_length < target_length)
             {
                 reply.produce(inputs, peer, channel)?;
             }
             // A step shares the write, and so the TLS record, of the entries that it makes visible.
             let mut next = reply.queue.pop_front();
-            while let Some(response) = next {
+            while let Some((response, counts)) = next {
+                channel.progress.entries_sent += counts.entry_count;
+                channel.progress.operation_bytes_sent += counts.operation_length;
                 reply.written_length += measure_frame(&response);
                 channel.is_output_timed |= measure_frame(&response) > 0;
                 channel.send(Message::Response(stream, response));
-                next = reply
-                    .queue
-                    .pop_front_if(|response| matches!(response, Response::Step(_) | Response::End { .. }));
+                next = reply.queue.pop_front_if(|(response, _)| {
+                    matches!(response, Response::Step(_) | Response::End { .. })
+                });
             }
             if reply.queue.is_empty()
                 && reply.source.is_none()
@@ -143,6 +155,17 @@ impl Serve {
 }
 
 impl Reply {
+    /// The length of the frames that are to be encoded beyond the written ones.
+    fn get_ahead_length(&self, stream: Stream) -> usize {
+        if self.is_encoded_at_once {
+            MAX_ENCODE_AHEAD_LENGTH
+        } else if stream.is_urgent() {
+            (ENCODE_AHEAD_FACTOR * self.written_length).min(MAX_ENCODE_AHEAD_LENGTH)
+        } else {
+            0
+        }
+    }
+
     /// Returns whether the response is planned.
     fn plan(
         &mut self,
@@ -175,8 +198,10 @@ impl Reply {
                     peer.visible = peer.visible.union(&planned.cut);
                     self.active_cut = Some(planned.cut);
                 }
+                self.is_encoded_at_once = state.is_archive && !stream.is_urgent() && channel.link.is_uplink();
                 self.reservation = Some(planned_bytes.reserve_bytes(planned.source.count_bytes()));
-                (self.queue, self.source) = (planned.opening.into(), Some(planned.source));
+                self.source = Some(planned.source);
+                self.queue_responses(planned.opening, SentCounts::default());
             }
             Request::Snapshots(request) => self.source = Some(Box::new(SnapshotSource::new(state, request))),
             Request::Entries(request) => {
@@ -207,7 +232,7 @@ impl Reply {
                         known.map_or(state.directory.clone(), |known| state.directory.difference(known))
                     }
                 };
-                self.queue = encode_names(state, &boards).into();
+                self.queue_responses(encode_names(state, &boards), SentCounts::default());
             }
         }
         self.request = None;
@@ -221,19 +246,30 @@ impl Reply {
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let source = self.source.as_mut().expect("a reply without a source has End in its queue");
+        let before = channel.progress;
         let responses = source.produce_responses(inputs.store, channel)?;
+        // The session can end before these responses are written.
+        let after = std::mem::replace(&mut channel.progress, before);
+        let mut counts = SentCounts {
+            entry_count: after.entries_sent - before.entries_sent,
+            operation_length: after.operation_bytes_sent - before.operation_bytes_sent,
+        };
         if matches!(responses.last(), Some(Response::End { .. })) {
-            (self.source, self.reservation) = (None, None);
+            self.source = None;
+            self.reservation.take_if(|_| !self.is_encoded_at_once);
         }
         for response in responses {
             self.produced_length += measure_frame(&response);
-            self.queue.extend(split_response(
-                response,
-                channel.link.get_bulk_frame_length(),
-                peer.hello.as_ref().and_then(|hello| hello.partial_frame),
-            ));
+            let partial_frame = peer.hello.as_ref().and_then(|hello| hello.partial_frame);
+            let parts = split_response(response, channel.link.get_bulk_frame_length(), partial_frame);
+            self.queue_responses(parts, std::mem::take(&mut counts));
         }
         Ok(())
+    }
+
+    /// The first of `responses` carries `counts`.
+    fn queue_responses(&mut self, responses: Vec<Response>, mut counts: SentCounts) {
+        self.queue.extend(responses.into_iter().map(|response| (response, std::mem::take(&mut counts))));
     }
 }
 
