@@ -62,7 +62,7 @@ impl<'a> UpdateWriter<'a> {
                 self.remove_key(item_key);
                 return Ok(());
             }
-            Effect::Repair { .. } | Effect::Expire { .. } => return Ok(()),
+            Effect::Repair { .. } => return Ok(()),
         };
         let item = match (effect, self.last_blocks.get(&item_key)) {
             (Effect::Update { .. }, Some(&(item, true))) => item,

@@ -3,8 +3,8 @@
 use smallvec::SmallVec;
 
 use super::{
-    AbsentField, BoardMap, BoardState, Difference, Effect, Expiry, Location, SliceOperation, Slot,
-    SlotDifference, find_wall_s, parse_slice,
+    AbsentField, BoardMap, BoardState, Difference, Effect, Location, SliceOperation, Slot, SlotDifference,
+    find_wall_s, parse_slice,
 };
 use crate::{BoardId, Entry, Stamp};
 
@@ -88,7 +88,6 @@ fn coalesce_slot<'a>(
     for (stamp, operation) in operations.iter().map_while(|(stamp, operation)| Some(((*stamp)?, operation))) {
         match &operation.effect {
             Effect::Update { fields, .. } => is_stated &= fields.is_empty() || change.is_located(board),
-            Effect::Expire { .. } => is_stated = false,
             Effect::Repair { locations, .. } => {
                 is_stated = false;
                 settled.extend(Location::list_settled(locations));
@@ -104,19 +103,14 @@ fn coalesce_slot<'a>(
     }
     change.tallies.slice_count = change.tallies.slice_count.wrapping_sub(base_count);
     // Without later slices, the sender's own flag is exact.
-    if (!change.locations.is_empty() || change.expiry != Expiry::None)
-        && counted.all(|(stamp, _)| stamp.is_some())
-    {
+    if !change.locations.is_empty() && counted.all(|(stamp, _)| stamp.is_some()) {
         is_stated = slot.is_some_and(|slot| !slot.is_due());
-        change.expiry = slot.map_or(change.expiry, |slot| slot.parse().expiry);
     }
     change.is_due = !is_stated;
     // The receiver has the values that a repair lists as being on its own board.
     let is_here = |field: &AbsentField<'_>| field.address.board == board;
     if change.content.absent.iter().any(is_here)
-        && slot
-            .map(Slot::parse)
-            .is_some_and(|slot| slot.expiry == Expiry::None && !slot.content.absent.iter().any(is_here))
+        && slot.map(Slot::parse).is_some_and(|slot| !slot.content.absent.iter().any(is_here))
     {
         change.content.absent.retain(|field| !is_here(field));
     }

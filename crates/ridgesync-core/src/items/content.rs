@@ -100,7 +100,7 @@ impl<'a> Content<'a> {
     #[inline]
     pub(super) fn merge<'b: 'a>(&mut self, board: BoardId, other: &Content<'b>) -> bool {
         self.created = self.created.max(other.created);
-        // A field that is listed as being on `board` loses to its value, unless that went with an expired slot.
+        // A field that is listed as being on `board` loses to its value.
         for &field in &other.absent {
             self.merge_register(board, field.into());
         }

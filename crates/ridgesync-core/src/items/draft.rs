@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
+use super::expiry::FINAL_DELETE_FIELD;
 use super::limits::{MAX_COUNTER_COUNT, MAX_FIELD_COUNT, MAX_ITEM_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
 use super::merge::find_or_insert;
 use super::value::to_str;
@@ -67,6 +68,11 @@ impl<'a> Draft<'a> {
     pub fn set_field(&mut self, name: &'a str, value: ValueRef<'a>) -> Result<(), OperationError> {
         let id = self.id;
         check_limit(name.len(), MAX_NAME_LENGTH, || format!("item {id:?}: field name length"))?;
+        if name.as_bytes() == FINAL_DELETE_FIELD {
+            return Err(OperationError::InvalidRequest(format!(
+                "item {id:?}: field name {name:?} is reserved"
+            )));
+        }
         match value {
             ValueRef::Text(text) => {
                 check_limit(text.len(), MAX_VALUE_LENGTH, || format!("item {id:?}: field {name:?} length"))?;

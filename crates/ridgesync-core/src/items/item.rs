@@ -172,10 +172,7 @@ impl SlotData<'_> {
                 Effect::MoveIn { content } => {
                     has_won || content.fields.iter().any(|field| shows_field(field.name, field.value))
                 }
-                Effect::MoveOut { .. }
-                | Effect::Delete { .. }
-                | Effect::Repair { .. }
-                | Effect::Expire { .. } => false,
+                Effect::MoveOut { .. } | Effect::Delete { .. } | Effect::Repair { .. } => false,
             }
     }
 

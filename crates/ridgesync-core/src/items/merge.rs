@@ -7,8 +7,7 @@ use smallvec::{Array, SmallVec};
 
 use super::encoding::Element;
 use super::{
-    Amount, Content, Counter, Effect, Expiry, Field, Location, SliceOperation, SlotData, SlotDifference,
-    StampedField,
+    Amount, Content, Counter, Effect, Field, Location, SliceOperation, SlotData, SlotDifference, StampedField,
 };
 use crate::{BoardId, Stamp};
 
@@ -17,16 +16,11 @@ impl<'a> SlotData<'a> {
     pub fn apply<'b: 'a>(&mut self, board: BoardId, stamp: Stamp, operation: &SliceOperation<'b>) {
         let stamp = operation.get_stamp(stamp);
         let mut is_stated = operation.stated_count == Some(self.tallies.slice_count);
-        self.forget_other_item(operation.effect.content());
         self.tallies.apply(&operation.effect);
         let has_new_value = self.merge_values(board, stamp, operation);
         is_stated = is_stated && self.is_plausible(board, stamp, &operation.effect);
         let has_location_changed = match &operation.effect {
             Effect::Update { .. } => false,
-            Effect::Expire { is_deleted, .. } => {
-                self.expiry = self.expiry.max(if *is_deleted { Expiry::Deleted } else { Expiry::Departed });
-                false
-            }
             Effect::Create { .. } | Effect::MoveIn { .. } => {
                 self.relocate(board, Some(board), stamp, is_stated)
             }
@@ -48,22 +42,13 @@ impl<'a> SlotData<'a> {
             }
         };
         self.update_due_flag(board, is_stated, has_location_changed, has_new_value);
-        if self.expiry != Expiry::None {
-            let is_restated =
-                matches!(&operation.effect, Effect::Repair { content, .. } if self.is_restated_by(content));
-            self.update_expiry(board, is_stated && is_restated);
-        }
     }
 
     /// Applies the run of slices on `board` that `difference` stands for.
     pub fn apply_difference<'b: 'a>(&mut self, board: BoardId, difference: &SlotDifference<'b>) {
-        let SlotData { is_due, expiry, tallies, incarnation, content, locations, counters, .. } =
-            &difference.change;
+        let SlotData { is_due, tallies, incarnation, content, locations, counters, .. } = &difference.change;
         let is_base = self.tallies.slice_count == difference.base_count;
-        self.forget_other_item(Some(content));
-        self.end_expiry_if_overwritten(board, &difference.change);
         self.tallies.merge(*tallies);
-        self.expiry = self.expiry.max(*expiry);
         let mut has_new_value = false;
         if self.admit_incarnation(*incarnation) {
             counters.iter().for_each(|counter| self.merge_counter(*counter));
@@ -82,13 +67,10 @@ impl<'a> SlotData<'a> {
             has_location_changed |= self.has_unrepaired_key(board, locations);
         }
         self.update_due_flag(board, is_base && !is_due, has_location_changed, has_new_value);
-        if self.expiry != Expiry::None {
-            self.update_expiry(board, is_base && !is_due && *expiry == Expiry::Final);
-        }
     }
 
     /// Whether the author of `effect`, which writes `stamp`, can have had this slot. Its values are merged already.
-    /// Equal slice counts alone do not prove that once an expiry has lowered the count.
+    /// Equal slice counts alone do not prove that once a write-off has lowered the count.
     #[inline]
     fn is_plausible(&self, board: BoardId, stamp: Stamp, effect: &Effect<'_>) -> bool {
         let previous = self.location();
@@ -114,7 +96,7 @@ impl<'a> SlotData<'a> {
     ) {
         let is_due = self.is_due || has_location_changed || (has_new_value && self.has_departed(board));
         // A slot that names no other board has nobody to inform.
-        self.is_due = is_due && !is_stated && self.names_other_board(board);
+        self.is_due = (is_due && !is_stated && self.names_other_board(board)) || self.has_overruled_move();
     }
 
     fn names_other_board(&self, board: BoardId) -> bool {
@@ -161,7 +143,6 @@ impl<'a> SlotData<'a> {
             let Some(index) = find_key(&self.locations, &key) else { continue };
             let current = &mut self.locations[index];
             if key.is_superseded
-                || (key.board.is_none() && matches!(self.expiry, Expiry::Final | Expiry::Deleted))
                 || (current.is_superseded && (current.is_settled || key.board == Some(board)))
             {
                 current.is_settled = true;
@@ -204,7 +185,7 @@ impl<'a> SlotData<'a> {
         has_changed
     }
 
-    pub(super) fn close_conflicts(&mut self) {
+    fn close_conflicts(&mut self) {
         self.locations.retain(|location| !location.is_settled);
         self.locations.iter_mut().for_each(|location| location.is_superseded = false);
     }

@@ -45,7 +45,7 @@ pub(crate) use repair_time::add_wall_time;
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };
-pub use slot::{Counter, Expiry, ItemKind, Slot, SlotData};
+pub use slot::{Counter, ItemKind, Slot, SlotData};
 pub(crate) use slot_list::extract_prefix;
 pub use tallies::Tallies;
 pub use task_index::TaskIndex;

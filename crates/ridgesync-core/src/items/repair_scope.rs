@@ -22,13 +22,9 @@ impl<'a> RepairScope<'a> {
         scope
     }
 
-    /// Whether the boards show the task twice, although it is deleted, or without a value that one of them knows of; or
-    /// whether they may differ from those of a device that has removed an expired slot.
+    /// Whether the boards show the task twice, although it is deleted, or without a value that one of them knows of.
     pub fn is_inconsistent(&self) -> bool {
         let Some(winner) = self.find_winner() else { return false };
-        if self.slots.iter().any(|(_, slot)| slot.is_due && slot.needs_restatement()) {
-            return true;
-        }
         let mut located = self.slots.iter().filter(|(board, slot)| slot.is_located(*board));
         located.any(|(board, slot)| {
             let is_ahead = |register: Register<'_>| {

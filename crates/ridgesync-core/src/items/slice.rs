@@ -88,13 +88,6 @@ pub enum Effect<'a> {
         /// The location map.
         locations: SmallVec<[Location; 2]>,
     },
-    /// Cancels the slices of a departed or deleted item, so that tablets can remove its slot. Only archives write it.
-    Expire {
-        /// The sums over those slices.
-        tallies: Tallies,
-        /// Whether the item is deleted for good.
-        is_deleted: bool,
-    },
 }
 
 /// The initial value of a counter, or an addition to it.
@@ -128,7 +121,6 @@ impl<'a> SliceOperation<'a> {
             Effect::MoveIn { .. } => 3,
             Effect::Delete { is_supply } => 4 + u8::from(is_supply),
             Effect::Repair { .. } => 6,
-            Effect::Expire { .. } => 7,
         };
         let incarnation = (self.incarnation.0 != 0).then_some(self.incarnation.0);
         let has_extension = match &self.effect {
@@ -164,12 +156,6 @@ impl<'a> SliceOperation<'a> {
                 if let Effect::Repair { locations, .. } = &self.effect {
                     write_list(output, locations, content.created);
                 }
-            }
-            Effect::Expire { tallies, is_deleted } => {
-                write_varint(output, tallies.slice_count);
-                write_signed(output, tallies.task_balance);
-                write_signed(output, tallies.supply_balance);
-                output.push(u8::from(*is_deleted));
             }
             Effect::Delete { .. } => {}
         }
@@ -214,14 +200,7 @@ impl<'a> SliceOperation<'a> {
                 let content = read_content(reader)?;
                 Effect::Repair { locations: read_list(reader, content.created)?, content }
             }
-            _ => Effect::Expire {
-                tallies: Tallies {
-                    slice_count: reader.read_varint()?,
-                    task_balance: reader.read_signed()?,
-                    supply_balance: reader.read_signed()?,
-                },
-                is_deleted: reader.read_byte()? != 0,
-            },
+            _ => return Err(DecodeError::Malformed("operation has an unknown kind")),
         };
         if head & HAS_EXTENSION != 0 {
             let base = effect.get_base_address();
@@ -232,7 +211,7 @@ impl<'a> SliceOperation<'a> {
                 | Effect::Repair { content, .. } => {
                     content.read_addresses(base, reader)?;
                 }
-                Effect::Update { .. } | Effect::Delete { .. } | Effect::Expire { .. } => {}
+                Effect::Update { .. } | Effect::Delete { .. } => {}
             }
         }
         Ok(Self { item, birth, incarnation, stated_count, time, effect })
@@ -248,10 +227,7 @@ impl<'a> SliceOperation<'a> {
                 }
                 Effect::Update { fields, deltas } => is_valid_list(fields) && is_valid_list(deltas),
                 Effect::Repair { locations, .. } => is_valid_list(locations),
-                Effect::MoveOut { .. }
-                | Effect::MoveIn { .. }
-                | Effect::Delete { .. }
-                | Effect::Expire { .. } => true,
+                Effect::MoveOut { .. } | Effect::MoveIn { .. } | Effect::Delete { .. } => true,
             }
     }
 }
@@ -323,7 +299,7 @@ impl<'a> Effect<'a> {
             Self::MoveOut { content, .. } | Self::MoveIn { content } | Self::Repair { content, .. } => {
                 Some(content)
             }
-            Self::Create { .. } | Self::Update { .. } | Self::Delete { .. } | Self::Expire { .. } => None,
+            Self::Create { .. } | Self::Update { .. } | Self::Delete { .. } => None,
         }
     }
 
@@ -340,7 +316,7 @@ impl<'a> Effect<'a> {
     /// Whether the engine wrote it, and no client.
     #[inline]
     pub fn is_maintenance(&self) -> bool {
-        matches!(self, Self::Repair { .. } | Self::Expire { .. })
+        matches!(self, Self::Repair { .. })
     }
 
     /// Whether it only adds to counters.
@@ -371,7 +347,6 @@ impl Tallies {
             Effect::Delete { is_supply: true } => (0, -1),
             Effect::Delete { is_supply: false } | Effect::MoveOut { .. } => (-1, 0),
             Effect::Update { .. } | Effect::Repair { .. } => (0, 0),
-            Effect::Expire { tallies, .. } => return tallies.negate(),
         };
         Self { slice_count: u64::from(!effect.is_addition()), task_balance, supply_balance }
     }

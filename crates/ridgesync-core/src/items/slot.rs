@@ -19,7 +19,7 @@ const IS_SUPPLY: u8 = 2;
 const IS_DUE: u8 = 4;
 const MAY_HAVE_CONFLICT: u8 = 8;
 const HAS_BIRTH: u8 = 16;
-/// The expiry and the addresses follow the lists.
+/// The addresses follow the lists.
 const HAS_EXTENSION: u8 = 32;
 const IS_PENDING: u8 = 64;
 /// The id in the encoding ends with a suffix that is not part of the key.
@@ -43,8 +43,6 @@ pub struct SlotData<'a> {
     pub incarnation: Stamp,
     /// Whether other boards may lack what this slot knows. It can depend on the order of application.
     pub is_due: bool,
-    /// Whether other devices may have removed an earlier state of this slot.
-    pub expiry: Expiry,
     /// Sums over the applied slices.
     pub tallies: Tallies,
     /// The part that moves and repairs copy to other boards.
@@ -63,25 +61,6 @@ pub enum ItemKind {
     Task,
     /// Has counters, and stays on its board.
     Supply,
-}
-
-/// Whether other devices may have removed what a slot knew before an [`Effect::Expire`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Expiry {
-    /// They have not, or later slices have restated it.
-    #[default]
-    None,
-    /// Like [`Expiry::None`], but the delete wins against every move of the item.
-    Final,
-    /// They may have.
-    Departed,
-    /// They may have, and the delete wins against every move of the item.
-    Deleted,
-}
-
-impl Expiry {
-    /// Every value, by its number.
-    pub const ALL: [Self; 4] = [Self::None, Self::Final, Self::Departed, Self::Deleted];
 }
 
 /// One counter of a supply.
@@ -160,10 +139,6 @@ impl Slot {
     #[inline]
     pub fn is_located(&self) -> bool {
         self.0[0] & (IS_SHOWN | IS_PENDING) != 0
-    }
-
-    pub(super) fn has_counters(&self) -> bool {
-        self.0[0] & IS_SUPPLY != 0
     }
 
     pub(super) fn has_suffix(&self) -> bool {
@@ -265,7 +240,7 @@ impl<'a> SlotData<'a> {
         let may_have_conflict = self.locations.iter().any(|location| location.is_superseded)
             || self.counters.iter().any(|counter| counter.exact_value() < 0);
         let address = Location::find_winning_address(&self.locations);
-        let has_extension = self.content.has_addresses() || self.expiry != Expiry::None;
+        let has_extension = self.content.has_addresses();
         buffer.push(
             get_flag(
                 self.is_located(board),
@@ -288,7 +263,6 @@ impl<'a> SlotData<'a> {
         write_list(buffer, &self.locations, created);
         write_list(buffer, &self.counters, created);
         if has_extension {
-            buffer.push(self.expiry as u8);
             self.content.write_addresses(address, buffer);
         }
     }
@@ -312,10 +286,7 @@ impl<'a> SlotData<'a> {
         read_list_into(reader, created, &mut self.locations)?;
         read_list_into(reader, created, &mut self.counters)?;
         self.content.absent.clear();
-        self.expiry = Expiry::None;
         if flags & HAS_EXTENSION != 0 {
-            let expiry = Expiry::ALL.get(usize::from(reader.read_byte()?));
-            self.expiry = *expiry.ok_or(DecodeError::Malformed("slot has an unknown expiry"))?;
             self.content.read_addresses(Location::find_winning_address(&self.locations), reader)?;
         }
         Ok(())

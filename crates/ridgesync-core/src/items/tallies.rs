@@ -4,7 +4,7 @@
 /// slices gives exactly the tallies that any device had at an earlier cut.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tallies {
-    /// The slices that named the item, except for mere additions, which a sender may sum. It is 0 if the slot has expired or never existed.
+    /// The slices that named the item, except for mere additions, which a sender may sum. It is 0 if the slot does not exist.
     pub slice_count: u64,
     /// Task creates and moves in, minus moves out and task deletes. Without conflicts, 1 for a shown task.
     pub task_balance: i64,

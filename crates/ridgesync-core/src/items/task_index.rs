@@ -9,7 +9,7 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
-use super::{Birth, BoardMap, BoardState, ItemKey, Slot, SlotData};
+use super::{Birth, BoardMap, BoardState, ItemKey, Slot};
 use crate::BoardId;
 
 /// Follows the changes of one device's boards.
@@ -69,7 +69,7 @@ impl TaskIndex {
             if key.birth != Birth::Unknown {
                 let is_alone = start_boards.is_empty()
                     || (is_stated && !self.stores_every_board && start_boards[..] == [board]);
-                // A listed board may have lost its slot to a snapshot or to an expiry.
+                // A listed board may have lost its slot to a snapshot.
                 start_boards = (!is_alone).then_some(board).into_iter().collect();
             }
             start_boards.retain(|board| {
@@ -98,13 +98,8 @@ impl TaskIndex {
     /// Returns the hash of the key of `slot`, unless no other board can have the item.
     fn insert_slot(&mut self, board: BoardId, slot: &Slot) -> Option<u64> {
         let key = slot.key();
-        let is_at_create =
-            |data: SlotData<'_>| data.location().is_some_and(|key| key.stamp == data.content.created);
-        // After an expiry, the one slice of a slot on the board of the create can be a move.
-        let is_unmoved = key.birth.board() == Some(board)
-            && slot.tallies().slice_count == 1
-            && slot.is_located()
-            && is_at_create(slot.parse());
+        let is_unmoved =
+            key.birth.board() == Some(board) && slot.tallies().slice_count == 1 && slot.is_located();
         if !slot.is_due() && (is_unmoved || (matches!(key.birth, Birth::Supply { .. }) && slot.is_located()))
         {
             return None;
@@ -114,7 +109,7 @@ impl TaskIndex {
             self.board_ids.len() as u32 - 1
         });
         let hash = hash_key(key);
-        if slot.is_due() || (!self.stores_every_board && key.birth.board().is_some() && !slot.is_expired()) {
+        if slot.is_due() || (!self.stores_every_board && key.birth.board().is_some()) {
             self.entries.insert((hash, board_index));
         } else {
             self.entries.remove(&(hash, board_index));

@@ -162,7 +162,6 @@ impl<S: Store> Replica<S> {
         }
         let removed = state.select_foreign_dots(&state.expired);
         self.remove_entries(&removed)?;
-        self.remove_expired_slots()?;
         self.finish_removal()
     }
 

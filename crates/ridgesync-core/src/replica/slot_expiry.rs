@@ -1,11 +1,6 @@
-//! Expires the slots of items that departed or were deleted more than the retention period ago.
-
-use std::collections::BTreeMap;
-
-use foldhash::HashSet;
+//! Expires the values of items that were deleted more than the retention period ago.
 
 use super::Replica;
-use crate::items::{Birth, Effect, parse_slice};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, Stamp, Time};
 
@@ -52,7 +47,7 @@ impl<S: Store> Replica<S> {
     fn write_expiries(&mut self, now: Time, max_scanned_count: usize) -> Result<bool, StoreError> {
         let (state, horizon_s) = (&self.state, now.wall_s.saturating_sub(self.config.retention_s));
         self.expiry.has_backlog = false;
-        // Two archives would each subtract the same tallies.
+        // Two archives would each write the same tombstones.
         let mut earlier_devices = state.meetings.range(..state.device);
         if !state.is_archive
             || earlier_devices.any(|(_, &(met_s, is_archive))| is_archive && met_s > horizon_s)
@@ -85,35 +80,5 @@ impl<S: Store> Replica<S> {
             self.expiry.last_entry = Some(self.append_entry(stamp, None, &slices)?);
         }
         Ok(next_board.is_some())
-    }
-
-    /// Removes a tablet's expired slots. Those that the log still expires stay, because a sender derives the receiver's
-    /// slots from its own. A save point must follow.
-    pub(super) fn remove_expired_slots(&mut self) -> Result<(), StoreError> {
-        let state = &mut self.state;
-        if !state.boards.values().any(|slots| slots.slots().any(|slot| slot.is_expired())) {
-            return Ok(());
-        }
-        let mut logged: BTreeMap<BoardId, HashSet<(Vec<u8>, Birth)>> = BTreeMap::new();
-        self.store.scan_dots(&state.whole.union(&state.coverage.collect_dots()), &mut |entry| {
-            for (board, slice) in entry.slices().filter(|(board, _)| state.active.contains(*board)) {
-                // An entry has either only expiries or none.
-                for operation in parse_slice(slice)
-                    .take_while(|operation| matches!(operation.effect, Effect::Expire { .. }))
-                {
-                    logged.entry(board).or_default().insert((operation.item.to_vec(), operation.birth));
-                }
-            }
-        })?;
-        for (&board, slots) in &state.boards.clone() {
-            let is_logged = |id: &[u8], birth| {
-                logged.get(&board).is_some_and(|keys| keys.contains(&(id.to_vec(), birth)))
-            };
-            if let Some(remaining) = slots.remove_expired_slots(board, |key| is_logged(key.id, key.birth)) {
-                state.boards.insert(board, remaining);
-                state.volatile.unsaved_boards.insert(board);
-            }
-        }
-        Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Effect, Item, ItemKey, Operation, OperationError, TaskIndex, Value, build_repair,
+    BoardMap, BoardState, Item, ItemKey, Operation, OperationError, TaskIndex, Value, build_repair,
     build_slices, coalesce_entries, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
@@ -173,29 +173,20 @@ impl Network {
         self.append_repair(device, slices);
     }
 
-    /// Makes `archive` expire every slot that it can, whatever its age. Returns whether one is deleted for good.
-    pub fn expire_slots(&mut self, archive: usize) -> bool {
+    /// Makes `archive` expire every slot that it can, whatever its age. Returns the index of that entry, if there is one.
+    pub fn expire_slots(&mut self, archive: usize) -> Option<usize> {
         self.repair(archive);
-        let (mut slices, mut is_final) = (Slices::new(), false);
+        let mut slices = Slices::new();
         for (&board, state) in &self.devices[archive].boards {
             let mut slice = Vec::new();
             for operation in state.slots().filter_map(|slot| slot.build_expiry(Stamp(u64::MAX))) {
-                is_final |= matches!(operation.effect, Effect::Expire { is_deleted: true, .. });
                 operation.write(&mut slice);
             }
             slices.extend((!slice.is_empty()).then_some((board, slice)));
         }
-        if !slices.is_empty() {
-            self.append_entry(archive, slices);
-        }
-        is_final
-    }
-
-    pub fn remove_expired_slots(&mut self, device: usize) {
-        let boards = &mut self.devices[device].boards;
-        for (&board, state) in &boards.clone() {
-            boards.extend(state.remove_expired_slots(board, |_| false).map(|state| (board, state)));
-        }
+        let index = (!slices.is_empty()).then_some(self.log.len())?;
+        self.append_entry(archive, slices);
+        Some(index)
     }
 
     /// Delivers and repairs until nobody writes. Returns false if that takes more than 20 rounds.

@@ -25,7 +25,7 @@ enum Workload {
     ConcurrentWithCreates,
     /// The devices start with release 0.3, and upgrade one by one.
     ConcurrentAcrossUpgrade,
-    /// An archive expires slots at any age, and tablets remove them. The archive is never lost.
+    /// An archive expires deleted tasks at any age. The archive is never lost.
     ConcurrentWithExpiry,
 }
 
@@ -55,7 +55,7 @@ enum Failure {
 /// The stamp of each field.
 type Versions = BTreeMap<Vec<u8>, Stamp>;
 
-/// One client operation.
+/// One client operation, or the expiry of one slot.
 struct Record {
     entry: usize,
     birth: Birth,
@@ -71,7 +71,6 @@ struct Execution {
     workload: Workload,
     records: Vec<Record>,
     rng: ChaCha8Rng,
-    has_final_delete: bool,
     /// The items and pending tasks that a board has shown, by the bit set of the applied entries.
     reads: BTreeMap<(BoardId, u64), (u64, Vec<PendingTask>)>,
 }
@@ -104,14 +103,7 @@ impl Execution {
             .iter_mut()
             .for_each(|device| device.is_released = workload == Workload::ConcurrentAcrossUpgrade);
         archive.into_iter().for_each(|archive| network.make_archive(archive));
-        let mut execution = Self {
-            network,
-            workload,
-            records: Vec::new(),
-            rng,
-            has_final_delete: false,
-            reads: BTreeMap::new(),
-        };
+        let mut execution = Self { network, workload, records: Vec::new(), rng, reads: BTreeMap::new() };
         execution.commit(0, create_task(X, ID, &[("a", 0)]));
         execution.network.deliver_all();
         let step_count = execution.rng.random_range(5..80) * scale.pow(3);
@@ -127,7 +119,7 @@ impl Execution {
             }
             if let Some(archive) = archive.filter(|_| transport == Transport::CoalescedSteps) {
                 let device = execution.run_coalesced_step(archive);
-                check(has_expiry || execution.network.is_deterministic(device), Failure::Nondeterministic)?;
+                check(execution.network.is_deterministic(device), Failure::Nondeterministic)?;
                 execution.judge_device(device)?;
             }
         }
@@ -168,14 +160,25 @@ impl Execution {
         self.commit(device, operation);
     }
 
-    /// Also checks that devices with equal entries show the same, whether or not they have removed slots.
+    /// Also checks that devices with equal entries show the same.
     fn run_expiry_step(&mut self, archive: usize) -> Result<(), Failure> {
         let (rng, network) = (&mut self.rng, &mut self.network);
         if rng.random_bool(0.15) {
             network.deliver(archive, rng.random_range(network.log.len() / 2..network.log.len()));
-            self.has_final_delete |= network.expire_slots(archive);
+            if let Some(entry) = network.expire_slots(archive) {
+                // On each board, the expiry acts as a delete that is later than every move.
+                for (board, slice) in &network.log[entry].slices {
+                    self.records.extend(parse_slice(slice).map(|operation| Record {
+                        entry,
+                        birth: operation.birth,
+                        boards: vec![*board],
+                        location: Some((Stamp(u64::MAX), None)),
+                        versions: Versions::new(),
+                        write: None,
+                    }));
+                }
+            }
         }
-        network.remove_expired_slots(rng.random_range(0..archive));
         for Device { boards, applied, .. } in
             self.network.devices.iter().filter(|_| self.network.log.len() <= 64)
         {
@@ -240,10 +243,7 @@ impl Execution {
     fn judge_device(&self, device: usize) -> Result<(), Failure> {
         let Device { boards, applied, is_released, .. } = &self.network.devices[device];
         let is_stored = |board: &BoardId| boards.contains_key(board);
-        // A tablet that has removed a slot cannot judge a late operation.
-        let is_informed =
-            self.workload != Workload::ConcurrentWithExpiry || device + 1 == self.network.devices.len();
-        for birth in self.list_births().into_iter().filter(|_| !is_released && is_informed) {
+        for birth in self.list_births().into_iter().filter(|_| !is_released) {
             let records =
                 self.records.iter().filter(|record| record.birth == birth && applied.contains(&record.entry));
             let is_complete = records.clone().all(|record| record.boards.iter().all(is_stored));
@@ -275,7 +275,6 @@ impl Execution {
             boards.iter().filter_map(get_slot).filter(|(_, slot)| slot.is_located()).collect();
         check(copies.len() <= 1, Failure::Duplicate)?;
         let location = records.iter().filter_map(|record| record.location).max().and_then(|(_, board)| board);
-        let location = location.filter(|_| !self.has_final_delete);
         check(!is_complete || copies.first().map(|(board, _)| *board) == location, Failure::WrongBoard)?;
         let Some(&(board, slot)) = copies.first() else { return Ok(()) };
         check(!is_complete || !slot.is_pending(), Failure::NeedlessPending)?;
@@ -314,10 +313,7 @@ impl Execution {
         for (&board, state) in self.network.devices.iter().flat_map(|device| &device.boards) {
             let mut snapshot = BoardState::default();
             snapshot.apply_difference(board, &state.to_difference(board));
-            check(
-                snapshot == state.remove_expired_slots(board, |_| false).unwrap_or_else(|| state.clone()),
-                Failure::Nondeterministic,
-            )?;
+            check(snapshot == *state, Failure::Nondeterministic)?;
             check(
                 boards.entry(board).or_insert(snapshot).items(board).eq(state.items(board)),
                 Failure::Nondeterministic,

@@ -12,7 +12,7 @@ use super::types::{HistoryChange, MAX_OTHER_OPERATION_COUNT};
 /// The source board of each move of one entry, by destination, item id and birth.
 pub(super) type MoveSources<'a> = HashMap<(BoardId, &'a [u8], u16), BoardId>;
 
-/// The operations of `entry` on the boards that satisfy `is_board_selected`. Repairs and expiries are not edits.
+/// The operations of `entry` on the boards that satisfy `is_board_selected`. Repairs are not edits.
 pub(super) fn list_edits<'a>(
     entry: EntryRef<'a>,
     is_board_selected: impl Fn(BoardId) -> bool,
@@ -153,7 +153,7 @@ fn push_operations(
             written_fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
         }
         Effect::Delete { .. } => output.push_with(|| Operation::Delete { board, item: item() }),
-        Effect::Repair { .. } | Effect::Expire { .. } => {}
+        Effect::Repair { .. } => {}
     }
     if !written_fields.is_empty() {
         let fields = written_fields.iter().map(|field| (copy_text(field.name), field.value.to_value()));

@@ -209,10 +209,7 @@ fn count_elements(effect: &Effect<'_>) -> usize {
             Effect::Create { fields, counters, deltas } => fields.len() + counters.len() + deltas.len(),
             Effect::Update { fields, deltas } => fields.len() + deltas.len(),
             Effect::Repair { locations, .. } => locations.len(),
-            Effect::MoveOut { .. }
-            | Effect::MoveIn { .. }
-            | Effect::Delete { .. }
-            | Effect::Expire { .. } => 0,
+            Effect::MoveOut { .. } | Effect::MoveIn { .. } | Effect::Delete { .. } => 0,
         }
 }
 
@@ -225,7 +222,6 @@ fn write_operation_key(key: &mut Vec<u8>, effect: &Effect<'_>) {
         Effect::MoveIn { .. } => (OperationKind::MoveIn, &[][..], &[][..]),
         Effect::Delete { is_supply: false } => (OperationKind::DeleteTask, &[][..], &[][..]),
         Effect::Delete { is_supply: true } => (OperationKind::DeleteSupply, &[][..], &[][..]),
-        Effect::Expire { .. } => (OperationKind::Expire, &[][..], &[][..]),
         Effect::Repair { .. } => (OperationKind::Repair, &[][..], &[][..]),
     };
     write_signature_key(

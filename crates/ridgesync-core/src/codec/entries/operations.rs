@@ -10,7 +10,7 @@ use super::targets::Target;
 use super::versions::{Version, VersionModel};
 use super::write_times::WriteTimeModel;
 use crate::codec::columns::Column;
-use crate::codec::entropy::numbers::{BitModel, NumberModel, SignedModel};
+use crate::codec::entropy::numbers::{BitModel, NumberModel};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::limits::{check_count, check_length};
 use crate::codec::models::boards::{BoardIndex, BoardRole};
@@ -22,8 +22,8 @@ use crate::codec::models::values::{AmountKind, NameSymbol, ValueModel};
 use crate::codec::shared::SharedModels;
 use crate::codec::shared::slots::{SlotClass, SlotIndex};
 use crate::items::{
-    Address, Amount, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, Tallies,
-    ValueRef, WriteTime,
+    Address, Amount, Content, Effect, Field, ItemKey, Location, SliceOperation, StampedField, ValueRef,
+    WriteTime,
 };
 use crate::{DecodeError, Stamp};
 
@@ -73,8 +73,6 @@ pub struct OperationModel {
     arrivals: StoredStampModel,
     ages: AgeModel,
     is_departure_implied: BitModel,
-    expired_tallies: [SignedModel; 3],
-    is_expired_deleted: BitModel,
     /// By whether the create has counters.
     delta_counts: [NumberModel; 2],
     locations: LocationModel,
@@ -115,7 +113,6 @@ impl OperationModel {
             OperationKind::MoveIn => {
                 self.code_move_in(coder, operation, PayloadUsage::UnpairedMove, context, shared).map(drop)
             }
-            OperationKind::Expire => self.code_expiry(coder, operation, shared),
             OperationKind::Repair => self.code_repair(coder, operation, context, shared),
             OperationKind::DeleteTask | OperationKind::DeleteSupply => {
                 shared.slots.set_class(slot, SlotClass::Hidden)?;
@@ -331,31 +328,6 @@ impl OperationModel {
             content: content.resolve(&shared.values),
         })?;
         Ok(content.fields)
-    }
-
-    fn code_expiry<C: Coder>(
-        &mut self,
-        coder: &mut C,
-        Operation { source, target: Target { slot, .. }, version }: Operation<'_, '_>,
-        shared: &mut SharedModels,
-    ) -> Result<(), DecodeError> {
-        let (source, is_deleted) = match source.map(|source| &source.effect) {
-            Some(&Effect::Expire { tallies, is_deleted }) => (tallies, is_deleted),
-            _ => Default::default(),
-        };
-        coder.set_column(Column::SlotVersions);
-        // `code_version` has counted this operation.
-        let known_count =
-            shared.slots.get_mut(slot).slice_count.replace(0).map_or(0, |count| count.wrapping_sub(1));
-        let [counts, task_balances, supply_balances] = &mut self.expired_tallies;
-        let tallies = Tallies {
-            slice_count: counts.code_relative(coder, source.slice_count, known_count.into()),
-            task_balance: task_balances.code(coder, source.task_balance),
-            supply_balance: supply_balances.code(coder, source.supply_balance),
-        };
-        let is_deleted = self.is_expired_deleted.code(coder, is_deleted);
-        shared.slots.set_class(slot, SlotClass::Hidden)?;
-        self.emit::<C>(slot, version, shared, || Effect::Expire { tallies, is_deleted })
     }
 
     fn code_repair<C: Coder>(

@@ -58,7 +58,7 @@ impl TargetModel {
         coder.set_column(Column::Ranks);
         let is_supply = !signature.counters.is_empty() || signature.kind == OperationKind::DeleteSupply;
         let [likely, first_other, second_other] = match signature.kind {
-            OperationKind::Create | OperationKind::MoveIn | OperationKind::Expire => {
+            OperationKind::Create | OperationKind::MoveIn => {
                 [SlotClass::Hidden, SlotClass::Task, SlotClass::Supply]
             }
             _ if is_supply => [SlotClass::Supply, SlotClass::Hidden, SlotClass::Task],

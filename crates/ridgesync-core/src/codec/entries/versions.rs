@@ -48,9 +48,8 @@ impl VersionModel {
             self.incarnations.get(&payload_slot.unwrap_or(slot)).copied().unwrap_or_default();
         let expected = (
             if is_delete { Stamp(0) } else { known_incarnation },
-            Some(known_count.unwrap_or(0)).filter(|_| {
-                !matches!(kind, OperationKind::Update | OperationKind::Repair | OperationKind::Expire)
-            }),
+            Some(known_count.unwrap_or(0))
+                .filter(|_| !matches!(kind, OperationKind::Update | OperationKind::Repair)),
         );
         if self.is_unexpected[kind as usize][usize::from(known_count.is_some())]
             .code(coder, version != expected)

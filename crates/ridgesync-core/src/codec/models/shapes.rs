@@ -35,13 +35,11 @@ pub enum OperationKind {
     MoveIn,
     /// A repair. It implies its copies on the boards of its location map.
     Repair,
-    /// The expiry of a slot.
-    Expire,
 }
 
 impl OperationKind {
     /// Every kind, by its number.
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 7] = [
         Self::MoveOut,
         Self::Create,
         Self::Update,
@@ -49,7 +47,6 @@ impl OperationKind {
         Self::DeleteSupply,
         Self::MoveIn,
         Self::Repair,
-        Self::Expire,
     ];
 }
 

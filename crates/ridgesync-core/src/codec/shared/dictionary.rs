@@ -17,8 +17,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::items::{
-    Birth, BoardMap, Effect, Expiry, ItemKey, SliceOperation, Slot, StampedField, Tallies, ValueRef,
-    parse_slice,
+    Birth, BoardMap, Effect, ItemKey, SliceOperation, Slot, StampedField, Tallies, ValueRef, parse_slice,
 };
 use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
@@ -64,7 +63,6 @@ struct LaterSlices {
     task_balance: i32,
     supply_balance: i32,
     has_content: bool,
-    has_expiry: bool,
 }
 
 /// The content of a slot at `from`.
@@ -178,15 +176,6 @@ impl Dictionary {
             write.copied().unwrap_or_default()
         };
         let data = slot.parse();
-        // After an expiry, devices with the same slices can keep different parts of a slot that no board shows.
-        let is_expirable =
-            data.expiry != Expiry::None || data.location().is_some_and(|key| key.board.is_none());
-        let has_later_expiry = later
-            .and_then(|(later, key_hash)| later.slots.get(&key_hash))
-            .is_some_and(|later| later.has_expiry);
-        if !self.later.is_empty() && (is_expirable || has_later_expiry) {
-            return Base::default();
-        }
         let departure = later.and_then(|(later, key_hash)| {
             let departure = later.departures.get(&key_hash)?;
             (undo_later_slices(slot, Some(later))?.0.slice_count == departure.base_count?)
@@ -236,7 +225,6 @@ impl LaterBoard {
         later.slice_count = later.slice_count.wrapping_add(tallies.slice_count as i32);
         later.task_balance = later.task_balance.wrapping_add(tallies.task_balance as i32);
         later.supply_balance = later.supply_balance.wrapping_add(tallies.supply_balance as i32);
-        later.has_expiry |= matches!(effect, Effect::Expire { .. });
         // A new incarnation removes fields without writing any, and a departure removes values.
         later.has_content |= operation.incarnation.0 != 0 || matches!(effect, Effect::MoveOut { .. });
         let mut record_write = |name: &[u8], stamp: Stamp| {
@@ -262,7 +250,7 @@ impl LaterBoard {
                     write.is_listed_first |= !write.is_carried;
                 }
             }
-            Effect::Delete { .. } | Effect::Expire { .. } => {}
+            Effect::Delete { .. } => {}
         }
     }
 }
@@ -299,8 +287,7 @@ fn undo_later_slices(slot: &Slot, later_board: Option<&LaterBoard>) -> Option<(T
         task_balance: current.task_balance.wrapping_sub(later.task_balance.into()),
         supply_balance: current.supply_balance.wrapping_sub(later.supply_balance.into()),
     };
-    (tallies.slice_count != 0)
-        .then_some((tallies, slot.is_located() && !later.has_content && !later.has_expiry))
+    (tallies.slice_count != 0).then_some((tallies, slot.is_located() && !later.has_content))
 }
 
 #[inline]

@@ -146,7 +146,7 @@ impl History {
         self.append_entry(device, writer, stamp, &slices);
     }
 
-    /// Gives every device all entries, and then one that expires the slots of the items that have left.
+    /// Gives every device all entries, and then one that expires the deleted items.
     fn expire_slots(&mut self, devices: &mut [Device]) {
         let cut = devices.iter().fold(DotSet::new(), |cut, device| cut.union(&device.cut));
         let stamp = Stamp(self.entries.last().map_or(1, |entry| entry.stamp.0 + 1));

@@ -14,18 +14,14 @@ use crate::codec::limits::exceeds_limits;
 use crate::codec::models::boards::BoardIndex;
 use crate::codec::shared::dictionary::Base;
 use crate::codec::shared::slots::SlotClass;
-use crate::items::{Expiry, ItemKey, Location, SlotData, SlotDifference, Tallies};
+use crate::items::{ItemKey, Location, SlotDifference, Tallies};
 use crate::varint::Reader;
-use crate::{BoardId, DecodeError, Stamp};
+use crate::{DecodeError, Stamp};
 
 /// The models of slots.
 #[derive(Default)]
 pub struct SlotModel {
     is_raw: BitModel,
-    /// Whether the difference only expires the receiver's slot.
-    is_expired: [BitModel; CLASS_COUNT],
-    /// By whether the difference only expires the slot.
-    expiries: [[BitModel; 4]; 2],
     has_created: [[[BitModel; CHANGE_CLASS_COUNT]; LINK_COUNT]; CLASS_COUNT],
     /// Whether the create stamp is that of an earlier slot, and else that of the receiver's copy.
     is_created_known: [BitModel; 2],
@@ -72,30 +68,6 @@ impl SlotModel {
         }
         let tallies = head.base.as_ref().map(|(_, tallies)| *tallies);
         let class = tallies.map_or(CLASS_COUNT - 1, |tallies| SlotClass::from_tallies(tallies) as usize);
-        let create_expiry = |tallies: Tallies, expiry| SlotDifference {
-            base_count: tallies.slice_count,
-            change: SlotData {
-                id: key.id,
-                birth: key.birth,
-                expiry,
-                tallies: tallies.negate(),
-                ..SlotData::default()
-            },
-            ..SlotDifference::default()
-        };
-        let is_expired = tallies.filter(|&tallies| {
-            let is_expired = change.expiry != Expiry::None
-                && is_equal(source, &create_expiry(tallies, change.expiry), board_id);
-            self.is_expired[class].code(coder, is_expired)
-        });
-        let models = &mut self.expiries[usize::from(is_expired.is_some())];
-        let expiry = Expiry::ALL[code_tree(coder, models, change.expiry as u32, 2) as usize];
-        if let Some(tallies) = is_expired {
-            if !C::IS_ENCODER {
-                create_expiry(tallies, expiry).write(board_id, output);
-            }
-            return Ok(());
-        }
         let SlotHead { change_class, arrival, .. } = head;
         let mut slot = SlotContext { key, board, board_id, class, change_class, arrival, created: Stamp(0) };
         let mut item =
@@ -144,7 +116,7 @@ impl SlotModel {
             let data = &mut result.change;
             keys.sort_unstable_by_key(|key| key.board);
             (data.id, data.birth, data.incarnation, data.locations) = (key.id, key.birth, incarnation, keys);
-            (data.content.created, data.expiry) = (slot.created, expiry);
+            data.content.created = slot.created;
             self.fields
                 .list_registers(base.as_ref(), &state.values)
                 .for_each(|register| data.content.push(register));
@@ -284,12 +256,4 @@ impl SlotModel {
         item.registers = items.add_registers(registers.into_iter());
         *items.get_history(index) = item;
     }
-}
-
-/// Compares the encodings, since the two differences borrow for different lifetimes.
-fn is_equal(left: &SlotDifference<'_>, right: &SlotDifference<'_>, board: BoardId) -> bool {
-    let [mut left_bytes, mut right_bytes] = [Vec::new(), Vec::new()];
-    left.write(board, &mut left_bytes);
-    right.write(board, &mut right_bytes);
-    left_bytes == right_bytes
 }
