@@ -119,7 +119,7 @@ class Checker:
                 )
 
     def is_expirable(self, index: int) -> bool:
-        """Whether an archive can have expired the slot that a move or delete of this transaction left."""
+        """Whether an archive can have expired a delete of this transaction."""
         return self.transactions[index].clock_s < self.horizon_s + 1
 
     def check_records(self) -> None:
@@ -157,8 +157,7 @@ class Checker:
                         continue
                     self.horizon_s = max(self.horizon_s, record.get("horizon_s", -math.inf))
                     if "copies" in record:
-                        is_archive = any(archive.name == device for archive in self.history.archives)
-                        self.tasks.check_read(context, record["shown"], record["copies"], is_archive)
+                        self.tasks.check_read(context, record["shown"], record["copies"])
                     self.check_ages(context, record.get("ages", {}), record["shown"])
                     if record["events"] is not None:
                         self.check_events(context, self.previous_reads[device], record)

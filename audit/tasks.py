@@ -73,7 +73,6 @@ class TaskChecker:
         self.has_births = has_births
         # The tasks in reads that are right only under an exception of docs/items.md.
         self.exception_counts: Counter[str] = Counter()
-        self.departures: dict[tuple[str, str], list[int]] = defaultdict(list)
         self.locations: dict[str, Register] = defaultdict(Register)
         self.fields: dict[tuple[str, str], Register] = defaultdict(Register)
 
@@ -84,21 +83,12 @@ class TaskChecker:
                 self.fields[task, field].add_write(index, index, board)
         elif operation["op"] in ("move", "delete"):
             self.locations[task].add_write(index, operation.get("to"), board, operation.get("to", board))
-            self.departures[task, board].append(index)
 
     def has_expirable_delete(self, task: str) -> bool:
         """An expired delete beats every move, also one that has already won on some devices."""
         return any(
             board is None and self.is_expirable(index) for index, board in self.locations[task].values.items()
         )
-
-    def select_unexpired(self, task: str, shown: dict[str, int]) -> dict[str, int]:
-        """The part of `shown` whose boards surely still have their slots of `task`."""
-        return {
-            board: mask
-            for board, mask in shown.items()
-            if not any(map(self.is_expirable, self.departures[task, board]))
-        }
 
     def find_overwritten(self, applied: int) -> int:
         overwritten = 0
@@ -107,32 +97,24 @@ class TaskChecker:
                 overwritten |= self.get_past(index)
         return overwritten
 
-    def check_read(
-        self, context: str, shown: dict[str, int], copies: dict[str, list[Copy]], is_archive: bool
-    ) -> None:
+    def check_read(self, context: str, shown: dict[str, int], copies: dict[str, list[Copy]]) -> None:
         for task, initial_board in self.initial_boards.items():
             task_copies = copies.get(task, [])
-            problem = self.find_problem(task, initial_board, shown, shown, task_copies)
+            problem = self.find_problem(task, initial_board, shown, task_copies)
             # Only location keys link the slots of a task from before 0.4.0, and only through stored boards.
             if problem and not self.has_births and not set(self.locations[task].masks_by_board) <= set(shown):
                 self.exception_counts["exceptions for upgraded tasks"] += 1
                 continue
-            if problem and not is_archive:
-                problem = self.find_problem(
-                    task, initial_board, shown, self.select_unexpired(task, shown), task_copies
-                )
-                self.exception_counts["exceptions for expired slots"] += 1
             require(not problem, f"{problem} in {context}")
 
     def find_problem(
-        self, task: str, initial_board: str, shown: dict[str, int], known: dict[str, int], copies: list[Copy]
+        self, task: str, initial_board: str, shown: dict[str, int], copies: list[Copy]
     ) -> str | None:
-        """`known` is the part of `shown` whose operations on `task` the device must not contradict."""
         if len(copies) > 1:
             return f"one copy: {task} is shown as {copies}"
         location = self.locations[task]
-        applied, contradicted = location.select_applied(shown), location.select_applied(known)
-        overwritten = self.find_overwritten(contradicted)
+        applied = location.select_applied(shown)
+        overwritten = self.find_overwritten(applied)
         # A repair can bring news of a move between boards that are not stored. `None` is any of those.
         expected = {
             board if board in shown else None
@@ -147,11 +129,11 @@ class TaskChecker:
         if actual not in expected:
             return f"location: {task} is on {actual}, expected one of {expected},"
         for copy in copies:
-            if copy.missing_fields and len(shown) >= self.board_count and known == shown:
+            if copy.missing_fields and len(shown) >= self.board_count:
                 return f"pending: {task} lacks {copy.missing_fields}, although every board is stored,"
             for field in set(VERSION_FIELDS) - set(copy.missing_fields):
                 register, version = self.fields[task, field], copy.versions.get(field)
-                applied = register.select_applied(known)
+                applied = register.select_applied(shown)
                 if version is None:
                     is_current = not applied
                 else:

@@ -44,7 +44,7 @@ The model engine of `check/tests` has one defect for each rule. The first four a
 ## What it found
 
 With slot expiry, 3 of 600 campaign seeds fail (373, and 143 and 182 with `--relays-only`): a tablet that stores every board lists a task as pending, or shows it on a
-board that it has left. Each passes with a retention period longer than the scenario.
+board that it has left. Each passes with a retention period longer than the scenario. Slots are no longer removed (move-rules.md, "Expiry").
 
 ## What is left out
 

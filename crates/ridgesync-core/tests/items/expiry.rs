@@ -139,3 +139,20 @@ fn a_board_that_has_lost_its_slot_does_not_prevent_a_repair() {
     network.devices.drain(..2);
     network.assert_task("t", Z, json!({"a": 2}));
 }
+
+#[test]
+fn a_deleted_task_of_an_earlier_release_keeps_its_edits_for_a_late_move() {
+    let mut network = Network::new(&[[X, Y]; 3]);
+    network.make_archive(ARCHIVE);
+    network.devices[CURRENT].is_released = true;
+    network.commit(CURRENT, &[create_task(X, "t", &[("a", 1)])]);
+    network.upgrade(CURRENT);
+    network.converge();
+    network.commit(CURRENT, &[set_field(X, "t", "a", Some(2))]);
+    network.commit(CURRENT, &[delete_item(X, "t")]);
+    network.deliver(ARCHIVE, network.log.len() - 1);
+    assert_eq!(network.expire_slots(ARCHIVE), None);
+    network.commit(LATE, &[move_task(X, "t", Y)]);
+    network.converge();
+    network.assert_task("t", Y, json!({"a": 2}));
+}
