@@ -9,15 +9,16 @@ use super::{Birth, Content, Effect, SliceOperation, Slot, SlotData, StampedField
 use crate::Stamp;
 
 /// The name of the tombstone that makes a task's delete final. It has the stamp of that delete. Clients cannot write it.
-pub(super) const FINAL_DELETE_FIELD: &[u8] = b"\0";
+pub(super) const FINAL_DELETE_FIELD: &[u8] = b"\0final_delete";
 
 impl SlotData<'_> {
     /// Whether this slot has an expired delete of the task that was `created` then. It beats every move, since the values
     /// are gone. A create with a later stamp than the delete is not affected.
     #[inline]
     pub(super) fn has_final_delete(&self, created: Stamp) -> bool {
-        // Only the empty name sorts before it.
-        let mut first_fields = self.content.fields.iter().take(2);
+        // The name starts with a NUL byte, so the search usually ends at the first field.
+        let mut first_fields =
+            self.content.fields.iter().take_while(|field| field.name <= FINAL_DELETE_FIELD);
         first_fields.any(|field| field.name == FINAL_DELETE_FIELD && field.stamp >= created)
     }
 

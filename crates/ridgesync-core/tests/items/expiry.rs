@@ -122,7 +122,8 @@ fn a_create_after_the_expiry_is_another_task() {
 
 #[test]
 fn a_client_cannot_write_the_tombstone_of_a_final_delete() {
-    let error = Network::new(&[[X]]).try_commit(0, &[create_task(X, "t", &[("\0", 1)])]).unwrap_err();
+    let error =
+        Network::new(&[[X]]).try_commit(0, &[create_task(X, "t", &[("\0final_delete", 1)])]).unwrap_err();
     assert_eq!(error.code(), "invalid_request");
 }
 

@@ -83,25 +83,39 @@ fn a_holder_of_both_boards_publishes_the_edit_with_the_move() {
 }
 
 #[test]
-fn tablets_remove_the_slots_that_an_archive_has_expired() {
-    let mut fleet = Fleet::new(&["*", "ABC", "B"]);
+fn a_tablet_drops_expired_values_and_still_merges_late_moves_without_an_archive() {
+    let mut fleet = Fleet::new(&["*", "ABC", "ABC"]);
     let [first, second, third] = ['A', 'B', 'C'].map(|name| fleet.boards[&name]);
-    fleet.commit(1, json!([{"op": "create", "board": first, "item": "task"}]));
-    fleet.commit(1, json!([{"op": "move", "board": first, "item": "task", "to": second}]));
-    fleet.commit(1, json!([{"op": "move", "board": second, "item": "task", "to": third}]));
-    let count_slots =
-        |fleet: &Fleet| fleet.replicas[2].view().get_board(second).unwrap().slots_with_id(b"task").count();
-    for (elapsed_days, expected_count) in [(0, 1), (6, 1), (2, 1), (1, 1), (8, 0)] {
-        fleet.now.wall_s += elapsed_days * 24 * HOUR_S;
-        (0..3).for_each(|device| fleet.replicas[device].maintain(fleet.now).unwrap());
-        (0..3).for_each(|device| fleet.flush(device));
-        fleet.meet_all();
-        assert_eq!(count_slots(&fleet), expected_count);
+    for item in ["moved", "deleted"] {
+        fleet.commit(1, json!([{"op": "create", "board": first, "item": item, "fields": {"note": "old"}}]));
+        fleet.commit(1, json!([{"op": "move", "board": first, "item": item, "to": second}]));
     }
-    fleet.commit(1, json!([{"op": "move", "board": third, "item": "task", "to": second}]));
     fleet.meet_all();
-    assert!(fleet.replicas[2].view().get_board(second).unwrap().get_item(second, "task").is_some());
-    assert!((0..3).all(|device| fleet.get_status(device).repair_count == 0));
+    fleet.commit(1, json!([{"op": "set", "board": second, "item": "moved", "fields": {"note": "new"}}]));
+    fleet.commit(1, json!([{"op": "move", "board": second, "item": "moved", "to": third}]));
+    fleet.commit(1, json!([{"op": "delete", "board": second, "item": "deleted"}]));
+    for (elapsed_days, expected_has_value) in
+        [(0, true), (6, true), (2, false), (1, false), (8, false), (8, false)]
+    {
+        fleet.now.wall_s += elapsed_days * 24 * HOUR_S;
+        (0..2).for_each(|device| fleet.replicas[device].maintain(fleet.now).unwrap());
+        (0..2).for_each(|device| fleet.flush(device));
+        fleet.run_meeting(1, 0, true);
+        let bytes = fleet.replicas[1].view().get_board(second).unwrap().to_bytes();
+        assert_eq!(bytes.windows(3).any(|window| window == b"old"), expected_has_value);
+    }
+    for item in ["moved", "deleted"] {
+        fleet.commit(2, json!([{"op": "move", "board": second, "item": item, "to": first}]));
+    }
+    for (peer, devices) in [(2, 1..3), (0, 0..3)] {
+        fleet.run_meeting(1, peer, true);
+        for view in devices.map(|device| fleet.replicas[device].view()) {
+            let counts = [first, second, third].map(|board| view.get_board(board).unwrap().count_items());
+            assert_eq!(counts, [1, 0, 0]);
+            let task = view.get_board(first).unwrap().get_item(first, "moved").unwrap();
+            assert_eq!(json!(task.fields), json!({"note": "new"}));
+        }
+    }
 }
 
 #[test]

@@ -159,7 +159,7 @@ fn the_wire_format_is_unchanged() {
     transfer.assert_round_trip(2048);
     assert_eq!(
         xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()),
-        16_986_711_643_725_807_393
+        18_368_810_908_322_151_194
     );
 }
 
