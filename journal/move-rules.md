@@ -47,8 +47,8 @@ The price is that old items have no birth, and are joined only along location ke
 4. *Equal slice counts prove equal slots.* An expiry lowers the count, and a late move passed as stated, which left a duplicate.
 5. *Any repair that does not cover an expired slot must be answered.* Devices answered each other without end. One restatement now ends the expiry.
 
-An audit on real nodes found two more, both in the index of a tablet's slots after an expiry: a task that had returned to the board of its create counted as
-unmoved, and a repair was dropped when it started from a slot that a snapshot had omitted. The model judges only the archive once slots expire.
+Guesses 3 to 5 concern the removal of slots, which is withdrawn (see "Expiry"). An audit on real nodes found two more, both in the index of a tablet's slots after an expiry: a task that had returned to the board of its create counted as
+unmoved, and a repair was dropped when it started from a slot that a snapshot had omitted.
 
 The simulator found one: xxh3 only adds its seed to a short input, so `t34` of generation 1 and `t35` of generation 0 collided in the dictionary.
 
@@ -85,20 +85,39 @@ Most end within the meeting that began them. The others wait for the tablet's ne
 
 ## Expiry
 
+The goal was that tablets drop the slots of departed and deleted items after the retention period.
+
 | option | verdict |
 |---|---|
 | Tablets drop old records by themselves | The sender no longer knows the receiver's slots or counts, which the codec needs exactly. |
 | One horizon per board, in the log | Does not commute with a task that returns concurrently. |
 | Hold late transactions back until an archive has repaired them | Blocks all that a returning tablet wrote, for good if the archive is lost, and cannot apply to its own entries. |
 | A fingerprint of each expired key | About 2 bytes per departure for ever, and false positives differ between devices. |
-| **An operation that subtracts the slot's tallies** | Built. It commutes, can be undone, and needs no new message. |
+| An operation that subtracts the slot's tallies, after which tablets remove the slot | Built (732ded9, last in 8042cbf) and withdrawn: it gives wrong results, see below. |
+| The same, once every known holder has reported a cut past the departure | Not built. A device that has joined from a peer can write before any archive has heard of it, and reports are lossy, so it only makes the fault rarer. A late copy can arrive through any board, so the gate must span all boards of the task. One silent device stops expiry until it is revoked, which fails `season/hidden_slots`. |
+| A delete key with the greatest stamp | Not built. It also beats a late create of the same birth, whose values are then lost unreported. |
+| **Keep every slot, and overwrite deleted values with tombstones in a repair** | Chosen. It needs no operation, slot flag or codec path of its own. |
 
-A device that still has the record restates it at once when a late operation meets it, so devices with equal entries show the same. The board that created an
-item keeps its id: otherwise a repeated import would take the birth of a task that lives elsewhere.
+**Why removal failed.** A tablet without the slot cannot tell a late operation from a first arrival. If it got one before an archive did, it showed an overwritten
+value, a deleted task, or a task that stayed pending for days: in 3 of 600 campaign seeds, and in about one of four real-node runs with a crew away for 9 days.
+The model had missed it because it judged only the archive once slots expired. Senders and receivers also differed in removed slots, so the dictionary failed in 15 of
+400 and 194 of 200 seeds, at the cost of a repeated response each. A deleted task of release 0.3 lost its values without becoming final, so a late move revived it without its edits.
+
+**The wrong guess** was that joins need removal. The transfer codec predicts most of a forwarding record.
+
+| bytes of the meeting, one run each | removal | tombstones |
+|---|--:|--:|
+| `season/hidden_slots`: join after 0, 1,000 and 10,000 departures in batches (limit 39,264) | 3,090, 3,308, 11,193 | 3,088, 4,421, 20,486 |
+| Join after 2,000 departures in random order at random times, half of them deletes | 1,769 | 9,589 |
+| The catch-up that expires those | 3,058 | 6,255 |
+
+So a join pays 1.7 bytes per departure in batches and about 4 at random times, and a tablet's memory grows by one slot per departure for the life of the board.
+
+The tombstone that makes a delete final has the delete's stamp, and counts only while no create is later. As a field it merges, travels and is coded like any other.
+Each other tombstone has the lowest stamp that beats its value, so a late create keeps its own values. The model now judges every device after every step with expiry too.
 
 ## Left
 
-- A tablet without the record shows a late operation as its author saw it until an archive's repair arrives. That can be an overwritten value, and an audit met it
-  in about one of four runs in which a crew was away for 9 days. Withholding such an arrival needs a rule that does not depend on whether it came before the expiry.
+- Items from before 0.4 never expire, and keep the values that their moves under those releases left behind. Their key can be shared, so no delete of one may be final.
 - `TaskIndex::update` takes about 40% of a tablet's writer thread in a reference catch-up.
 - Which move lost is exact only where the repairer stores the losing branch, or the losing board is read.
