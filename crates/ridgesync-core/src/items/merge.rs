@@ -174,12 +174,14 @@ impl<'a> SlotData<'a> {
     fn relocate(&mut self, board: BoardId, target: Option<BoardId>, stamp: Stamp, is_stated: bool) -> bool {
         let location = Location::new(target, stamp);
         let is_elsewhere = |location: &Location| location.board != Some(board);
-        let rival = self.location().filter(|rival| is_elsewhere(rival) && rival.board != target);
+        let conflicting_location = self.location().filter(|conflicting_location| {
+            is_elsewhere(conflicting_location) && conflicting_location.board != target
+        });
         let has_changed = self.merge_locations(&[location]);
         if is_stated {
             self.close_conflicts();
-        } else if let Some(rival) = rival.filter(|_| is_elsewhere(&location)) {
-            let loser = std::cmp::min_by_key(rival, location, Location::rank);
+        } else if let Some(conflicting_location) = conflicting_location.filter(|_| is_elsewhere(&location)) {
+            let loser = std::cmp::min_by_key(conflicting_location, location, Location::rank);
             self.merge_locations(&[Location { is_superseded: true, ..loser }]);
         }
         has_changed

@@ -16,6 +16,8 @@ const ID: &str = "task";
 const BOARDS: [BoardId; 5] = [X, Y, Z, BoardId(4), BoardId(5)];
 /// The seeds from this one on have twice the boards, more devices, and eight times the steps.
 const FIRST_LARGE_SEED: u64 = 1 << 32;
+/// The location of an expiry's [`Record`].
+const FINAL_DELETE: (Stamp, Option<BoardId>) = (Stamp(u64::MAX), None);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Workload {
@@ -27,6 +29,8 @@ enum Workload {
     ConcurrentAcrossUpgrade,
     /// An archive expires deleted tasks at any age. The archive is never lost.
     ConcurrentWithExpiry,
+    /// A create can be concurrent with the expiry of a task that has its birth.
+    ConcurrentWithCreatesAndExpiry,
 }
 
 /// How devices receive entries.
@@ -94,7 +98,8 @@ impl Execution {
             let count = *[2, 2, 2, 3, 5].choose(&mut rng).unwrap();
             replica_sets.push(boards.choose_multiple(&mut rng, count).copied().collect());
         }
-        let has_expiry = workload == Workload::ConcurrentWithExpiry;
+        let has_expiry =
+            matches!(workload, Workload::ConcurrentWithExpiry | Workload::ConcurrentWithCreatesAndExpiry);
         let archive = (transport == Transport::CoalescedSteps || has_expiry).then_some(replica_sets.len());
         replica_sets.extend(archive.map(|_| boards));
         let mut network = Network::new(&replica_sets);
@@ -152,7 +157,12 @@ impl Execution {
             (_, Some(id)) => {
                 set_field(board, id, name, Some(rng.random_range(0..999)).filter(|&value| value > 200))
             }
-            (8, None) if self.workload == Workload::ConcurrentWithCreates => {
+            (8, None)
+                if matches!(
+                    self.workload,
+                    Workload::ConcurrentWithCreates | Workload::ConcurrentWithCreatesAndExpiry
+                ) =>
+            {
                 create_task(board, ID, &[(name, rng.random_range(0..999))])
             }
             _ => return,
@@ -172,7 +182,7 @@ impl Execution {
                         entry,
                         birth: operation.birth,
                         boards: vec![*board],
-                        location: Some((Stamp(u64::MAX), None)),
+                        location: Some(FINAL_DELETE),
                         versions: Versions::new(),
                         write: None,
                     }));
@@ -275,19 +285,27 @@ impl Execution {
             boards.iter().filter_map(get_slot).filter(|(_, slot)| slot.is_located()).collect();
         check(copies.len() <= 1, Failure::Duplicate)?;
         let location = records.iter().filter_map(|record| record.location).max().and_then(|(_, board)| board);
-        check(!is_complete || copies.first().map(|(board, _)| *board) == location, Failure::WrongBoard)?;
+        // A second create of the birth can beat an expired delete. The task then has the expiry's tombstones.
+        let is_create = |record: &&Record| record.location.is_some() && record.write.is_some();
+        let all_records = self.records.iter().filter(|record| record.birth == birth);
+        let may_be_recreated = all_records.clone().filter(is_create).count() > 1
+            && all_records.clone().any(|record| record.location == Some(FINAL_DELETE));
+        check(
+            !is_complete || may_be_recreated || copies.first().map(|(board, _)| *board) == location,
+            Failure::WrongBoard,
+        )?;
         let Some(&(board, slot)) = copies.first() else { return Ok(()) };
         check(!is_complete || !slot.is_pending(), Failure::NeedlessPending)?;
         let versions = list_versions(slot, board);
         let mut seen = records.iter().flat_map(|record| &record.versions);
         check(seen.all(|(name, stamp)| versions.get(name) >= Some(stamp)), Failure::OverwrittenValue)?;
-        let writes =
-            self.records.iter().filter(|record| record.birth == birth).flat_map(|record| &record.write);
+        let writes = all_records.flat_map(|record| &record.write);
         let are_written = slot.parse().content.fields.iter().all(|field| {
-            writes.clone().any(|(name, stamp, value)| {
-                (name.as_bytes(), *stamp, value.map_or(ValueRef::Null, ValueRef::Int))
-                    == (field.name, field.stamp, field.value)
-            })
+            (may_be_recreated && field.value == ValueRef::Null)
+                || writes.clone().any(|(name, stamp, value)| {
+                    (name.as_bytes(), *stamp, value.map_or(ValueRef::Null, ValueRef::Int))
+                        == (field.name, field.stamp, field.value)
+                })
         });
         check(are_written, Failure::ForeignValue)
     }
@@ -341,6 +359,7 @@ fn assert_no_failures(seed_count: u64) {
         Workload::ConcurrentWithCreates,
         Workload::ConcurrentAcrossUpgrade,
         Workload::ConcurrentWithExpiry,
+        Workload::ConcurrentWithCreatesAndExpiry,
     ];
     std::thread::scope(|scope| {
         for workload in workloads {
@@ -369,7 +388,7 @@ fn devices_show_one_copy_with_every_edit() {
 }
 
 #[test]
-#[ignore = "3,300,000 executions, or 11 times RIDGESYNC_SEED_COUNT"]
+#[ignore = "3,900,000 executions, or 13 times RIDGESYNC_SEED_COUNT"]
 fn devices_show_one_copy_with_every_edit_on_many_seeds() {
     assert_no_failures(std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap()));
 }

@@ -110,7 +110,8 @@ fn a_tablet_drops_expired_values_and_still_merges_late_moves_without_an_archive(
     for (peer, devices) in [(2, 1..3), (0, 0..3)] {
         fleet.run_meeting(1, peer, true);
         for view in devices.map(|device| fleet.replicas[device].view()) {
-            let counts = [first, second, third].map(|board| view.get_board(board).unwrap().task_ids().count());
+            let counts =
+                [first, second, third].map(|board| view.get_board(board).unwrap().task_ids().count());
             assert_eq!(counts, [1, 0, 0]);
             let task = view.get_board(first).unwrap().get_item(first, "moved").unwrap();
             assert_eq!(json!(task.fields), json!({"note": "new"}));
