@@ -36,7 +36,7 @@ pub struct NodeConfig {
     pub uplink_quota_bytes: Option<u64>,
     /// How long archived entries of other boards are kept, in seconds.
     pub retention_s: u64,
-    /// From this many transactions on, a catch-up from an archive may arrive coalesced: in fewer bytes, but
+    /// From this many transactions on, a catch-up may arrive as a state transfer: in fewer bytes, but
     /// as a change that replaces boards and lists no transaction ids. `None` downloads each transaction.
     pub min_coalesced_count: Option<u32>,
     /// Seconds added to the wall clock.

@@ -44,8 +44,8 @@ pub struct ReplicaConfig {
     pub relay_budget_bytes: u64,
     /// How long archived history is kept and served.
     pub retention_s: u64,
-    /// From this many transactions on, a catch-up in a large fleet may arrive coalesced: in about a quarter
-    /// fewer bytes, but without transaction ids. `None` always downloads each transaction.
+    /// From this many transactions on, a catch-up may arrive as a state transfer: in fewer
+    /// bytes, but without transaction ids. `None` always downloads each transaction.
     pub min_coalesced_count: Option<u32>,
     /// Only tests change it.
     pub tuning: Tuning,

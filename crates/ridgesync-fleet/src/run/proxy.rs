@@ -76,8 +76,8 @@ pub struct LinkConditions {
     pub rate: Option<Rate>,
     /// Each direction is delayed by half of this.
     pub round_trip: Duration,
-    /// Delays only the target's first reply. Both peers then measure a slow TLS handshake, and treat the
-    /// link as slow, while the rest of the session runs at full speed.
+    /// Delays only the target's first reply. Both peers then measure the link's round trip in the TLS
+    /// handshake, while the rest of the session runs at full speed.
     pub handshake_delay: Duration,
     /// Whether the dialer should declare the link metered, so that it is an uplink at any rate.
     pub is_metered: bool,
@@ -85,8 +85,8 @@ pub struct LinkConditions {
     pub byte_limit: Option<u64>,
     /// The link is cut at this time.
     pub cut_at: Option<std::time::Instant>,
-    /// Selects the loopback address that both peers see. A node assumes that sessions from one IP address
-    /// share a link, so each link needs its own index. 0 is 127.0.0.1; others need Linux.
+    /// Selects the loopback address that both peers see. Links with one index seem to be behind one
+    /// NAT. 0 is 127.0.0.1; others need Linux.
     pub address_index: u32,
 }
 
