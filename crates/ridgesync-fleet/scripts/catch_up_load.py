@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lets prepared tablets catch up at once over the kernel's TCP, on any number of machines (docs/tools.md).
+"""Lets prepared tablets catch up at once over the kernel's TCP, on many machines (docs/tools.md).
 
 `start` and `measure` run on each machine of tablets. `hashes` runs on all machines once they have settled, and
 `report` merges their output. Any release since 0.3.0 can be measured.
@@ -53,7 +53,7 @@ def get_tablet_address(index: int) -> str:
 
 
 def start_tablets(arguments: argparse.Namespace) -> None:
-    """Starts one node in each namespace, and returns once each has met its crew mates. The nodes keep running."""
+    """Starts a node in each namespace, and returns once each has met its crew. The nodes keep running."""
     directories, crew_size = arguments.data_directories, arguments.crew_size
     for index, directory in enumerate(directories):
         address = get_tablet_address(index)
@@ -85,7 +85,9 @@ def measure_catch_up(directory: Path, archives: list[str], start_s: float, timeo
     while current_after_s is None and time.monotonic() < start_s + timeout_s:
         time.sleep(POLL_INTERVAL_S)
         sessions = [session for session in list_sessions(directory) if session["is_peer_archive"]]
-        counts = {session["address"]: session["bytes_sent"] + session["bytes_received"] for session in sessions}
+        counts = {
+            session["address"]: session["bytes_sent"] + session["bytes_received"] for session in sessions
+        }
         closed_bytes += sum(count for address, count in open_bytes.items() if counts.get(address, 0) < count)
         open_bytes = counts
         if any(session["is_current"] for session in sessions):
@@ -124,9 +126,11 @@ def print_report(arguments: argparse.Namespace) -> None:
         print(f"{key}: p50 {statistics.median(values):.1f}, p99 {p99:.1f}, max {values[-1]:.1f}")
     incomplete_count = sum(record["current_after_s"] is None for record in catch_ups.values())
     differing_names = [
-        name for name in catch_ups if not hashes.get(name) or not hashes[name].items() <= hashes["archive"].items()
+        name
+        for name in catch_ups
+        if not hashes.get(name) or not hashes[name].items() <= hashes["archive"].items()
     ]
-    print(f"{len(catch_ups)} tablets, {incomplete_count} not current, {len(differing_names)} differ from the archive")
+    print(f"{len(catch_ups)} tablets, {incomplete_count} not current, {len(differing_names)} differ")
     if incomplete_count or differing_names:
         sys.exit(f"failed; the first tablets that differ are {differing_names[:5]}")
 
@@ -136,11 +140,15 @@ def main() -> None:
     commands = parser.add_subparsers(required=True)
     start, measure, hashes, report = map(commands.add_parser, ("start", "measure", "hashes", "report"))
     start.add_argument("--executable", required=True)
-    start.add_argument("--crew-size", type=int, default=5, help="consecutive tablets with live Wi-Fi sessions")
+    start.add_argument(
+        "--crew-size", type=int, default=5, help="consecutive tablets with live Wi-Fi sessions"
+    )
     start.set_defaults(run=start_tablets)
     measure.add_argument("--archive", dest="archives", action="append", required=True, metavar="HOST:PORT")
     measure.add_argument("--timeout-s", type=float, default=300)
-    measure.add_argument("--elapsed-s", type=float, default=0, help="after a restart: the time since the first call")
+    measure.add_argument(
+        "--elapsed-s", type=float, default=0, help="after a restart: the time since the first call"
+    )
     measure.set_defaults(run=measure_catch_ups)
     hashes.set_defaults(run=print_hashes)
     for command in (start, measure, hashes):
