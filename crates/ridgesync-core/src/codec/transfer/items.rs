@@ -31,6 +31,17 @@ impl KnownRegister {
     pub const NO_VALUE: ValueSymbol = ValueSymbol::MAX;
 }
 
+/// A location key that an earlier slot has had, other than a delete.
+#[derive(Clone, Copy)]
+pub struct KnownLocation {
+    pub board: BoardId,
+    pub stamp: Stamp,
+    /// Whether it was settled or superseded there.
+    pub has_flag: bool,
+    /// Whether it named the board of that slot.
+    pub is_own: bool,
+}
+
 /// A slot that the item has reached from a board that is not known yet.
 #[derive(Clone, Copy)]
 pub struct OpenArrival {
@@ -53,6 +64,8 @@ pub struct ItemHistory {
     pub open_arrival: Option<OpenArrival>,
     /// In [`ItemTable::registers`], the fields that differ from those of `base`, ascending by name.
     pub registers: Range<u32>,
+    /// In [`ItemTable::locations`], the last few distinct location keys.
+    pub locations: Range<u32>,
 }
 
 struct Item {
@@ -86,6 +99,7 @@ pub struct ItemTable {
     /// By the hash of the key. Of two keys with one hash, only the first is found.
     indices: HashMap<u64, ItemIndex>,
     registers: Vec<KnownRegister>,
+    locations: Vec<KnownLocation>,
     boards: Vec<BoardItems>,
     expectation_count: usize,
 }
@@ -122,6 +136,20 @@ impl ItemTable {
         let start = self.registers.len() as u32;
         self.registers.extend(registers);
         start..self.registers.len() as u32
+    }
+
+    /// The keys that [`ItemHistory::locations`] refers to.
+    #[inline]
+    pub fn get_locations(&self, range: &Range<u32>) -> &[KnownLocation] {
+        &self.locations[range.start as usize..range.end as usize]
+    }
+
+    /// Stores `locations` for an [`ItemHistory`].
+    #[inline]
+    pub fn add_locations(&mut self, locations: &[KnownLocation]) -> Range<u32> {
+        let start = self.locations.len() as u32;
+        self.locations.extend_from_slice(locations);
+        start..self.locations.len() as u32
     }
 
     /// Adds the item with `key`, which exceeds those in the list `list_index` of `board`.
@@ -169,6 +197,9 @@ impl ItemTable {
 
     /// An estimate of the bytes allocated.
     pub fn get_memory_usage(&self) -> usize {
-        self.items.len() * 150 + self.ids.len() + (self.registers.len() + self.expectation_count) * 16
+        self.items.len() * 150
+            + self.ids.len()
+            + (self.registers.len() + self.expectation_count) * 16
+            + self.locations.len() * 24
     }
 }

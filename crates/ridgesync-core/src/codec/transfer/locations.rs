@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::context::{CHANGE_CLASS_COUNT, CLASS_COUNT, SharedState, SlotContext};
-use super::items::{ItemHistory, OpenArrival};
+use super::items::{ItemHistory, ItemTable, KnownLocation, OpenArrival};
 use super::stamps::{Bounds, StampRole};
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, UnaryModel};
@@ -16,6 +16,9 @@ use crate::{DecodeError, Stamp};
 /// The results of [`classify_link`].
 pub const LINK_COUNT: usize = 7;
 
+/// An item keeps this many location keys of its earlier slots, each of which costs a flag in a later one.
+const MAX_KNOWN_LOCATION_COUNT: usize = 4;
+
 /// The models of location keys.
 #[derive(Default)]
 pub struct LocationModel {
@@ -27,6 +30,8 @@ pub struct LocationModel {
     retention: BitModel,
     /// By whether the key wins, whether it names its own board, and whether an earlier key has had a flag.
     flags: [[[[BitModel; 2]; 2]; 2]; 2],
+    /// Like `keys`, then by whether the key names its own board, and whether it has a flag.
+    repetitions: [[[RepetitionModel; 2]; 2]; 3],
     /// The boards of the scope that the keys of the last slot name, with their stamps.
     pub destinations: SmallVec<[(BoardIndex, Stamp); 2]>,
 }
@@ -42,6 +47,14 @@ struct KeyModel {
     is_open_arrival: [BitModel; 2],
     is_exact: [BitModel; 2],
     is_latest: [BitModel; 2],
+}
+
+/// Whether a key is one that an earlier slot has had. A repair writes the same keys on several boards, and a task that
+/// returns to a board leaves the key of that move on both.
+#[derive(Default)]
+struct RepetitionModel {
+    /// By whether an earlier candidate has been rejected, then by the candidate's `has_flag` and `is_own`.
+    is_equal: [[[BitModel; 2]; 2]; 2],
 }
 
 /// How the earlier slots of `item` relate to `slot`. Below [`LINK_COUNT`].
@@ -101,7 +114,15 @@ impl LocationModel {
             key.is_settled = is_settled.code(coder, key.is_settled);
             key.is_superseded = is_superseded.code(coder, key.is_superseded);
             has_flags |= key.is_settled;
-            if is_own {
+            let repetitions = &mut self.repetitions[position][usize::from(is_own)]
+                [usize::from(key.is_settled || key.is_superseded)];
+            if let Some(known) = repetitions.code(coder, (key, is_own), (slot, item, upper), &state.items) {
+                (key.board, key.stamp) = (Some(known.board), known.stamp);
+                item.open_arrival.take_if(|arrival| state.boards.get_id(arrival.board) == known.board);
+                if !is_own && let Ok(index) = state.boards.scope().binary_search(&known.board) {
+                    self.destinations.push((index as BoardIndex, key.stamp));
+                }
+            } else if is_own {
                 key.board = Some(slot.board_id);
                 key.stamp = model.code_arrival(coder, key.stamp, (slot, item, upper), state)?;
             } else if let Some(board) = model.code_departure(coder, key, (slot, item, upper), state)? {
@@ -109,7 +130,58 @@ impl LocationModel {
             }
             upper = Some(key.stamp);
         }
+        record_locations(&keys, (slot, item), &mut state.items);
         Ok(keys)
+    }
+}
+
+/// Adds those of `keys` that are moves to the known locations of `item`.
+#[inline]
+fn record_locations(
+    keys: &[Location],
+    (slot, item): (&SlotContext<'_>, &mut ItemHistory),
+    items: &mut ItemTable,
+) {
+    let mut locations =
+        SmallVec::<[_; MAX_KNOWN_LOCATION_COUNT + 1]>::from_slice(items.get_locations(&item.locations));
+    let mut has_changed = false;
+    for &Location { board, stamp, is_settled, is_superseded } in keys {
+        let Some(board) = board.filter(|_| stamp != slot.created) else { continue };
+        if !locations.iter().any(|known| (known.board, known.stamp) == (board, stamp)) {
+            let (has_flag, is_own) = (is_settled || is_superseded, board == slot.board_id);
+            locations.push(KnownLocation { board, stamp, has_flag, is_own });
+            locations.drain(..locations.len().saturating_sub(MAX_KNOWN_LOCATION_COUNT));
+            has_changed = true;
+        }
+    }
+    if has_changed {
+        item.locations = items.add_locations(&locations);
+    }
+}
+
+impl RepetitionModel {
+    /// Codes whether `key`, whose stamp is expected below `upper`, is a known location of `item`, and returns that. The
+    /// arrivals that [`KeyModel`] predicts are not candidates.
+    #[inline]
+    fn code<C: Coder>(
+        &mut self,
+        coder: &mut C,
+        (key, is_own): (&Location, bool),
+        (slot, item, upper): (&SlotContext<'_>, &ItemHistory, Option<Stamp>),
+        items: &ItemTable,
+    ) -> Option<KnownLocation> {
+        let is_candidate = |known: &&KnownLocation| {
+            (known.board == slot.board_id) == is_own
+                && upper.is_none_or(|upper| known.stamp < upper)
+                && known.stamp != slot.arrival
+                && item.open_arrival.is_none_or(|arrival| !arrival.is_exact || arrival.stamp != known.stamp)
+        };
+        let candidates = items.get_locations(&item.locations).iter().rev().filter(is_candidate);
+        candidates.enumerate().find_map(|(index, &known)| {
+            let model =
+                &mut self.is_equal[index.min(1)][usize::from(known.has_flag)][usize::from(known.is_own)];
+            model.code(coder, (key.board, key.stamp) == (Some(known.board), known.stamp)).then_some(known)
+        })
     }
 }
 
