@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Lets prepared tablets catch up at once over the kernel's TCP, on many machines (docs/tools.md).
 
-`start` and `measure` run on each machine of tablets. `hashes` runs on all machines once they have settled, and
+`start` and `measure` run on each machine of tablets. `hashes` runs everywhere once all have settled, and
 `report` merges their output. Any release since 0.3.0 can be measured.
 """
 
