@@ -73,8 +73,9 @@ written in the middle of a download whose end had the same repairs. Both sides o
   1,481 repair entries, against 1,228 in bold and 1,521 in the row above.
 - The last row is cheaper, but delays every step behind any open download, also on an archive that always has one. It would need the delay per peer.
 - Taking every plausible move as stated, whatever its slice count, passed a sample of the model and gained under 1%.
-- Leaving a losing copy shown if its winner is on an unstored board and it lacks no value was withdrawn: 2 of 9 audit runs saw a task on a board that it had left.
-  Repairing it at once takes the simulator's repairs on uneven from 1,489 to 2,564, and the bytes from 95.6 to 97.5 MB (on slow links, from 234.5 to 236.8 kB a day).
+- A losing copy whose winner is on an unstored board stays shown if it lacks no value. Repairing it at once (10607bf) took the simulator's repairs on uneven from 1,489
+  to 2,564 and the bytes from 95.6 to 97.5 MB, and broke `correctness/permanent_duplicate`, which moves such a copy. The audit's location check rejected such a copy in
+  2 of 9 runs, where the winning move had the losing one in its causal past. Slots cannot tell that from concurrency.
 - A derived view needs no repairs, but then a board's content depends on which other boards a device stores.
 
 | pending tasks | episodes on 40 tablets | share of the tasks shown, sampled hourly | duration: median, p90, longest |

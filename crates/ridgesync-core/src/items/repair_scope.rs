@@ -22,7 +22,7 @@ impl<'a> RepairScope<'a> {
         scope
     }
 
-    /// Whether the boards show the task twice, after a later move or delete, or without a value that one of them knows of.
+    /// Whether the boards show the task twice, although it is deleted, or without a value that one of them knows of.
     pub fn is_inconsistent(&self) -> bool {
         let Some(winner) = self.find_winner() else { return false };
         let mut located = self.slots.iter().filter(|(board, slot)| slot.is_located(*board));
@@ -39,7 +39,8 @@ impl<'a> RepairScope<'a> {
                 true => other_board != board && other.content.registers(*other_board).any(is_ahead),
                 false => other.incarnation > slot.incarnation,
             };
-            winner.board != Some(*board)
+            let is_winner_stored = winner.board.is_none_or(|winner| self.get_slot(winner).is_some());
+            (winner.board != Some(*board) && is_winner_stored)
                 || self.slots.iter().any(|(other, slot)| other != board && slot.is_located(*other))
                 || self.slots.iter().any(is_behind)
         })

@@ -396,16 +396,3 @@ fn a_repair_that_lacks_an_edit_makes_no_slot_due_after_a_complete_one() {
     assert_eq!(network.repair_count, 2);
     network.assert_task("t", Y, json!({"a": 1, "b": 2}));
 }
-
-#[test]
-fn a_copy_is_hidden_at_once_if_a_later_move_leads_to_a_board_that_is_not_stored() {
-    let mut network = Network::new(&[[X, Y], [X, Z]]);
-    network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
-    network.converge();
-    network.commit(0, &[move_task(X, "t", Y)]);
-    network.commit(1, &[move_task(X, "t", Z)]);
-    network.deliver(0, 2);
-    assert_eq!(network.devices[0].boards[&Y].count_items(), 0);
-    network.converge();
-    network.assert_task("t", Z, json!({"a": 1}));
-}
