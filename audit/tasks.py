@@ -107,6 +107,15 @@ class TaskChecker:
                 continue
             require(not problem, f"{problem} in {context}")
 
+    def is_losing_copy(self, task: str, board: str | None, shown: dict[str, int]) -> bool:
+        """Whether the task has not left `board` itself, and its moves involve a board that is not stored."""
+        location = self.locations[task]
+        if board is None or set(location.masks_by_board) <= set(shown):
+            return False
+        applied = location.select_applied({board: shown[board]})
+        current = applied & ~self.find_overwritten(applied)
+        return any(location.values[index] == board for index in iterate_bits(current))
+
     def find_problem(
         self, task: str, initial_board: str, shown: dict[str, int], copies: list[Copy]
     ) -> str | None:
@@ -126,7 +135,9 @@ class TaskChecker:
         if not applied:
             expected.add(initial_board if initial_board in shown else None)
         actual = copies[0].board if copies else None
-        if actual not in expected:
+        if actual not in expected and self.is_losing_copy(task, actual, shown):
+            self.exception_counts["exceptions for losing copies"] += 1
+        elif actual not in expected:
             return f"location: {task} is on {actual}, expected one of {expected},"
         for copy in copies:
             if copy.missing_fields and len(shown) >= self.board_count:

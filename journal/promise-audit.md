@@ -237,3 +237,85 @@ on 272a4e1 and two cores, and found two limits that the docs misstated, in one t
 | 26 | Of 20 joins across two relays, each with its own holder, 16 completed in the first round trip and the rest in the second. | For joiners more than one hop away, a relay carries snapshots of at most 16 distinct cuts. Only the limit of 32 requests was stated. |
 
 Both are deliberate bounds on resources, so the docs now state them as they are.
+
+## Audit of release 0.4.0
+
+A model that wrote none of the engine audited the rewritten sessions, move rules, write-offs and clocks. Every earlier campaign ended with a
+meeting between each tablet and an archive, and judged a conflicted task only at the end. Those two gaps had hidden the worst faults of 0.3.0.
+
+| promise | source | check |
+|---|---|---|
+| Every holder gets a transaction with no direct meeting with an archive: after retention, eviction, a new gateway, a lost archive disk or a write-off | issue 11, item 1 | The five `gateways*` campaigns over 14 simulated days; `chains` |
+| Metering delays by one round trip at most, and never prevents delivery | issue 12 | Round trips under load within those campaigns; `chains` |
+| One copy with every edit, in the step of the conflict; no value that an applied write overwrote; a withheld task is listed as pending | issue 11, item 2 | `audit/tasks.py`, in every read of every campaign |
+| Items with a reused id converge | issue 11, item 2 | Final state, for equality only |
+| A write-off leaves devices equal, and keeps other devices' additions | issue 11, item 3 | `gateways-write-off` |
+| A `request_id` applies once; a cursor names one state | issue 11, items 3 and 5 | All campaigns, as before |
+| No promise depends on a clock; the later edit wins once clocks are right | issue 11, item 4 | Clock faults; `order-after-clock-correction` |
+| `current_as_of_s` is true, and advances | issue 11, item 5 | Each tablet's read against the archives' reads before that time; the last day |
+| A meeting's result and a gateway's status say what still waits | issue 11, item 5 | One manual trial, also with an archive whose clock was 30 days ahead. All values were right. |
+| A state transfer survives cuts and restarts, and continues at another archive or a gateway | issue 12 | `changing-peers`. By hand: 124 kB uncut, 129 kB in four windows at either peer, 169 kB if both sides are killed after each. |
+| Directories of 0.3.0 keep unsent transactions and open conflicts | issue 11 | Every campaign with `--previous-binary`. Some tablets return 9 days later. |
+
+Not checked here: the bytes that a departed task leaves, how long tasks stay pending, the console, power loss, and fleets above 11 nodes.
+
+### Findings
+
+| | finding | cause | state |
+|--:|---|---|---|
+| 27 | Behind a gateway and a courier, a tablet stayed stale for good after 9 days without meetings, an eviction at the courier, or a new courier. Every meeting was `complete`. | Only the relay next to the archive learned that history had expired. | Fixed in a264d8d and 2b2bd86, but see 28 |
+| 28 | Delivery can take more than one round trip: 2 over five relays with no fault, where it had stalled, and up to 4 where a relay lacks the history. | A tablet must first notice that it lags, and ask. | **Open**, and stated in the guarantees. The audit asserts those bounds, and 1 through a single gateway. |
+| 29 | With the archive out of reach for 9 days, a holder's archived edit never passed a metered relay. | A relay without a recent archive keeps no boards. | Now a delay of days, stated in the guarantees |
+| 30 | Joins and stale tablets behind a courier waited 2 days, whatever the number of round trips. | The gateway kept a crew mate's snapshot, whose gap the courier could not fill. | Fixed in 2b2bd86 |
+| 31 | An emptied tablet behind a courier stayed joining for 3 days (1 of 36 runs). | Not traced. It had the snapshots, and could not activate them. | **Open**; not seen again on 10607bf |
+| 32 | After a write-off, a task stayed pending on every device. | A surviving move listed a field whose value was lost. | Fixed in fc981b3 |
+| 33 | After a write-off, two tablets wrote 8 repairs at each flush without end. | Not traced | Seen once, before 4bbaf6e |
+| 34 | A tablet showed a task twice. | A task that returned to the expired slot of its create counted as never moved. | Fixed in f747b12 |
+| 35 | After new snapshots, a tablet showed a moved task without two edits that it had applied. | The repair started from a slot that the snapshot omitted. | Fixed in 5ee3ba4 |
+| 36 | A tablet showed a late copy without edits that it had applied, in about one run of four. | It had removed the expired slot. | Fixed in 8dabab7: no slot is removed |
+| 37 | An archive showed a task twice and did not repair it; devices with equal transactions ended different; a deleted task of 0.3.0 returned without its edits. | Late operations on expired slots | Fixed in 8dabab7: no slot is removed |
+| 38 | A task of 0.3.0 shows twice, or without an applied edit, if its conflict passes through a board that the tablet does not store (15 of 18 upgrade runs). | It has no birth, so only location keys link its slots. | **Open**. It ends with the repair. The audit counts such reads. |
+| 39 | A complete Wi-Fi meeting brought half of an archive's repairs. | Fast and closing sessions counted when repairs were divided. | Fixed |
+| 40 | A staged transfer starts over at an archive that lags behind the other one (46 windows). | That archive lacks entries that the tablet knows to be archived, so it does not wait for them. | **Open**; it costs only bytes |
+| 41 | An emptied archive did not refill through a gateway whose budget of 600 kB was full. Four more round trips and a day changed nothing. One run, by the maintainer of expiry. | Probably the gateway is full of entries that the archive holds back, so it has no room for the missing ones. | **Open** |
+| 42 | A courier at 661 kB of a budget of 600 kB did not serve a stale tablet in 8 round trips. It did after all nodes restarted. | Not traced | **Open** |
+| 43 | A tablet keeps showing a losing copy after it has applied a move of another copy to a board that it does not store. | It waits for the repair. Hiding the copy at once was built, and breaks the regression case `permanent_duplicate`. | No promise covers it, so the audit counts such reads. |
+
+Wrong guesses of the audit itself: it reported a delete that beat a later move, which the rules allow once the delete has expired, and a written-off
+transaction whose state went back, which is that of its reissue.
+
+Two cases were replaced. `holder-repairs-without-archive` had one reader of both destinations, which now repairs the conflict itself. It has a reader for each,
+with the same assertions. `coalesced-steps` has twice the transactions, since each state transfer needs 4,096 that remain.
+
+### Review of the fleet checker
+
+Its rules for round trips are a fair reading of "one round trip of the chain", but weaker in four ways, which [its entry](round-trip-check.md) lists:
+only archives answer, a join voids the answer for all boards, the bound is tested only at the end of some seeds, and a gateway owes nothing unless the state
+of every board fits in three quarters of its budget. The last was fitted to the engine after a seed failed. The checker passed findings 27 and 28 on 100 seeds.
+Its rules 13 and 14, on refills and write-offs, only follow what a device can know. Its rules for items are stricter, apart from outcomes that changed on purpose.
+
+### Review of the changed tests
+
+The tests in `tests/meetings`, `tests/model` and `tests/items` are as strict as before, or follow a rule that changed on purpose. The deleted codec tests have
+counterparts in `codec/tests/transfers.rs`. The exceptions:
+
+| test | change | verdict |
+|---|---|---|
+| `a_tablet_enrolled_after_expiry_relays_its_neighborhood` | Its byte limit is 7 B higher. | Accepted: it still excludes a request. |
+| `a_short_window_brings_the_boards_of_a_tablet_…` | The two tablets share a board, instead of only a terminal. | Weaker, since that feature of 0.3.0 is gone |
+| `a_crew_downloads_its_boards_in_one_response` | It no longer checked that a mate which does not dial can be served. | An assertion was added. |
+| `tests/meetings/links.rs` | Wi-Fi links run at Wi-Fi's rate. | Accepted: the class of a link is now measured. |
+| `repair_model.rs` | The two faulty repair rules and the comparison with 0.1's repair sizes are gone. | Mutants replace the former. |
+
+### Result
+
+| commit | `audit/run.py` | passed | failed | acknowledged transactions | reads |
+|---|---|--:|--:|--:|--:|
+| 10607bf | The quick mode | 66 | 0 | 6,324 | 8,906 |
+| 10607bf | `--upgrades only` from 0.3.0 | 13 | 0 | 11,101 | 15,212 |
+| 10607bf | The five `gateways*` campaigns, `--seed 11 --seed-count 4` | 20 | 0 | 19,542 | 28,155 |
+| 10607bf | Three of them from 0.3.0, `--seed 2 --seed-count 3` | 8 | 1 (42) | 8,977 | 12,802 |
+| 10607bf | `changing-peers`, `crew-coalescing` | 2 | 0 | 10,854 | 3,446 |
+
+Of 70 deliveries under load, 63 took at most one round trip, 6 took two and 1 took three. The other slow checks last ran just after the new sessions landed, and passed.
+The quick mode has only `gateways`. `gateways-archive-loss` can meet finding 41, and belongs there once that is fixed.
