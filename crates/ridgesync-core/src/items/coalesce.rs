@@ -1,5 +1,6 @@
 //! Folds a run of entries into its net effect on each slot.
 
+use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::{
@@ -35,7 +36,7 @@ pub fn coalesce_entries<'a>(
         slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, stamp, slice)));
     }
     slices.sort_by_key(|(board, ..)| *board);
-    let (mut difference, mut operations) = (Difference::new(), Vec::new());
+    let (mut difference, mut operations, mut output) = (Difference::new(), Vec::new(), Vec::new());
     for slices in slices.chunk_by(|left, right| left.0 == right.0) {
         let (board, stamp, _) = slices[0];
         let Some(state) = boards.get(&board).filter(|_| stamp.is_some()) else { continue };
@@ -43,7 +44,9 @@ pub fn coalesce_entries<'a>(
         for &(_, stamp, slice) in slices {
             operations.extend(parse_slice(slice).map(|operation| (stamp, operation)));
         }
-        difference.push((board, coalesce_board(board, state, &operations, latest).into()));
+        output.clear();
+        coalesce_board(board, state, &operations, latest, &mut output);
+        difference.push((board, Bytes::copy_from_slice(&output)));
     }
     difference
 }
@@ -53,10 +56,10 @@ fn coalesce_board(
     state: &BoardState,
     operations: &[StampedOperation<'_>],
     latest: Stamp,
-) -> Vec<u8> {
+    output: &mut Vec<u8>,
+) {
     let mut operations: Vec<_> = operations.iter().collect();
     operations.sort_by_key(|(_, operation)| operation.key());
-    let mut output = Vec::new();
     for operations in operations.chunk_by(|left, right| left.1.key() == right.1.key()) {
         if let (Some(_), first) = operations[0] {
             let mut difference = coalesce_slot(board, state.get_slot_by_key(first.key()), operations);
@@ -64,10 +67,9 @@ fn coalesce_board(
             counters
                 .filter(|counter| counter.changed != counter.initial_stamp)
                 .for_each(|counter| counter.changed = counter.changed.max(latest));
-            difference.write(board, &mut output);
+            difference.write(board, output);
         }
     }
-    output
 }
 
 /// `slot` has applied all of `operations`.

@@ -171,16 +171,8 @@ impl<'a> SliceOperation<'a> {
     /// Reads one operation. Only [`validate_slice`] checks text, order and canonical form.
     #[inline]
     pub fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let head = reader.read_byte()?;
-        let item = reader.read_prefixed()?;
-        let birth = Birth::read(reader, head & HAS_BIRTH != 0)?;
-        let incarnation = Stamp(if head & HAS_INCARNATION == 0 { 0 } else { reader.read_varint()? });
-        let stated_count = if head & HAS_STATED_COUNT == 0 { None } else { Some(reader.read_varint()?) };
-        let mut time = None;
-        if head & HAS_TIME != 0 {
-            let wall_s = reader.read_varint()?;
-            time = Some(WriteTime { wall_s, stamp: read_stamp(reader, Stamp::from_seconds(wall_s))? });
-        }
+        let OperationHeader { head, item, birth, incarnation, stated_count, time } =
+            OperationHeader::read(reader)?;
         let zero = Stamp(0);
         let read_content = |reader: &mut Reader<'a>| {
             let created = read_stamp(reader, zero)?;
@@ -232,6 +224,33 @@ impl<'a> SliceOperation<'a> {
     }
 }
 
+/// The part of a [`SliceOperation`] that precedes its effect.
+struct OperationHeader<'a> {
+    head: u8,
+    item: &'a [u8],
+    birth: Birth,
+    incarnation: Stamp,
+    stated_count: Option<u64>,
+    time: Option<WriteTime>,
+}
+
+impl<'a> OperationHeader<'a> {
+    #[inline(always)]
+    fn read(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
+        let head = reader.read_byte()?;
+        let item = reader.read_prefixed()?;
+        let birth = Birth::read(reader, head & HAS_BIRTH != 0)?;
+        let incarnation = Stamp(if head & HAS_INCARNATION == 0 { 0 } else { reader.read_varint()? });
+        let stated_count = if head & HAS_STATED_COUNT == 0 { None } else { Some(reader.read_varint()?) };
+        let mut time = None;
+        if head & HAS_TIME != 0 {
+            let wall_s = reader.read_varint()?;
+            time = Some(WriteTime { wall_s, stamp: read_stamp(reader, Stamp::from_seconds(wall_s))? });
+        }
+        Ok(Self { head, item, birth, incarnation, stated_count, time })
+    }
+}
+
 impl<'a> Element<'a> for Amount<'a> {
     type Key = &'a [u8];
 
@@ -264,8 +283,8 @@ pub fn parse_slice(slice: &[u8]) -> impl Iterator<Item = SliceOperation<'_>> {
 
 /// The wall time at which `entry` was committed, in Unix seconds. For a repair it can be earlier.
 pub fn find_wall_s(entry: EntryRef<'_>) -> u64 {
-    let first = entry.slices().find_map(|(_, slice)| parse_slice(slice).next());
-    first.and_then(|operation| operation.time).map_or(entry.stamp.seconds(), |time| time.wall_s)
+    let first = entry.slices().find_map(|(_, slice)| OperationHeader::read(&mut Reader::new(slice)).ok());
+    first.and_then(|header| header.time).map_or(entry.stamp.seconds(), |time| time.wall_s)
 }
 
 /// The ids of the items that `slice` changes, ascending.
