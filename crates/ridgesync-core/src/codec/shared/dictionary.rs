@@ -12,7 +12,7 @@
 //! No argument depends on the entry being encoded, or on what was concurrent with what.
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -27,20 +27,27 @@ pub struct Dictionary {
     boards: BoardMap,
     /// The slices after `from`. Empty on the receiver.
     later: HashMap<BoardId, LaterBoard>,
-    /// By the hash of the item key, its first later move out: the entry's index in stamp order, and the board.
-    first_departures: HashMap<u64, (usize, BoardId)>,
+    /// By the hash of the item key, the board of its first later move out.
+    first_departures: HashMap<u64, BoardId>,
 }
 
 #[derive(Default)]
 struct LaterBoard {
     /// By the hash of the item key. A collision could only make a frame fail its checksum.
     slots: HashMap<u64, LaterSlices>,
-    /// The [`hash_write`] of each field and create stamp that a later slice carries to the slot.
-    carried_writes: HashSet<u64>,
-    /// The same for each field that a move out lists before any slice carries it there.
-    listed_writes: HashSet<u64>,
+    /// By the [`hash_write`] of each field and create stamp that a later slice has.
+    writes: HashMap<u64, LaterWrite>,
     /// By the hash of the item key, the slot's first move out.
     departures: HashMap<u64, Departure>,
+}
+
+/// What the later slices do with one field or create stamp.
+#[derive(Clone, Copy, Default)]
+struct LaterWrite {
+    /// A slice carries it to the slot.
+    is_carried: bool,
+    /// A move out lists it before any slice carries it there.
+    is_listed_first: bool,
 }
 
 struct Departure {
@@ -121,25 +128,18 @@ const CREATED: &[u8] = b"\xff";
 impl Dictionary {
     /// `boards` is the state at `from` with the slices of `later_entries` applied.
     pub fn new(boards: BoardMap, later_entries: [&[Entry]; 2]) -> Self {
+        let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
+        let mut first_departures = HashMap::default();
         let mut entries: Vec<&Entry> = later_entries.into_iter().flatten().collect();
         entries.sort_by_key(|entry| entry.stamp);
-        let mut slices = Vec::with_capacity(entries.len());
-        for (index, entry) in entries.iter().enumerate() {
-            slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, index, slice)));
-        }
-        // One board's tables fit in the cache.
-        slices.sort_unstable_by_key(|&(board, index, _)| (board, index));
-        let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
-        let mut first_departures: HashMap<u64, (usize, BoardId)> = HashMap::default();
-        for slices in slices.chunk_by(|left, right| left.0 == right.0) {
-            let later = later.entry(slices[0].0).or_default();
-            for &(board, index, slice) in slices {
+        for entry in entries {
+            for (board, slice) in entry.as_ref().slices() {
+                let later = later.entry(board).or_default();
                 for operation in parse_slice(slice) {
                     let key_hash = hash_key(operation.key());
-                    later.record_operation(entries[index], &operation, key_hash);
+                    later.record_operation(entry, &operation, key_hash);
                     if matches!(operation.effect, Effect::MoveOut { .. }) {
-                        let first = first_departures.entry(key_hash).or_insert((index, board));
-                        *first = (index, board).min(*first);
+                        first_departures.entry(key_hash).or_insert(board);
                     }
                 }
             }
@@ -149,7 +149,7 @@ impl Dictionary {
 
     /// On the sender, the board that the task `key` has left first after `from`.
     pub fn find_first_departure(&self, key: ItemKey<'_>) -> Option<BoardId> {
-        self.first_departures.get(&hash_key(key)).map(|&(_, board)| board)
+        self.first_departures.get(&hash_key(key)).copied()
     }
 
     /// The receiver's slots on `board`, ascending by id. Each is this side's copy, with the receiver's tallies,
@@ -170,10 +170,10 @@ impl Dictionary {
     /// Like [`Dictionary::get_base`], for a `slot` that [`Dictionary::get_slots`] has returned.
     pub fn parse_base<'a>(&'a self, board: BoardId, slot: &'a Slot) -> Base<'a> {
         let later = self.later.get(&board).map(|later| (later, hash_key(slot.key())));
-        let is_carried = |name, stamp| {
-            later.is_some_and(|(later, key_hash)| {
-                later.carried_writes.contains(&hash_write(key_hash, name, stamp))
-            })
+        let find_write = |name, stamp| {
+            let write =
+                later.and_then(|(later, key_hash)| later.writes.get(&hash_write(key_hash, name, stamp)));
+            write.copied().unwrap_or_default()
         };
         let data = slot.parse();
         let departure = later.and_then(|(later, key_hash)| {
@@ -186,25 +186,20 @@ impl Dictionary {
         let moved = arrival.as_ref().and_then(|arrival| arrival.effect.content());
         // A new incarnation resets `created` to 0 without writing it. Any other shared value proves that both
         // sides have the same incarnation, within which fields are never removed.
-        let created =
-            Some(data.content.created).filter(|&created| created.0 != 0 && !is_carried(CREATED, created));
+        let created = Some(data.content.created)
+            .filter(|&created| created.0 != 0 && !find_write(CREATED, created).is_carried);
         let has_all_names = created.is_some() || data.incarnation.0 == 0;
         let mut base = Base { created, has_all_names, ..Base::default() };
         for register in data.content.registers(board) {
             let (name, stamp) = (register.name, register.stamp);
-            let is_carried = is_carried(name, stamp);
-            let is_listed_first = || {
-                later.is_some_and(|(later, key_hash)| {
-                    later.listed_writes.contains(&hash_write(key_hash, name, stamp))
-                })
-            };
+            let LaterWrite { is_carried, is_listed_first } = find_write(name, stamp);
             let find_moved = || moved?.fields.iter().find(|field| (field.name, field.stamp) == (name, stamp));
             let (share, value) = if register.value.is_some() && !is_carried {
                 (Share::StampAndValue, register.value)
-            } else if departure.is_some() && is_listed_first() {
+            } else if is_listed_first && departure.is_some() {
                 (Share::StampAndValue, find_moved().map(|field| field.value))
             } else {
-                (if !is_carried || is_listed_first() { Share::Stamp } else { Share::Nothing }, None)
+                (if is_listed_first || !is_carried { Share::Stamp } else { Share::Nothing }, None)
             };
             base.shares.push(share);
             base.fields
@@ -234,7 +229,7 @@ impl LaterBoard {
         later.has_content |= operation.incarnation.0 != 0 || matches!(effect, Effect::MoveOut { .. });
         let mut record_write = |name: &[u8], stamp: Stamp| {
             later.has_content = true;
-            self.carried_writes.insert(hash_write(key_hash, name, stamp));
+            self.writes.entry(hash_write(key_hash, name, stamp)).or_default().is_carried = true;
         };
         match effect {
             Effect::Create { fields, .. } | Effect::Update { fields, .. } => {
@@ -250,12 +245,9 @@ impl LaterBoard {
             // The author's slot had every listed field that the same transaction did not write.
             Effect::MoveOut { content, .. } => {
                 for field in &content.absent {
-                    let write = hash_write(key_hash, field.name, field.stamp);
-                    if field.stamp >= field.address.stamp {
-                        self.carried_writes.insert(write);
-                    } else if !self.carried_writes.contains(&write) {
-                        self.listed_writes.insert(write);
-                    }
+                    let write = self.writes.entry(hash_write(key_hash, field.name, field.stamp)).or_default();
+                    write.is_carried |= field.stamp >= field.address.stamp;
+                    write.is_listed_first |= !write.is_carried;
                 }
             }
             Effect::Delete { .. } => {}
