@@ -113,6 +113,62 @@ The worst tablets are those with uploads of 40 to 125 kB. An upload has whole en
 The text model is unchanged. On two corpora that it was not tuned on, paragraphs of Perl's manuals and of crates' READMEs, it takes 0.62 and 0.59 of zstd -19 with a
 dictionary, and 0.81 and 0.84 without.
 
+## A second search for headroom
+
+The medians need 2 to 11% less. I expected most of that from a stronger text model and from more priming. **That guess was wrong: one change gained 0.1 to 0.2%, and
+the target stays missed.**
+
+The figures are bytes of upload, cut and difference on seed 5, with frames of 4 KiB. Each cell has a tablet with about 1,300 own transactions, then one with 100 to 200:
+418,296 and 231,727 B on text, 718,576 and 534,840 B on hot. They come from an instrumented copy of the codec, which is not in the repository. An empty cell was not measured.
+
+| change, by itself | text, gain in % | hot, gain in % | result |
+|---|---|---|---|
+| **A location key that one of the item's earlier slots had is a flag** | 0.41, 0.07 | 0.42, 0.08 | Kept (`a1cce0d`). It keeps four keys of each item; two gave 0.25 and 0.06 on hot. |
+| Oracle: priming on every text of the receiver | 1.52, 0.66 | 0.89, 0.44 | The bound for any proof of shared values. It includes the values that are sent again. |
+| Segments of 4 times the frame length instead of 2 | 0.11, 0.07 | 0.13, 0.13 | Frames exceed their target by more. |
+| Segments of 8 times | 0.15, 0.09 | 0.19, 0.22 | The same |
+| Every primed word trains the spelling, not one in four | 0.09, 0.14 | 0.05, 0.07 | Up to four times that part of the CPU time |
+| A stamp's counter, given the counters in its second on all boards | 0.03, 0.03 | 0.10, 0.11 | A hash table entry for each stamp |
+| A write's stamp by its index among those of earlier boards | 0.06, 0.05 | 0.04, 0.01 | The index and the flag cost nearly the 17 bits of a new stamp. |
+| The distance of near stamps, given a moving average | 0.00, 0.00 | 0.03, 0.03 | |
+| The end of a new word by logistic mixing of four predictions | 0.06, 0.05 | | |
+| Spelling contexts of 1 to 4 bytes instead of 0 to 3 | -0.15, -0.15 | | |
+| Update exclusion in the spelling, as in PPM | -0.17, -0.19 | | |
+| Shares learn from one symbol in 3 instead of 13 | 0.06, 0.02 | | |
+| Shares with a four times longer window | -0.01, -0.01 | | |
+| Word frequencies summed eight times as often | 0.05, 0.04 | | |
+| Faster initial adaptation of all bit models | | -0.02, -0.02 | |
+| Eight times as many known id numbers | | 0.03, 0.04 | |
+| Eight times as many successors of a board or word | | 0.01, 0.00 | |
+| No limit on priming | | 0, 0 | Priming already reads all that the sender can prove. |
+
+With the code that was kept, the mean difference of eight tablets fell by 0.13% on text, 0.09% on open, 0.17% on hot and 0.10% on uneven. It adds 24 B for each stored key to the models.
+
+Counters inside the models show why so little is left. On text, a new word takes 28.9 bits where its three syllables have 27.7, and a new stamp takes 17.1 to 17.5 bits where the
+generator's days and nights have 17.2. The models of four uneven tablets took 11 to 21 MB, and none was replaced at the limit of 32 MiB.
+
+I did not build these two:
+
+- **Frames of 16 KiB.** I estimate 0.6% from the headers. But a TLS record is delivered whole, and after 4 silent seconds a tablet asks the second archive. That would happen below 4 kB/s for
+  each session, instead of below 1 kB/s.
+- **Hashes for ids in uploads.** Ids are 37 of the 99 kB that the open tablet with 1,252 transactions uploads, so I estimate 5% of its catch-up, and 1.5% with 200 transactions. No open tablet
+  would reach 0.5.
+
+The next table is on seed 311 with `--hours 73`, which nothing was tuned on. It has one run each, of a build of about `f037bef`, before the kept change. So its differences from seed 207 are not gains.
+
+| workload | median | range | tablets above 0.5 |
+|---|--:|---|--:|
+| reference | 0.378 | 0.36 to 0.40 | 0 |
+| text | 0.494 | 0.47 to 0.51 | 4 |
+| open | 0.545 | 0.53 to 0.57 | 8 |
+| hot | 0.548 | 0.53 to 0.56 | 8 |
+| uneven | 0.516 | 0.44 to 0.54 | 6 |
+
+With the kept change on `f2c1db0`, the eight hot tablets took 0.13% less (median 0.547), and the text tablets 110 B more in 3.3 MB (median 0.494). Other commits lie between the two builds, so neither figure
+is the change's own. The median CPU time of tablet and archive was 1,160 and 1,905 ms before and 1,000 and 1,955 ms after on hot, and 660, 860, 665 and 840 ms on text, in single runs at a load average above 100.
+
+Open, hot and uneven reach 0.5 only if less is sent: no ids or stamps for tasks that only pass through the scope. That is a change to the item rules, not to the codec.
+
 ## CPU
 
 The target was half the tablet's CPU per transaction. **On the reference it doubled instead.** The median of eight tablets took 125, 140 and 150 ms with release 0.3, and 285, 300
