@@ -212,6 +212,13 @@ impl<S: Store> Replica<S> {
     }
 
     fn learn_request(&mut self, mut request: JoinRequest, wall_s: u64) -> Result<(), StoreError> {
+        // A device with an emptied disk or a corrected clock can issue a lower version than that of its last request.
+        if let Some((known, _)) = self.state.neighborhood.requests.get(&request.device)
+            && request.hop_count == 0
+            && (&known.boards, known.needs_snapshots) != (&request.boards, request.needs_snapshots)
+        {
+            request.version = request.version.max(Stamp(known.version.0.saturating_add(1)));
+        }
         request.hop_count = request.hop_count.saturating_add(1);
         if request.device == self.state.device || !self.state.neighborhood.accepts_request(&request) {
             return Ok(());

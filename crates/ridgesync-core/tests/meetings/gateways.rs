@@ -285,3 +285,20 @@ fn a_holder_serves_a_tablet_through_a_relay_after_nine_days_without_an_archive()
     }
     assert_eq!(fleet.get_count(CREW[0], 'A'), Some(1));
 }
+
+#[test]
+fn a_request_after_an_emptied_disk_replaces_one_from_a_clock_that_was_ahead() {
+    let mut fleet = Fleet::new(&["*", "ABZ"]);
+    dispatch(&mut fleet);
+    let relay = fleet.add_device("Z");
+    fleet.now.wall_s += 3_600;
+    let joiner = fleet.add_device("A");
+    fleet.run_meeting(joiner, relay, true);
+    fleet.now.wall_s -= 3_600;
+    fleet.replicas[joiner] = fleet.open_replica(joiner, false, Default::default());
+    fleet.change_replica_set(joiner, "B", "");
+    for [dialer, listener] in [[joiner, relay], [relay, ARCHIVE], [joiner, relay]] {
+        fleet.run_meeting(dialer, listener, true);
+    }
+    assert_eq!(fleet.get_count(joiner, 'B'), Some(1));
+}
