@@ -34,6 +34,13 @@ its boards are four days old, it declares itself stale. That last rule covers ev
 Chains of 1 to 12 relays with every link metered deliver in two round trips. The other cases take longer than the one extra round trip that was
 the target: three round trips behind a gateway and a courier, and four after an eviction. Expired history takes two, as in 0.3.0.
 
+## Neighbors that an archive guesses
+
+0.3.0 told a tablet the boards of all tablets at its IP address, which with another change cut the excess delay of a small fleet from 8.8% to 6.6%. A
+replacement named the tablets that share the most boards with it. That was deleted. A guess also causes the second download of the tablet's own history, so
+a default meeting that was current after 0.18 MB went on to 2.2 MB, and on the hot workload from 0.55 to 4.35 MB. With 500 tablets, that relay work starved
+the archive's catch-ups. The excess delay of 400 simulated tablets was 5.5% with the guess, and was not measured without it.
+
 ## Ages and refills
 
 A board's age travels as an archive's time together with a cut that has all that the archive had then, and counts once that cut is visible. The time of

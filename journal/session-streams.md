@@ -17,7 +17,8 @@ mechanisms, several selected by the handshake's round trip or by the peer's IP a
 Urgent streams and relay streams have separate rounds. A first version had one round, and a live edit then waited for a relay response.
 
 One scheduler per device hands out a turn per link class and round. It replaces the turns of fast sessions and the link groups. A silent
-holder loses its turn after 4 s but stays open, since a satellite link can stall for 70 s.
+holder loses its turn after 4 s and two round trips, but stays open, since a satellite link can stall for 70 s. With 4 s alone, one retransmission at
+1,400 ms made leaders download from both archives: 560 to 780 kB instead of about 230.
 
 ## Measured
 

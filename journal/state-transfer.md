@@ -21,7 +21,7 @@ Snapshots are the same pieces against the empty board.
 ## Measured
 
 In the core's tests, with 5,000 entries and 185 kB: after three windows of a quarter each, at two archives, with a restart and an own edit
-after each, the last meeting takes under 40%. After a stall at the half, the other archive sends under 60%, and starts within 5 s.
+after each, the last meeting takes under 40%. After a stall at the half, the other archive sends under 60%, and starts within 6.4 s.
 
 A first version continued only at a sender that showed the requester's whole cut. An archive that lagged by one entry started over with steps:
 144 of 185 kB in that last meeting.

@@ -1,6 +1,6 @@
 //! Routes each message to the component that handles it, and polls the components in order.
 
-use super::announce::{Announce, NeighborGossip, ReportExchange, send_likely_neighbors};
+use super::announce::{Announce, NeighborGossip, ReportExchange};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
@@ -41,8 +41,6 @@ pub(super) struct Components {
     /// The wall time of the last `Met`, and the number of names that the peer had then.
     last_meeting: Option<(u64, u32)>,
     is_peer_synced: bool,
-    /// Whether the peer's first request on its active boards spanned many archived entries.
-    has_long_catch_up: bool,
 }
 
 impl Components {
@@ -64,7 +62,6 @@ impl Components {
             download: None,
             last_meeting: None,
             is_peer_synced: false,
-            has_long_catch_up: false,
         }
     }
 
@@ -182,11 +179,6 @@ impl Components {
             }
             Message::Synced => self.is_peer_synced = true,
             Message::Request(stream, request) => {
-                if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &*request {
-                    let span = || inputs.state.archived.difference(from).count_dots();
-                    self.has_long_catch_up =
-                        inputs.state.is_archive && span() >= inputs.get_tuning().min_long_span;
-                }
                 observe_request(stream, &request, inputs, peer, channel);
                 self.serve.receive_request(stream, *request)?;
             }
@@ -290,9 +282,6 @@ impl Components {
         let holds = Holds { is_awaiting_urgent, awaits_upload: takes_uploads && is_awaiting_urgent };
         if let Some(cut) = self.serve.poll_responses(inputs, (peer, holds), channel)? {
             self.opening.renew_baseline(cut, inputs, peer, channel);
-            if std::mem::take(&mut self.has_long_catch_up) && channel.link.is_uplink() && peer.is_relaying() {
-                send_likely_neighbors(inputs, peer, channel);
-            }
             // Announcements have waited for the response.
             channel.wake_ms = inputs.now.monotonic_ms;
         }

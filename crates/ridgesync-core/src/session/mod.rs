@@ -38,6 +38,9 @@ use self::wire::read_frame;
 use crate::store::StoreError;
 use crate::{Delivery, Time};
 
+/// A handshake that took longer has waited for a lost packet or for the peer.
+const MAX_COUNTED_ROUND_TRIP_MS: u64 = 1_500;
+
 /// The protocol state of one connection. It only reads the replica, so sessions run in parallel.
 ///
 /// After every [`Session::receive`] or [`Session::poll_transmit`], failed ones included, the host ingests
@@ -74,6 +77,7 @@ impl Session {
                 peer,
                 is_peer_archive,
                 is_uplink: channel.link.is_uplink(),
+                round_trip_ms: config.round_trip_ms.min(MAX_COUNTED_ROUND_TRIP_MS),
                 ..LinkState::default()
             };
             hub.lock_scheduler().insert_link(hub.id, link, now_ms);

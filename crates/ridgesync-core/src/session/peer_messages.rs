@@ -29,8 +29,12 @@ pub(super) fn receive_inventory(
     peer.steps_count += u64::from(inventory.has_steps);
     peer.known_dots = inventory.stored.union(&peer.known_dots);
     peer.visible = inventory.visible.union(&peer.visible);
+    let missing_count = inventory.archived.union(&state.archived).difference(&inventory.visible).count_dots();
     peer.inventory = Some(inventory);
-    inputs.hub.update_link(|link| link.peer_visible = peer.visible.clone());
+    let is_peer_behind = missing_count >= inputs.get_tuning().min_long_span;
+    inputs.hub.update_link(|link| {
+        (link.peer_visible, link.is_peer_behind) = (peer.visible.clone(), is_peer_behind)
+    });
 }
 
 /// Tells the replica which of its unforwarded entries have a second copy, now that the peer stores `dots`.
@@ -61,9 +65,6 @@ pub(super) fn observe_request(
             peer.subscribed_boards = previous.union(scope).union(&active.crew_scope);
             peer.visible = from.union(&peer.visible);
             inputs.hub.update_link(|link| link.peer_active = scope.set.clone());
-            if is_new && inputs.state.is_archive {
-                inputs.hub.lock_replica_sets().insert(inputs.config.peer, scope.set.clone());
-            }
             peer.is_gateway = active.is_gateway;
             deliver_peer_boards(inputs, peer, channel);
         }

@@ -168,3 +168,14 @@ fn a_large_item_resumes_while_its_board_changes() {
     assert!(window_count > Some(1), "{window_count:?}");
     assert_eq!(fleet.hash_board(joiner, 'X'), fleet.hash_board(0, 'X'), "{window_count:?}");
 }
+
+#[test]
+fn a_left_board_with_an_unarchived_write_is_still_served_to_a_joiner() {
+    let mut fleet = Fleet::new(&["*", "AB"]);
+    fleet.add(1, "A");
+    fleet.change_replica_set(1, "", "A");
+    fleet.pass_day();
+    let joiner = fleet.add_device("A");
+    fleet.run_meeting(joiner, 1, true);
+    assert_eq!(fleet.get_count(joiner, 'A'), Some(1));
+}

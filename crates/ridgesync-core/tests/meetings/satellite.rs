@@ -226,26 +226,6 @@ fn a_live_edit_of_the_archive_starts_no_round_when_it_becomes_archived() {
 }
 
 #[test]
-fn a_short_window_brings_the_boards_of_a_tablet_that_shares_a_board() {
-    let [courier, stranger, _] = TABLETS;
-    let mut network = Network::new(Fleet::new(&["*", "ABX", "A", "AB"]), ARCHIVE);
-    network.relay = true;
-    // Tablets forget whose boards they have seen after two periods.
-    for _ in 0..2 {
-        network.fleet.now.wall_s += 3 * 86_400;
-        network.fleet.replicas[courier].maintain(network.fleet.now).unwrap();
-        network.fleet.flush(courier);
-    }
-    network.meet_archive(stranger);
-    (0..2_100).for_each(|index| network.fleet.create_large_item(AUTHOR, 'X', &index.to_string(), 1, 60));
-    network.fleet.add(AUTHOR, "B");
-    network.fleet.run_meeting(AUTHOR, ARCHIVE, false);
-    interrupt_meeting(&mut network, courier, 10_000);
-    network.fleet.run_meeting(stranger, courier, false);
-    assert_eq!(network.fleet.get_count(stranger, 'B'), Some(1));
-}
-
-#[test]
 fn a_join_from_a_holder_does_not_wait_for_another_sessions_catch_up() {
     let (mut network, [joiner, ..], holder) = (create_backlog(["A"; 3]), TABLETS, 5);
     // The default threshold leaves this catch-up uncoalesced, so it has several steps.

@@ -108,7 +108,10 @@ fn a_transfer_continues_at_the_other_archive_after_a_few_silent_seconds() {
     assert_current(&network, TABLET);
     let (byte_count, duration_ms) = (network.links[1].byte_count, network.fleet.now.monotonic_ms - stall_ms);
     assert!(byte_count < single_bytes * 6 / 10, "{byte_count} of {single_bytes}");
-    assert!(duration_ms < 5_000 + byte_count as u64 / 20, "duration_ms {duration_ms} for {byte_count} B");
+    assert!(
+        duration_ms < 5_000 + 2 * SATELLITE_ROUND_TRIP_MS + byte_count as u64 / 20,
+        "duration_ms {duration_ms} for {byte_count} B"
+    );
     assert_eq!(network.hubs[ARCHIVES[1]].get_path_count(ProtocolPath::TransferResumed), 1);
 
     // The first session has stayed open.
@@ -246,4 +249,16 @@ fn entries_that_are_encoded_ahead_count_as_sent_only_when_written() {
 
     let link = network.complete_meetings().remove(0);
     assert_eq!(link.get_listener_progress().entries_sent, link.get_dialer_progress().entries_received);
+}
+
+#[test]
+fn an_archive_that_is_refilling_puts_no_other_on_standby() {
+    let mut network = create_backlog('A', 5_000);
+    network.meet_archive(TABLET);
+    network.fleet.replicas[ARCHIVES[0]] = network.fleet.open_replica(ARCHIVES[0], true, Default::default());
+    ARCHIVES.into_iter().for_each(|archive| network.connect([TABLET, archive], SATELLITE_ROUND_TRIP_MS));
+    network.run_for(20_000);
+    network.fleet.add(ARCHIVES[1], "A");
+    network.run_for(1_000);
+    assert_eq!(network.fleet.get_count(TABLET, 'A'), Some(1));
 }

@@ -9,12 +9,6 @@ use crate::{BoardSet, DeviceId, DotSet, Stamp, View};
 /// Unless they have grown, the boards of neighbors are sent only to a peer that has not been met for this long.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
 
-/// An archive takes two tablets to be near each other if they share one in this many of the first one's boards.
-const MIN_SHARED_DIVISOR: usize = 8;
-
-/// It names at most this many times a tablet's number of boards as those of its likely neighbors.
-const MAX_LIKELY_BOARDS_FACTOR: usize = 6;
-
 /// An archive tells a peer what it has lost at most this often.
 const REFILL_INTERVAL_MS: u64 = 60_000;
 
@@ -143,27 +137,5 @@ impl NeighborGossip {
                 dots: dots.into(),
             }));
         }
-    }
-}
-
-/// After a long catch-up on an uplink, an archive names the boards of the tablets that the peer will probably meet:
-/// those with which it shares the most boards. The peer has not met all of them yet.
-pub fn send_likely_neighbors(inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
-    let own_count = peer.active.len();
-    let mut others: Vec<(usize, BoardSet)> =
-        inputs.hub.lock_replica_sets().values().map(|boards| (0, boards.clone())).collect();
-    others
-        .iter_mut()
-        .for_each(|(shared_count, boards)| *shared_count = boards.intersection(&peer.active).len());
-    others.retain(|(shared_count, _)| *shared_count > own_count / MIN_SHARED_DIVISOR);
-    others.sort_by_key(|(shared_count, _)| std::cmp::Reverse(*shared_count));
-    let mut boards = peer.subscribed_boards.clone();
-    for (_, other) in others {
-        boards = Some(boards.union(&other))
-            .filter(|union| union.len() <= MAX_LIKELY_BOARDS_FACTOR * own_count)
-            .unwrap_or(boards);
-    }
-    if boards != peer.subscribed_boards {
-        channel.send(Message::Neighbors([boards.clone().into(), boards.into()]));
     }
 }

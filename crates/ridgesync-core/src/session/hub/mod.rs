@@ -6,7 +6,6 @@ mod reservation;
 mod scheduler;
 mod unarchived_index;
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -17,7 +16,6 @@ pub(super) use self::reservation::Reservation;
 pub(super) use self::scheduler::{Crew, LinkState, Scheduler};
 use self::unarchived_index::UnarchivedIndex;
 use super::history::SharedHistory;
-use crate::{BoardSet, DeviceId};
 
 /// Coordinates the sessions of one device. Clones share their state.
 #[derive(Clone, Debug, Default)]
@@ -32,8 +30,6 @@ struct Shared {
     history: Mutex<SharedHistory>,
     unarchived_index: Mutex<UnarchivedIndex>,
     repair_claims: Mutex<RepairClaims>,
-    /// On an archive, the active boards of each tablet that has asked it since its start.
-    replica_sets: Mutex<BTreeMap<DeviceId, BoardSet>>,
     planned_bytes: PlannedBytes,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
 }
@@ -79,10 +75,6 @@ impl Registration {
 
     pub fn lock_repair_claims(&self) -> MutexGuard<'_, RepairClaims> {
         lock(&self.hub.0.repair_claims)
-    }
-
-    pub fn lock_replica_sets(&self) -> MutexGuard<'_, BTreeMap<DeviceId, BoardSet>> {
-        lock(&self.hub.0.replica_sets)
     }
 
     pub fn get_planned_bytes(&self) -> &PlannedBytes {

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 use crate::session::wire::{Claim, Phase};
 use crate::{BoardSet, DeviceId, DotSet};
 
-/// A session with an open request loses its turn after this long without a byte.
+/// A session with an open request loses its turn after this long and two round trips without a byte, which is more than
+/// the retransmission of a lost packet takes.
 const STALL_MS: u64 = 4_000;
 
 /// A waiting session keeps its position for this long after its last poll, or after the turn became free.
@@ -40,6 +41,9 @@ pub struct LinkState {
     pub peer: DeviceId,
     pub is_peer_archive: bool,
     pub is_uplink: bool,
+    pub round_trip_ms: u64,
+    /// Whether the peer lacked many archived entries at its last inventory, as an archive does while it refills.
+    pub is_peer_behind: bool,
     /// For urgent and for relay data.
     pub turns: [Turn; 2],
     /// On an uplink, this device's download.
@@ -163,7 +167,10 @@ impl Scheduler {
         let is_archive_uplink = |link: &LinkState| link.is_uplink && link.is_peer_archive;
         let is_stalled = |id, link: &LinkState| matches!(link.turns[0], Turn::Holding(ms) if now_ms >= self.get_stall_ms(id, ms));
         self.links.get(&id).is_some_and(is_archive_uplink)
-            && self.links.range(..id).any(|(id, link)| is_archive_uplink(link) && !is_stalled(*id, link))
+            && self
+                .links
+                .range(..id)
+                .any(|(id, link)| is_archive_uplink(link) && !link.is_peer_behind && !is_stalled(*id, link))
     }
 
     /// This device's most advanced claim, with its number.
@@ -199,7 +206,7 @@ impl Scheduler {
     }
 
     fn get_stall_ms(&self, id: u64, start_ms: u64) -> u64 {
-        self.activity[&id].0.max(start_ms) + STALL_MS
+        self.activity[&id].0.max(start_ms) + STALL_MS + 2 * self.links[&id].round_trip_ms
     }
 
     fn has_reader(&self, writer_id: u64) -> bool {
