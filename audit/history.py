@@ -188,9 +188,9 @@ class Checker:
             missing_masks = []
             for reads in self.archive_reads.values():
                 position = bisect.bisect(reads, age_s, key=lambda read: read[0])
-                # A disk loss within the second of `age_s` can precede that time.
+                # An archive rounds an age down by up to 2 s, and can have lost its disk in between.
                 nearby = reads[
-                    max(position - 1, 0) : bisect.bisect(reads, age_s + 1, key=lambda read: read[0])
+                    max(position - 1, 0) : bisect.bisect(reads, age_s + 2, key=lambda read: read[0])
                 ]
                 missing_masks += (
                     [read.get(board, 0) & ~shown[board] for _, read in nearby] if position else [0]

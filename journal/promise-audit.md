@@ -267,7 +267,7 @@ Not checked here: the bytes that a departed task leaves, how long tasks stay pen
 | 28 | Delivery can take more than one round trip: 2 over five relays with no fault, where it had stalled, and up to 4 where a relay lacks the history. | A tablet must first notice that it lags, and ask. | **Open**, and stated in the guarantees. The audit asserts those bounds, and 1 through a single gateway. |
 | 29 | With the archive out of reach for 9 days, a holder's archived edit never passed a metered relay. | A relay without a recent archive keeps no boards. | Now a delay of days, stated in the guarantees |
 | 30 | Joins and stale tablets behind a courier waited 2 days, whatever the number of round trips. | The gateway kept a crew mate's snapshot, whose gap the courier could not fill. | Fixed in 2b2bd86 |
-| 31 | An emptied tablet behind a courier stayed joining for 3 days (1 of 36 runs). | Not traced. It had the snapshots, and could not activate them. | **Open**; not seen again on 10607bf |
+| 31 | An emptied tablet behind a courier stayed joining for 3 days (1 of 36 runs). | Its new request had a lower version than the one from before the loss. | Fixed in 5168bf3 |
 | 32 | After a write-off, a task stayed pending on every device. | A surviving move listed a field whose value was lost. | Fixed in fc981b3 |
 | 33 | After a write-off, two tablets wrote 8 repairs at each flush without end. | Not traced | Seen once, before 4bbaf6e |
 | 34 | A tablet showed a task twice. | A task that returned to the expired slot of its create counted as never moved. | Fixed in f747b12 |
@@ -280,6 +280,7 @@ Not checked here: the bytes that a departed task leaves, how long tasks stay pen
 | 41 | An emptied archive did not refill through a gateway whose budget of 600 kB was full. Four more round trips and a day changed nothing. One run, by the maintainer of expiry. | Probably the gateway is full of entries that the archive holds back, so it has no room for the missing ones. | **Open** |
 | 42 | A courier at 661 kB of a budget of 600 kB did not serve a stale tablet in 8 round trips. It did after all nodes restarted. | Not traced | **Open** |
 | 43 | A tablet keeps showing a losing copy after it has applied a move of another copy to a board that it does not store. | It waits for the repair. Hiding the copy at once was built, and breaks the regression case `permanent_duplicate`. | No promise covers it, so the audit counts such reads. |
+| 44 | A tablet that was restored from a backup of 0.3.0 showed a task without an applied edit in one read, although it stored every board involved. The next read was right. | Not traced. One of 46 upgrade runs. | **Open** |
 
 Wrong guesses of the audit itself: it reported a delete that beat a later move, which the rules allow once the delete has expired, and a written-off
 transaction whose state went back, which is that of its reissue.
@@ -316,6 +317,13 @@ counterparts in `codec/tests/transfers.rs`. The exceptions:
 | 10607bf | The five `gateways*` campaigns, `--seed 11 --seed-count 4` | 20 | 0 | 19,542 | 28,155 |
 | 10607bf | Three of them from 0.3.0, `--seed 2 --seed-count 3` | 8 | 1 (42) | 8,977 | 12,802 |
 | 10607bf | `changing-peers`, `crew-coalescing` | 2 | 0 | 10,854 | 3,446 |
+| 836bb18 | The quick mode | 65 | 0 | 5,953 | 8,106 |
+| 836bb18 | `--upgrades only` | 11 | 1 (44) | 11,485 | 15,182 |
+| 836bb18 | `archive-loss`, `damage` and `tablet-loss` from 0.3.0, `--seed-count 4` | 12 | 0 | 19,739 | 26,261 |
+| 836bb18 | The five `gateways*` campaigns, `--seed 21 --seed-count 2` | 9 | 1 (below) | 10,865 | 14,965 |
 
-Of 70 deliveries under load, 63 took at most one round trip, 6 took two and 1 took three. The other slow checks last ran just after the new sessions landed, and passed.
+That last failure was a board whose age lay 1.65 s before a restore of the archive, and which lacked what the restore had removed. An archive rounds an age down by up to
+2 s, and the check allowed for 1 s. It now allows 2 s, which matters only across a disk loss. Nobody else has reviewed that change, nor the two replaced cases.
+
+Of 70 deliveries under load on 10607bf, 63 took at most one round trip, 6 took two and 1 took three. The other slow checks last ran just after the new sessions landed, and passed.
 The quick mode has only `gateways`. `gateways-archive-loss` can meet finding 41, and belongs there once that is fixed.
