@@ -11,7 +11,7 @@ use crate::network::*;
 fn create_network() -> Network {
     let mut network = Network::new(&[&[X, Y][..], &[X, Z], &[X], &[Y], &[Z]]);
     network.commit(0, &[create_task(X, "t", &[("a", 1)]), create_supply(X, "s", 10)]);
-    network.converge();
+    network.deliver_until_converged();
     network
 }
 
@@ -24,7 +24,7 @@ fn later_move_wins_and_both_draws_count() {
     let mut network = create_network();
     let stamp = network.commit(0, &[move_task(X, "t", Y), add_to_count(X, "s", -7)]);
     network.commit(1, &[move_task(X, "t", Z), add_to_count(X, "s", -6)]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Z, json!({"a": 1}));
     assert_count(&network, -3);
     let superseded = Conflict::SupersededMove { item: "t".into(), to: Y, stamp, winner: Some(Z) };
@@ -38,13 +38,13 @@ fn later_of_move_and_delete_wins() {
     let mut network = create_network();
     network.commit(0, &[move_task(X, "t", Y)]);
     network.commit(2, &[delete_item(X, "t")]);
-    network.converge();
+    network.deliver_until_converged();
     assert_eq!(network.find_copies("t").len(), 0);
 
     let mut network = create_network();
     network.commit(2, &[delete_item(X, "t")]);
     network.commit(0, &[move_task(X, "t", Y)]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Y, json!({"a": 1}));
 }
 
@@ -53,7 +53,7 @@ fn edits_and_removals_follow_a_concurrent_move() {
     let mut network = create_network();
     network.commit(2, &[set_field(X, "t", "b", Some(2)), set_field(X, "t", "a", None::<i64>)]);
     network.commit(0, &[move_task(X, "t", Y)]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Y, json!({"b": 2}));
 }
 
@@ -100,7 +100,7 @@ fn create_pending_task() -> Network {
 #[test]
 fn an_older_copy_is_pending_until_the_departed_edit_returns() {
     let mut network = create_pending_task();
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", X, json!({"a": 2, "b": 3}));
 }
 
@@ -118,12 +118,12 @@ fn a_pending_task_can_be_set_moved_and_deleted() {
     network.deliver(1, 2);
     network.commit(1, &[move_task(X, "t", Z)]);
     assert_pending(&network, 1, (Z, "t"), &[("b", 3)], Y);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Z, json!({"a": 2, "b": 3}));
 
     let mut network = create_pending_task();
     network.commit(2, &[delete_item(X, "t")]);
-    network.converge();
+    network.deliver_until_converged();
     assert_eq!(network.find_copies("t").len(), 0);
 }
 
@@ -131,7 +131,7 @@ fn a_pending_task_can_be_set_moved_and_deleted() {
 fn an_older_copy_is_pending_on_a_board_that_an_edit_only_passed_through() {
     let mut network = Network::new(&[&[X, Y][..], &[X, Y], &[Y]]);
     network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
-    network.converge();
+    network.deliver_until_converged();
     network.commit(0, &[set_field(X, "t", "a", Some(2))]);
     network.commit(0, &[move_task(X, "t", Y)]);
     network.commit(0, &[move_task(Y, "t", X)]);
@@ -139,7 +139,7 @@ fn an_older_copy_is_pending_on_a_board_that_an_edit_only_passed_through() {
     network.commit(1, &[move_task(X, "t", Y)]);
     network.deliver(2, network.log.len() - 1);
     assert_pending(&network, 2, (Y, "t"), &[], X);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Y, json!({"a": 2}));
 }
 
@@ -147,7 +147,7 @@ fn an_older_copy_is_pending_on_a_board_that_an_edit_only_passed_through() {
 fn a_device_without_the_source_board_shows_one_copy_with_both_edits() {
     let mut network = Network::new(&[&[X, Y][..], &[X, Z], &[Y, Z]]);
     network.commit(0, &[create_task(X, "t", &[])]);
-    network.converge();
+    network.deliver_until_converged();
     network.commit(0, &[move_task(X, "t", Y), set_field(Y, "t", "a", Some(1))]);
     network.commit(1, &[move_task(X, "t", Z), set_field(Z, "t", "b", Some(2))]);
     (1..3).for_each(|index| network.deliver(2, index));
@@ -160,7 +160,7 @@ fn a_repair_that_does_not_know_of_a_departure_from_its_winning_board_still_reach
     const W: BoardId = BoardId(4);
     let mut network = Network::new(&[&[X, Y, Z][..], &[W, Y], &[X, W], &[Y], &[Z]]);
     network.commit(0, &[create_task(X, "t", &[])]);
-    network.converge();
+    network.deliver_until_converged();
     network.commit(0, &[move_task(X, "t", Y)]);
     network.commit(0, &[move_task(Y, "t", Z)]);
     network.commit(2, &[move_task(X, "t", W)]);
@@ -169,7 +169,7 @@ fn a_repair_that_does_not_know_of_a_departure_from_its_winning_board_still_reach
     network.deliver(2, 4);
     network.repair(2);
     network.devices.drain(..2);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Y, json!({}));
 }
 
@@ -179,7 +179,7 @@ fn a_departed_task_leaves_no_value_behind() {
     network.commit(0, &[set_field(X, "t", "note", Some("culvert washed out"))]);
     network.commit(0, &[move_task(X, "t", Y)]);
     network.commit(2, &[set_field(X, "t", "other", Some("culvert is clear"))]);
-    network.converge();
+    network.deliver_until_converged();
     let bytes = network.devices[2].boards[&X].to_bytes();
     assert!(!bytes.windows(7).any(|window| window == b"culvert"));
     assert_eq!(network.devices[2].boards[&X].find_departure(X, "t"), Some(Y));
@@ -190,7 +190,7 @@ fn the_report_names_the_move_whose_branch_lost() {
     const W: BoardId = BoardId(4);
     let mut network = Network::new(&[[X, Y, Z, W]; 3]);
     network.commit(0, &[create_task(X, "t", &[])]);
-    network.converge();
+    network.deliver_until_converged();
     network.commit(0, &[move_task(X, "t", Y)]);
     let stamp = network.commit(1, &[move_task(X, "t", Z)]);
     network.commit(0, &[move_task(Y, "t", W)]);
@@ -227,7 +227,7 @@ fn a_create_merges_with_a_concurrent_one_whose_task_has_moved() {
     network.commit(1, &[create_task(X, "u", &[("b", 2)])]);
     network.deliver(2, network.log.len() - 1);
     assert_pending(&network, 2, (X, "u"), &[("b", 2)], Y);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("u", X, json!({"a": 1, "b": 2}));
 }
 
@@ -236,7 +236,7 @@ fn additions_in_the_transactions_of_concurrent_creates_all_count() {
     let mut network = create_network();
     network.commit(0, &[create_supply(X, "pump", 50), add_to_count(X, "pump", 5)]);
     network.commit(1, &[create_supply(X, "pump", 20), add_to_count(X, "pump", 3)]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_item("pump", X, json!({"fields": {}, "counters": {"count": 28}}));
 }
 
@@ -254,7 +254,7 @@ fn delete_beats_later_set_and_add_without_a_repair() {
     let mut network = create_network();
     network.commit(0, &[delete_item(X, "t"), delete_item(X, "s")]);
     network.commit(1, &[set_field(X, "t", "a", Some(2)), add_to_count(X, "s", 1)]);
-    network.converge();
+    network.deliver_until_converged();
     assert_eq!((network.find_copies("t").len(), network.find_copies("s").len()), (0, 0));
     assert_eq!(network.repair_count, 0);
 }
@@ -265,7 +265,7 @@ fn equal_stamps_are_ordered_by_board() {
     let first = network.try_commit(0, &[set_field(X, "t", "a", Some(9)), move_task(X, "t", Y)]);
     let second = network.try_commit(1, &[set_field(X, "t", "a", Some(5)), move_task(X, "t", Z)]);
     assert_eq!(first, second);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Z, json!({"a": 5}));
 }
 
@@ -273,13 +273,13 @@ fn equal_stamps_are_ordered_by_board() {
 fn concurrent_creates_merge_also_after_a_delete() {
     let mut network = create_network();
     network.commit(0, &[delete_item(X, "t"), delete_item(X, "s")]);
-    network.converge();
+    network.deliver_until_converged();
     for (task, supply) in [("t", "s"), ("new task", "new supply")] {
         network.commit(0, &[create_task(X, task, &[("b", 1), ("c", 1)]), create_supply(X, supply, 50)]);
         network.commit(0, &[add_to_count(X, supply, -1)]);
         network.commit(1, &[create_task(X, task, &[("c", 2)]), create_supply(X, supply, 20)]);
         network.commit(1, &[add_to_count(X, supply, -2)]);
-        network.converge();
+        network.deliver_until_converged();
         network.assert_task(task, X, json!({"b": 1, "c": 2}));
         network.assert_item(supply, X, json!({"fields": {}, "counters": {"count": 17}}));
     }
@@ -291,7 +291,7 @@ fn an_item_that_is_created_anew_ignores_later_writes_to_the_old_one() {
     network.commit(0, &[delete_item(X, "t"), delete_item(X, "s"), create_supply(X, "s", 5)]);
     network.commit(0, &[create_task(X, "t", &[("b", 2)])]);
     network.commit(1, &[set_field(X, "t", "c", Some(3)), add_to_count(X, "s", 100)]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", X, json!({"b": 2}));
     assert_count(&network, 5);
 }
@@ -301,10 +301,10 @@ fn id_created_anew_on_another_board_moves_back_without_old_values() {
     let mut network = create_network();
     network.commit(0, &[delete_item(X, "t"), delete_item(X, "s")]);
     network.commit(3, &[create_task(Y, "t", &[("b", 2)]), create_task(Y, "s", &[])]);
-    network.converge();
+    network.deliver_until_converged();
     network.commit(3, &[set_field(Y, "t", "c", Some(3))]);
     network.commit(0, &[move_task(Y, "t", X), move_task(Y, "s", X)]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", X, json!({"b": 2, "c": 3}));
     network.assert_task("s", X, json!({}));
 }
@@ -313,10 +313,10 @@ fn id_created_anew_on_another_board_moves_back_without_old_values() {
 fn create_of_a_moved_id_is_refused_or_keeps_both_tasks() {
     let mut network = create_network();
     network.commit(0, &[move_task(X, "t", Y)]);
-    network.converge();
+    network.deliver_until_converged();
     assert_eq!(network.try_commit(0, &[create_task(X, "t", &[])]).unwrap_err().code(), "item_exists");
     network.commit(2, &[create_task(X, "t", &[("b", 2)])]);
-    network.converge();
+    network.deliver_until_converged();
     let copies = network.find_copies("t");
     assert_eq!(json!([copies[&X].fields, copies[&Y].fields]), json!([{"b": 2}, {"a": 1}]));
 }
@@ -325,7 +325,7 @@ fn create_of_a_moved_id_is_refused_or_keeps_both_tasks() {
 fn a_move_onto_another_task_with_the_same_id_is_refused() {
     let mut network = create_network();
     network.commit(3, &[create_task(Y, "t", &[("b", 2)])]);
-    network.converge();
+    network.deliver_until_converged();
     assert_eq!(network.try_commit(0, &[move_task(X, "t", Y)]).unwrap_err().code(), "item_exists");
 }
 
@@ -334,7 +334,7 @@ fn two_items_with_one_id_on_one_board_both_stay() {
     let mut network = create_network();
     network.commit(3, &[create_supply(Y, "t", 12)]);
     network.commit(0, &[move_task(X, "t", Y)]);
-    network.converge();
+    network.deliver_until_converged();
     let state = network.devices[3].boards[&Y].clone();
     let [Conflict::DuplicateId { item, original }] = &state.list_conflicts(Y)[..] else {
         panic!("{state:?}")
@@ -346,10 +346,10 @@ fn two_items_with_one_id_on_one_board_both_stay() {
     assert_eq!(state.slots_after(ids[1]).count(), 0);
 
     network.commit(3, &[set_field(Y, item, "b", Some(2))]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task(item, Y, json!({"a": 1, "b": 2}));
     network.commit(0, &[move_task(Y, item, X)]);
-    network.converge();
+    network.deliver_until_converged();
     assert_eq!(json!(network.find_copies("t")[&X].fields), json!({"a": 1, "b": 2}));
     assert_eq!(network.devices[3].boards[&Y].list_conflicts(Y), []);
 }
@@ -363,7 +363,7 @@ fn a_task_of_an_earlier_release_does_not_merge_with_another_that_had_its_id() {
     network.upgrade(0);
     network.commit(0, &[move_task(Y, "t", Z)]);
     network.commit(0, &[move_task(X, "t", Y)]);
-    network.converge();
+    network.deliver_until_converged();
     let copies = network.find_copies("t");
     assert_eq!(json!([copies[&Y].fields, copies[&Z].fields]), json!([{"a": 1}, {"b": 2}]));
 }
@@ -372,11 +372,11 @@ fn a_task_of_an_earlier_release_does_not_merge_with_another_that_had_its_id() {
 fn concurrent_overflow_saturates_and_stays_exact() {
     let mut network = create_network();
     (0..3).for_each(|device| _ = network.commit(device, &[add_to_count(X, "s", i64::MAX - 10)]));
-    network.converge();
+    network.deliver_until_converged();
     assert_count(&network, i64::MAX);
     assert_eq!(network.try_commit(0, &[add_to_count(X, "s", 1)]).unwrap_err().code(), "limit_exceeded");
     (0..3).for_each(|_| _ = network.commit(0, &[add_to_count(X, "s", 10 - i64::MAX)]));
-    network.converge();
+    network.deliver_until_converged();
     assert_count(&network, 10);
 }
 
@@ -392,7 +392,7 @@ fn a_repair_that_lacks_an_edit_makes_no_slot_due_after_a_complete_one() {
     network.apply_entries(0, 2);
     network.deliver(0, 3);
     network.repair(1);
-    network.converge();
+    network.deliver_until_converged();
     assert_eq!(network.repair_count, 2);
     network.assert_task("t", Y, json!({"a": 1, "b": 2}));
 }

@@ -17,7 +17,7 @@ fn create_network(operations: &[Operation]) -> Network {
     network.make_archive(ARCHIVE);
     network.commit(CURRENT, &[create_task(Z, "t", &[("a", 1)])]);
     network.commit(CURRENT, &[move_task(Z, "t", X)]);
-    network.converge();
+    network.deliver_until_converged();
     operations.iter().for_each(|operation| _ = network.commit(CURRENT, std::slice::from_ref(operation)));
     network.deliver(ARCHIVE, network.log.len() - 1);
     network.expire_slots(ARCHIVE);
@@ -71,7 +71,7 @@ fn an_expired_delete_beats_a_later_move_which_is_reported() {
     let stamp = network.commit(LATE, &[move_task(X, "t", Y)]);
     network.deliver(ARCHIVE, network.log.len() - 1);
     assert_eq!(network.devices[ARCHIVE].boards[&Y].count_items(), 0);
-    network.converge();
+    network.deliver_until_converged();
     assert_eq!(network.find_copies("t").len(), 0);
     let expected = Conflict::SupersededMove { item: "t".into(), to: Y, stamp, winner: None };
     assert_eq!(network.devices[CURRENT].boards[&Y].list_conflicts(Y), [expected]);
@@ -107,7 +107,7 @@ fn a_late_create_with_the_birth_of_an_expired_task_keeps_its_values() {
     network.commit(LATE, &[move_task(X, "t", Y)]);
     network.deliver(ARCHIVE, 1);
     assert!(network.expire_slots(ARCHIVE).is_some());
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Y, json!({"a": 2}));
 }
 
@@ -116,7 +116,7 @@ fn a_create_after_the_expiry_is_another_task() {
     let mut network = create_network(&[move_task(X, "t", Z), delete_item(Z, "t")]);
     network.commit(CURRENT, &[create_task(Z, "t", &[("b", 2)])]);
     network.commit(CURRENT, &[move_task(Z, "t", Y)]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Y, json!({"b": 2}));
 }
 
@@ -132,7 +132,7 @@ fn a_board_that_has_lost_its_slot_does_not_prevent_a_repair() {
     let mut network = Network::new(&[[X, Y, Z]; 3]);
     network.commit(0, &[create_task(X, "t", &[])]);
     network.commit(0, &[move_task(X, "t", Y)]);
-    network.converge();
+    network.deliver_until_converged();
     network.devices[2].boards.insert(X, BoardState::default());
     network.commit(0, &[move_task(Y, "t", Z)]);
     network.commit(1, &[set_field(Y, "t", "a", Some(2))]);
@@ -148,12 +148,12 @@ fn a_deleted_task_of_an_earlier_release_keeps_its_edits_for_a_late_move() {
     network.devices[CURRENT].is_released = true;
     network.commit(CURRENT, &[create_task(X, "t", &[("a", 1)])]);
     network.upgrade(CURRENT);
-    network.converge();
+    network.deliver_until_converged();
     network.commit(CURRENT, &[set_field(X, "t", "a", Some(2))]);
     network.commit(CURRENT, &[delete_item(X, "t")]);
     network.deliver(ARCHIVE, network.log.len() - 1);
     assert_eq!(network.expire_slots(ARCHIVE), None);
     network.commit(LATE, &[move_task(X, "t", Y)]);
-    network.converge();
+    network.deliver_until_converged();
     network.assert_task("t", Y, json!({"a": 2}));
 }

@@ -35,7 +35,7 @@ prop_compose! {
         network.commit(0, &[move_task(X, &id, Y), delete_item(X, "s")]);
         network.commit(0, &[create_supply(X, "s", 1)]);
         network.commit(1, &[set_field(X, &id, "not a generated name", None::<i64>), add_to_count(X, "s", 5)]);
-        network.converge();
+        network.deliver_until_converged();
         (network, create)
     }
 }

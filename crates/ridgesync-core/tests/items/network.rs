@@ -200,7 +200,7 @@ impl Network {
     }
 
     #[track_caller]
-    pub fn converge(&mut self) {
+    pub fn deliver_until_converged(&mut self) {
         assert!(self.try_converge(), "repair does not terminate");
     }
 

@@ -402,7 +402,7 @@ fn repairs_do_not_grow_with_the_age_of_a_task() {
     let mut run_period = || -> usize {
         let start = network.log.len();
         for _ in 0..50 {
-            network.converge();
+            network.deliver_until_converged();
             let source = *network.find_copies(ID).keys().next().unwrap();
             for device in 0..2 {
                 network.commit(device, &[move_task(source, ID, *boards.choose(&mut rng).unwrap())]);
@@ -419,7 +419,7 @@ fn undoing_later_slices_gives_the_tallies_of_any_earlier_cut() {
     for seed in 0..500 {
         let Execution { mut network, .. } =
             Execution::run(seed, (Workload::ConcurrentWithCreates, Transport::Entries)).unwrap();
-        network.converge();
+        network.deliver_until_converged();
         let (earlier, later) = network.log.split_at(network.log.len() / 2);
         for (device, board) in BOARDS.into_iter().enumerate() {
             let receiver = replay_entries(earlier, board);

@@ -67,7 +67,7 @@ fn folded_transactions_match_a_sequential_model() {
             if result.is_ok() {
                 model = next_model;
             }
-            network.converge();
+            network.deliver_until_converged();
             for id in ["p", "q"] {
                 let copies = network.find_copies(id).into_iter();
                 let actual: Vec<_> = copies.map(|(board, item)| (board, json!(item))).collect();
