@@ -14,7 +14,7 @@ const PERIOD_S: u64 = 3 * 86_400;
 const REQUEST_LIFETIME_S: u64 = 4 * 86_400;
 
 /// The most requests that a device keeps and forwards, the nearest first.
-const MAX_REQUEST_COUNT: usize = 32;
+const MAX_REQUEST_COUNT: usize = 128;
 
 /// The most relays between a joiner and a holder.
 const MAX_HOP_COUNT: u8 = 16;
@@ -158,7 +158,8 @@ impl Neighborhood {
     }
 }
 
-/// The lowest rank is kept longest: the nearest, then the newest.
+/// The lowest rank is kept longest: this device's own, then open ones, then the nearest, then the newest.
 fn rank_request(request: &JoinRequest) -> impl Ord + use<> {
-    (request.hop_count, std::cmp::Reverse(request.version))
+    let is_closed = request.hop_count > 0 && request.boards.is_empty();
+    (is_closed, request.hop_count, std::cmp::Reverse(request.version))
 }

@@ -302,3 +302,20 @@ fn a_request_after_an_emptied_disk_replaces_one_from_a_clock_that_was_ahead() {
     }
     assert_eq!(fleet.get_count(joiner, 'B'), Some(1));
 }
+
+#[test]
+fn closed_join_requests_do_not_displace_an_open_one() {
+    let mut fleet = Fleet::new(&["*", "AB"]);
+    dispatch(&mut fleet);
+    let (relay, joiner) = (fleet.add_device("A"), fleet.add_device("B"));
+    fleet.run_meeting(relay, DISPATCHER, false);
+    fleet.run_meeting(joiner, relay, true);
+    for _ in 0..140 {
+        fleet.now.wall_s += 1;
+        let other = fleet.add_device("A");
+        (0..2).for_each(|_| _ = fleet.run_meeting(other, relay, true));
+    }
+    fleet.run_meeting(relay, ARCHIVE, true);
+    fleet.run_meeting(joiner, relay, true);
+    assert_eq!(fleet.get_count(joiner, 'B'), Some(1));
+}
