@@ -281,6 +281,7 @@ Not checked here: the bytes that a departed task leaves, how long tasks stay pen
 | 42 | A courier at 661 kB of a budget of 600 kB did not serve a stale tablet in 8 round trips. It did after all nodes restarted. | Not traced | **Open** |
 | 43 | A tablet keeps showing a losing copy after it has applied a move of another copy to a board that it does not store. | It waits for the repair. Hiding the copy at once was built, and breaks the regression case `permanent_duplicate`. | No promise covers it, so the audit counts such reads. |
 | 44 | A tablet that was restored from a backup of 0.3.0 showed a task without an applied edit in one read, although it stored every board involved. The next read was right. | Not traced. One of 46 upgrade runs. | **Open** |
+| 45 | Two tablets behind a courier still reported `needs_snapshots` after 8 round trips, although their boards equalled the archive's. | Not traced; `gateways-tablet-loss`, seed 2 | **Open** |
 
 Wrong guesses of the audit itself: it reported a delete that beat a later move, which the rules allow once the delete has expired, and a written-off
 transaction whose state went back, which is that of its reissue.
@@ -321,8 +322,9 @@ counterparts in `codec/tests/transfers.rs`. The exceptions:
 | 836bb18 | `--upgrades only` | 11 | 1 (44) | 11,485 | 15,182 |
 | 836bb18 | `archive-loss`, `damage` and `tablet-loss` from 0.3.0, `--seed-count 4` | 12 | 0 | 19,739 | 26,261 |
 | 836bb18 | The five `gateways*` campaigns, `--seed 21 --seed-count 2` | 9 | 1 (below) | 10,865 | 14,965 |
+| be0b56e | Four `gateways*` campaigns, `--seed-count 2`, and `chains` | 11 | 1 (45) | 9,451 | 13,056 |
 
-That last failure was a board whose age lay 1.65 s before a restore of the archive, and which lacked what the restore had removed. An archive rounds an age down by up to
+The second failure of 836bb18 was a board whose age lay 1.65 s before a restore of the archive, and which lacked what the restore had removed. An archive rounds an age down by up to
 2 s, and the check allowed for 1 s. It now allows 2 s, which matters only across a disk loss. Nobody else has reviewed that change, nor the two replaced cases.
 
 Of 70 deliveries under load on 10607bf, 63 took at most one round trip, 6 took two and 1 took three. The other slow checks last ran just after the new sessions landed, and passed.
