@@ -18,7 +18,7 @@ from .support import (
 )
 
 MAX_JOIN_HOP_COUNT = 16
-MAX_JOIN_REQUEST_COUNT = 32
+MAX_JOIN_REQUEST_COUNT = 128
 
 
 def require_joined(node: Node, description: str) -> None:
