@@ -130,7 +130,7 @@ def check_join_over_relay_chain(fleet: Fleet) -> None:
 
 @register_case
 def check_carried_join_requests(fleet: Fleet) -> None:
-    """A relay serves its 32 nearest requests, although farther ones arrive before and after them."""
+    """A relay serves its 128 nearest requests, although farther ones arrive before and after them."""
     relay, holder = fleet.add_node("relay"), fleet.add_node("holder")
     boards: dict[Node, str] = {}
 
