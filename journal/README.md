@@ -85,6 +85,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [round-trip-check](round-trip-check.md) | Delivery without a visit to an archive | |
 | [simulator](simulator.md) | Virtual time, forks and sampling | |
 | [fleet-runs](fleet-runs.md) | Scenarios on real processes, and what they found | |
+| [real-machines-0.4](real-machines-0.4.md) | Runs of 0.4.0 over lossy links and under faults, and the link measurement that they corrected | |
 | [promise-audit](promise-audit.md) | The independent audit, and what it found | |
 | [continuous-integration](continuous-integration.md) | Skips, mutants and parallel stages | |
 | [benchmark-workload](benchmark-workload.md) | Preparing an archive without playing the fleet | |

@@ -120,6 +120,8 @@ def print_report(arguments: argparse.Namespace) -> None:
     hashes = {record["name"]: record["hashes"] for record in records if "hashes" in record}
     # A machine that restarts measures again. The first record of each tablet counts.
     catch_ups = {record["name"]: record for record in reversed(records) if "bytes" in record}
+    for name in hashes.keys() - catch_ups.keys() - {"archive", "archive-2"}:
+        catch_ups[name] = {"current_after_s": None, "bytes": None}
     for key in ("current_after_s", "bytes"):
         values = sorted(float("inf") if record[key] is None else record[key] for record in catch_ups.values())
         p99 = values[-(len(values) // 100) - 1]
