@@ -91,6 +91,9 @@ One run reached its end: 400 tablets with 10 couriers, 4 transactions a day, 20 
 meet only couriers. It also had 1,772 open joins, and 341 of 376 devices settled. A fault destroys the second archive at hour 29, and the second
 gateway calls no other.
 
+Relays kept 32 join requests, and closed ones displaced open ones. With 25636a2, the same scenario at b0b5fe8 had 0 violations and 0 open joins.
+Again 341 devices settled. That the other 35 are those behind the second gateway was not verified.
+
 The runner gained three things. It declares a slow link metered, since an unpaced link would be measured as local. It spreads gateways and
 couriers over the shards, and lets them overlap their sessions with tablets.
 
