@@ -96,6 +96,6 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | entry | content |
 |---|---|
 | [baseline](baseline.md) | Commit `99d2743`, against which later versions are measured |
-| [release-0.2](release-0.2.md), [release-0.3](release-0.3.md) | Each release against the previous one |
+| [release-0.2](release-0.2.md), [release-0.3](release-0.3.md), [release-0.4](release-0.4.md) | Each release against the previous one |
 | [release-0.3-results](release-0.3-results.md) | Every figure that the manual of 0.3.0 published |
 | [code-review](code-review.md) | A review of the code before 0.3.0 |
