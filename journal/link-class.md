@@ -20,6 +20,9 @@ The fleet's history is left out only on a declared or measured uplink. With the 
 would never fill up. The price is one measurement with that history where the catch-up is too short for one: 89 kB in the regression case
 of a new gateway. The dialer therefore remembers the result for that peer and round trip.
 
+On real machines half of the Wi-Fi sessions were first measured as uplinks, because the rate included both sides' CPU time. `Ack` now reports that time
+(journal/real-machines-0.4.md).
+
 ## Keep-alives
 
 An idle uplink sends one every 160 s instead of 10 s, and an archive's doubles as the inventory that renews the boards' age. A test counts under

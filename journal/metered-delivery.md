@@ -39,7 +39,8 @@ the target: three round trips behind a gateway and a courier, and four after an 
 0.3.0 told a tablet the boards of all tablets at its IP address, which with another change cut the excess delay of a small fleet from 8.8% to 6.6%. A
 replacement named the tablets that share the most boards with it. That was deleted. A guess also causes the second download of the tablet's own history, so
 a default meeting that was current after 0.18 MB went on to 2.2 MB, and on the hot workload from 0.55 to 4.35 MB. With 500 tablets, that relay work starved
-the archive's catch-ups. The excess delay of 400 simulated tablets was 5.5% with the guess, and was not measured without it.
+the archive's catch-ups. Without it those meetings end about 100 B after they are current. For 400 simulated tablets, one run each, the mean excess delay
+went from 5.5% to 5.9%, the peak hold-back from 4,382 to 5,390, and the satellite bytes from 26.4 to 26.5 MB a day. Other commits lie between those runs.
 
 ## Ages and refills
 

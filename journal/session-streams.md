@@ -36,7 +36,7 @@ The parts were built together, so no gain was measured by itself.
 
 ## Failures
 
-- **The line count rose.** The old directory had 6,157 lines, and the new one about 8,000 with its tests. It took over ages, gateways, refill
+- **The line count rose.** The old directory had 6,157 lines, and the new one about 8,700 with its tests. It took over ages, gateways, refill
   requests, resumable sets and the frozen envelope, but the target was fewer.
 - A second uplink to another archive first cost 53 kB and repeated every live edit: it measured its link with history, and forwarded one
   archive's unarchived entries to the other. A standby session now does neither.
@@ -44,4 +44,6 @@ The parts were built together, so no gain was measured by itself.
   lower id alone downloads relay data.
 - An idle meeting read every unarchived entry to find those on the peer's boards: 320 kB after 10,100 on other boards. An index by board
   in memory, shared by the sessions, made that constant.
+- Relay data yields less than the link groups did. With `--courier` on every node, the regression case of three tablets on one link takes 21.9 s for a catch-up
+  beside relay traffic, with equal or distinct addresses. 0.3.0 took 12 s and 21 s. Without couriers it takes 10.0 s.
 - A relay filled its budget with the oldest history, with which no tablet could become current. It now takes the latest that fits.
