@@ -29,6 +29,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [gateways](gateways.md) | Serving crews that never meet an archive | |
 | [set-tables](set-tables.md) | Naming cuts and sets of boards on the wire | |
 | [metered-delivery](metered-delivery.md) | What crosses a metered link | |
+| [relay-budget](relay-budget.md) | What gives way when a relay is full | |
 | [neighborhoods](neighborhoods.md) | Which boards a tablet carries for others | Link boards by IP address and the stages **superseded** by gateways and session-streams |
 | [archive-planning](archive-planning.md) | Recent history in memory, for 500 catch-ups at once | |
 | [lossy-links](lossy-links.md) | Congestion control, and the window of relay data | |

@@ -51,6 +51,8 @@ pub enum Delivery {
     Pinned(DotSet),
     /// Entries that the peer stores.
     PeerStores(DotSet),
+    /// The unarchived entries that a peer nearer to an archive stores.
+    StoredUpstream(DotSet),
     /// Pieces of snapshots that were taken at one cut.
     Snapshots(Origin, Vec<(BoardId, Piece)>),
     /// The peer no longer serves the history below this cut.

@@ -199,13 +199,15 @@ impl<S: Store> Replica<S> {
         self.record(Event::JoinRequested { request, wall_s: now.wall_s })
     }
 
-    /// Drops staged snapshots that nobody is known to need, and retained ones that an archive covers.
+    /// Drops staged snapshots that nobody is known to need or that exceed the budget, and retained ones that an archive covers.
     fn drop_unneeded_snapshots(&mut self) -> Result<(), StoreError> {
         let (state, snapshots) = (&self.state, &self.state.snapshots);
         if snapshots.origins.is_empty() {
             return Ok(());
         }
-        let carried = state.neighborhood.collect_requested_boards().difference(&state.active);
+        let has_room = state.volatile.cached_bytes <= state.get_max_cached_bytes();
+        let requested = has_room.then(|| state.neighborhood.collect_requested_boards());
+        let carried = requested.unwrap_or_default().difference(&state.active);
         let staged = snapshots
             .staged
             .keys()

@@ -49,9 +49,7 @@ impl<S: Store> Replica<S> {
             let cutoff_s = wall_s.saturating_sub(CACHE_LIFETIME_S);
             replica.remove_cached_values(replica.cache_cutoff_s..cutoff_s)?;
             replica.cache_cutoff_s = cutoff_s;
-            if replica.state.count_relay_bytes() > replica.config.relay_budget_bytes {
-                replica.free_relay_budget(0)?;
-            }
+            replica.enforce_relay_budget()?;
             // Old relay data makes room for new, but the latest period stays.
             let state = &replica.state;
             let oldest = state
@@ -85,18 +83,12 @@ impl<S: Store> Replica<S> {
     /// Drops a tablet's cached values and all relay data that custody allows, to make room on a full disk.
     pub fn release_space(&mut self) -> Result<(), StoreError> {
         self.run_staged(|replica| {
-            let state = &replica.state;
-            if state.is_archive {
+            if replica.state.is_archive {
                 return Ok(());
             }
-            let waiting = state.whole.difference(&state.visible);
             replica.remove_cached_values(..)?;
             replica.trim_to_active_boards(&replica.state.find_evictable())?;
-            let mut foreign = Vec::new();
-            replica.store.scan_dots(&waiting, &mut |entry| {
-                foreign.extend((replica.state.count_foreign_bytes(entry) > 0).then_some(entry.dot));
-            })?;
-            replica.forget_entries(&foreign.into_iter().collect())
+            replica.forget_relay_data(&replica.state.whole.clone())
         })
     }
 
@@ -109,6 +101,30 @@ impl<S: Store> Replica<S> {
         state.known_dots = state.known_dots.difference(&state.archived);
     }
 
+    /// Evicts the history that exceeds the budget. If entries on their way to an archive need more than the reserve,
+    /// lowers the limit of the cached boards and snapshots.
+    fn enforce_relay_budget(&mut self) -> Result<(), StoreError> {
+        self.free_relay_budget(0)?;
+        let state = &self.state;
+        if state.count_relay_bytes() > self.config.relay_budget_bytes
+            || state.volatile.undelivered_bytes > state.get_relay_reserve_bytes()
+        {
+            let refill = state.neighborhood.collect_refill_dots(state.device).intersection(&state.whole);
+            self.state.volatile.undelivered_bytes =
+                self.sum_foreign_bytes(&state.collect_unarchived_relay_dots().union(&refill))?;
+        }
+        Ok(())
+    }
+
+    /// Removes those of the whole entries `dots` that are not visible and touch no board of the replica set.
+    pub(super) fn forget_relay_data(&mut self, dots: &DotSet) -> Result<(), StoreError> {
+        let mut foreign = Vec::new();
+        self.store.scan_dots(&dots.difference(&self.state.visible), &mut |entry| {
+            foreign.extend((self.state.count_foreign_bytes(entry) > 0).then_some(entry.dot));
+        })?;
+        self.forget_entries(&foreign.into_iter().collect())
+    }
+
     /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
     pub(super) fn free_relay_budget(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
         let retention_checkpoints = self.state.retention_checkpoints.iter().map(|(_, cut)| cut.clone());
@@ -116,7 +132,7 @@ impl<S: Store> Replica<S> {
             if self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes {
                 break;
             }
-            if !cut.is_subset(&self.state.relay_floor) && self.state.count_relay_bytes() > 0 {
+            if self.state.has_history_within(&cut) && self.state.count_relay_bytes() > 0 {
                 self.trim_to_active_boards(&cut)?;
             }
         }
@@ -183,6 +199,7 @@ impl<S: Store> Replica<S> {
         self.store.put_entries(&kept)?;
         let state = &mut self.state;
         state.coverage.insert(Scope::Only(state.active.clone()), &covered, &state.whole);
+        state.volatile.is_floor_trimmed |= state.relay_floor.is_subset(cut);
         state.relay_floor = state.relay_floor.join(cut);
         self.finish_removal()
     }

@@ -52,6 +52,7 @@ impl<S: Store> Replica<S> {
             Delivery::Pinned(dots) if dots.is_subset(&state.archived) => Ok(()),
             Delivery::Pinned(dots) => self.record(Event::Pinned(dots.difference(&state.archived))),
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
+            Delivery::StoredUpstream(dots) => self.record(Event::StoredUpstream(dots)),
             Delivery::Snapshots(origin, pieces) => self.stage_snapshots(origin, pieces),
             Delivery::Stale(cut) if cut.is_subset(&state.stale_until.union(&state.visible)) => Ok(()),
             Delivery::Stale(cut) => self.record(Event::FoundStale(Cut::find_within(cut))),
@@ -106,6 +107,11 @@ impl<S: Store> Replica<S> {
         let foreign_bytes = entries.iter().map(|entry| self.state.count_foreign_bytes(entry.as_ref())).sum();
         if foreign_bytes > self.state.count_free_relay_bytes() {
             self.free_relay_budget(foreign_bytes)?;
+            let (state, dots) = (&self.state, entries.iter().map(|entry| entry.dot).collect::<DotSet>());
+            let delivered = state.select_foreign_dots(&state.archived).union(&state.upstream_dots);
+            if foreign_bytes > state.count_free_relay_bytes() && !dots.is_subset(&delivered) {
+                self.forget_relay_data(&state.collect_displaceable_dots())?;
+            }
             let mut free_bytes = self.state.count_free_relay_bytes();
             entries.retain(|entry| {
                 let remaining = free_bytes.checked_sub(self.state.count_foreign_bytes(entry.as_ref()));
@@ -148,6 +154,8 @@ impl<S: Store> Replica<S> {
         self.index_requests(&entries)?;
         self.learn_board_updates(&entries)?;
         self.extend_backlog(&entries);
+        self.state.volatile.is_floor_trimmed &=
+            added_bytes == 0 || new_dots.intersection(&self.state.relay_floor).is_empty();
         let counters = &mut self.state.counters;
         counters.foreign_bytes = (counters.foreign_bytes + added_bytes).saturating_sub(replaced_bytes);
         let whole: DotSet =

@@ -11,10 +11,12 @@ pub(super) fn receive_inventory(
     channel: &mut Channel,
 ) {
     let state = inputs.state;
-    let has_news = !inventory.archived.is_subset(&state.archived);
-    if has_news {
+    let has_archived = !inventory.archived.is_subset(&state.archived);
+    if has_archived {
         channel.deliveries.push(Delivery::Archived(inventory.archived.set.clone()));
     }
+    // The cut of an archive that waits for an entry stays the same, and only its time is news.
+    let has_news = has_archived || inventory.age.map(|age| age.time_s) > state.get_latest_news_s();
     let (known_count, hop_count) =
         (state.lag.archive_hop_count, inventory.archive_hop_count.saturating_add(1));
     let is_shorter = || hop_count < known_count && state.archived.is_subset(&inventory.archived);
@@ -24,6 +26,7 @@ pub(super) fn receive_inventory(
     let age = inventory.age.filter(|age| state.accepts_age(*age, &inventory.archived));
     channel.deliveries.extend(age.map(|age| Delivery::Age(age, inventory.archived.set.clone())));
     record_stored_entries(inventory.stored.set.clone(), inputs, channel);
+    record_upstream_entries(&inventory, inputs, channel);
     // An archive chooses its requests from the inventory alone.
     peer.news_count += u64::from(peer.inventory.is_some() && (inventory.has_news || state.is_archive));
     peer.steps_count += u64::from(inventory.has_steps);
@@ -35,6 +38,25 @@ pub(super) fn receive_inventory(
     inputs.hub.update_link(|link| {
         (link.peer_visible, link.is_peer_behind) = (peer.visible.clone(), is_peer_behind)
     });
+}
+
+/// While the relay budget is nearly full, tells the replica which unarchived entries a peer stores that is fewer
+/// meetings from an archive.
+fn record_upstream_entries(inventory: &Inventory, inputs: &Inputs<'_>, channel: &mut Channel) {
+    let Inputs { state, config, .. } = inputs;
+    // A tablet that has heard of no archive reports 0.
+    let is_upstream =
+        config.is_peer_archive || (1..state.lag.archive_hop_count).contains(&inventory.archive_hop_count);
+    if !is_upstream || !inputs.is_relaying() {
+        return;
+    }
+    let dots = if state.count_spare_relay_bytes() == 0 {
+        // The author's copy of an entry is no second one.
+        inventory.stored.difference(&inventory.archived).filter_devices(|device| device != config.peer)
+    } else {
+        DotSet::new()
+    };
+    channel.deliveries.extend((dots != state.upstream_dots).then_some(Delivery::StoredUpstream(dots)));
 }
 
 /// Tells the replica which of its unforwarded entries have a second copy, now that the peer stores `dots`.

@@ -42,6 +42,11 @@ impl State {
         self.ages.iter().rfind(|(_, cut)| cut.is_subset(&self.visible)).map(|(age, _)| *age)
     }
 
+    /// The latest time of an archive that this device has heard of.
+    pub fn get_latest_news_s(&self) -> Option<u64> {
+        self.ages.last().map(|(age, _)| age.time_s)
+    }
+
     /// The latest instant at which an archive had nothing outside `cut`, as far as this device knows.
     pub fn find_age(
         &self,

@@ -99,6 +99,8 @@ pub(crate) enum Event {
         join: BoardSet,
         leave: BoardSet,
     },
+    /// A device nearer to an archive stores these unarchived entries.
+    StoredUpstream(DotSet),
 }
 
 impl State {
@@ -125,6 +127,7 @@ impl State {
             CutLearned(known) => self.learn_cut(known),
             Archived(dots) => self.archived = Cut::find_within(self.archived.union(&dots)),
             Pinned(dots) => self.pinned_dots = self.pinned_dots.union(&dots),
+            StoredUpstream(dots) => self.upstream_dots = dots,
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
@@ -160,6 +163,7 @@ impl State {
             SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
             ExpiryLearned(cut) => {
                 self.relay_floor = self.relay_floor.join(&cut.meet(&self.find_evictable()));
+                self.volatile.is_floor_trimmed = false;
                 self.archive_expired = self.archive_expired.join(&cut);
             }
             TransferStarted(transfer) => self.transfer = Some(transfer.into()),
@@ -172,7 +176,10 @@ impl State {
             }
             AgeLearned(age, cut) => self.learn_age(age, cut),
             DotsLearned(dots) => self.known_dots = self.known_dots.union(&dots),
-            RefillRequested(archive, request) => self.neighborhood.insert_refill_request(archive, request),
+            RefillRequested(archive, request) => {
+                self.neighborhood.insert_refill_request(archive, request);
+                self.volatile.is_floor_trimmed = false;
+            }
             BoardsSaved(boards) => {
                 boards.iter().for_each(|board| _ = self.volatile.unsaved_boards.remove(&board))
             }
@@ -309,6 +316,7 @@ impl State {
             self.volatile.unsaved_boards.insert(board);
         }
         self.set_active_boards(self.active.difference(&removed));
+        self.volatile.is_floor_trimmed = false;
         self.volatile.left_boards = self.volatile.left_boards.union(&removed);
         if self.active.is_empty() {
             self.written_off = DotSet::new();

@@ -40,7 +40,7 @@ struct OpenLag {
 impl State {
     /// Updates `lag` at the end of a meeting.
     pub(super) fn update_lag(&mut self, wall_s: u64) {
-        let news = (self.archived.count_dots(), self.ages.iter().map(|(age, _)| age.time_s).max());
+        let news = (self.archived.count_dots(), self.get_latest_news_s());
         let since_s = self.get_current_age().map_or(wall_s, |age| age.time_s.min(wall_s));
         let (shown_count, lag) = (self.find_evictable().count_dots(), &mut self.lag);
         let new = OpenLag { entry_count: news.0, since_s, news, news_count: 0 };

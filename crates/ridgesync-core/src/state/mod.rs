@@ -3,6 +3,7 @@
 
 mod ages;
 mod apply;
+mod budget;
 mod cuts;
 mod events;
 mod invariants;
@@ -44,12 +45,7 @@ use crate::clock::Clock;
 use crate::coverage::Coverage;
 use crate::dot_set::{TableExtension, WriterTable};
 use crate::items::BoardMap;
-use crate::{
-    BoardId, BoardSet, Cursor, Cut, DeviceId, DotRange, DotSet, EntryRef, Notice, SignedNotice, Tuning,
-};
-
-/// Snapshots are in memory, so a tablet carries at most this many bytes of them, whatever its relay budget.
-const MAX_CARRIED_BYTES: u64 = 32 << 20;
+use crate::{BoardId, BoardSet, Cursor, Cut, DeviceId, DotRange, DotSet, Notice, SignedNotice, Tuning};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct State {
@@ -73,6 +69,8 @@ pub(crate) struct State {
     /// An archive's own entries of which this device took the first copy. Like its own, it never evicts
     /// them, so every entry outlives the loss of an archive's disk.
     pub pinned_dots: DotSet,
+    /// The unarchived entries of the last peer that was nearer to an archive. Empty unless the budget was nearly full.
+    pub upstream_dots: DotSet,
 
     pub active: BoardSet,
     pub joining: BoardSet,
@@ -173,6 +171,10 @@ pub(crate) struct Volatile {
     pub backlog: Option<DotSet>,
     /// The memory of the boards and snapshots that this device keeps only for others.
     pub cached_bytes: u64,
+    /// The relay data that is on its way to an archive, as of the last time that the budget was exceeded.
+    pub undelivered_bytes: u64,
+    /// Whether the log is known to have nothing to evict within `relay_floor`.
+    pub is_floor_trimmed: bool,
     /// The table that the sets share. The store has it as its extensions.
     pub writer_table: WriterTable,
     pub saved_table_extension_count: u32,
@@ -248,59 +250,5 @@ impl State {
     /// The members of `dots` that any run of this device committed.
     pub fn select_own_dots(&self, dots: &DotSet) -> DotSet {
         dots.select_device(self.device)
-    }
-
-    /// The members of `dots` that this device has neither committed nor pinned, and that no archive asks for.
-    pub fn select_foreign_dots(&self, dots: &DotSet) -> DotSet {
-        let kept = self.pinned_dots.union(&self.neighborhood.collect_refill_dots(self.device));
-        dots.filter_devices(|device| device != self.device).difference(&kept)
-    }
-
-    /// What `entry` adds to `foreign_bytes`.
-    pub fn count_foreign_bytes(&self, entry: EntryRef<'_>) -> u64 {
-        let is_foreign = !self.is_archive
-            && entry.dot.writer.device() != self.device
-            && !self.pinned_dots.contains(entry.dot)
-            && !self.applied_write_offs.contains(entry.dot)
-            && (self.is_gateway()
-                || !entry.slices().any(|(board, _)| {
-                    self.volatile.active_filter.contains(board) || self.joining.contains(board)
-                }));
-        if is_foreign { entry.count_stored_bytes() } else { 0 }
-    }
-
-    /// The bytes that count against the relay budget.
-    pub fn count_relay_bytes(&self) -> u64 {
-        self.counters.foreign_bytes.saturating_sub(self.counters.custody_bytes) + self.volatile.cached_bytes
-    }
-
-    /// The unused part of the relay budget.
-    pub fn count_free_relay_bytes(&self) -> u64 {
-        if self.is_archive {
-            u64::MAX
-        } else {
-            self.volatile.relay_budget_bytes.saturating_sub(self.count_relay_bytes())
-        }
-    }
-
-    /// The most bytes of boards and snapshots for other devices. Archived relay data makes room for them.
-    pub fn get_max_cached_bytes(&self) -> u64 {
-        let max_bytes = self.volatile.relay_budget_bytes - self.get_relay_reserve_bytes();
-        if self.is_gateway() { max_bytes } else { max_bytes.min(MAX_CARRIED_BYTES) }
-    }
-
-    /// The part of that which is not used.
-    pub fn count_free_snapshot_bytes(&self) -> u64 {
-        self.get_max_cached_bytes().saturating_sub(self.volatile.cached_bytes)
-    }
-
-    /// Archived entries outside the neighborhood leave this much of the budget to more urgent relay data.
-    pub fn get_relay_reserve_bytes(&self) -> u64 {
-        self.volatile.relay_budget_bytes / 4
-    }
-
-    /// The part of the relay budget that the least urgent relay data may still take.
-    pub fn count_spare_relay_bytes(&self) -> u64 {
-        self.count_free_relay_bytes().saturating_sub(self.get_relay_reserve_bytes())
     }
 }

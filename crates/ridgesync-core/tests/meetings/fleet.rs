@@ -76,6 +76,14 @@ impl Fleet {
         self.replicas[device] = self.open_replica(device, is_archive, self.replicas[device].store().clone());
     }
 
+    /// Restarts the tablet `device` with that budget.
+    pub fn set_relay_budget(&mut self, device: usize, relay_budget_bytes: u64) {
+        self.start_count += 1;
+        let config = ReplicaConfig::new(DeviceId(device as u32), false, self.start_count);
+        let config = ReplicaConfig { relay_budget_bytes, tuning: self.tuning, ..config };
+        self.replicas[device] = Replica::open(config, self.replicas[device].store().clone()).unwrap();
+    }
+
     pub fn change_replica_set(&mut self, device: usize, join: &str, leave: &str) {
         let [join, leave] =
             [join, leave].map(|names| names.chars().map(|name| self.boards[&name]).collect::<Vec<_>>());
@@ -108,7 +116,11 @@ impl Fleet {
 
     /// Moves the wall clock on by a day, and lets every device do its periodic work.
     pub fn pass_day(&mut self) {
-        self.now.wall_s += 86_400;
+        self.pass_time(86_400);
+    }
+
+    pub fn pass_time(&mut self, duration_s: u64) {
+        self.now.wall_s += duration_s;
         for device in 0..self.replicas.len() {
             self.replicas[device].maintain(self.now).unwrap();
             self.flush(device);

@@ -1,13 +1,13 @@
 //! Tablets that reach the archive only through relays.
 
-use ridgesync_core::{DeviceId, ProtocolPath, Replica, ReplicaConfig};
+use ridgesync_core::ProtocolPath;
 
 use crate::fleet::Fleet;
 use crate::links::{Network, SATELLITE_ROUND_TRIP_MS};
 
-const ARCHIVE: usize = 0;
-const DISPATCHER: usize = 1;
-const CREW: [usize; 2] = [2, 3];
+pub const ARCHIVE: usize = 0;
+pub const DISPATCHER: usize = 1;
+pub const CREW: [usize; 2] = [2, 3];
 
 /// The dispatcher adds 1 on A and B, and meets the archive.
 fn dispatch(fleet: &mut Fleet) {
@@ -16,7 +16,7 @@ fn dispatch(fleet: &mut Fleet) {
 }
 
 /// Meetings from the crew along `relays` to the archive, and back.
-fn run_round_trip(fleet: &mut Fleet, relays: &[usize]) {
+pub fn run_round_trip(fleet: &mut Fleet, relays: &[usize]) {
     let meet_crew = |fleet: &mut Fleet| {
         CREW.into_iter().for_each(|tablet| _ = fleet.run_meeting(tablet, relays[0], true))
     };
@@ -126,11 +126,7 @@ fn boards_and_snapshots_for_other_devices_stay_within_the_relay_budget() {
         fleet.run_meeting(DISPATCHER, ARCHIVE, false);
         fleet.compact(ARCHIVE);
         let (relay, joiner) = (fleet.add_device(replica_set), fleet.add_device("ABCDEFGH"));
-        let config = ReplicaConfig {
-            relay_budget_bytes: BUDGET_BYTES,
-            ..ReplicaConfig::new(DeviceId(relay as u32), false, 0)
-        };
-        fleet.replicas[relay] = Replica::open(config, fleet.replicas[relay].store().clone()).unwrap();
+        fleet.set_relay_budget(relay, BUDGET_BYTES);
         fleet.run_meeting(relay, ARCHIVE, true);
         fleet.run_meeting(joiner, relay, true);
         fleet.run_meeting(relay, ARCHIVE, true);
@@ -156,9 +152,7 @@ fn a_relay_with_a_small_budget_takes_the_latest_history() {
     }
     fleet.run_meeting(DISPATCHER, ARCHIVE, false);
     let relay = fleet.add_device("");
-    let config =
-        ReplicaConfig { relay_budget_bytes: 100_000, ..ReplicaConfig::new(DeviceId(relay as u32), false, 0) };
-    fleet.replicas[relay] = Replica::open(config, Default::default()).unwrap();
+    fleet.set_relay_budget(relay, 100_000);
     fleet.run_meeting(relay, ARCHIVE, true);
     fleet.run_meeting(CREW[0], relay, false);
     assert_eq!(fleet.hash_board(CREW[0], 'A'), fleet.hash_board(ARCHIVE, 'A'));

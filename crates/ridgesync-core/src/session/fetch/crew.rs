@@ -107,7 +107,7 @@ impl CrewRole {
             let is_waiting = !leader.is_settled && channel.wait_until(start_ms + FORWARDING_TIMEOUT_MS, now);
             return !is_waiting && self.set_phase(None, inputs);
         }
-        if inputs.state.count_free_relay_bytes() == 0 {
+        if inputs.state.count_claimable_bytes() == 0 {
             self.set_phase(None, inputs);
             return true;
         }

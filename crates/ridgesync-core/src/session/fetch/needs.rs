@@ -23,9 +23,9 @@ pub const CREW_BOARDS: Stream = Stream(4);
 /// This device's own entries, which a restored disk lacks.
 pub const OWN_ENTRIES: Stream = Stream(5);
 
-pub const UNARCHIVED: Stream = Stream(16);
-/// The entries that an archive has lost.
-pub const REFILL: Stream = Stream(17);
+/// The entries that an archive has lost. They come first, since it holds back all that follow them.
+pub const REFILL: Stream = Stream(16);
+pub const UNARCHIVED: Stream = Stream(17);
 /// The boards of the tablets met in the last days, and those of the tablets that these have met.
 pub const ONE_HOP_BOARDS: Stream = Stream(18);
 pub const MULTI_HOP_BOARDS: Stream = Stream(19);
@@ -38,7 +38,7 @@ pub const ARCHIVED: Stream = Stream(22);
 /// The urgent streams and those of relay data, in the order of their requests.
 pub const STREAMS: [&[Stream]; 2] = [
     &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
-    &[UNARCHIVED, REFILL, ONE_HOP_BOARDS, MULTI_HOP_BOARDS, CARRIED_SNAPSHOTS, NAMES, ARCHIVED],
+    &[REFILL, UNARCHIVED, ONE_HOP_BOARDS, MULTI_HOP_BOARDS, CARRIED_SNAPSHOTS, NAMES, ARCHIVED],
 ];
 
 /// The most requests on one stream in a round, apart from those that continue a response. Steady changes of the

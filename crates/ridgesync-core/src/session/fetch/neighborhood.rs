@@ -17,7 +17,7 @@ pub fn request_neighborhood(
 ) -> Option<Request> {
     let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
     let (boards, request_count) = (boards.difference(&round.served_boards), round.count_requests(stream));
-    if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.count_free_relay_bytes() == 0 {
+    if boards.is_empty() || request_count >= MAX_REQUEST_COUNT || state.count_claimable_bytes() == 0 {
         return None;
     }
     let floor = Cut::find_within(floor.union(&state.relay_floor));

@@ -13,16 +13,13 @@ use crate::{BoardSet, DotSet};
 
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
 pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option<Request> {
-    let Situation { inputs: Inputs { state, config, .. }, link, round, .. } = *situation;
+    let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
     let inventory = situation.peer.inventory.as_ref()?;
     match stream {
         NAMES if round.is_due(stream) => request_names(situation, inventory),
         UNARCHIVED if round.is_due(stream) => {
             let unarchived = inventory.stored.difference(&inventory.archived);
-            request_entries(
-                unarchived.difference(&state.whole).difference(&state.relay_floor),
-                count_claimable_bytes(state),
-            )
+            request_undelivered_entries(state, unarchived.difference(&state.relay_floor))
         }
         // Earlier streams make some of these entries unnecessary, and measure the link.
         ARCHIVED if round.is_due(stream) && situation.open_streams.iter().all(|open| *open == NAMES) => {
@@ -31,20 +28,15 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
         _ if state.is_archive => None,
         REFILL if round.is_due(stream) => {
             let dots = state.neighborhood.collect_refill_dots(config.peer).intersection(&inventory.archived);
-            request_entries(dots.difference(&state.whole), count_claimable_bytes(state))
+            request_undelivered_entries(state, dots)
         }
         ONE_HOP_BOARDS | MULTI_HOP_BOARDS => {
             request_neighborhood(stream, &select_neighborhood(stream, situation)?, &DotSet::new(), situation)
         }
         CARRIED_SNAPSHOTS => {
-            let takes_own = state.is_gateway() && !config.is_peer_archive;
-            // A tablet's uplink is too scarce to fill a cache, unless another device waits for the boards.
-            let unrequested = state.joining.difference(&collect_foreign_requests(situation));
-            let deferred_boards = if link.is_uplink() { &unrequested } else { situation.deferred_boards };
-            takes_own
-                .then(|| request_own_boards(&Situation { deferred_boards, ..*situation }))
-                .flatten()
-                .or_else(|| request_carried_snapshots(situation))
+            let requested = collect_foreign_requests(situation);
+            request_gateway_boards(situation, &requested)
+                .or_else(|| request_carried_snapshots(situation, &requested))
         }
         _ => None,
     }
@@ -56,10 +48,15 @@ pub fn is_history_metered(inputs: &Inputs<'_>, link: &Link) -> bool {
     !inputs.state.is_archive && !inputs.config.is_courier && (link.is_known_uplink() || inputs.is_standby())
 }
 
-/// The bytes for entries that may be the only copy. Archived relay data is evicted to make room for them.
-fn count_claimable_bytes(state: &State) -> u64 {
-    let can_evict = !state.find_evictable().is_subset(&state.relay_floor);
-    state.count_free_relay_bytes().max(if can_evict { state.get_relay_reserve_bytes() } else { 0 })
+/// Asks for those of `dots`, which an archive lacks, that fit in the budget or in place of upstream entries.
+fn request_undelivered_entries(state: &State, dots: DotSet) -> Option<Request> {
+    let dots = Some(dots.difference(&state.whole)).filter(|dots| !dots.is_empty())?;
+    let (byte_limit, reserve_bytes) = (state.count_claimable_bytes(), state.get_relay_reserve_bytes());
+    let can_displace = byte_limit < reserve_bytes && !state.collect_displaceable_dots().is_empty();
+    can_displace
+        .then(|| request_entries(dots.difference(&state.upstream_dots), reserve_bytes))
+        .flatten()
+        .or_else(|| request_entries(dots, byte_limit))
 }
 
 fn request_names(situation: &Situation<'_>, inventory: &Inventory) -> Option<Request> {
@@ -80,6 +77,9 @@ fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) ->
     if state.is_archive {
         return request_entries(inventory.archived.difference(&state.whole), u64::MAX);
     }
+    if is_history_metered(&situation.inputs, situation.link) {
+        return None;
+    }
     let (excluded, byte_limit) = (state.whole.union(&state.relay_floor), state.count_spare_relay_bytes());
     let is_useful = byte_limit > 0 && !inventory.archived.is_subset(&excluded);
     let entries = Entries {
@@ -88,7 +88,7 @@ fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) ->
         byte_limit,
         backlog_limit: state.get_backlog_limit(),
     };
-    (is_useful && !is_history_metered(&situation.inputs, situation.link)).then_some(Request::Entries(entries))
+    is_useful.then_some(Request::Entries(entries))
 }
 
 /// The boards of `stream`, unless its request must wait or the link has no use for them.
@@ -135,8 +135,24 @@ fn collect_foreign_requests(situation: &Situation<'_>) -> BoardSet {
         .fold(BoardSet::default(), |boards, request| boards.union(&request.boards))
 }
 
+/// Asks a tablet for the snapshots that this gateway needs. A tablet's uplink is too scarce to fill a cache, so it
+/// carries only those that another device has `requested`.
+fn request_gateway_boards(situation: &Situation<'_>, requested: &BoardSet) -> Option<Request> {
+    let Inputs { state, config, .. } = situation.inputs;
+    if !state.is_gateway() || config.is_peer_archive {
+        None
+    } else if situation.link.is_uplink() {
+        request_own_boards(&Situation { deferred_boards: &state.joining.difference(requested), ..*situation })
+    } else {
+        request_own_boards(situation)
+    }
+}
+
 /// Asks for the snapshots of the nearest open join request that lacks any, or has only outdated ones.
-fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
+fn request_carried_snapshots(situation: &Situation<'_>, requested: &BoardSet) -> Option<Request> {
+    if requested.is_empty() {
+        return None;
+    }
     let Situation { inputs: Inputs { state, .. }, round, .. } = *situation;
     let snapshots = &state.snapshots;
     // A snapshot is of use only while the history after it can be had, and the entries that its heads name.
@@ -156,7 +172,6 @@ fn request_carried_snapshots(situation: &Situation<'_>) -> Option<Request> {
             .map(|request| request.hop_count)
             .min()
     };
-    let requested = collect_foreign_requests(situation);
     let candidates =
         requested.difference(&state.active).difference(&state.joining).difference(&round.snapshot_boards);
     let stranded = find_stranded_boards(situation, &candidates);

@@ -1,0 +1,88 @@
+//! What counts against the relay budget, and how much of it each kind of relay data may take.
+//!
+//! In descending priority, the kinds are entries on their way to an archive, boards and snapshots for other devices,
+//! and archived history. A request for one kind is limited only by the kinds above it (journal/relay-budget.md).
+
+use super::State;
+use crate::{DotSet, EntryRef};
+
+/// Snapshots are in memory, so a tablet carries at most this many bytes of them, whatever its relay budget.
+const MAX_CARRIED_BYTES: u64 = 32 << 20;
+
+impl State {
+    /// The members of `dots` that this device has neither committed nor pinned, and that no archive asks for.
+    pub fn select_foreign_dots(&self, dots: &DotSet) -> DotSet {
+        let kept = self.pinned_dots.union(&self.neighborhood.collect_refill_dots(self.device));
+        dots.filter_devices(|device| device != self.device).difference(&kept)
+    }
+
+    /// What `entry` adds to `foreign_bytes`.
+    pub fn count_foreign_bytes(&self, entry: EntryRef<'_>) -> u64 {
+        let is_foreign = !self.is_archive
+            && entry.dot.writer.device() != self.device
+            && !self.pinned_dots.contains(entry.dot)
+            && !self.applied_write_offs.contains(entry.dot)
+            && (self.is_gateway()
+                || !entry.slices().any(|(board, _)| {
+                    self.volatile.active_filter.contains(board) || self.joining.contains(board)
+                }));
+        if is_foreign { entry.count_stored_bytes() } else { 0 }
+    }
+
+    /// The bytes that count against the relay budget.
+    pub fn count_relay_bytes(&self) -> u64 {
+        self.counters.foreign_bytes.saturating_sub(self.counters.custody_bytes) + self.volatile.cached_bytes
+    }
+
+    /// The unused part of the relay budget.
+    pub fn count_free_relay_bytes(&self) -> u64 {
+        if self.is_archive {
+            u64::MAX
+        } else {
+            self.volatile.relay_budget_bytes.saturating_sub(self.count_relay_bytes())
+        }
+    }
+
+    /// The unarchived entries that the log holds and the boards do not show.
+    pub fn collect_unarchived_relay_dots(&self) -> DotSet {
+        self.whole.difference(&self.visible).difference(&self.archived)
+    }
+
+    /// Whether trimming the cut `cut` may remove anything.
+    pub fn has_history_within(&self, cut: &DotSet) -> bool {
+        !(cut.is_empty() || self.volatile.is_floor_trimmed && cut.is_subset(&self.relay_floor))
+    }
+
+    /// The bytes that the history of other tablets' boards may take. Older history is evicted for it.
+    pub fn count_claimable_bytes(&self) -> u64 {
+        let can_evict = self.has_history_within(&self.find_evictable());
+        self.count_free_relay_bytes().max(if can_evict { self.get_relay_reserve_bytes() } else { 0 })
+    }
+
+    /// The relay data that gives way to entries that are not upstream: it may be waiting at an archive for those.
+    pub fn collect_displaceable_dots(&self) -> DotSet {
+        self.upstream_dots.intersection(&self.collect_unarchived_relay_dots())
+    }
+
+    /// The most bytes of boards and snapshots for other devices. Archived relay data makes room for them.
+    pub fn get_max_cached_bytes(&self) -> u64 {
+        let excluded_bytes = self.get_relay_reserve_bytes().max(self.volatile.undelivered_bytes);
+        let max_bytes = self.volatile.relay_budget_bytes.saturating_sub(excluded_bytes);
+        if self.is_gateway() { max_bytes } else { max_bytes.min(MAX_CARRIED_BYTES) }
+    }
+
+    /// The part of that which is not used.
+    pub fn count_free_snapshot_bytes(&self) -> u64 {
+        self.get_max_cached_bytes().saturating_sub(self.volatile.cached_bytes)
+    }
+
+    /// Archived entries outside the neighborhood leave this much of the budget to more urgent relay data.
+    pub fn get_relay_reserve_bytes(&self) -> u64 {
+        self.volatile.relay_budget_bytes / 4
+    }
+
+    /// The part of the relay budget that the least urgent relay data may still take.
+    pub fn count_spare_relay_bytes(&self) -> u64 {
+        self.count_free_relay_bytes().saturating_sub(self.get_relay_reserve_bytes())
+    }
+}

@@ -1,0 +1,32 @@
+# Relays whose budget is full
+
+## Problem
+
+The audit found three stalls behind relays with a budget of 600 kB (findings 41, 42 and 45 of [promise-audit.md](promise-audit.md)): an emptied archive never
+refilled, a stale tablet was not served, and two tablets kept `needs_snapshots`. The default budget of 256 MiB makes them rarer, but a season's refill is larger than that.
+
+My first guess, that the gateway of finding 41 was full of unarchived entries, was wrong: it had 112. Directed tests with a budget of 40 kB on five chains
+(`tests/meetings/budgets.rs`) found that case and four others.
+
+| cause | effect | fix |
+|---|---|---|
+| Eviction ran only when the evictable cut had passed `relay_floor`. Entries that an archive had asked for lie below the floor, and the cut stands still during a refill. | The relay stayed full of entries that the archive already had again (41). | `is_floor_trimmed` says whether anything below the floor can be left. |
+| A relay over its budget asked for no history until its next eviction, up to a minute later. | Meetings in that minute brought nothing (42 and 45: both ended after a restart, whose first eviction ran). | A request is limited only by the kinds of data that rank above it. |
+| A relay was full of unarchived entries that waited at the archive for an entry behind that relay. | A deadlock, with or without a lost disk | Entries that a device nearer to an archive stores give way to those that it lacks. |
+| Unarchived entries were requested before those of a refill. | They took each free byte again. | The refill is stream 16. |
+| Snapshots took three quarters of the budget, whatever the unarchived entries had. | Up to 1.75 budgets | Their limit falls once the budget is exceeded. |
+
+## Options for the deadlock
+
+| option | verdict |
+|---|---|
+| Reserve a part of the budget for refills | It does not cover a missing dependency, and always costs capacity. Not built. |
+| Drop the newest unarchived entries | One may be the only copy. Not built. |
+| The archive names what it holds back | Every session pays for that set, for a rare state. Not built. |
+| Drop what an upstream peer stores, for any other unarchived entry | Built first. The relay evicted a set for the upstream peer's other entries, and took it back from the same peer, without progress. |
+| **Drop what the last upstream peer stores, only for entries that it lacks** | Chosen. No message changes, and the entry keeps its author's copy and that peer's. |
+
+"Upstream" compares the hop counts of the inventories. The first version still stalled with two relays, because a count changed only with a larger archived cut, which a blocked
+archive does not have. A later time of the archive now counts as news too.
+
+Evicting at once, instead of once a minute, was not built: a crew's leader and a live gateway pass on more than their budget within that minute.
