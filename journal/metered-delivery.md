@@ -34,6 +34,10 @@ its boards are four days old, it declares itself stale. That last rule covers ev
 Chains of 1 to 12 relays with every link metered deliver in two round trips. The other cases take longer than the one extra round trip that was
 the target: three round trips behind a gateway and a courier, and four after an eviction. Expired history takes two, as in 0.3.0.
 
+The first news already proves a round trip if it comes from a peer that knew the tablet's boards. Asking then takes the case behind a gateway and a courier
+to two round trips, so metering itself now costs one at most. Asking for snapshots one round trip earlier too gave three after an eviction. I did not keep that: a crew
+mate is always a known peer, so an offline crew would ask every uplink for snapshots after its second meeting with another crew.
+
 ## Neighbors that an archive guesses
 
 0.3.0 told a tablet the boards of all tablets at its IP address, which with another change cut the excess delay of a small fleet from 8.8% to 6.6%. A

@@ -332,8 +332,8 @@ impl State {
 
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {
         self.unshared_boards = BoardSet::default();
-        self.meetings.insert(peer, (wall_s, is_archive));
-        self.update_lag(wall_s);
+        let previous = self.meetings.insert(peer, (wall_s, is_archive));
+        self.update_lag(previous.map(|(previous_s, _)| previous_s), wall_s);
         if is_archive {
             self.lost_transfer_count = 0;
         }

@@ -24,6 +24,8 @@ pub(crate) struct Lag {
     pub archive_hop_count: u8,
     /// Whether this device asks relays for its boards' history.
     pub needs_history: bool,
+    /// The number of archived entries and the latest archive time at the last meeting.
+    news: (u64, Option<u64>),
     open: Option<OpenLag>,
 }
 
@@ -32,28 +34,34 @@ struct OpenLag {
     /// The number of archived entries when a meeting first left this device behind, and when it was last current.
     entry_count: u64,
     since_s: u64,
-    /// The number of archived entries and the latest archive time at the last meeting, and how often they have changed.
-    news: (u64, Option<u64>),
+    /// How often further news has arrived since.
     news_count: u8,
 }
 
 impl State {
-    /// Updates `lag` at the end of a meeting.
-    pub(super) fn update_lag(&mut self, wall_s: u64) {
+    /// Updates `lag` at the end of a meeting. `previous_s` is the time of the one before with the same peer.
+    pub(super) fn update_lag(&mut self, previous_s: Option<u64>, wall_s: u64) {
         let news = (self.archived.count_dots(), self.get_latest_news_s());
         let since_s = self.get_current_age().map_or(wall_s, |age| age.time_s.min(wall_s));
         let (shown_count, lag) = (self.find_evictable().count_dots(), &mut self.lag);
-        let new = OpenLag { entry_count: news.0, since_s, news, news_count: 0 };
-        lag.open = lag.open.into_iter().chain([new]).find(|open| shown_count < open.entry_count);
+        let has_distant_news =
+            std::mem::replace(&mut lag.news, news) != news && lag.archive_hop_count > MAX_DIRECT_HOP_COUNT;
+        let earlier = lag.open.filter(|open| shown_count < open.entry_count).map(|open| OpenLag {
+            news_count: open.news_count.saturating_add(has_distant_news.into()),
+            ..open
+        });
+        let is_behind = shown_count < news.0 && !self.is_archive;
+        lag.open = earlier.or(is_behind.then_some(OpenLag { entry_count: news.0, since_s, news_count: 0 }));
         let is_unknown = lag.archive_hop_count > MAX_KNOWN_HOP_COUNT;
-        let Some(open) = lag.open.as_mut().filter(|_| !self.is_archive) else {
+        let Some(open) = lag.open else {
             lag.needs_history &= is_unknown;
             return;
         };
-        let has_news = std::mem::replace(&mut open.news, news) != news;
-        open.news_count =
-            open.news_count.saturating_add((has_news && lag.archive_hop_count > MAX_DIRECT_HOP_COUNT).into());
-        lag.needs_history = is_unknown || open.news_count > 0;
+        // A peer that knew this device's boards has returned with news, and without their entries.
+        let has_returned = previous_s.is_some_and(|previous_s| previous_s.abs_diff(wall_s) < MAX_LAG_S);
+        lag.needs_history = is_unknown
+            || (earlier.is_some() && lag.needs_history)
+            || (has_distant_news && (earlier.is_some() || has_returned));
         let is_overdue =
             open.news_count >= MAX_NEWS_COUNT || wall_s.saturating_sub(open.since_s) >= MAX_LAG_S;
         if is_overdue && !self.needs_rebase() {

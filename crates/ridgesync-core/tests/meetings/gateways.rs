@@ -240,7 +240,7 @@ fn a_tablet_beyond_a_courier_gets_history_that_the_gateway_has_only_as_state() {
     network.meet_archive(gateway);
     network.fleet.run_meeting(CREW[1], gateway, true);
     network.meet_archive(gateway);
-    for _ in 0..3 {
+    for _ in 0..2 {
         network.fleet.now.wall_s += 60;
         network.fleet.run_meeting(CREW[0], courier, true);
         network.fleet.run_meeting(courier, gateway, true);
