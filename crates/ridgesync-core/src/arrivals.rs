@@ -1,27 +1,43 @@
 //! When an archive first showed each entry, so that an [`Age`](crate::state::Age) proves which entries a device has.
 //!
-//! The record has one value for each block of a writer's sequence numbers. If the table is lost, the record starts
-//! again, and all earlier entries count as having arrived then.
+//! Each author has a list of records, in order of arrival. A flush rewrites only the short *tail* of that list, and
+//! full tails are appended to long *blocks*. So the table's rows, which each start and each status scan, follow the
+//! devices and not their restarts. If the table is lost, all earlier entries count as arriving with the next.
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::peer_cache::CacheKey;
 use crate::serialization::serialize;
 use crate::store::{Store, StoreError, StoreReader, Table};
-use crate::{Dot, DotSet};
+use crate::{DeviceId, Dot, DotRange, DotSet, WriterId};
 
-const BLOCK_LENGTH: u32 = 64;
+const MAX_TAIL_LENGTH: usize = 32;
+const TAILS_PER_BLOCK: u32 = 32;
 
 /// The flush in which an entry became visible on this archive.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Arrival {
     /// The size of the visible cut after that flush.
     pub entry_count: u64,
     pub wall_s: u64,
 }
 
-/// The arrivals of one block, each with the last sequence number that it brought. Ascending.
-type Block = Vec<(u32, Arrival)>;
+/// The entries of `writer` from `first` to `last` came with `arrival`.
+#[derive(Serialize, Deserialize)]
+struct Record {
+    writer: WriterId,
+    first: u32,
+    last: u32,
+    arrival: Arrival,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Tail {
+    /// The tails that have been appended to blocks.
+    earlier_count: u32,
+    records: Vec<Record>,
+}
 
 /// Records that the visible cut has grown from `previous` to `visible`.
 pub(crate) fn record_arrivals(
@@ -31,31 +47,103 @@ pub(crate) fn record_arrivals(
     wall_s: u64,
 ) -> Result<(), StoreError> {
     let added = visible.difference(previous);
-    if !added.is_empty() && CacheKey::FirstArrival.load_value::<Arrival>(store).is_none() {
-        let first = Arrival { entry_count: previous.count_dots(), wall_s };
-        store.put_value(Table::Baselines, &CacheKey::FirstArrival.to_bytes(), Some(&serialize(&first)))?;
+    if added.is_empty() {
+        return Ok(());
     }
-    let arrival = Arrival { entry_count: visible.count_dots(), wall_s };
-    for range in added.ranges() {
-        for index in range.first / BLOCK_LENGTH..=range.last / BLOCK_LENGTH {
-            let key = CacheKey::Arrivals(range.writer, index);
-            let mut block = load_block(store, key)?;
-            block.push((range.last, arrival));
-            store.put_value(Table::Baselines, &key.to_bytes(), Some(&serialize(&block)))?;
-        }
+    if CacheKey::HasArrivals.load_value::<bool>(store).is_none() {
+        store_row(store, CacheKey::HasArrivals, &true)?;
+        record_dots(store, previous, Arrival { entry_count: previous.count_dots(), wall_s })?;
     }
-    Ok(())
+    record_dots(store, &added, Arrival { entry_count: visible.count_dots(), wall_s })
 }
 
-/// An arrival that is not earlier than that of the visible entry `dot`, unless none has been recorded since it.
+/// An arrival that is not earlier than that of the visible entry `dot`, or `None` if it has no record.
 pub(crate) fn find_arrival(store: &dyn StoreReader, dot: Dot) -> Result<Option<Arrival>, StoreError> {
-    let block = load_block(store, CacheKey::Arrivals(dot.writer, dot.sequence / BLOCK_LENGTH))?;
-    let arrival = block.into_iter().find(|(last, _)| *last >= dot.sequence).map(|(_, arrival)| arrival);
-    Ok(arrival.or_else(|| CacheKey::FirstArrival.load_value(store)))
+    let device = dot.writer.device();
+    let Tail { earlier_count, mut records } = load_row(store, CacheKey::ArrivalTail(device))?;
+    let mut block_indexes = (0..earlier_count.div_ceil(TAILS_PER_BLOCK)).rev();
+    let has_dot = |record: &&Record| {
+        record.writer == dot.writer && (record.first..=record.last).contains(&dot.sequence)
+    };
+    loop {
+        if let Some(record) = records.iter().rfind(has_dot) {
+            return Ok(Some(record.arrival));
+        }
+        let Some(index) = block_indexes.next() else { return Ok(None) };
+        records = load_row(store, CacheKey::ArrivalBlock(device, index))?;
+    }
 }
 
-/// A failed read is an error, since an empty block would date its entries too early.
-fn load_block(store: &dyn StoreReader, key: CacheKey) -> Result<Block, StoreError> {
-    let Some(bytes) = store.get_value(Table::Baselines, &key.to_bytes())? else { return Ok(Block::new()) };
+fn record_dots(store: &mut impl Store, dots: &DotSet, arrival: Arrival) -> Result<(), StoreError> {
+    let create_record = |&DotRange { writer, first, last }| Record { writer, first, last, arrival };
+    let ranges = Vec::from_iter(dots.ranges());
+    let mut devices = ranges.chunk_by(|left, right| left.writer.device() == right.writer.device());
+    devices.try_for_each(|ranges| {
+        append_records(store, ranges[0].writer.device(), ranges.iter().map(create_record))
+    })
+}
+
+fn append_records(
+    store: &mut impl Store,
+    device: DeviceId,
+    records: impl Iterator<Item = Record>,
+) -> Result<(), StoreError> {
+    let mut tail: Tail = load_row(store, CacheKey::ArrivalTail(device))?;
+    tail.records.extend(records);
+    if tail.records.len() >= MAX_TAIL_LENGTH {
+        let key = CacheKey::ArrivalBlock(device, tail.earlier_count / TAILS_PER_BLOCK);
+        let mut block: Vec<Record> = load_row(store, key)?;
+        block.append(&mut tail.records);
+        store_row(store, key, &block)?;
+        tail.earlier_count += 1;
+    }
+    store_row(store, CacheKey::ArrivalTail(device), &tail)
+}
+
+/// A damaged row reads as empty, which leaves its entries without an arrival.
+fn load_row<T: DeserializeOwned + Default>(store: &dyn StoreReader, key: CacheKey) -> Result<T, StoreError> {
+    let Some(bytes) = store.get_value(Table::Baselines, &key.to_bytes())? else { return Ok(T::default()) };
     postcard::from_bytes(&bytes).map_err(crate::store::describe_damage)
+}
+
+fn store_row(store: &mut impl Store, key: CacheKey, value: &impl Serialize) -> Result<(), StoreError> {
+    store.put_value(Table::Baselines, &key.to_bytes(), Some(&serialize(value)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MemoryStore;
+
+    #[test]
+    fn each_entry_keeps_its_own_arrival_in_rows_that_do_not_follow_the_restarts() {
+        let create_writer = |device, run_index| {
+            WriterId::from_ordinal(DeviceId(device), WriterId::FIRST_ORDINAL + run_index, 0)
+        };
+        let unrecorded = Dot::new(create_writer(1, 0), 2);
+        let (mut store, mut cut, mut expected) =
+            (MemoryStore::new(), DotSet::from_prefixes([unrecorded]), Vec::new());
+        for flush_index in 0..2100 {
+            let last_dots = [1, 2]
+                .map(|device| Dot::new(create_writer(device, flush_index / 7), 4 + 2 * (flush_index % 7)));
+            let (next_cut, wall_s) =
+                (cut.union(&DotSet::from_prefixes(last_dots)), 1000 + u64::from(flush_index));
+            record_arrivals(&mut store, &cut, &next_cut, wall_s).unwrap();
+            let arrival = Arrival { entry_count: next_cut.count_dots(), wall_s };
+            expected.extend(next_cut.difference(&cut).iter().map(|dot| (dot, arrival)));
+            cut = next_cut;
+        }
+        expected.push((unrecorded, Arrival { entry_count: 2, wall_s: 1000 }));
+        for (dot, arrival) in expected.into_iter().rev().step_by(5) {
+            assert_eq!(find_arrival(&store, dot).unwrap(), Some(arrival), "{dot}");
+        }
+        let mut row_count = 0;
+        store.scan_table(Table::Baselines, &mut |_, _| row_count += 1).unwrap();
+        // `HasArrivals`, and a tail and three blocks for each device.
+        assert_eq!(row_count, 9);
+
+        // The entries of a lost row must not count as having arrived before the record began.
+        store.put_value(Table::Baselines, &CacheKey::ArrivalTail(DeviceId(2)).to_bytes(), None).unwrap();
+        assert_eq!(find_arrival(&store, Dot::new(create_writer(2, 299), 1)).unwrap(), None);
+    }
 }

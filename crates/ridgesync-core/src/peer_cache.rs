@@ -4,9 +4,9 @@
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::DeviceId;
 use crate::serialization::serialize;
 use crate::store::{StoreReader, Table};
-use crate::{DeviceId, WriterId};
 
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) enum CacheKey {
@@ -17,9 +17,12 @@ pub(crate) enum CacheKey {
     UplinkRoundTrip(DeviceId),
     /// The boards in the device's latest profile.
     ReportedBoards(DeviceId),
-    /// On an archive, the arrivals of one block of a writer's entries, and that of all entries before the record began.
-    Arrivals(WriterId, u32),
-    FirstArrival,
+    /// On an archive, the latest arrivals of a device's entries.
+    ArrivalTail(DeviceId),
+    /// Present once the entries that preceded the record of arrivals are in it.
+    HasArrivals,
+    /// A device's earlier arrivals, by the block's index.
+    ArrivalBlock(DeviceId, u32),
 }
 
 impl CacheKey {
