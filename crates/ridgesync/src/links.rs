@@ -1,19 +1,18 @@
 //! The bytes of each link and day, and the daily quota of the uplinks. See `docs/fleet-status.md`.
 //!
-//! Each UTC day is one JSON file in `links/` of the data directory. The files are only a record, so they are
-//! replaced without a disk sync, and one that cannot be read counts as empty.
+//! Each UTC day is one JSON file in `links/` of the data directory. One that cannot be read counts as empty.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use utoipa::ToSchema;
 
-use crate::files::create_private_directory;
+use crate::files::{create_private_directory, replace_file};
 
 /// The days that are kept.
 pub const MAX_LINK_DAY_COUNT: u64 = 400;
@@ -49,6 +48,8 @@ pub(crate) struct LinkLog {
     /// The bytes per day, in both directions, after which uplinks carry no relay data.
     pub quota_bytes: Option<u64>,
     today: Mutex<Today>,
+    /// Held during a write. It is taken with `today` locked, so an older count never replaces a newer one.
+    file_lock: Mutex<()>,
     /// Signals counts that are not saved.
     pub changes: Notify,
 }
@@ -67,7 +68,13 @@ struct Today {
 impl LinkLog {
     pub fn new(data_directory: &Path, quota_bytes: Option<u64>) -> Self {
         let directory = data_directory.join(DIRECTORY_NAME);
-        Self { directory, quota_bytes, today: Mutex::default(), changes: Notify::new() }
+        Self {
+            directory,
+            quota_bytes,
+            today: Mutex::default(),
+            file_lock: Mutex::default(),
+            changes: Notify::new(),
+        }
     }
 
     /// Sets the counts of the session `id` since it began.
@@ -99,17 +106,20 @@ impl LinkLog {
         days.map(|(index, links)| LinkDay { start_s: index * DAY_S, links }).collect()
     }
 
-    /// Writes the counts of the day on which they last changed.
+    /// Writes the counts of the day on which they last changed. Sessions do not wait for the disk sync.
     pub fn save(&self) {
-        self.write_day(&self.today.lock());
+        let today = self.today.lock();
+        let (index, links, file_lock) = (today.index, today.list_links(), self.file_lock.lock());
+        drop(today);
+        self.write_day(index, &links, file_lock);
     }
 
     /// If the day has changed, this first saves the previous one and loads the new one, which a corrected clock can
     /// have used before.
-    fn lock_day(&self, now_s: u64) -> parking_lot::MutexGuard<'_, Today> {
+    fn lock_day(&self, now_s: u64) -> MutexGuard<'_, Today> {
         let (mut today, index) = (self.today.lock(), now_s / DAY_S);
         if today.index != index {
-            self.write_day(&today);
+            self.write_day(today.index, &today.list_links(), self.file_lock.lock());
             (today.index, today.ended) = (index, self.read_day(index));
             today
                 .open
@@ -124,13 +134,10 @@ impl LinkLog {
         serde_json::from_slice(&content).unwrap_or_default()
     }
 
-    fn write_day(&self, day: &Today) {
-        let links = day.list_links();
+    fn write_day(&self, index: u64, links: &[LinkUsage], _file_lock: MutexGuard<'_, ()>) {
         let write_file = || -> io::Result<()> {
             create_private_directory(&self.directory)?;
-            let temporary_path = self.directory.join("new");
-            fs::write(&temporary_path, serde_json::to_vec(&links)?)?;
-            fs::rename(temporary_path, self.directory.join(day.index.to_string()))?;
+            replace_file(&self.directory.join(index.to_string()), &serde_json::to_vec(links)?)?;
             // Counting files instead of comparing dates keeps the record when the clock is wrong.
             let names = fs::read_dir(&self.directory)?.flatten().map(|file| file.file_name());
             let mut indexes: Vec<u64> = names.filter_map(|name| name.to_str()?.parse().ok()).collect();
