@@ -1,17 +1,19 @@
 //! Finds boards by name or id, and items by id.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use anyhow::{Result, bail};
 use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
-use ridgesync::http::types::BoardInfo;
+use ridgesync::http::types::{BoardInfo, BoardsQuery};
 use ridgesync::text::{Search, fold_name};
 
 /// The most candidates that an error message lists.
 const MAX_LISTED_COUNT: usize = 10;
+/// The ids in one request, which keeps its URL below 8 KiB.
+const MAX_QUERY_ID_COUNT: usize = 400;
 
-/// The boards that a device knows of.
+/// The boards that a device knows of, or some of them.
 pub struct Directory {
     boards: BTreeMap<BoardId, BoardInfo>,
     /// By [`fold_name`] of the name, ascending.
@@ -21,15 +23,35 @@ pub struct Directory {
 impl Directory {
     /// Asks the node for its boards.
     pub fn load(client: &Client) -> Result<Self> {
-        let boards: BTreeMap<_, _> =
-            client.list_boards()?.into_iter().map(|board| (board.id, board)).collect();
+        Ok(Self::new(client.list_boards()?))
+    }
+
+    /// Asks only for the boards that `reference` can name, which are all that resolving it needs.
+    pub fn load_matches(client: &Client, reference: &str) -> Result<Self> {
+        let query = BoardsQuery { search: Some(reference.to_owned()), ..BoardsQuery::default() };
+        Ok(Self::new(client.find_boards(&query)?))
+    }
+
+    /// Asks only for the boards `ids`.
+    pub fn load_boards(client: &Client, ids: impl IntoIterator<Item = BoardId>) -> Result<Self> {
+        let ids = Vec::from_iter(BTreeSet::from_iter(ids).iter().map(BoardId::to_string));
+        let mut boards = Vec::new();
+        for ids in ids.chunks(MAX_QUERY_ID_COUNT) {
+            boards
+                .extend(client.find_boards(&BoardsQuery { ids: Some(ids.join(",")), ..Default::default() })?);
+        }
+        Ok(Self::new(boards))
+    }
+
+    fn new(boards: Vec<BoardInfo>) -> Self {
+        let boards: BTreeMap<_, _> = boards.into_iter().map(|board| (board.id, board)).collect();
         let mut ids_by_key: HashMap<_, Vec<_>> = HashMap::new();
         for board in boards.values() {
             if let Some(name) = &board.name {
                 ids_by_key.entry(fold_name(name)).or_default().push(board.id);
             }
         }
-        Ok(Self { boards, ids_by_key })
+        Self { boards, ids_by_key }
     }
 
     pub fn get_board(&self, id: BoardId) -> Option<&BoardInfo> {
@@ -144,7 +166,20 @@ impl Directory {
         if let Some(reference) = reference {
             return self.resolve_active_board(reference);
         }
-        let boards: Vec<_> = client.find_item_boards(item)?.iter().map(|board| board.id).collect();
+        Self::find_only_board(client, item, option)
+    }
+
+    /// Like [`Directory::locate_item`], without the names of all boards.
+    pub fn find_item_board(client: &Client, item: &str, reference: Option<&str>) -> Result<BoardId> {
+        match reference {
+            Some(reference) => Self::load_matches(client, reference)?.resolve_active_board(reference),
+            None => Self::find_only_board(client, item, "--board"),
+        }
+    }
+
+    fn find_only_board(client: &Client, item: &str, option: &str) -> Result<BoardId> {
+        let directory = Self::new(client.find_item_boards(item)?);
+        let boards = directory.list_active_ids();
         match boards.as_slice() {
             &[board] => Ok(board),
             [] => bail!(
@@ -152,7 +187,7 @@ impl Directory {
             ),
             _ => bail!(
                 "item {item:?} is on several boards. Choose one with {option}: {}",
-                self.describe_boards(&boards)
+                directory.describe_boards(&boards)
             ),
         }
     }

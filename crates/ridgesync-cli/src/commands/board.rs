@@ -93,15 +93,35 @@ struct FindArguments {
     limit: usize,
 }
 
+impl BoardCommand {
+    /// The board's name or id, if the command needs no other board.
+    fn get_only_reference(&self) -> Option<&str> {
+        match self {
+            Self::Rename { board, .. }
+            | Self::Find(FindArguments { board, .. })
+            | Self::Create { name: board, .. } => Some(board),
+            Self::Show(boards)
+            | Self::Join(boards)
+            | Self::Leave(boards)
+            | Self::Close(boards)
+            | Self::Reopen(boards) => (boards.references.len() == 1).then(|| boards.references[0].as_str()),
+            Self::List { search, .. } => search.as_deref(),
+        }
+    }
+}
+
 pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Output) -> Result<()> {
-    let directory = Directory::load(client)?;
+    let directory = match arguments.command.get_only_reference() {
+        Some(reference) => Directory::load_matches(client, reference)?,
+        None => Directory::load(client)?,
+    };
     let resolve_boards = |boards: BoardReferences, resolve: fn(&Directory, &str) -> Result<BoardId>| {
         boards.references.iter().map(|reference| resolve(&directory, reference)).collect::<Result<Vec<_>>>()
     };
     let update_boards = |ids: Vec<BoardId>, name, closed| {
         let request = UpdateBoardRequest { name, closed, request_id: None };
         ids.iter().try_for_each(|&id| client.update_board(id, &request).map(drop))?;
-        print_boards(&Directory::load(client)?, ids, output)
+        print_boards(&Directory::load_boards(client, ids.clone())?, ids, output)
     };
     match arguments.command {
         BoardCommand::List { search, joined } => {
@@ -124,6 +144,8 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
             let ids = resolve_boards(boards, Directory::resolve_active_board)?;
             let snapshot =
                 client.read(&ReadRequest { boards: Some(ids.clone()), ..ReadRequest::default() })?;
+            let sources = snapshot.boards.values().flat_map(|content| list_source_boards(&content.pending));
+            let directory = Directory::load_boards(client, sources.chain(ids.clone()))?;
             output.print(&snapshot, || {
                 let format = |id: &BoardId| format_board(&directory, *id, &snapshot.boards[id]);
                 ids.iter().map(format).collect::<Vec<_>>().join("\n\n")
@@ -133,7 +155,7 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
         BoardCommand::Join(boards) => {
             let ids = resolve_boards(boards, Directory::resolve_board)?;
             client.change_replica_set(&ids, &[])?;
-            print_boards(&Directory::load(client)?, ids, output)
+            print_boards(&Directory::load_boards(client, ids.clone())?, ids, output)
         }
         BoardCommand::Rename { board, name } => {
             update_boards(vec![directory.resolve_active_board(&board)?], Some(name), None)
@@ -147,7 +169,7 @@ pub fn run_board_command(arguments: BoardArguments, client: &Client, output: Out
         BoardCommand::Leave(boards) => {
             let ids = resolve_boards(boards, Directory::resolve_board)?;
             client.change_replica_set(&[], &ids)?;
-            print_boards(&Directory::load(client)?, ids, output)
+            print_boards(&Directory::load_boards(client, ids.clone())?, ids, output)
         }
     }
 }
@@ -170,6 +192,7 @@ fn find_items(
         ..Default::default()
     };
     let page = client.list_items(directory.resolve_active_board(&board)?, &query)?;
+    let directory = &Directory::load_boards(client, list_source_boards(&page.pending))?;
     output.print(&page, || {
         let items: Vec<_> = page.items.iter().map(|found| (&found.id, &found.item)).collect();
         let summary =
@@ -204,6 +227,11 @@ fn format_board(directory: &Directory, id: BoardId, content: &BoardContent) -> S
         format_pending_tasks(directory, &content.pending).into_iter().chain(tables).collect();
     let body = if tables.is_empty() { "No items.".to_owned() } else { tables.join("\n\n") };
     format!("{} ({id})\n{body}", escape_controls(&directory.get_name(id)))
+}
+
+/// The boards from which `tasks` await fields.
+fn list_source_boards(tasks: &BTreeMap<String, PendingTask>) -> impl Iterator<Item = BoardId> {
+    tasks.values().flat_map(|task| task.waiting_for.iter().copied())
 }
 
 /// A table of `tasks` with their known fields, unless there are none.

@@ -1,12 +1,13 @@
 //! `ridgesync conflicts`.
 
 use anyhow::Result;
+use ridgesync::core::BoardId;
 use ridgesync::history::HistoryChange;
 use ridgesync::http::client::Client;
 use ridgesync::http::types::{Conflict, ConflictId, ConflictKind, ConflictsQuery};
 use serde_json::json;
 
-use super::history::describe_operation;
+use super::history::{describe_operation, list_named_boards};
 use crate::directory::Directory;
 use crate::output::{Output, format_list, format_time};
 
@@ -20,14 +21,15 @@ pub struct ConflictsArguments {
 }
 
 pub fn review_conflicts(arguments: ConflictsArguments, client: &Client, output: Output) -> Result<()> {
-    let directory = Directory::load(client)?;
-    let board = arguments.board.map(|board| directory.resolve_active_board(&board)).transpose()?;
+    let resolve_board = |board: String| Directory::load_matches(client, &board)?.resolve_active_board(&board);
+    let board = arguments.board.map(resolve_board).transpose()?;
     if !arguments.accepted_ids.is_empty() {
         client.accept_conflicts(&arguments.accepted_ids, None)?;
     }
     let conflicts = client
         .find_conflicts(&ConflictsQuery { board, include_causes: true, ..Default::default() })?
         .conflicts;
+    let directory = Directory::load_boards(client, conflicts.iter().flat_map(list_conflict_boards))?;
     output.print(&json!({ "conflicts": conflicts }), || {
         let rows = conflicts.iter().map(|conflict| {
             let description = describe_conflict(conflict, &directory);
@@ -35,6 +37,15 @@ pub fn review_conflicts(arguments: ConflictsArguments, client: &Client, output: 
         });
         format_list(["ID", "BOARD", "ITEM", "CONFLICT"], rows, "No conflicts.")
     })
+}
+
+fn list_conflict_boards(conflict: &Conflict) -> Vec<BoardId> {
+    let mut boards = vec![conflict.board];
+    if let ConflictKind::SupersededMove { superseded_to, winner, .. } = conflict.kind {
+        boards.extend(winner.into_iter().chain([superseded_to]));
+    }
+    boards.extend(conflict.cause.iter().flat_map(|cause| list_named_boards(&cause.other_ops)));
+    boards
 }
 
 fn describe_conflict(conflict: &Conflict, directory: &Directory) -> String {

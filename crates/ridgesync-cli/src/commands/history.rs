@@ -1,6 +1,7 @@
 //! `ridgesync history`: who changed an item, and what a device changed.
 
 use anyhow::{Context, Result};
+use ridgesync::core::BoardId;
 use ridgesync::core::items::Operation;
 use ridgesync::history::{DeviceChangesQuery, HistoryChange, HistoryCursor, ItemHistoryQuery};
 use ridgesync::http::client::Client;
@@ -51,15 +52,15 @@ enum HistoryCommand {
 }
 
 pub fn print_history(arguments: HistoryArguments, client: &Client, output: Output) -> Result<()> {
-    let directory = Directory::load(client)?;
+    let load_names = |changes: &[HistoryChange]| {
+        Directory::load_boards(client, changes.iter().flat_map(|change| list_named_boards(&change.ops)))
+    };
     let (continuation, is_complete) = match arguments.command {
         HistoryCommand::Item { item, board, limit, before, exact } => {
-            let board = match board {
-                Some(board) => directory.resolve_active_board(&board)?,
-                None => directory.locate_item(client, &item, None, "--board")?,
-            };
+            let board = Directory::find_item_board(client, &item, board.as_deref())?;
             let page =
                 client.read_item_history(board, &ItemHistoryQuery { id: item, limit, before, exact })?;
+            let directory = load_names(&page.changes)?;
             output.print(&page, || format_changes(&page.changes, &directory))?;
             if !exact && page.changes.iter().any(|change| change.is_loss_undetermined) {
                 print_warning("some changes may have lost a conflict; --exact searches further");
@@ -69,6 +70,7 @@ pub fn print_history(arguments: HistoryArguments, client: &Client, output: Outpu
         HistoryCommand::Device { device, since, limit, after } => {
             let query = DeviceChangesQuery { since_s: since.unwrap_or(0), limit, after };
             let page = client.read_device_changes(&device, &query)?;
+            let directory = load_names(&page.changes)?;
             output.print(&page, || format_changes(&page.changes, &directory))?;
             (page.next.map(|cursor| format!("--after {cursor}")), page.is_complete)
         }
@@ -98,6 +100,14 @@ fn format_changes(changes: &[HistoryChange], directory: &Directory) -> String {
         }
     }
     format_list(["TIME", "DEVICE", "TRANSACTION", "BOARD", "ITEM", "CHANGE"], rows, "No changes.")
+}
+
+/// The boards of `operations`, with the destinations of moves.
+pub fn list_named_boards(operations: &[Operation]) -> impl Iterator<Item = BoardId> {
+    operations.iter().flat_map(|operation| match operation {
+        Operation::Move { board, to, .. } => [*board, *to],
+        _ => [operation.target().0; 2],
+    })
 }
 
 pub fn describe_operation(operation: &Operation, directory: &Directory) -> String {

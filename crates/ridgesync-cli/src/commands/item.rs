@@ -87,9 +87,9 @@ pub fn run_item_command(arguments: ItemArguments, client: &Client, output: Outpu
         directory.locate_item(client, &item, board.as_deref(), "--board").map(|board| (board, item))
     };
     match arguments.command {
-        ItemCommand::Show(reference) => {
-            let directory = Directory::load(client)?;
-            let (board, item) = locate_item(&directory, reference)?;
+        ItemCommand::Show(ItemReference { item, board }) => {
+            let board = Directory::find_item_board(client, &item, board.as_deref())?;
+            let directory = Directory::load_boards(client, [board])?;
             let detail = client.get_item(board, &item)?;
             let mut json = serde_json::to_value(&detail)?;
             json["board"] = board.to_string().into();

@@ -2,6 +2,7 @@
 
 mod daily_work;
 mod fleet_run;
+mod headquarters;
 mod history;
 mod import;
 mod node;

@@ -134,7 +134,7 @@ export class BoardView {
 
 /** Says why the board `id` has disappeared, if it was closed. @param {string} id */
 async function reportClosing(id) {
-  const board = (await listBoards({ search: id }).catch(() => [])).find((match) => match.id === id);
+  const board = (await listBoards({ ids: id }).catch(() => [])).at(0);
   if (board?.closed)
     showNotice("board", `${isolateText(board.name ?? id)} was closed, and has left this device.`, "warning");
 }

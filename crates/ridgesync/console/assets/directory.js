@@ -5,16 +5,15 @@ import { isolateText } from "./format.js";
 
 /** @import {Board} from "./api.js" */
 
-/** The whole directory can have 20,000 boards, so it is loaded only for a missing name, and kept this long. */
-const DIRECTORY_LIFETIME_MS = 10_000;
+/** The ids in one request, which keeps its URL below 8 KiB. */
+const MAX_QUERY_ID_COUNT = 400;
 
 const collator = new Intl.Collator(undefined, { numeric: true });
 /** @type {Map<string, Board>} */
 let replicaSet = new Map();
-let directory = { loadedAtMs: -Infinity, boards: Promise.resolve(replicaSet) };
 
 /**
- * @param {{replicated_only?: boolean, search?: string, item?: string}} query
+ * @param {{replicated_only?: boolean, search?: string, item?: string, ids?: string}} query
  * @returns {Promise<Board[]>} sorted by name
  */
 export async function listBoards(query) {
@@ -37,11 +36,11 @@ export function findBoard(id) {
 
 /** Returns a function that names each of `ids` for use in a sentence. @param {(string | null | undefined)[]} ids */
 export async function loadBoardNames(ids) {
-  const isComplete = ids.every((id) => !id || replicaSet.has(id));
-  if (!isComplete && performance.now() - directory.loadedAtMs > DIRECTORY_LIFETIME_MS) {
-    directory = { loadedAtMs: performance.now(), boards: listBoards({}).then(indexBoards, () => new Map()) };
-  }
-  const others = isComplete ? replicaSet : await directory.boards;
+  const missingIds = [...new Set(ids)].filter((id) => id && !replicaSet.has(id));
+  const requests = [];
+  while (missingIds.length > 0)
+    requests.push(listBoards({ ids: missingIds.splice(0, MAX_QUERY_ID_COUNT).join() }).catch(() => []));
+  const others = indexBoards((await Promise.all(requests)).flat());
   return (/** @type {string} */ id) => isolateText((replicaSet.get(id) ?? others.get(id))?.name ?? `board ${id}`);
 }
 

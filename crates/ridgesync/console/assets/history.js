@@ -18,6 +18,7 @@ import { getDeviceName, getStatus } from "./status.js";
  * @property {Operation[]} other_ops
  * @property {number} other_op_count
  * @property {{op: Operation}[]} lost
+ * @property {boolean} is_loss_undetermined
  */
 /** @typedef {{changes: Change[], previous?: string | null, next?: string | null, is_complete: boolean}} ChangePage */
 /** @typedef {(board: string) => string} BoardNamer */
@@ -26,9 +27,9 @@ const PAGE_SIZE = 50;
 
 /** Lists the changes of `item`, the latest first. @param {string} board @param {Pick<Item, "id" | "fields">} item */
 export function openItemHistory(board, item) {
-  const list = createChangeList(item.id, async (before) => {
+  const list = createChangeList(item.id, async (before, exact) => {
     /** @type {ChangePage} */
-    const page = await getJson(`v1/boards/${board}/item/history`, { id: item.id, limit: PAGE_SIZE, before });
+    const page = await getJson(`v1/boards/${board}/item/history`, { id: item.id, limit: PAGE_SIZE, before, exact });
     return { ...page, changes: page.changes.toReversed(), next: page.previous };
   });
   new Form(`History of ${formatTitle(item)}`, [list]);
@@ -37,15 +38,21 @@ export function openItemHistory(board, item) {
 /**
  * Returns an element that lists the changes that `loadPage` returns, with a button for the next page.
  * @param {string | null} subject The item whose id the descriptions omit.
- * @param {(cursor?: string) => Promise<ChangePage>} loadPage
+ * @param {(cursor: string | undefined, exact: boolean) => Promise<ChangePage>} loadPage
  * @param {string} [cursor]
+ * @param {boolean} exact Whether the node searches for lost values without a bound.
  * @returns {HTMLElement}
  */
-export function createChangeList(subject, loadPage, cursor) {
-  return createLoadingElement(async () => {
-    const { changes, next, is_complete: isComplete } = await loadPage(cursor);
+export function createChangeList(subject, loadPage, cursor, exact = false) {
+  const list = createLoadingElement(async () => {
+    const { changes, next, is_complete: isComplete } = await loadPage(cursor, exact);
     const getBoardName = await loadBoardNames(changes.flatMap(listChangedBoards));
+    /** @type {HTMLElement[]} */
     const rows = changes.map((change) => createChangeRow(change, subject, getBoardName));
+    if (!exact && isComplete && changes.some((change) => change.is_loss_undetermined)) {
+      const searchFurther = () => list.replaceWith(createChangeList(subject, loadPage, cursor, true));
+      rows.unshift(createButton("Check all for lost values", searchFurther));
+    }
     if (next) {
       const button = createButton("More", () => button.replaceWith(createChangeList(subject, loadPage, next)));
       return [...rows, button];
@@ -53,6 +60,7 @@ export function createChangeList(subject, loadPage, cursor) {
     const ending = isComplete ? (rows.length ? "" : "No changes.") : "This device lacks some older changes.";
     return [...rows, createParagraph(ending)];
   });
+  return list;
 }
 
 /** @param {Change} change */
@@ -74,6 +82,7 @@ function createChangeRow(change, subject, getBoardName) {
   const details = [
     ...change.ops.map(describe),
     ...change.lost.map(({ op }) => createParagraph(`Lost to a concurrent edit: ${describe(op)}`, "message warning")),
+    change.is_loss_undetermined ? "It is not known whether a value lost to a concurrent edit." : "",
     describeOtherOperations(change, getBoardName),
   ];
   const buttons = getStatus()?.is_archive ? [createButton("Who has it?", () => openHolders(change.transaction))] : [];

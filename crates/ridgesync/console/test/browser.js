@@ -1,10 +1,9 @@
 // Opens consoles in headless Chromium. SCREENSHOT_DIRECTORY, if set, receives screenshots.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
 import { join } from "node:path";
 import { after } from "node:test";
-import { chromium } from "playwright-core";
+import { launchBrowser } from "./chromium.js";
 
 /** @import {Page} from "playwright-core" */
 /** @import {Device} from "./fleet.js" */
@@ -16,10 +15,7 @@ const VIEWPORTS = {
   landscape: { width: 1280, height: 800 },
 };
 
-export const browser = await chromium.launch({
-  executablePath: process.env.CHROMIUM ?? execSync("command -v chromium", { encoding: "utf8" }).trim(),
-  args: ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"],
-});
+export const browser = await launchBrowser();
 after(() => browser.close());
 
 /**

@@ -66,6 +66,27 @@ test("after a day at a camp, headquarters sees who has an order, who drew, and w
   assertClean();
 });
 
+test("a history says where a loss is undetermined, and can search further", async (context) => {
+  const [archive] = await startDevices(context, "hq");
+  await createIncident(archive);
+  const { page, assertClean } = await openBoard(context, archive, "Camp cache");
+  // Only a large archive reaches the bound of the search.
+  await page.route("**/item/history?*", async (route) => {
+    const json = await (await route.fetch()).json();
+    json.changes[0].is_loss_undetermined = !route.request().url().includes("exact=true");
+    await route.fulfill({ json });
+  });
+  await tapButton(page, "Edit");
+  await tapButton(page, "History");
+  const note = page.getByText("It is not known whether a value lost");
+  await note.waitFor();
+  await tapButton(page, "Check all for lost values");
+  await note.waitFor({ state: "detached" });
+  await findRow(page, "count: 10").waitFor();
+  assert.equal(await note.count(), 0);
+  assertClean();
+});
+
 test("the fleet view pages 4,000 devices, and shows what is unknown as unknown", async (context) => {
   const [archive] = await startDevices(context, "hq");
   const { page, assertClean } = await openConsole(context, archive);

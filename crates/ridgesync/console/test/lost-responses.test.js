@@ -9,6 +9,8 @@ import {
   fillForm,
   findRow,
   openBoard,
+  openConsole,
+  startSync,
   submitForm,
   tapButton,
 } from "./browser.js";
@@ -55,6 +57,10 @@ const FORMS = {
   },
   "Rename or close": {
     open: (page) => tapButton(page, "Rename or close").then(() => fillForm(page, { Name: "Renamed" })),
+    countEffects: async (device) => (await device.request("GET", "/v1/status")).unforwarded_count - 1,
+  },
+  Close: {
+    open: (page) => tapButton(page, "Rename or close").then(() => page.getByLabel("Closed").check()),
     countEffects: async (device) => (await device.request("GET", "/v1/status")).unforwarded_count - 1,
   },
   Move: {
@@ -118,6 +124,57 @@ test("Leave and Join say that a lost response is safe to repeat", async (context
     await submitForm(page);
     assert.equal((await device.listBoards()).find(({ id }) => id === tasks)?.state, expectedState);
   }
+  assertClean();
+});
+
+test("each form that only reads says that its response was lost, and works when opened again", async (context) => {
+  const [archive, engine] = await startDevices(context, "hq", "engine-12");
+  const { tasks } = await createIncident(archive);
+  await engine.syncWith(archive, [tasks]);
+  await engine.commit({ op: "add", board: tasks, item: "fuel", counter: "count", delta: -2 });
+  await engine.syncWith(archive);
+  const { page, assertClean } = await openBoard(context, archive, "Division A");
+  /** Leaves the form open. @param {string} path @param {string} button @param {string} expectedText */
+  const checkForm = async (path, button, expectedText) => {
+    const openForm = () => page.getByRole("button", { name: button, exact: true }).last().tap();
+    const dialog = page.getByRole("dialog").last();
+    await page.route(`**/v1/${path}*`, loseResponse, { times: 1 });
+    await openForm();
+    await dialog.locator(".message.failure").waitFor();
+    await tapButton(dialog, "Close");
+    await page.locator("dialog .message.failure").waitFor({ state: "detached" });
+    await openForm();
+    await dialog.getByText(expectedText).first().waitFor();
+  };
+  await checkForm("boards/*/fields", "Sort and filter", "Filter by");
+  await tapButton(page, "Close");
+  await tapRowButton(page, "Saw fuel", "Edit");
+  await checkForm("boards/*/item/history", "History", "count -2");
+  await checkForm("transactions/*/holders", "Who has it?", "engine-12");
+  await page.reload();
+  await tapButton(page, "Fleet");
+  await checkForm("devices/*/changes", "Edits", "count -2");
+  await tapButton(page, "Close");
+  await checkForm("links", "Link costs", "on uplinks");
+  assertClean();
+});
+
+test("Sync and the board list of Join say that their response was lost, and can be repeated", async (context) => {
+  const [dispatcher, engine] = await startDevices(context, "dispatcher", "engine-12");
+  await createIncident(dispatcher);
+  const { page, assertClean } = await openConsole(context, engine);
+  await interceptWrite(page, loseResponse);
+  await startSync(page, dispatcher.listen);
+  await page.getByText("The sync failed. What arrived is saved.").waitFor();
+  await startSync(page, dispatcher.listen);
+  await page.getByText("Synced with dispatcher").waitFor();
+  await tapButton(page, "Join");
+  await interceptWrite(page, loseResponse);
+  await tapButton(page, "Get its board list");
+  await page.getByRole("dialog").getByText("The sync failed.").waitFor();
+  await page.getByLabel("Camp cache").check();
+  await submitForm(page);
+  await findRow(page, "Hose").waitFor();
   assertClean();
 });
 

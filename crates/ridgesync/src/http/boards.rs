@@ -1,5 +1,7 @@
 //! The board directory, the replica set, and queries on single boards.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
@@ -37,12 +39,15 @@ pub(super) async fn list_boards(
 ) -> ApiResult<Response> {
     run_blocking(move || {
         let view = node.view();
-        let mut boards = match &query.item {
+        let mut ids = query.ids.as_deref().map(parse_board_ids).transpose()?;
+        if let Some(item) = &query.item {
+            let boards = view.boards().iter().filter(|(_, state)| state.get_slot(item.as_bytes()).is_some());
+            let is_selected = |board: &BoardId| ids.as_ref().is_none_or(|ids| ids.contains(board));
+            ids = Some(boards.map(|(&board, _)| board).filter(is_selected).collect());
+        }
+        let mut boards = match ids {
             None => view.list_boards(),
-            Some(item) => (view.boards().iter())
-                .filter(|(_, state)| state.get_slot(item.as_bytes()).is_some())
-                .map(|(board, _)| view.get_board_info(*board))
-                .collect(),
+            Some(ids) => ids.into_iter().map(|board| view.get_board_info(board)).collect(),
         };
         if view.is_archive() {
             let now_s = node.get_wall_s();
@@ -57,6 +62,11 @@ pub(super) async fn list_boards(
         Ok(Json(BoardList { boards }).into_response())
     })
     .await
+}
+
+fn parse_board_ids(text: &str) -> ApiResult<BTreeSet<BoardId>> {
+    let parse_id = |id: &str| id.parse().map_err(|error| ApiError::invalid_request(format!("ids: {error}")));
+    text.split_terminator(',').map(parse_id).collect()
 }
 
 /// Renames, closes or reopens an active board, in one transaction.

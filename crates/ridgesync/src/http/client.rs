@@ -136,9 +136,14 @@ impl Client {
         Ok(self.get_json::<BoardList>("/v1/boards")?.boards)
     }
 
+    /// `GET /v1/boards`: the boards that `query` selects.
+    pub fn find_boards(&self, query: &BoardsQuery) -> Result<Vec<BoardInfo>> {
+        Ok(self.get_json::<BoardList>(&format!("/v1/boards?{}", encode_query(query)))?.boards)
+    }
+
     /// `GET /v1/boards?item=ID`: the active boards that show `item`.
     pub fn find_item_boards(&self, item: &str) -> Result<Vec<BoardInfo>> {
-        Ok(self.get_json::<BoardList>(&format!("/v1/boards?{}", encode_query(&[("item", item)])))?.boards)
+        self.find_boards(&BoardsQuery { item: Some(item.to_owned()), ..BoardsQuery::default() })
     }
 
     /// `PATCH /v1/boards/ID`

@@ -79,6 +79,8 @@ pub struct BoardsQuery {
     /// Selects the board with this id, and the boards whose name contains each word of this. Ignores letter case,
     /// accents and Unicode normalization.
     pub search: Option<String>,
+    /// Selects the boards with these ids, separated by commas. A board that this device does not know of is `absent`.
+    pub ids: Option<String>,
 }
 
 /// The boards that this device knows of.

@@ -1,9 +1,33 @@
 //! Sorting, filtering and counting a board's items.
 
-use ridgesync::http::types::{ItemKind, ItemsQuery};
+use ridgesync::http::types::{BoardsQuery, ItemKind, ItemsQuery};
 use serde_json::json;
 
 use crate::support::Fleet;
+
+#[test]
+fn boards_are_selected_by_ids() {
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let [first, second] = ["First", "Second"].map(|name| device.client.create_board(name).unwrap());
+    device.commit(json!([{"op": "create", "board": second, "item": "pump"}]));
+    let list_names = |ids: String, item: Option<&str>| {
+        let query = BoardsQuery { ids: Some(ids), item: item.map(Into::into), ..Default::default() };
+        device
+            .client
+            .find_boards(&query)
+            .map(|boards| Vec::from_iter(boards.into_iter().map(|board| board.name)))
+    };
+    assert_eq!(
+        list_names(format!("{second},{second},ffff000000000001"), None).unwrap(),
+        [Some("Second".into()), None]
+    );
+    assert_eq!(list_names(format!("{first},{second}"), Some("pump")).unwrap(), [Some("Second".into())]);
+    assert_eq!(list_names(first.to_string(), Some("pump")).unwrap(), []);
+    assert_eq!(list_names(String::new(), None).unwrap(), []);
+    let error = list_names("First".into(), None).unwrap_err().to_string();
+    assert!(error.contains("ids") && error.contains("First") && error.contains("invalid_request"), "{error}");
+}
 
 #[test]
 fn items_sort_and_filter_by_field() {
