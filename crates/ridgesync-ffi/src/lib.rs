@@ -4,12 +4,14 @@
 
 mod node;
 mod query;
+mod records;
 mod types;
 
 use std::path::Path;
 
 pub use node::{Node, Subscription};
 pub use query::*;
+pub use records::*;
 pub use types::*;
 
 uniffi::setup_scaffolding!("ridgesync");

@@ -3,13 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use ridgesync::conflicts::ConflictsQuery;
+use ridgesync::history::{HistoryChange, HistoryCursor, ItemHistory, ItemHistoryQuery};
+use ridgesync::links::LinkDay;
 use ridgesync::{NodeConfig, PeerConfig, SyncOptions, SyncReport};
 use ridgesync_core::items::{Conflict, Operation};
 use ridgesync_core::{BoardId, BoardInfo, Cursor, Precondition, RequestOutcome, TransactionState};
 use tokio::runtime::Runtime;
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, Notify};
 
 use crate::query::{FoundItems, ItemQuery};
+use crate::records::SyncProgress;
 use crate::types::{Change, Item, NodeOptions, RidgesyncError, Snapshot, Status, TransactionId};
 
 /// A running device. It shuts down when it and all its subscriptions are released.
@@ -17,6 +21,7 @@ use crate::types::{Change, Item, NodeOptions, RidgesyncError, Snapshot, Status, 
 pub struct Node {
     node: ridgesync::Node,
     runtime: Runtime,
+    sync_cancellation: Notify,
 }
 
 #[uniffi::export]
@@ -36,7 +41,11 @@ impl Node {
         config.is_courier = options.is_courier;
         config.uplink_quota_bytes = options.uplink_quota_bytes;
         let runtime = ridgesync::build_runtime().map_err(|error| RidgesyncError::new("internal", error))?;
-        Ok(Self { node: runtime.block_on(ridgesync::Node::start(config))?, runtime })
+        Ok(Self {
+            node: runtime.block_on(ridgesync::Node::start(config))?,
+            runtime,
+            sync_cancellation: Notify::new(),
+        })
     }
 
     /// Ends sessions and subscriptions, and releases the data directory.
@@ -130,6 +139,33 @@ impl Node {
         Ok(self.node.view().list_conflicts(board)?)
     }
 
+    /// Returns who made a superseded move, when, and what it drew. It is null for another kind of conflict, and if
+    /// this device's log lacks the transaction.
+    pub fn find_conflict_cause(
+        &self,
+        board: BoardId,
+        conflict: Conflict,
+    ) -> Result<Option<HistoryChange>, RidgesyncError> {
+        let query = ConflictsQuery { board: Some(board), include_causes: true, ..ConflictsQuery::default() };
+        let (id, list) =
+            (conflict.compute_id(board), self.runtime.block_on(self.node.list_conflicts(query))?);
+        Ok(list.conflicts.into_iter().find(|listed| listed.id == id).and_then(|listed| listed.cause))
+    }
+
+    /// Reads the latest `limit` changes of `item`, or those before the `previous` of a later page. A tablet has the
+    /// changes that its log still holds.
+    #[uniffi::method(default(limit = 100, before = None))]
+    pub fn read_item_history(
+        &self,
+        board: BoardId,
+        item: String,
+        limit: u32,
+        before: Option<HistoryCursor>,
+    ) -> Result<ItemHistory, RidgesyncError> {
+        let query = ItemHistoryQuery { id: item, limit: Some(limit as usize), before, exact: false };
+        Ok(self.runtime.block_on(self.node.read_item_history(board, query))?)
+    }
+
     /// Commits a transaction that removes `conflicts`, which `list_conflicts` returned for `board`, from the list of
     /// each device that it reaches.
     #[uniffi::method(default(request_id = None))]
@@ -162,7 +198,30 @@ impl Node {
         metered: bool,
     ) -> Result<SyncReport, RidgesyncError> {
         let options = SyncOptions { relay, names, metered, ..SyncOptions::default() };
-        Ok(self.runtime.block_on(self.node.sync_and_join(address, &join, options))?)
+        self.runtime.block_on(async {
+            tokio::select! {
+                report = self.node.sync_and_join(address, &join, options) => Ok(report?),
+                () = self.sync_cancellation.notified() => {
+                    Err(RidgesyncError::new("cancelled", format!("the sync with address {address:?} was cancelled")))
+                }
+            }
+        })
+    }
+
+    /// Returns the progress of each running `sync` that has reached its peer.
+    pub fn list_syncs(&self) -> Vec<SyncProgress> {
+        self.node.list_sessions().into_iter().filter_map(SyncProgress::from_session).collect()
+    }
+
+    /// Makes each running `sync` fail with `cancelled`. What has arrived stays saved.
+    pub fn cancel_syncs(&self) {
+        self.sync_cancellation.notify_waiters();
+    }
+
+    /// Returns the bytes of each link on the last `day_count` UTC days, the latest first.
+    #[uniffi::method(default(day_count = 7))]
+    pub fn list_link_days(&self, day_count: u64) -> Result<Vec<LinkDay>, RidgesyncError> {
+        Ok(self.runtime.block_on(self.node.list_link_days(day_count))?)
     }
 
     /// Keeps a live session with the peer at `address`, with reconnects, until the node shuts down.

@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use ridgesync::history::HistoryCursor;
 use ridgesync::{CursorExpired, NodeStatus, SyncReport, WaitingCounts};
 use ridgesync_core::items::{Conflict, Operation, Value};
 use ridgesync_core::{
@@ -71,10 +72,12 @@ macro_rules! pass_as_hash_map {
 }
 
 pub(crate) type TransactionId = Dot;
+pub(crate) type Count = usize;
 
-pass_as_text!(BoardId, TransactionId, Cursor);
+pass_as_text!(BoardId, TransactionId, Cursor, HistoryCursor);
 pass_as_hash_map!(Fields: Value, FieldChanges: Option<Value>, Counters: i64);
 uniffi::custom_type!(DeviceId, u32, { remote, lower: |device| device.0, try_lift: |index| Ok(DeviceId(index)) });
+uniffi::custom_type!(Count, u64, { remote, lower: |count| count as u64, try_lift: |count| Ok(count.try_into()?) });
 uniffi::custom_type!(Stamp, u64, { remote, lower: |stamp| stamp.0, try_lift: |bits| Ok(Stamp(bits)) });
 
 /// The value of a field.

@@ -1,6 +1,7 @@
 """Drives two nodes on loopback through the generated Python bindings."""
 
 import json
+import socket
 import tempfile
 import unittest
 from collections.abc import Callable
@@ -128,6 +129,46 @@ class BindingsTest(unittest.TestCase):
             [board.name for board in self.dispatcher.list_boards() if board.closed], ["Returned"]
         )
         self.assert_error("board_closed", lambda: self.draw_hose(self.dispatcher, 1))
+
+    def test_history_and_conflicts_name_the_device_and_the_amount(self) -> None:
+        done, other = self.dispatcher.create_board("Done"), self.dispatcher.create_board("Other")
+        self.dispatcher.commit([Operation.CREATE(self.tasks, "line", {}, {})])
+        self.crew.change_replica_set(join=[self.tasks, self.supplies, done, other])
+        self.sync_nodes()
+        draws = {"dispatcher": Operation.ADD(self.supplies, "hose", "count", -3)}
+        draws["crew"] = Operation.ADD(self.supplies, "hose", "count", -4)
+        self.dispatcher.commit([Operation.MOVE(self.tasks, "line", done), draws["dispatcher"]])
+        self.crew.commit([Operation.MOVE(self.tasks, "line", other), draws["crew"]])
+        self.sync_nodes()
+
+        page = self.crew.read_item_history(self.supplies, "hose", limit=2)
+        self.assertEqual({change.device_name: change.ops[0] for change in page.changes}, draws)
+        [creation] = self.crew.read_item_history(self.supplies, "hose", before=page.previous).changes
+        self.assertEqual(creation.ops, [Operation.CREATE(self.supplies, "hose", {}, {"count": 10})])
+        loser = "crew" if "line" in self.crew.read().boards[done] else "dispatcher"
+        [cause] = [
+            self.crew.find_conflict_cause(board, conflict)
+            for board in (self.tasks, done, other)
+            for conflict in self.crew.list_conflicts(board)
+        ]
+        assert cause is not None
+        self.assertEqual((cause.device_name, cause.other_ops), (loser, [draws[loser]]))
+
+    def test_link_days_count_a_metered_sync_as_an_uplink(self) -> None:
+        report = self.crew.sync(self.dispatcher.get_listen_address(), metered=True)
+        links = [link for day in self.crew.list_link_days() for link in day.links]
+        self.assertEqual({(link.peer_name, link.is_uplink) for link in links}, {("dispatcher", True)})
+        self.assertGreaterEqual(sum(link.bytes_received for link in links), report.bytes_received)
+        self.assert_error("invalid_request", lambda: self.crew.list_link_days(0))
+
+    def test_a_sync_with_a_silent_peer_is_cancelled(self) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor(1) as pool:
+            meeting = pool.submit(self.crew.sync, f"127.0.0.1:{server.getsockname()[1]}")
+            with server.accept()[0]:
+                self.assertEqual(self.crew.list_syncs(), [])
+                self.crew.cancel_syncs()
+                self.assert_error("cancelled", meeting.result)
+        self.sync_nodes()
 
     def test_failures_have_the_codes_of_the_http_api(self) -> None:
         node = self.dispatcher
