@@ -4,8 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::arrivals::find_arrival;
 use crate::peer_cache::CacheKey;
+use crate::serialization::compute_hash;
+use crate::state::{Age, Profile, Report};
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardSet, DeviceId, Dot, View};
+use crate::{BoardSet, Delivery, DeviceId, Dot, View};
 
 /// What is known of another device. `None` means unknown.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +39,24 @@ impl View {
     /// The name in the last report of `device` that has reached this one.
     pub fn get_device_name(&self, device: DeviceId) -> Option<&str> {
         Some(&self.0.reports.get(&device)?.profile.as_ref()?.name)
+    }
+
+    /// For preparing a fleet without its meetings: the report of a `device` that stores `boards`, and has all that this
+    /// device shows at `contact_s`.
+    pub fn create_report(
+        &self,
+        device: DeviceId,
+        name: String,
+        boards: BoardSet,
+        contact_s: u64,
+    ) -> Delivery {
+        let profile = Profile { name, release: env!("CARGO_PKG_VERSION").to_owned(), boards };
+        let age = Age { archive: self.0.device, time_s: contact_s, entry_count: self.0.visible.count_dots() };
+        let profile_hash = compute_hash(&profile) as u32;
+        Delivery::Report(
+            Report { device, contact_s, path: Vec::new(), age: Some(age), profile_hash },
+            Some(profile),
+        )
     }
 
     /// The devices that this one has met or has a report of, ascending.

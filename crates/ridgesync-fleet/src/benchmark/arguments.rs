@@ -47,6 +47,9 @@ pub struct BenchmarkArguments {
     /// The number of tablets that catch up at once in `archive-load` and `failover`.
     #[arg(long = "sessions", value_name = "COUNT", default_value_t = 500)]
     pub session_count: usize,
+    /// In `headquarters`, also time the console, with the browser tools that `npm ci` has installed in this directory.
+    #[arg(long = "console-dir", value_name = "DIR")]
+    pub console_directory: Option<PathBuf>,
     /// Keep the prepared data directories here. If it has them already, they are used, and the options that
     /// describe the scenario, the tablets and the hours are ignored.
     #[arg(long = "prepared-dir", value_name = "DIR")]
@@ -81,6 +84,10 @@ pub enum Measurement {
     Failover,
     /// Reads, commits, the change stream, bulk joins, import and export through the library, HTTP and the CLI.
     Features,
+    /// The archive's fleet view, history, link costs, board changes and conflicts, through each interface.
+    Headquarters,
+    /// Each tablet's catch-up, against the same while it carries other devices' reports.
+    DeviceReports,
 }
 
 impl BenchmarkArguments {

@@ -4,8 +4,10 @@ mod archive_load;
 mod arguments;
 mod catch_up;
 mod crew;
+mod device_reports;
 mod failover;
 mod features;
+mod headquarters;
 mod selection;
 mod small_syncs;
 mod table;
@@ -68,6 +70,10 @@ pub fn run_benchmark(
                 arguments.reassignment_interval,
             ),
             Measurement::Features => features::measure_features(testbed, &workload.tablets[0]),
+            Measurement::DeviceReports => device_reports::measure_device_reports(testbed, &workload.tablets),
+            Measurement::Headquarters => {
+                headquarters::measure_headquarters(testbed, arguments.console_directory.as_deref())
+            }
         };
         on_result(measurement, table.with_context(|| format!("measurement {measurement:?} failed"))?);
     }

@@ -8,12 +8,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::{ReadRequest, SyncRequest};
-use ridgesync::{PeerConfig, SyncReport};
+use ridgesync::{Enrollment, PeerConfig, SyncReport};
 use ridgesync_core::items::Operation;
-use ridgesync_core::{BoardId, BoardStatus};
+use ridgesync_core::{BoardId, BoardStatus, DeviceId};
 use tempfile::TempDir;
 
-use crate::prepare::{ARCHIVE_NAME, GATEWAY_NAME};
+use crate::prepare::{ARCHIVE_NAME, FLEET_NAME, GATEWAY_NAME};
 use crate::run::{LinkConditions, NodeCommand, NodeProcess, Proxy, copy_directory};
 
 pub(super) const SATELLITE_BYTES_PER_S: u64 = 20_000;
@@ -109,6 +109,16 @@ impl Testbed {
         ridgesync::init_fleet(&fleet_directory)?;
         ridgesync::enroll_device(&fleet_directory, &data_directory, "empty", is_archive)?;
         Device::start(&NodeCommand::new(&self.executable, data_directory))
+    }
+
+    /// Enrolls `device` in a copy of the prepared fleet, and returns its data directory.
+    pub fn enroll_tablet(&self, device: DeviceId) -> Result<PathBuf> {
+        let (fleet_directory, name) = (self.work_directory().join("new-fleet"), format!("new-{}", device.0));
+        copy_directory(&self.prepared_directory.join(FLEET_NAME), &fleet_directory)?;
+        let data_directory = self.work_directory().join(&name);
+        let enrollment = Enrollment { data_directory: data_directory.clone(), name, is_archive: false };
+        ridgesync::enroll_devices_with_ids(&fleet_directory, &[(device, enrollment)])?;
+        Ok(data_directory)
     }
 
     pub fn start_archive(&self) -> Result<Device> {

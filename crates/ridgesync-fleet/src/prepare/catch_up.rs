@@ -24,7 +24,7 @@ pub const SECOND_ARCHIVE_NAME: &str = "archive-2";
 /// The name of the data directory of [`Participants::has_gateway`].
 pub const GATEWAY_NAME: &str = "gateway";
 /// The name of the directory of the fleet's certificate authority.
-const FLEET_NAME: &str = "fleet";
+pub const FLEET_NAME: &str = "fleet";
 const HOUR_S: f64 = 3600.0;
 /// Up to --from-hour, archives do their periodic work and running tablets meet them at this interval.
 const MEETING_INTERVAL_S: f64 = 16.0 * HOUR_S;
