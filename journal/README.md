@@ -80,6 +80,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 
 | entry | decision | status |
 |---|---|---|
+| [checker-rules](checker-rules.md), [simulator-model](simulator-model.md), [runner-model](runner-model.md), [audit-campaigns](audit-campaigns.md), [benchmark-methods](benchmark-methods.md) | What each test tool of 0.4.0 assumes and checks | |
 | [history-checker](history-checker.md) | Happens-before from what clients saw | |
 | [item-check](item-check.md) | Checking a task in every read during a conflict | |
 | [delivery-check](delivery-check.md) | Which transactions must be delivered | Extended by round-trip-check |
