@@ -115,7 +115,7 @@ const MEASUREMENTS = {
     const listMs = await timeTap(findButton("Get its board list"), "dialog input[type=checkbox]");
     await page.getByLabel("Search: Board").fill(name);
     await page.getByLabel(name, { exact: true }).check();
-    return listMs + (await timeTap(page.locator("dialog button.primary"), "#sync-notice:has(.success) ~ main .row"));
+    return listMs + (await timeTap(page.locator("dialog button.primary"), "#board-content:not([hidden]) .row"));
   },
 };
 
