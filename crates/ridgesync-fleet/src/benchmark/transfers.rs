@@ -26,18 +26,26 @@ pub(super) fn measure_joins(testbed: &Testbed, tablet_names: &[String]) -> Resul
     ensure!(!boards.is_empty(), "tablet {:?} holds every board", tablet_names[0]);
     tablet.client.change_replica_set(&boards, &[])?;
     let meeting = tablet.run_meeting(&archive, testbed.create_satellite_link(0), testbed.relay)?;
-    let joined = tablet.client.read(&ReadRequest { boards: Some(boards), ..Default::default() })?.boards;
+    let joined =
+        tablet.client.read(&ReadRequest { boards: Some(boards.clone()), ..Default::default() })?.boards;
     tablet.check_boards(&archive)?;
+    let data_directory = tablet.process.command().data_directory.clone();
+    tablet.process.stop()?;
+    let view = ridgesync::open_replica(&data_directory)?.view();
+    let states = boards.iter().map(|board| &view.boards()[board]);
+    let departure_count = states.map(|state| state.slot_count() - state.count_items()).sum::<usize>() as f64;
     let items: Vec<_> = joined.values().map(|content| &content.items).collect();
     let compressed_length = zstd::bulk::compress(&serde_json::to_vec(&items)?, ZSTD_LEVEL)?.len() as f64;
     let mut table = Table::new(format!("Joining boards over {}", testbed.describe_satellite_link()));
     let cells = [
         ("boards", items.len() as f64),
         ("items", items.iter().map(|items| items.len() as f64).sum()),
+        ("departures", departure_count),
         ("bytes", meeting.bytes),
         ("s", meeting.duration_s),
         ("JSON, zstd -19", compressed_length),
         ("ratio", meeting.bytes / compressed_length),
+        ("excess B per departure", (meeting.bytes - compressed_length) / departure_count),
     ];
     table.add_row(&tablet_names[0], &cells);
     Ok(table)

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use ridgesync_core::items::{self, BoardMap, apply_entry, build_slices};
+use ridgesync_core::items::{self, BoardMap, ItemKind, Slot, apply_entry, build_slices};
 use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp};
 
 use super::dependencies::DependencyTracker;
 use super::initial::{InitialBoards, derive_writer};
-use crate::scenario::{Event, EventKind, Operation, Scenario, resolve_picks_on_boards};
+use crate::scenario::{Event, EventKind, Operation, ResolvedOperation, Scenario, Text, resolve_picks};
 
 const DAY_S: u64 = 86_400;
 
@@ -29,6 +29,8 @@ pub struct ConnectedFleet {
     /// The restarts for `restarts_per_day` so far, which go through the devices in turn.
     played_restart_count: usize,
     board_ids: Vec<BoardId>,
+    /// For each board, the ids of its shown tasks, ascending. Listing them for each pick would read every slot.
+    task_ids: Vec<Vec<Text>>,
     start_wall_s: u64,
     devices: Vec<Author>,
     dependencies: DependencyTracker,
@@ -67,8 +69,11 @@ impl ConnectedFleet {
         for (index, device) in devices.iter().enumerate().filter(|(_, device)| device.transaction_count > 0) {
             device.boards.iter().for_each(|&board| readers[board].push(index as u32));
         }
+        let boards = initial.build_boards();
+        let list_task_ids = |board| boards[board].task_ids().map(Text::from).collect();
         Self {
-            boards: initial.build_boards(),
+            task_ids: initial.board_ids.iter().map(list_task_ids).collect(),
+            boards,
             refused_count: 0,
             restart_count: 0,
             restarts_per_day: 0.0,
@@ -159,7 +164,7 @@ impl ConnectedFleet {
             self.refused_count += 1;
             return None;
         }
-        let resolved = resolve_picks_on_boards(operations, &self.boards, &self.board_ids);
+        let resolved = resolve_picks(operations, |board| &self.task_ids[board]);
         let operations: Vec<items::Operation> =
             resolved.iter().map(|operation| operation.to_core(&self.board_ids)).collect();
         let stamp = self.compute_stamp(device, at);
@@ -174,7 +179,22 @@ impl ConnectedFleet {
             author.restart();
         }
         let boards = resolved.iter().flat_map(|resolved| resolved.operation.boards()).collect();
-        Some(self.append_entry(device, stamp, &slices, &boards))
+        let entry = self.append_entry(device, stamp, &slices, &boards);
+        resolved.iter().for_each(|operation| self.update_task_ids(operation));
+        Some(entry)
+    }
+
+    /// Makes `task_ids` agree with the boards on the item of an applied operation.
+    fn update_task_ids(&mut self, ResolvedOperation { operation, item, .. }: &ResolvedOperation<'_>) {
+        for board in operation.boards() {
+            let slot = self.boards[&self.board_ids[board]].get_slot(item.as_bytes());
+            let task_ids = &mut self.task_ids[board];
+            match (task_ids.binary_search(item), slot.and_then(Slot::shown_kind) == Some(ItemKind::Task)) {
+                (Err(index), true) => task_ids.insert(index, item.clone()),
+                (Ok(index), false) => drop(task_ids.remove(index)),
+                _ => {}
+            }
+        }
     }
 
     /// Writes and applies the next entry of `device`, whose `slices` are on the boards with the indexes `boards`.

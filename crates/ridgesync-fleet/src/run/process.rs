@@ -81,7 +81,7 @@ pub struct ResourceUsage {
     pub memory_bytes: u64,
     /// The largest resident set.
     pub peak_memory_bytes: u64,
-    /// User and system time of all threads, in steps of 10 ms.
+    /// User and system time of all threads.
     pub cpu_time: Duration,
 }
 
@@ -145,19 +145,15 @@ impl NodeProcess {
 
     /// Reads the memory and CPU counters.
     pub fn read_usage(&self) -> ResourceUsage {
-        let read_file = |name| fs::read_to_string(format!("/proc/{}/{name}", self.id())).unwrap_or_default();
-        let (status, stat) = (read_file("status"), read_file("stat"));
+        let status = fs::read_to_string(format!("/proc/{}/status", self.id())).unwrap_or_default();
         let parse_bytes = |key| {
             let line = status.lines().find_map(|line| line.strip_prefix(key));
             line.and_then(|line| line.trim_end_matches("kB").trim().parse::<u64>().ok()).unwrap_or(0) * 1024
         };
-        // utime and stime are the 12th and 13th fields after the command name.
-        let fields = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-        let ticks: u64 = fields.skip(11).take(2).filter_map(|field| field.parse::<u64>().ok()).sum();
         ResourceUsage {
             memory_bytes: parse_bytes("VmRSS:"),
             peak_memory_bytes: parse_bytes("VmHWM:"),
-            cpu_time: Duration::from_secs_f64(ticks as f64 / rustix::param::clock_ticks_per_second() as f64),
+            cpu_time: read_cpu_time(self.id()).unwrap_or_default(),
         }
     }
 
@@ -208,6 +204,23 @@ fn spawn_dependent_child(mut command: Command) -> io::Result<Child> {
     let (reply, result) = mpsc::channel();
     SPAWNER.send((command, reply)).map_err(io::Error::other)?;
     result.recv().map_err(io::Error::other)?
+}
+
+/// The CPU clock of a process. `/proc` has it only in steps of 10 ms, which is a seventh of a tablet's start.
+#[cfg(target_os = "linux")]
+fn read_cpu_time(process_id: u32) -> Option<Duration> {
+    let (mut clock, mut time) = (0, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    // SAFETY: both calls only write to the variables that they are given.
+    let is_read = unsafe {
+        libc::clock_getcpuclockid(process_id as libc::pid_t, &mut clock) == 0
+            && libc::clock_gettime(clock, &mut time) == 0
+    };
+    is_read.then(|| Duration::new(time.tv_sec as u64, time.tv_nsec as u32))
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_cpu_time(_process_id: u32) -> Option<Duration> {
+    None
 }
 
 fn read_ready_line(child: &mut Child, timeout: Duration) -> Result<ReadyLine> {
