@@ -4,6 +4,7 @@
 use smallvec::SmallVec;
 
 use super::dictionary::{Base, Dictionary};
+use super::slots::SlotClass;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, get_half_octave};
 use crate::codec::entropy::range_coder::Coder;
@@ -40,18 +41,18 @@ pub fn code_priming<C: Coder>(
     values: &mut ValueModel,
 ) -> Result<UnchangedSlots, DecodeError> {
     coder.set_column(Column::Priming);
-    let [mut has_room, mut is_hidden_unchanged] = [BitModel::default(); 2];
+    let mut has_room = BitModel::default();
     let mut name_lists = SignatureModel::default();
     let mut is_shown_unchanged = [[[BitModel::default(); BitModel::CLASS_COUNT]; RANK_CLASS_COUNT]; 2];
     let (mut length, mut result) = (0, UnchangedSlots::new());
     for (board_index, &board) in scope.iter().enumerate() {
         result.push(Vec::new());
-        let (mut history, mut rank) = (BitModel::default(), 0);
+        let mut history = BitModel::default();
         let tasks = dictionary
             .get_slots(board)
             .enumerate()
-            .filter(|(_, (_, tallies, _))| tallies.supply_balance == 0);
-        for (index, (slot, tallies, is_unchanged)) in tasks {
+            .filter(|(_, (_, tallies, _))| SlotClass::from_tallies(*tallies) == SlotClass::Task);
+        for (rank, (index, (slot, tallies, is_unchanged))) in (1..).zip(tasks) {
             coder.check_input()?;
             let credit = sent_length / INITIAL_CREDIT_DIVISOR + values.count_tokens() * CREDIT_PER_TOKEN;
             if values.get_memory_usage() + name_lists.get_memory_usage() > MAX_PRIMED_MEMORY
@@ -60,14 +61,9 @@ pub fn code_priming<C: Coder>(
                 return Ok(result);
             }
             length += slot.as_bytes().len();
-            let is_unchanged = if tallies.task_balance > 0 {
-                rank += 1;
-                let rank_class = get_half_octave(rank, RANK_CLASS_COUNT - 1);
-                let models = &mut is_shown_unchanged[usize::from(tallies.slice_count > 1)][rank_class];
-                history.code_by_class(coder, is_unchanged, models)
-            } else {
-                is_hidden_unchanged.code(coder, is_unchanged)
-            };
+            let rank_class = get_half_octave(rank, RANK_CLASS_COUNT - 1);
+            let models = &mut is_shown_unchanged[usize::from(tallies.slice_count > 1)][rank_class];
+            let is_unchanged = history.code_by_class(coder, is_unchanged, models);
             result[board_index].resize(index, None);
             result[board_index].push(Some(is_unchanged));
             if is_unchanged {
