@@ -12,7 +12,7 @@
 //! No argument depends on the entry being encoded, or on what was concurrent with what.
 
 use bytes::Bytes;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -29,6 +29,8 @@ pub struct Dictionary {
     later: HashMap<BoardId, LaterBoard>,
     /// By the hash of the item key, the board of its first later move out.
     first_departures: HashMap<u64, BoardId>,
+    /// The hashes of the keys of the tasks that a later slice moves to one of the boards.
+    arrivals: HashSet<u64>,
 }
 
 #[derive(Default)]
@@ -129,7 +131,7 @@ impl Dictionary {
     /// `boards` is the state at `from` with the slices of `later_entries` applied.
     pub fn new(boards: BoardMap, later_entries: [&[Entry]; 2]) -> Self {
         let mut later: HashMap<BoardId, LaterBoard> = HashMap::default();
-        let mut first_departures = HashMap::default();
+        let (mut first_departures, mut arrivals) = (HashMap::default(), HashSet::default());
         let mut entries: Vec<&Entry> = later_entries.into_iter().flatten().collect();
         entries.sort_by_key(|entry| entry.stamp);
         for entry in entries {
@@ -140,16 +142,26 @@ impl Dictionary {
                     later.record_operation(entry, &operation, key_hash);
                     if matches!(operation.effect, Effect::MoveOut { .. }) {
                         first_departures.entry(key_hash).or_insert(board);
+                    } else if matches!(operation.effect, Effect::MoveIn { .. }) {
+                        arrivals.insert(key_hash);
                     }
                 }
             }
         }
-        Self { boards, later, first_departures }
+        Self { boards, later, first_departures, arrivals }
     }
 
     /// On the sender, the board that the task `key` has left first after `from`.
     pub fn find_first_departure(&self, key: ItemKey<'_>) -> Option<BoardId> {
         self.first_departures.get(&hash_key(key)).copied()
+    }
+
+    /// On the sender, whether the task of `slot` on `board` arrives on a board after `from`, while no later slice names
+    /// that slot. The receiver then has the same fields and the same winning key.
+    pub fn is_earlier_record(&self, board: BoardId, slot: &Slot) -> bool {
+        let key_hash = hash_key(slot.key());
+        self.arrivals.contains(&key_hash)
+            && self.later.get(&board).is_none_or(|later| !later.slots.contains_key(&key_hash))
     }
 
     /// The receiver's slots on `board`, ascending by id. Each is this side's copy, with the receiver's tallies,

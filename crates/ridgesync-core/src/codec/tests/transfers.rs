@@ -12,10 +12,11 @@ use crate::codec::{
     TransferContext, decode_bulk_piece, encode_bulk_piece,
 };
 use crate::items::{
-    Birth, BoardMap, Difference, Location, SlotData, SlotDifference, StampedField, ValueRef, coalesce_entries,
+    Birth, BoardMap, Difference, Location, Operation, SlotData, SlotDifference, StampedField, Value,
+    ValueRef, apply_entry, build_slices, coalesce_entries,
 };
 use crate::varint::Reader;
-use crate::{BoardId, DecodeError, DotSet, Entry, Stamp};
+use crate::{BoardId, DecodeError, Dot, DotSet, Entry, Stamp};
 
 /// What the two sides of a transfer have.
 #[derive(Default)]
@@ -159,7 +160,7 @@ fn the_wire_format_is_unchanged() {
     transfer.assert_round_trip(2048);
     assert_eq!(
         xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()),
-        18_368_810_908_322_151_194
+        17_439_320_332_313_703_037
     );
 }
 
@@ -288,4 +289,44 @@ fn slots_beyond_the_limits_of_the_models_round_trip() {
         slots.push(slot);
     }
     Transfer::from_slots(&[BoardId(1), BoardId(2)], &slots).assert_round_trip(8192);
+}
+
+#[test]
+fn a_returning_task_is_named_by_its_forwarding_record_on_another_board() {
+    const TASK_COUNT: usize = 500;
+    let mut rng = ChaCha8Rng::seed_from_u64(1);
+    let ids = Vec::from_iter((0..TASK_COUNT).map(|_| format!("{:032x}", rng.random::<u128>())));
+    let [first, second, outside] = [1, 2, 3].map(BoardId);
+    let (mut boards, mut time_s) = (BoardMap::new(), 1_800_000_000);
+    let mut commit_for_each_task = |create_operation: &dyn Fn(String) -> Operation| {
+        let mut entries = Vec::new();
+        for id in &ids {
+            time_s += rng.random_range(1..16);
+            let stamp = Stamp::from_seconds(time_s);
+            let slices = build_slices(&boards, &[create_operation(id.clone())], stamp).unwrap();
+            let slices = slices.iter().map(|(board, slice)| (*board, &slice[..]));
+            let entry = Entry::new(Dot::default(), stamp, None, slices);
+            apply_entry(&mut boards, &entry);
+            entries.push(entry.as_ref().trim(|board| board != outside));
+        }
+        (entries, boards.without(&outside))
+    };
+    let (fields, counters) = ([("is_done".to_owned(), Value::Bool(false))], []);
+    commit_for_each_task(&|item| Operation::Create {
+        board: first,
+        item,
+        fields: fields.clone().into(),
+        counters: counters.clone().into(),
+    });
+    let (_, receiver_boards) =
+        commit_for_each_task(&|item| Operation::Move { board: first, item, to: outside });
+    let (later_entries, sender_boards) =
+        commit_for_each_task(&|item| Operation::Move { board: outside, item, to: second });
+    let scope = vec![first, second];
+    let context = TransferContext { boards: scope.clone(), dictionary_boards: scope, ..Default::default() };
+    let difference = coalesce_entries(&later_entries, [], &sender_boards);
+    let transfer = Transfer { context, receiver_boards, sender_boards, later_entries, difference };
+    // The index among the records has 9 bits, and the stamp of the move about 13. An id alone has 119.
+    let bit_count = transfer.assert_round_trip(8192) * 8 / TASK_COUNT;
+    assert!(bit_count < 28, "a task takes {bit_count} bits");
 }

@@ -1,6 +1,6 @@
 //! What both sides know when they code a slot.
 
-use super::base::BaseBoards;
+use super::base::{BaseBoards, ForwardingRecord};
 use super::items::{ItemIndex, ItemTable};
 use super::origins::OriginModel;
 use super::stamps::StampModel;
@@ -54,6 +54,8 @@ pub struct SlotHead {
     pub arrival: Stamp,
     /// The receiver's slot on another board by which the key was named.
     pub foreign_base: Option<(BoardIndex, Slot)>,
+    /// The receiver's record of the task on another board, if it shows the task on none.
+    pub record: Option<ForwardingRecord>,
     /// The create stamp, if it was coded with the key.
     pub created: Option<Stamp>,
 }

@@ -57,12 +57,14 @@ struct CodedField {
 /// The models of fields.
 #[derive(Default)]
 pub struct FieldModel {
-    /// Whether the slot inherits from the receiver's copy, by whether that is on another board; and from earlier slots.
-    is_inheriting: [[BitModel; OUTCOME_COUNT]; 3],
-    /// By whether the slot inherits from earlier slots.
-    has_explicit: [[[BitModel; CHANGE_CLASS_COUNT]; 2]; OUTCOME_COUNT],
-    /// For updates of tasks, updates of supplies, slots that inherit, and other located and departed slots.
-    signatures: [SignatureModel; 5],
+    /// Whether the slot inherits from the receiver's copy, by whether that is on another board; from earlier slots; and
+    /// from a forwarding record.
+    is_inheriting: [[BitModel; OUTCOME_COUNT]; 4],
+    /// By whether the slot inherits from earlier slots, or else from a forwarding record.
+    has_explicit: [[[BitModel; CHANGE_CLASS_COUNT]; 3]; OUTCOME_COUNT],
+    /// For updates of tasks, updates of supplies, slots that inherit, other located and departed slots, and slots that
+    /// inherit only from a forwarding record.
+    signatures: [SignatureModel; 6],
     names: [NameModel; NAME_CLASS_COUNT],
     /// By whether a key is settled.
     is_regular: [[BitModel; 2]; OUTCOME_COUNT],
@@ -116,10 +118,12 @@ impl FieldModel {
             base = base.filter(|base| {
                 let is_listed = |name| find_register(&sources, name).is_some();
                 let is_possible = C::IS_ENCODER && base.has_all_names && base.names().all(is_listed);
-                self.is_inheriting[usize::from(is_foreign)][outcome as usize].code(coder, is_possible)
+                let source_index = if item.has_only_record() { 3 } else { usize::from(is_foreign) };
+                self.is_inheriting[source_index][outcome as usize].code(coder, is_possible)
             });
         }
         let is_inheriting = base.is_some() || !self.fields.is_empty();
+        let follows_record = base.is_some() && self.fields.is_empty() && item.has_only_record();
         let is_explicit = |register: &&Register<'_>| match self
             .fields
             .iter()
@@ -131,13 +135,14 @@ impl FieldModel {
         let explicit: SmallVec<[&Register<'_>; 8]> = sources.iter().filter(is_explicit).collect();
 
         coder.set_column(Column::Shapes);
-        let has_explicit =
-            &mut self.has_explicit[outcome as usize][usize::from(!self.fields.is_empty())][slot.change_class];
+        let source_index = if follows_record { 2 } else { usize::from(!self.fields.is_empty()) };
+        let has_explicit = &mut self.has_explicit[outcome as usize][source_index][slot.change_class];
         self.counter_names.clear();
         self.write_count = 0;
         if !is_inheriting || has_explicit.code(coder, !explicit.is_empty() || !source.counters.is_empty()) {
             let signatures = &mut self.signatures[match outcome {
                 Outcome::Updated => usize::from(slot.key.birth.board().is_none()),
+                _ if follows_record => 5,
                 _ if is_inheriting => 2,
                 _ => 2 + outcome as usize,
             }];
@@ -149,13 +154,18 @@ impl FieldModel {
             self.code_explicit_stamps(
                 coder,
                 (&explicit, &names),
-                (slot, item, winner, is_inheriting),
+                (slot, item, winner, is_inheriting && !follows_record),
                 &mut state.stamps,
             )?;
         }
         self.add_base_fields(base, &mut state.values)?;
         self.code_addresses(coder, (&sources, keys), (slot, outcome), state)?;
-        self.code_values(coder, &sources, (base, outcome), &mut state.values)?;
+        self.code_values(
+            coder,
+            &sources,
+            (base.filter(|_| !item.has_only_record()), outcome),
+            &mut state.values,
+        )?;
         Ok(outcome)
     }
 
@@ -233,9 +243,9 @@ impl FieldModel {
         let inherited_count = self.fields.len();
         let key_stamp = winner.map_or(Stamp(0), |winner| winner.stamp);
         let is_located = winner.is_some_and(|winner| winner.board == Some(slot.board_id));
-        let created = if is_inheriting { Stamp(0) } else { slot.created };
+        let created = if is_inheriting || item.has_only_record() { Stamp(0) } else { slot.created };
         let previous_key = item.key_stamps.into_iter().flatten().filter(|&stamp| stamp < key_stamp).max();
-        let lower = previous_key.unwrap_or(Stamp(0)).max(slot.created);
+        let lower = previous_key.unwrap_or(item.get_departure()).max(slot.created);
         let is_written_here = slot.created.0 == 0 || slot.is_created_here() || slot.arrival.0 != 0;
         let pace_class = stamps.get_pace_class().saturating_sub(2).min(2);
         let (mut earlier, mut locality) = (SmallVec::<[(usize, Stamp); MAX_EARLIER_COUNT]>::new(), 0);

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 
+use super::base::ForwardingRecord;
 use crate::codec::entropy::tables::get_or_grow;
 use crate::codec::models::boards::BoardIndex;
 use crate::codec::models::values::{NameSymbol, ValueSymbol};
@@ -59,6 +60,8 @@ pub struct ItemHistory {
     pub created: Stamp,
     /// The receiver's slot that shows the item.
     pub base: Option<(BoardId, Slot)>,
+    /// See [`SlotHead::record`](super::context::SlotHead::record).
+    pub record: Option<Box<ForwardingRecord>>,
     /// The lowest and the highest stamp of a winning key.
     pub key_stamps: Option<[Stamp; 2]>,
     pub open_arrival: Option<OpenArrival>,
@@ -66,6 +69,20 @@ pub struct ItemHistory {
     pub registers: Range<u32>,
     /// In [`ItemTable::locations`], the last few distinct location keys.
     pub locations: Range<u32>,
+}
+
+impl ItemHistory {
+    /// Whether the receiver's copy of the item is a forwarding record, which has no values.
+    #[inline]
+    pub fn has_only_record(&self) -> bool {
+        self.base.is_none() && self.record.is_some()
+    }
+
+    /// A stamp that the item's new keys and fields probably exceed, or 0.
+    #[inline]
+    pub fn get_departure(&self) -> Stamp {
+        self.record.as_ref().map_or(Stamp(0), |record| record.departure)
+    }
 }
 
 struct Item {

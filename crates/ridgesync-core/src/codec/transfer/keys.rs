@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::base::BaseSlot;
+use super::base::{BaseSlot, ForwardingRecord, RecordPosition};
 use super::context::{SharedState, SlotHead};
 use super::ids::IdModel;
 use super::items::{Expectation, LIST_COUNT};
@@ -86,8 +86,9 @@ pub struct KeyModel {
     /// and its rank in the class.
     is_changed: [[[[BitModel; RANK_CLASS_COUNT]; 4]; SlotClass::ALL.len()]; ACTIVITY_COUNT],
     has_foreign_base: BitModel,
-    /// Of references and of literals.
-    counts: [[NumberModel; ACTIVITY_COUNT]; 2],
+    has_record: BitModel,
+    /// Of references, of literals and of forwarding records.
+    counts: [[NumberModel; ACTIVITY_COUNT]; 3],
     /// By whether the board is later than the current one, and whether the receiver has it.
     list_indices: [[[BitModel; 4]; 2]; 2],
     /// By the width of the list's remainder, and of the number of references so far.
@@ -138,17 +139,30 @@ impl KeyModel {
         self.code_expectations(coder, (sources, is_last, &mut is_coded), state, list)?;
         let activity = self.code_base_slots(coder, (sources, is_last, &mut is_coded), state, list)?;
 
-        let (mut references, mut literals) = (Vec::new(), Vec::new());
+        let (mut references, mut records, mut literals) = (Vec::new(), Vec::new(), Vec::new());
         for (source, _) in sources.iter().zip(is_coded).filter(|(_, is_coded)| !is_coded) {
-            match self.find_reference(source.change.key(), state) {
-                Some(reference) => references.push(reference),
-                None => literals.push((source.change.key(), source.change.content.created)),
+            let key = source.change.key();
+            if let Some(reference) = self.find_reference(key, state) {
+                references.push(reference);
+            } else if let Some(record) = state.base.find_record(state.boards.scope(), key) {
+                records.push(record.clone());
+            } else {
+                literals.push((key, source.change.content.created));
             }
         }
         coder.set_column(Column::Boards);
         for index in 0..self.counts[0][activity].code_count(coder, references.len()) {
             coder.check_input()?;
             self.code_reference(coder, references.get(index).copied().unwrap_or_default(), state, list)?;
+        }
+        let mut records = records.into_iter();
+        for _ in 0..self.counts[2][activity].code_count(coder, records.len()) {
+            coder.check_input()?;
+            let record = self.code_record(coder, records.next(), state)?;
+            list.push::<C>(
+                record.slot.clone().key(),
+                SlotHead { record: Some(record), ..SlotHead::default() },
+            )?;
         }
         coder.set_column(Column::NewIds);
         let literal_count = self.counts[1][activity].code_count(coder, literals.len());
@@ -250,6 +264,14 @@ impl KeyModel {
             (head.base, head.change_class) = (Some((slot.clone(), *tallies)), prior.get_class());
             if class == SlotClass::Hidden && head.item.is_none() {
                 head.foreign_base = self.code_foreign_base(coder, slot.key(), state)?;
+                if head.foreign_base.is_none() {
+                    let find_record = || state.base.find_record(state.boards.scope(), slot.key()).cloned();
+                    let source = C::IS_ENCODER.then(find_record).flatten();
+                    if self.has_record.code(coder, source.is_some()) {
+                        head.record = Some(self.code_record(coder, source, state)?);
+                        coder.set_column(Column::Ranks);
+                    }
+                }
             }
         }
         self.base_slots.0 = base_slots;
@@ -274,6 +296,26 @@ impl KeyModel {
             .find_task(position, key)
             .ok_or(DecodeError::Malformed("a slot refers to a task that the dictionary lacks"))?;
         Ok(Some((board, state.base.list_tasks(position)[index].clone())))
+    }
+
+    /// Codes the position of the receiver's record `source`, which only an encoder has.
+    fn code_record<C: Coder>(
+        &self,
+        coder: &mut C,
+        source: Option<(RecordPosition, ForwardingRecord)>,
+        state: &mut SharedState,
+    ) -> Result<ForwardingRecord, DecodeError> {
+        let (position, record) = source.unzip();
+        let RecordPosition { board, index, count } = position.unwrap_or_default();
+        coder.set_column(Column::Boards);
+        let board = self.code_board(coder, board, state)?;
+        coder.set_column(Column::Ranks);
+        if let Some(record) = record {
+            return coder.code_index(index, count).map(|_| record);
+        }
+        let id = state.boards.get_id(board);
+        let slots = state.base.list_records((board, id));
+        Ok(ForwardingRecord::new(id, &slots[coder.code_index(0, slots.len())?]))
     }
 
     /// On an encoder, the slot on another board by which `key` can be named.

@@ -78,10 +78,12 @@ impl SlotModel {
         } else if let Some((base, _)) = head.base.filter(|_| item.base.is_none() && slot.is_shown_in_base()) {
             item.base = Some((board_id, base));
         }
+        item.record = item.record.or(head.record.map(Box::new));
 
         let has_created = &mut self.has_created[class][classify_link(&slot, &item)][change_class];
         let has_created = head.created.is_none() && has_created.code(coder, change.content.created.0 != 0);
-        let (dictionary, base_slot) = (state.base.dictionary.clone(), item.base.clone());
+        let record = item.record.as_ref().map(|record| (record.board, record.slot.clone()));
+        let (dictionary, base_slot) = (state.base.dictionary.clone(), item.base.clone().or(record));
         let parse_base = || base_slot.as_ref().map(|(board, base)| dictionary.parse_base(*board, base));
         let mut base = if has_created { parse_base() } else { None };
         slot.created = match head.created {
