@@ -240,7 +240,12 @@ fn format_pending_tasks(directory: &Directory, tasks: &BTreeMap<String, PendingT
         let sources: Vec<_> = task.waiting_for.iter().map(|&board| directory.get_name(board)).collect();
         let fields: Vec<_> =
             task.fields.iter().map(|(name, value)| format!("{name}={}", format_value(value))).collect();
-        [id.clone(), task.missing_fields.join(", "), sources.join(", "), fields.join(", ")]
+        let missing = if task.missing_fields.is_empty() {
+            "its board".to_owned()
+        } else {
+            task.missing_fields.join(", ")
+        };
+        [id.clone(), missing, sources.join(", "), fields.join(", ")]
     });
     (!tasks.is_empty()).then(|| format_list(["PENDING TASK", "WAITS FOR", "FROM", "KNOWN FIELDS"], rows, ""))
 }
