@@ -6,17 +6,15 @@ use crate::state::State;
 use crate::{BoardId, BoardSet, DecodeError, MAX_BOARD_NAME_LENGTH};
 
 const NAMES_PER_FRAME: usize = 512;
-const MAX_NAME_FRAME_COUNT: usize = 16;
 
-/// The whole response with the names of `boards`, or of the first of them.
+/// The whole response with the names of `boards`. It has no pages, because `Request::Names(None)` cannot say which
+/// names an earlier page has brought.
 pub(super) fn encode_names(state: &State, boards: &BoardSet) -> Vec<Response> {
-    let limit = NAMES_PER_FRAME * MAX_NAME_FRAME_COUNT;
-    let names: Vec<(BoardId, &str)> =
-        boards.iter().take(limit).map(|board| (board, &*state.names[&board])).collect();
+    let names: Vec<(BoardId, &str)> = boards.iter().map(|board| (board, &*state.names[&board])).collect();
     let compress =
         |names| zstd::bulk::compress(&serialize(&names), 3).expect("compressing in memory cannot fail");
     let frames = names.chunks(NAMES_PER_FRAME).map(|names| Response::Names(compress(names)));
-    frames.chain([Response::End { has_more: boards.len() > limit }]).collect()
+    frames.chain([Response::End { has_more: false }]).collect()
 }
 
 pub(super) fn decode_names(bytes: &[u8]) -> Result<Vec<(BoardId, String)>, DecodeError> {

@@ -9,6 +9,7 @@ mod gateways;
 mod links;
 mod long_steps;
 mod malformed;
+mod names;
 mod relaying;
 mod repairs;
 mod restores;

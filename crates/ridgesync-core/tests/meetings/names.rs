@@ -1,0 +1,21 @@
+//! The directory of board names.
+
+use ridgesync_core::local::{apply_deliveries, run_meeting};
+use ridgesync_core::{BoardId, Delivery, DeviceId, MemoryStore, Replica, ReplicaConfig, Time};
+
+#[test]
+fn a_new_tablet_learns_all_names_of_a_full_size_fleet_in_one_meeting() {
+    let open_replica = |index, is_archive| {
+        Replica::open(ReplicaConfig::new(DeviceId(index), is_archive, index.into()), MemoryStore::new())
+            .unwrap()
+    };
+    let ([mut tablet, mut other_tablet], mut archive) =
+        ([1, 2].map(|index| open_replica(index, false)), open_replica(0, true));
+    let names = (0..20_000).map(|index| (BoardId::new(DeviceId(3), index), format!("Board {index}")));
+    apply_deliveries(&mut archive, vec![Delivery::Names(names.collect())], Time::default()).unwrap();
+    run_meeting(&mut tablet, &mut archive, true, Time::default()).unwrap();
+    run_meeting(&mut other_tablet, &mut tablet, true, Time::default()).unwrap();
+    for replica in [tablet, other_tablet] {
+        assert_eq!(replica.view().list_boards().iter().filter(|board| board.name.is_some()).count(), 20_000);
+    }
+}
