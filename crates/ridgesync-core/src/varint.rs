@@ -2,6 +2,9 @@
 
 use std::fmt::Display;
 
+const MAX_VARINT_LENGTH: usize = 10;
+const END_OF_INPUT: DecodeError = DecodeError::Malformed("input ends inside a value");
+
 /// Bytes from a peer or a disk do not follow their format.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
@@ -95,19 +98,24 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads one byte.
-    #[inline]
+    #[inline(always)]
     pub fn read_byte(&mut self) -> Result<u8, DecodeError> {
         Ok(self.read_bytes(1)?[0])
     }
 
     /// Reads `length` bytes.
-    #[inline]
+    #[inline(always)]
     pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
-        self.remaining.split_off(..length).ok_or(DecodeError::Malformed("input ends inside a value"))
+        // `ok_or` would build the error, and call its destructor, on every read.
+        let Some((bytes, remaining)) = self.remaining.split_at_checked(length) else {
+            return Err(END_OF_INPUT);
+        };
+        self.remaining = remaining;
+        Ok(bytes)
     }
 
     /// Reads a little-endian 64-bit integer.
-    #[inline]
+    #[inline(always)]
     pub fn read_u64(&mut self) -> Result<u64, DecodeError> {
         Ok(u64::from_le_bytes(self.read_bytes(8)?.try_into().expect("read_bytes returned 8 bytes")))
     }
@@ -115,24 +123,14 @@ impl<'a> Reader<'a> {
     /// Reads a LEB128 integer.
     #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
-        if let [byte @ ..0x80, remaining @ ..] = self.remaining {
-            self.remaining = remaining;
-            return Ok(u64::from(*byte));
+        let (value, length) = match self.remaining {
+            [byte @ ..0x80, ..] => (u64::from(*byte), 1),
+            bytes => parse_long_varint(bytes),
+        };
+        if length > MAX_VARINT_LENGTH {
+            return Err(DecodeError::Malformed("varint exceeds 10 bytes"));
         }
-        self.read_long_varint()
-    }
-
-    #[inline]
-    fn read_long_varint(&mut self) -> Result<u64, DecodeError> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.read_byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-        }
-        Err(DecodeError::Malformed("varint exceeds 10 bytes"))
+        self.read_bytes(length).map(|_| value)
     }
 
     /// Reads a LEB128 integer that must fit in 32 bits.
@@ -143,7 +141,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads what [`write_signed`] wrote.
-    #[inline]
+    #[inline(always)]
     pub fn read_signed(&mut self) -> Result<i64, DecodeError> {
         let value = self.read_varint()?;
         Ok((value >> 1) as i64 ^ -((value & 1) as i64))
@@ -152,7 +150,54 @@ impl<'a> Reader<'a> {
     /// Reads what [`write_prefixed`] wrote.
     #[inline(always)]
     pub fn read_prefixed(&mut self) -> Result<&'a [u8], DecodeError> {
-        let length = self.read_varint_u32()?;
-        self.read_bytes(length as usize)
+        let length = self.read_varint()?;
+        self.read_bytes(length.try_into().unwrap_or(usize::MAX))
+    }
+}
+
+/// The value and the length of the varint that `bytes` start with. If it does not end within `bytes` and
+/// `MAX_VARINT_LENGTH`, the length exceeds the lesser of the two.
+#[inline(never)]
+fn parse_long_varint(bytes: &[u8]) -> (u64, usize) {
+    if let Some(word) = bytes.first_chunk().map(|word| u64::from_le_bytes(*word))
+        && let last_bytes @ 1.. = !word & 0x8080_8080_8080_8080
+    {
+        // Packs the groups of 7 bits without a branch, since the lengths of stamps are unpredictable.
+        let value = word & (last_bytes ^ (last_bytes - 1));
+        let value = value & 0x007f_007f_007f_007f | (value & 0x7f00_7f00_7f00_7f00) >> 1;
+        let value = value & 0x0000_3fff_0000_3fff | (value & 0x3fff_0000_3fff_0000) >> 2;
+        return (value & 0x0fff_ffff | value >> 32 << 28, last_bytes.trailing_zeros() as usize / 8 + 1);
+    }
+    let mut value = 0;
+    for (index, &byte) in bytes.iter().take(MAX_VARINT_LENGTH).enumerate() {
+        value |= u64::from(byte & 0x7f) << (7 * index);
+        if byte < 0x80 {
+            return (value, index + 1);
+        }
+    }
+    (value, bytes.len().min(MAX_VARINT_LENGTH) + 1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn varints_of_every_length_are_read_before_any_number_of_bytes() {
+        for value in (0..64).flat_map(|shift| [u64::MAX >> shift, 1 << shift, 0x9e37_79b9_7f4a_7c15 >> shift])
+        {
+            for suffix_length in 0..9 {
+                let mut bytes = Vec::new();
+                write_varint(&mut bytes, value);
+                assert_eq!(Reader::new(&bytes[..bytes.len() - 1]).read_varint(), Err(END_OF_INPUT));
+                bytes.resize(bytes.len() + suffix_length, 0xff);
+                let mut reader = Reader::new(&bytes);
+                assert_eq!((reader.read_varint(), reader.remaining.len()), (Ok(value), suffix_length));
+            }
+        }
+        assert_eq!(
+            Reader::new(&[0x80; 11]).read_varint(),
+            Err(DecodeError::Malformed("varint exceeds 10 bytes"))
+        );
     }
 }

@@ -77,7 +77,7 @@ impl Birth {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn read(reader: &mut Reader<'_>, is_known: bool) -> Result<Self, DecodeError> {
         if !is_known {
             return Ok(Self::Unknown);

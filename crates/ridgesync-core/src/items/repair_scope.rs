@@ -4,12 +4,11 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use super::{BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, SlotData};
+use super::{BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData};
 use crate::{BoardId, Stamp};
 
 /// The slots of one task that a device stores.
 pub(super) struct RepairScope<'a> {
-    boards: &'a BoardMap,
     key: ItemKey<'a>,
     slots: Vec<(BoardId, SlotData<'a>)>,
 }
@@ -17,8 +16,28 @@ pub(super) struct RepairScope<'a> {
 impl<'a> RepairScope<'a> {
     /// The slots of `key` on `start_boards`, and on the boards that their open keys lead to.
     pub fn new(boards: &'a BoardMap, start_boards: impl Iterator<Item = BoardId>, key: ItemKey<'a>) -> Self {
-        let mut scope = Self { boards, key, slots: Vec::with_capacity(4) };
-        scope.add_boards(start_boards);
+        Self::with_known_slots(boards, start_boards, key, std::iter::empty())
+    }
+
+    /// Like [`RepairScope::new`]. `known_slots` are some of the slots of `key`, which then need no search.
+    pub fn with_known_slots(
+        boards: &'a BoardMap,
+        start_boards: impl Iterator<Item = BoardId>,
+        key: ItemKey<'a>,
+        known_slots: impl Iterator<Item = (BoardId, &'a Slot)> + Clone,
+    ) -> Self {
+        let mut scope = Self { key, slots: Vec::with_capacity(4) };
+        let mut unvisited: SmallVec<[BoardId; 8]> = start_boards.collect();
+        while let Some(board) = unvisited.pop() {
+            let known = || known_slots.clone().find(|(other, _)| *other == board).map(|(_, slot)| slot);
+            if scope.get_slot(board).is_none()
+                && let Some(slot) = known().or_else(|| boards.get(&board)?.get_slot_by_key(key))
+            {
+                let (_, data) = scope.slots.push_mut((board, SlotData::default()));
+                slot.parse_into(data);
+                unvisited.extend(list_linked_boards(board, data));
+            }
+        }
         scope
     }
 
@@ -44,19 +63,6 @@ impl<'a> RepairScope<'a> {
                 || self.slots.iter().any(|(other, slot)| other != board && slot.is_located(*other))
                 || self.slots.iter().any(is_behind)
         })
-    }
-
-    fn add_boards(&mut self, boards: impl Iterator<Item = BoardId>) {
-        let mut unvisited: SmallVec<[BoardId; 8]> = boards.collect();
-        while let Some(board) = unvisited.pop() {
-            if self.get_slot(board).is_none()
-                && let Some(slot) = self.boards.get(&board).and_then(|state| state.get_slot_by_key(self.key))
-            {
-                let slot = slot.parse();
-                unvisited.extend(list_linked_boards(board, &slot));
-                self.slots.push((board, slot));
-            }
-        }
     }
 
     fn get_slot(&self, board: BoardId) -> Option<&SlotData<'a>> {

@@ -293,18 +293,18 @@ impl<'a> SlotData<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn read_id<'a>(flags: u8, reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     let id = reader.read_prefixed()?;
     Ok(if flags & HAS_SUFFIX == 0 { id } else { &id[..id.len().saturating_sub(SUFFIX_LENGTH)] })
 }
 
-#[inline]
+#[inline(always)]
 fn read_key<'a>(flags: u8, reader: &mut Reader<'a>) -> Result<ItemKey<'a>, DecodeError> {
     Ok(ItemKey { id: read_id(flags, reader)?, birth: Birth::read(reader, flags & HAS_BIRTH != 0)? })
 }
 
-#[inline]
+#[inline(always)]
 fn read_head<'a>(reader: &mut Reader<'a>) -> Result<(u8, ItemKey<'a>, Tallies), DecodeError> {
     let flags = reader.read_byte()?;
     let key = read_key(flags, reader)?;

@@ -5,6 +5,7 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use foldhash::fast::FixedState;
+use hashbrown::HashTable;
 use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
@@ -21,11 +22,24 @@ pub struct TaskIndex {
     stores_every_board: bool,
     /// The boards as of the last update.
     boards: BoardMap,
-    /// The hash of a key, and an index in `board_ids`.
-    entries: BTreeSet<(u64, u32)>,
+    /// Whether `entries` lacks the slots of `boards`.
+    needs_build: bool,
+    entries: HashTable<IndexEntry>,
     board_ids: Vec<BoardId>,
     board_indices: HashMap<BoardId, u32>,
 }
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[repr(C, packed(4))]
+struct IndexEntry {
+    /// The hash of the slot's key.
+    hash: u64,
+    /// An index in `board_ids`.
+    board_index: u32,
+}
+
+/// The hash of a slot's key, its board, and the slot.
+type ChangedSlot<'a> = (u64, BoardId, &'a Slot);
 
 impl TaskIndex {
     /// Starts with no boards.
@@ -33,11 +47,40 @@ impl TaskIndex {
         Self { stores_every_board, ..Self::default() }
     }
 
+    /// Starts with `boards`, for which an update has returned nothing. The first update indexes them without a check.
+    pub fn with_consistent_boards(stores_every_board: bool, boards: BoardMap) -> Self {
+        Self { stores_every_board, boards, needs_build: true, ..Self::default() }
+    }
+
     /// Takes `boards` as the current state. Returns a slot of each changed task that a board would show differently
     /// after a repair, ascending by key.
     pub fn update(&mut self, boards: &BoardMap) -> Vec<(BoardId, Slot)> {
         let earlier = std::mem::replace(&mut self.boards, boards.clone());
-        let (mut changed, mut removed) = (Vec::new(), BTreeSet::new());
+        if std::mem::take(&mut self.needs_build) {
+            self.insert_changed_slots(&BoardMap::new(), &earlier, |_| ());
+        }
+        let mut changed = Vec::new();
+        self.insert_changed_slots(&earlier, boards, |slot| changed.push(slot));
+        changed.sort_unstable_by_key(|(hash, ..)| *hash);
+        let mut inconsistent = Vec::new();
+        for changes in changed.chunk_by_mut(|left, right| left.0 == right.0) {
+            changes.sort_unstable_by_key(|(_, board, slot)| (slot.key(), !slot.is_due(), *board));
+            for changes in changes.chunk_by(|left, right| left.2.key() == right.2.key()) {
+                self.check_task(boards, changes, &mut inconsistent);
+            }
+        }
+        inconsistent.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
+        inconsistent
+    }
+
+    /// Indexes the slots that differ between `earlier` and `boards`, and visits those that another board can have.
+    fn insert_changed_slots<'a>(
+        &mut self,
+        earlier: &'a BoardMap,
+        boards: &'a BoardMap,
+        mut visit: impl FnMut(ChangedSlot<'a>),
+    ) {
+        let mut removed = BTreeSet::new();
         for difference in earlier.diff(boards) {
             let (&board, old_state, state) = match difference {
                 DiffItem::Add(board, state) => (board, &BoardState::default(), state),
@@ -47,41 +90,55 @@ impl TaskIndex {
                     continue;
                 }
             };
-            let is_skipped =
-                self.stores_every_board && earlier.is_empty() && state.due_items().next().is_none();
-            if !is_skipped {
-                state.visit_changed_slots(old_state, |slot| {
-                    changed.extend(
-                        self.insert_slot(board, slot).map(|hash| (hash, slot.key(), !slot.is_due(), board)),
-                    );
-                });
+            if self.stores_every_board && earlier.is_empty() && state.due_items().next().is_none() {
+                continue;
             }
+            let board_index = *self.board_indices.entry(board).or_insert_with(|| {
+                self.board_ids.push(board);
+                self.board_ids.len() as u32 - 1
+            });
+            state.visit_changed_slots(old_state, |slot| {
+                if let Some(hash) = self.insert_slot((board, board_index), slot) {
+                    visit((hash, board, slot));
+                }
+            });
         }
         if !removed.is_empty() {
-            self.entries.retain(|(_, board_index)| !removed.contains(board_index));
+            self.entries.retain(|entry| !removed.contains(&{ entry.board_index }));
         }
-        changed.sort_unstable();
-        let mut inconsistent = Vec::new();
-        for changes in changed.chunk_by(|left, right| left.1 == right.1) {
-            let (hash, key, is_stated, board) = changes[0];
+    }
+
+    /// Appends to `inconsistent` the slots from which the task of `changes` needs a repair. A due slot comes first in
+    /// `changes`.
+    fn check_task(
+        &self,
+        boards: &BoardMap,
+        changes: &[ChangedSlot<'_>],
+        inconsistent: &mut Vec<(BoardId, Slot)>,
+    ) {
+        let (hash, board, slot) = changes[0];
+        let (key, indexed_boards) = (slot.key(), self.list_boards_by_hash(hash));
+        if key.birth == Birth::Unknown {
             // Items of unknown birth on two boards may be different items, so each due slot is followed by itself.
-            let mut start_boards: SmallVec<[BoardId; 4]> = self.list_boards_by_hash(hash).collect();
-            if key.birth != Birth::Unknown {
-                let is_alone = start_boards.is_empty()
-                    || (is_stated && !self.stores_every_board && start_boards[..] == [board]);
-                // A listed board may have lost its slot to a snapshot.
-                start_boards = (!is_alone).then_some(board).into_iter().collect();
+            for board in indexed_boards {
+                if RepairScope::new(boards, [board].into_iter(), key).is_inconsistent() {
+                    let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
+                    inconsistent.extend(slot.map(|slot| (board, slot.clone())));
+                }
             }
-            start_boards.retain(|board| {
-                RepairScope::new(boards, self.list_boards(key).chain([*board]), key).is_inconsistent()
-            });
-            let slots = start_boards.into_iter().map(|board| (board, boards.get(&board)));
-            inconsistent.extend(
-                slots.filter_map(|(board, state)| Some((board, state?.get_slot_by_key(key)?.clone()))),
-            );
+            return;
         }
-        inconsistent.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
-        inconsistent
+        if indexed_boards.is_empty()
+            || (!slot.is_due() && !self.stores_every_board && indexed_boards[..] == [board])
+        {
+            return;
+        }
+        let is_task = key.birth.board().is_some();
+        let start_boards = indexed_boards.into_iter().filter(|_| is_task).chain([board]);
+        let changed_slots = changes.iter().map(|&(_, board, slot)| (board, slot));
+        if RepairScope::with_known_slots(boards, start_boards, key, changed_slots).is_inconsistent() {
+            inconsistent.push((board, slot.clone()));
+        }
     }
 
     /// The boards that may have a slot of the task `key`, besides those that its location keys lead to.
@@ -90,13 +147,16 @@ impl TaskIndex {
         hash.into_iter().flat_map(|hash| self.list_boards_by_hash(hash))
     }
 
-    fn list_boards_by_hash(&self, hash: u64) -> impl Iterator<Item = BoardId> {
-        let entries = self.entries.range((hash, 0)..=(hash, u32::MAX));
-        entries.map(|&(_, board_index)| self.board_ids[board_index as usize])
+    /// In the order in which the index first saw them.
+    fn list_boards_by_hash(&self, hash: u64) -> SmallVec<[BoardId; 8]> {
+        let entries = self.entries.iter_hash(hash).filter(|entry| { entry.hash } == hash);
+        let mut indices: SmallVec<[u32; 8]> = entries.map(|entry| entry.board_index).collect();
+        indices.sort_unstable();
+        indices.into_iter().map(|index| self.board_ids[index as usize]).collect()
     }
 
     /// Returns the hash of the key of `slot`, unless no other board can have the item.
-    fn insert_slot(&mut self, board: BoardId, slot: &Slot) -> Option<u64> {
+    fn insert_slot(&mut self, (board, board_index): (BoardId, u32), slot: &Slot) -> Option<u64> {
         let key = slot.key();
         let is_unmoved =
             key.birth.board() == Some(board) && slot.tallies().slice_count == 1 && slot.is_located();
@@ -104,15 +164,12 @@ impl TaskIndex {
         {
             return None;
         }
-        let board_index = *self.board_indices.entry(board).or_insert_with(|| {
-            self.board_ids.push(board);
-            self.board_ids.len() as u32 - 1
-        });
         let hash = hash_key(key);
+        let entry = IndexEntry { hash, board_index };
         if slot.is_due() || (!self.stores_every_board && key.birth.board().is_some()) {
-            self.entries.insert((hash, board_index));
-        } else {
-            self.entries.remove(&(hash, board_index));
+            self.entries.entry(hash, |other| *other == entry, |other| other.hash).or_insert(entry);
+        } else if let Ok(found) = self.entries.find_entry(hash, |other| *other == entry) {
+            found.remove();
         }
         Some(hash)
     }

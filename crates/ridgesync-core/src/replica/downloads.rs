@@ -20,7 +20,7 @@ pub(super) struct Downloads {
     has_caused_repair: bool,
     /// The boards of the staged transfer that have been applied to copies, and the id of that transfer.
     prepared: (PreparedBoards, u64),
-    /// The state in which the incomplete staged transfer was last found applicable. That check is linear in the fleet.
+    /// The state in which the staged transfer was last found applicable. That check is linear in the fleet.
     checked: Option<CheckedTransfer>,
 }
 
@@ -93,19 +93,19 @@ impl<S: Store> Replica<S> {
         let (visible, active) = (self.state.visible.clone(), self.state.active.clone());
         let checked =
             CheckedTransfer { id, visible, active, write_off_digest: self.state.compute_write_off_digest() };
-        let is_applicable = (transfer.next.is_some() && self.downloads.checked.as_ref() == Some(&checked))
-            || self.state.can_apply_transfer(&transfer, &self.store)?;
-        self.downloads.checked = (is_applicable && transfer.next.is_some()).then_some(checked);
-        let event = if !is_applicable {
-            self.downloads.prepared = Default::default();
-            Event::TransferDropped
-        } else if transfer.prepare_boards(&mut self.downloads.prepared.0, &self.state) {
-            return Ok(true);
-        } else if transfer.next.is_none() {
-            Event::TransferApplied(std::mem::take(&mut self.downloads.prepared).0)
-        } else {
-            return Ok(false);
-        };
+        let is_checked = self.downloads.checked.take().as_ref() == Some(&checked);
+        let mut is_applicable = is_checked || self.state.can_apply_transfer(&transfer, &self.store)?;
+        if is_applicable {
+            let has_more = transfer.prepare_boards(&mut self.downloads.prepared.0, &self.state);
+            if has_more || transfer.next.is_some() {
+                self.downloads.checked = Some(checked);
+                return Ok(has_more);
+            }
+            // A complete transfer also needs entries of the log, which `checked` does not describe.
+            is_applicable = !is_checked || self.state.can_apply_transfer(&transfer, &self.store)?;
+        }
+        let (prepared, _) = std::mem::take(&mut self.downloads.prepared);
+        let event = if is_applicable { Event::TransferApplied(prepared) } else { Event::TransferDropped };
         self.record(event).map(|()| true)
     }
 }

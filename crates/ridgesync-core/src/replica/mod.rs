@@ -129,6 +129,11 @@ impl<S: Store> Replica<S> {
 
     fn from_state(config: ReplicaConfig, store: S, mut state: State) -> Self {
         state.update_client_boards();
+        // Each flush repairs the inconsistent tasks, unless it is a gateway's or that of an earlier release.
+        let task_index = match state.is_gateway() || state.volatile.needs_first_save_point {
+            true => TaskIndex::new(config.is_archive),
+            false => TaskIndex::with_consistent_boards(config.is_archive, state.boards.clone()),
+        };
         let mut replica = Self {
             config,
             store,
@@ -145,7 +150,7 @@ impl<S: Store> Replica<S> {
             frontier: Frontier::default(),
             searched_boards: BoardMap::new(),
             expiry: ExpiryProgress::default(),
-            task_index: TaskIndex::new(config.is_archive),
+            task_index,
             has_unchecked_changes: true,
             is_fork: false,
             downloads: Downloads::default(),
