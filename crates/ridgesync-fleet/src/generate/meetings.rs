@@ -6,6 +6,7 @@ use std::ops::Range;
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
 
+use super::faults::generate_faults;
 use super::layout::{HEADQUARTERS, Layout, WIFI};
 use super::random::{Random, Stream, create_random, draw_daytime_times, draw_times};
 use super::{GenerateOptions, HOUR_S};
@@ -27,7 +28,16 @@ const FINAL_CALL_S_PER_TABLET: f64 = 15.0;
 /// The meetings and outages of the whole scenario, and its duration.
 pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
     let options = layout.options;
-    let mut schedule = Schedule { options, layout, events: Vec::new() };
+    let find_destruction = |device| {
+        let is_destruction =
+            |event: &Event| matches!(event.kind, EventKind::Fault { fault: Fault::Destroy, .. });
+        generate_faults(layout, device)
+            .into_iter()
+            .find(is_destruction)
+            .map_or(f64::INFINITY, |event| event.at)
+    };
+    let destroyed_at = layout.headquarters().map(find_destruction).collect();
+    let mut schedule = Schedule { options, layout, destroyed_at, events: Vec::new() };
     for crew in 0..schedule.layout.crew_count() {
         let random = &mut create_random(options.seed, Stream::CrewMeetings, crew);
         schedule.add_field_meetings(random, crew);
@@ -49,6 +59,8 @@ pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
 struct Schedule<'a> {
     options: &'a GenerateOptions,
     layout: &'a Layout<'a>,
+    /// When a fault destroys each device of headquarters.
+    destroyed_at: Vec<f64>,
     events: Vec<Event>,
 }
 
@@ -97,7 +109,7 @@ impl Schedule<'_> {
             self.add_meeting(at, window_s + 300.0, WIFI, tablets.clone().chain(gateway).collect());
             if gateway.is_none() && !self.options.relays_only {
                 let (link, headquarters) =
-                    (self.layout.get_satellite_link(incident), self.get_headquarters(incident));
+                    (self.layout.get_satellite_link(incident), self.get_headquarters(incident, at));
                 tablets.clone().for_each(|tablet| {
                     self.add_meeting(at + 60.0, window_s, link, vec![tablet, headquarters])
                 });
@@ -138,7 +150,7 @@ impl Schedule<'_> {
 
     fn add_gateway_calls(&mut self, at: f64, duration_s: f64) {
         for (incident, gateway) in self.layout.gateways().enumerate() {
-            let devices = vec![gateway, self.get_headquarters(incident)];
+            let devices = vec![gateway, self.get_headquarters(incident, at)];
             self.add_meeting(at, duration_s, self.layout.get_satellite_link(incident), devices);
         }
     }
@@ -284,8 +296,10 @@ impl Schedule<'_> {
         self.layout.couriers().start + crew * self.options.couriers / self.layout.crew_count()
     }
 
-    fn get_headquarters(&self, incident: usize) -> usize {
-        incident % self.layout.headquarters().len()
+    /// The archive that `incident` calls at the time `at`: its own, or the first once that is destroyed.
+    fn get_headquarters(&self, incident: usize, at: f64) -> usize {
+        let own = incident % self.layout.headquarters().len();
+        if at < self.destroyed_at[own] { own } else { HEADQUARTERS }
     }
 }
 
@@ -295,4 +309,27 @@ fn draw_devices(random: &mut Random, devices: Range<usize>, count: usize) -> Vec
     devices.shuffle(random);
     devices.truncate(count);
     devices
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gateway_calls_the_first_archive_once_its_own_is_destroyed() {
+        let arguments = "--seed 4107 --tablets 400 --gateways --archives 2 --hours 72 --faults-per-day 0.7";
+        let options = GenerateOptions::parse(arguments).unwrap();
+        let layout = Layout::new(&options);
+        let destruction = generate_faults(&layout, 1).pop().unwrap();
+        assert!(matches!(destruction.kind, EventKind::Fault { fault: Fault::Destroy, .. }));
+        let mut calls = BTreeSet::new();
+        for Event { at, kind } in generate_meetings(&layout).0 {
+            if let EventKind::Meeting { link, devices, .. } = kind
+                && link == layout.get_satellite_link(1)
+            {
+                calls.insert((at >= destruction.at, devices[1]));
+            }
+        }
+        assert_eq!(calls, BTreeSet::from([(false, 1), (true, HEADQUARTERS)]));
+    }
 }
