@@ -1,19 +1,38 @@
 //! The process's allocator: the system's, which keeps a node small, or mimalloc, which makes a large simulation
-//! (journal/simulator.md), import or export faster.
+//! (journal/simulator.md), import, export or gateway (journal/gateway-cpu.md) faster.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use mimalloc::MiMalloc;
+use ridgesync::Node;
+
+const ROLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 #[global_allocator]
 static ALLOCATOR: SwitchableAllocator = SwitchableAllocator;
 
 static IS_MIMALLOC_ENABLED: AtomicBool = AtomicBool::new(false);
+static WAS_MIMALLOC_ENABLED: AtomicBool = AtomicBool::new(false);
 
 /// Makes all later allocations use mimalloc.
 pub fn enable_mimalloc() {
-    IS_MIMALLOC_ENABLED.store(true, Ordering::Relaxed);
+    WAS_MIMALLOC_ENABLED.store(true, Ordering::Relaxed);
+    IS_MIMALLOC_ENABLED.store(true, Ordering::Release);
+}
+
+/// Uses mimalloc from the first session of a gateway or courier until it gets boards of its own. It serves a whole camp
+/// at once, and its threads would queue for the single arena that keeps a tablet small. Never returns.
+pub async fn select_allocator_by_role(node: &Node) {
+    loop {
+        if node.info().is_archive || node.view().has_own_boards() {
+            IS_MIMALLOC_ENABLED.store(false, Ordering::Relaxed);
+        } else if !node.list_sessions().is_empty() {
+            enable_mimalloc();
+        }
+        tokio::time::sleep(ROLE_CHECK_INTERVAL).await;
+    }
 }
 
 struct SwitchableAllocator;
@@ -49,10 +68,11 @@ unsafe impl GlobalAlloc for SwitchableAllocator {
 }
 
 fn is_mimalloc_enabled() -> bool {
-    IS_MIMALLOC_ENABLED.load(Ordering::Relaxed)
+    IS_MIMALLOC_ENABLED.load(Ordering::Acquire)
 }
 
 fn is_from_mimalloc(block: *mut u8) -> bool {
     // SAFETY: the function only looks the address up, and accepts any.
-    is_mimalloc_enabled() && unsafe { libmimalloc_sys::mi_any_heap_contains(block.cast()) }
+    WAS_MIMALLOC_ENABLED.load(Ordering::Relaxed)
+        && unsafe { libmimalloc_sys::mi_any_heap_contains(block.cast()) }
 }

@@ -58,6 +58,11 @@ impl View {
         &self.0.volatile.client_boards
     }
 
+    /// Whether any board is active or joining, other than those that this device keeps for its peers.
+    pub fn has_own_boards(&self) -> bool {
+        !(self.0.active.is_subset(&self.0.hidden) && self.0.joining.is_subset(&self.0.hidden))
+    }
+
     /// The items of `board`, or the reason why it cannot be read.
     pub fn get_board(&self, board: BoardId) -> Result<&BoardState, ReplicaError> {
         self.0.get_board(board)

@@ -129,6 +129,7 @@ async fn serve_api(node: &Node, address: SocketAddr, stop_signal: impl Future<Ou
     tokio::select! {
         () = stop_signal => tracing::info!("stopping on a signal"),
         () = node.wait_for_shutdown() => {}
+        () = crate::allocator::select_allocator_by_role(node) => {}
     }
     server.stop().await;
     Ok(())
