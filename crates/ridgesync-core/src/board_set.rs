@@ -1,5 +1,6 @@
 //! Sets of boards.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -87,6 +88,16 @@ impl BoardSet {
     /// The boards in either set.
     pub fn union(&self, other: &Self) -> Self {
         Self(self.0.union(&other.0))
+    }
+
+    /// The boards in any of `sets`. Merging in pairs copies each range a logarithmic number of times.
+    pub(crate) fn union_all(sets: impl IntoIterator<Item = Self>) -> Self {
+        let mut sets: VecDeque<Self> = sets.into_iter().collect();
+        while let Some(left) = sets.pop_front() {
+            let Some(right) = sets.pop_front() else { return left };
+            sets.push_back(left.union(&right));
+        }
+        Self::default()
     }
 
     /// The boards in both sets.

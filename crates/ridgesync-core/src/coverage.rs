@@ -88,6 +88,32 @@ impl Coverage {
         scopes.fold(boards.clone(), |rest, (scope, _)| rest.difference(&scope.select(&rest))).is_empty()
     }
 
+    /// Those of `boards` on which the records do not cover all of `dots`.
+    pub fn find_uncovered_boards(&self, boards: &BoardSet, dots: &DotSet) -> BoardSet {
+        BoardSet::union_all(self.list_gaps(boards, dots).into_iter().map(|(members, _)| members))
+    }
+
+    /// Splits off the classes of `boards` on which the records cover only a part of `dots`, each with the rest.
+    ///
+    /// A class is dropped once nothing is missing on it, so the work follows the gaps and not the number of boards.
+    fn list_gaps(&self, boards: &BoardSet, dots: &DotSet) -> Vec<(BoardSet, DotSet)> {
+        let mut classes = Vec::from_iter((!dots.is_empty()).then(|| (boards.clone(), dots.clone())));
+        for (scope, covered) in self.records.iter().rev() {
+            let mut reduced = Vec::new();
+            classes.retain_mut(|(members, missing)| {
+                let included = scope.select(members);
+                let rest = if included.is_empty() { missing.clone() } else { missing.difference(covered) };
+                if rest != *missing {
+                    *members = members.difference(&included);
+                    reduced.extend((!rest.is_empty()).then_some((included, rest)));
+                }
+                !members.is_empty()
+            });
+            reduced.into_iter().for_each(|(members, rest)| insert_class(&mut classes, members, rest));
+        }
+        classes
+    }
+
     /// Splits `boards` into classes of equal coverage, each with its covered dots.
     ///
     /// Overlapping scopes can give each board its own combination of records, so classes of equal coverage

@@ -170,16 +170,19 @@ impl BoardId {
     pub const COUNTER_BITS: u32 = 40;
 
     /// Combines `creator` and the low 40 bits of `counter`.
+    #[inline]
     pub fn new(creator: DeviceId, counter: u64) -> Self {
         Self(u64::from(creator.0) << Self::COUNTER_BITS | counter & ((1 << Self::COUNTER_BITS) - 1))
     }
 
     /// The device that created the board.
+    #[inline]
     pub fn creator(self) -> DeviceId {
         DeviceId((self.0 >> Self::COUNTER_BITS) as u32)
     }
 
     /// What tells this board from its creator's others.
+    #[inline]
     pub fn counter(self) -> u64 {
         self.0 & ((1 << Self::COUNTER_BITS) - 1)
     }

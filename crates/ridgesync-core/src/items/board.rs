@@ -233,7 +233,7 @@ impl BoardState {
 
     /// The bytes of its slots.
     pub fn count_bytes(&self) -> u64 {
-        self.slots().map(|slot| slot.as_bytes().len() as u64).sum()
+        self.slots.count_bytes()
     }
 
     /// Appends the slots of `higher`, except those whose key does not exceed all keys of `self`.

@@ -17,6 +17,7 @@ const MAX_CHUNK_LENGTH: usize = 128;
 pub(super) struct SlotList {
     chunks: Arc<Vec<Arc<Vec<KeyedSlot>>>>,
     length: usize,
+    byte_count: u64,
 }
 
 /// A slot with the first bytes of its id, so that a search seldom follows a pointer into cold memory.
@@ -61,6 +62,11 @@ impl SlotList {
         self.length
     }
 
+    /// The total length of the slots.
+    pub fn count_bytes(&self) -> u64 {
+        self.byte_count
+    }
+
     #[inline]
     pub fn find(&self, key: ItemKey<'_>) -> Position {
         let prefix = extract_prefix(key.id);
@@ -101,8 +107,10 @@ impl SlotList {
         }
         let chunks = Arc::make_mut(&mut self.chunks);
         let chunk = Arc::make_mut(&mut chunks[position.chunk_index]);
+        self.byte_count += slot.as_bytes().len() as u64;
         if position.is_occupied {
-            chunk[position.slot_index].slot = slot;
+            let replaced = std::mem::replace(&mut chunk[position.slot_index].slot, slot);
+            self.byte_count -= replaced.as_bytes().len() as u64;
             return;
         }
         if chunk.len() == chunk.capacity() {
@@ -119,6 +127,7 @@ impl SlotList {
 
     /// Appends `slot`, whose key must exceed all others.
     pub fn push(&mut self, slot: Slot) {
+        self.byte_count += slot.as_bytes().len() as u64;
         let chunks = Arc::make_mut(&mut self.chunks);
         match chunks.last_mut().filter(|chunk| chunk.len() < MAX_CHUNK_LENGTH) {
             Some(chunk) => Arc::make_mut(chunk).push(KeyedSlot::new(slot)),

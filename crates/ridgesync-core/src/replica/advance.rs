@@ -208,13 +208,8 @@ impl<S: Store> Replica<S> {
         let has_room = state.volatile.cached_bytes <= state.get_max_cached_bytes();
         let requested = has_room.then(|| state.neighborhood.collect_requested_boards());
         let carried = requested.unwrap_or_default().difference(&state.active);
-        let staged = snapshots
-            .staged
-            .keys()
-            .copied()
-            .collect::<BoardSet>()
-            .difference(&carried)
-            .difference(&state.list_needed_snapshots());
+        let staged =
+            snapshots.get_staged_boards().difference(&carried).difference(&state.list_needed_snapshots());
         // The heads of an empty board are in every cut, though no archive may know of the board.
         let is_archived = |heads: &DotSet| !heads.is_empty() && heads.is_subset(&state.archived);
         // An archive creates an empty board from its name, which has had a retention period to spread.

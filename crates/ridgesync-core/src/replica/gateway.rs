@@ -57,9 +57,9 @@ impl<S: Store> Replica<S> {
         {
             return;
         }
-        let staged: BoardSet = state.snapshots.staged.keys().copied().collect();
+        let staged = state.snapshots.get_staged_boards();
         state.volatile.cached_bytes = if state.is_gateway() {
-            state.snapshots.count_staged_bytes(&staged)
+            state.snapshots.count_staged_bytes(staged)
                 + state.boards.values().map(|slots| slots.count_bytes()).sum::<u64>()
         } else {
             state.snapshots.count_staged_bytes(&staged.difference(&state.list_needed_snapshots()))

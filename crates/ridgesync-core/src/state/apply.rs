@@ -179,7 +179,7 @@ impl State {
         if self.active.is_subset(&installed) {
             self.written_off = DotSet::new();
         }
-        self.drop_snapshots(&installed, &installed);
+        self.snapshots.drop_boards(&installed, &installed);
         Ok(self.activate_boards(&installed))
     }
 

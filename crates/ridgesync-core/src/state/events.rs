@@ -160,7 +160,7 @@ impl State {
             ReplicaSetChanged { join, leave } => return Ok(self.change_replica_set(&join, &leave)),
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
             PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
-            SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
+            SnapshotsDropped { staged, retained } => self.snapshots.drop_boards(&staged, &retained),
             ExpiryLearned(cut) => {
                 self.relay_floor = self.relay_floor.join(&cut.meet(&self.find_evictable()));
                 self.volatile.is_floor_trimmed = false;
@@ -322,12 +322,6 @@ impl State {
             self.written_off = DotSet::new();
         }
         Some(Change { removed_boards: removed.iter().collect(), replaced_boards, ..Change::default() })
-    }
-
-    pub(super) fn drop_snapshots(&mut self, staged: &BoardSet, retained: &BoardSet) {
-        staged.iter().for_each(|board| drop(self.snapshots.staged.remove(&board)));
-        retained.iter().for_each(|board| drop(self.snapshots.retained.remove(&board)));
-        self.snapshots.drop_unused_origins();
     }
 
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {

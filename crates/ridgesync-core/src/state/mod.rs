@@ -203,9 +203,11 @@ impl State {
 
     /// Sets [`Volatile::client_boards`].
     pub fn update_client_boards(&mut self) {
-        let mut boards =
-            if self.active.is_subset(&self.hidden) { BoardMap::new() } else { self.boards.clone() };
-        self.hidden.iter().for_each(|board| _ = boards.remove(&board));
+        let mut boards = BoardMap::new();
+        if !self.active.is_subset(&self.hidden) {
+            boards = self.boards.clone();
+            self.hidden.iter().for_each(|board| _ = boards.remove(&board));
+        }
         self.volatile.client_boards = boards;
     }
 
@@ -221,12 +223,8 @@ impl State {
 
     /// The archived entries on the active boards that are stored and not visible.
     pub fn collect_archived_backlog(&self) -> DotSet {
-        let backlog = self
-            .volatile
-            .backlog
-            .iter()
-            .map(|dots| dots.difference(&self.visible).intersection(&self.archived));
-        backlog.last().unwrap_or_default()
+        let backlog = self.volatile.backlog.clone().unwrap_or_default();
+        backlog.difference(&self.visible).intersection(&self.archived)
     }
 
     /// How many more archived entries this device would hold back.

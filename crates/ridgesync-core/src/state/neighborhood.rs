@@ -1,6 +1,6 @@
 //! What other tablets need: their boards, and their open join requests. Both only steer relaying.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
@@ -52,9 +52,18 @@ pub(crate) struct Neighborhood {
     /// Each request with the time of its arrival. This device's own has `hop_count` 0.
     pub requests: OrdMap<DeviceId, (JoinRequest, u64)>,
     pub refill_requests: OrdMap<DeviceId, RefillRequest>,
-    /// The results of `collect_requested_boards` and `collect_history_boards`, which each poll of a session needs.
+    /// Shared by the clones of the state, and reset when `requests` changes.
     #[serde(skip)]
-    requested_boards: OnceLock<[BoardSet; 2]>,
+    requested_boards: Arc<OnceLock<RequestedBoards>>,
+}
+
+/// Unions of the open requests, which each poll of a session needs.
+#[derive(Debug)]
+struct RequestedBoards {
+    snapshots: BoardSet,
+    history: BoardSet,
+    /// Index `n` has the boards of the requests for snapshots with `hop_count` `n`.
+    by_hop_count: Vec<BoardSet>,
 }
 
 impl Neighborhood {
@@ -80,7 +89,7 @@ impl Neighborhood {
             self.previous = std::mem::take(&mut self.current);
             self.period_start_s = wall_s;
         }
-        self.requested_boards.take();
+        self.requested_boards = Arc::default();
         let requests = self.requests.clone().into_iter();
         self.requests =
             requests.filter(|(_, (_, arrival_s))| arrival_s.abs_diff(wall_s) < REQUEST_LIFETIME_S).collect();
@@ -99,7 +108,7 @@ impl Neighborhood {
     }
 
     pub fn insert_request(&mut self, request: JoinRequest, wall_s: u64) {
-        self.requested_boards.take();
+        self.requested_boards = Arc::default();
         self.requests.insert(request.device, (request, wall_s));
         if self.requests.len() > MAX_REQUEST_COUNT {
             let last = self.requests.values().map(|(known, _)| known).max_by_key(|known| rank_request(known));
@@ -135,26 +144,44 @@ impl Neighborhood {
 
     /// The boards of which any device is known to need snapshots.
     pub fn collect_requested_boards(&self) -> BoardSet {
-        self.get_requested_boards()[0].clone()
+        self.get_requested_boards().snapshots.clone()
     }
 
     /// The boards whose history a device needs that is more than one meeting away, or has asked for nothing else.
     pub fn collect_history_boards(&self) -> BoardSet {
-        self.get_requested_boards()[1].clone()
+        self.get_requested_boards().history.clone()
     }
 
-    fn get_requested_boards(&self) -> &[BoardSet; 2] {
-        let collect = |predicate: fn(&JoinRequest) -> bool| {
-            let requests =
-                self.requests.values().map(|(request, _)| request).filter(|request| predicate(request));
-            requests.fold(BoardSet::default(), |boards, request| boards.union(&request.boards))
-        };
+    /// The boards of which devices other than this one and `peer` need snapshots, by hop count, ascending.
+    pub fn list_foreign_requests(&self, peer: DeviceId) -> Vec<BoardSet> {
+        let mut by_hop_count = self.get_requested_boards().by_hop_count.clone();
+        if let Some((own, _)) = self.requests.get(&peer).filter(|(request, _)| request.needs_snapshots) {
+            by_hop_count[usize::from(own.hop_count)] = self.collect_boards(|request| {
+                request.needs_snapshots && request.hop_count == own.hop_count && request.device != peer
+            });
+        }
+        by_hop_count.into_iter().skip(1).collect()
+    }
+
+    fn get_requested_boards(&self) -> &RequestedBoards {
         self.requested_boards.get_or_init(|| {
-            [
-                collect(|request| request.needs_snapshots),
-                collect(|request| request.hop_count > u8::from(request.needs_snapshots)),
-            ]
+            let max_hop_count = self.requests.values().map(|(request, _)| request.hop_count).max();
+            let collect_hop = |hop_count| {
+                self.collect_boards(|request| request.needs_snapshots && request.hop_count == hop_count)
+            };
+            let by_hop_count: Vec<BoardSet> = (0..=max_hop_count.unwrap_or(0)).map(collect_hop).collect();
+            RequestedBoards {
+                snapshots: BoardSet::union_all(by_hop_count.iter().cloned()),
+                history: self.collect_boards(|request| request.hop_count > u8::from(request.needs_snapshots)),
+                by_hop_count,
+            }
         })
+    }
+
+    fn collect_boards(&self, predicate: impl Fn(&JoinRequest) -> bool) -> BoardSet {
+        let requests =
+            self.requests.values().map(|(request, _)| request).filter(|request| predicate(request));
+        BoardSet::union_all(requests.map(|request| request.boards.clone()))
     }
 }
 

@@ -1,5 +1,8 @@
 //! Snapshots of boards that are not shown from them: being joined, left, or carried for others.
 
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
@@ -44,10 +47,23 @@ pub(crate) struct Snapshots {
     pub staged: OrdMap<BoardId, Vec<Piece>>,
     /// The boards that this device left, until an archive covers them.
     pub retained: OrdMap<BoardId, Piece>,
+    /// Shared by the clones of the state, and reset when the pieces of `staged` change.
+    #[serde(skip)]
+    index: Arc<OnceLock<StagedIndex>>,
+}
+
+/// The keys of [`Snapshots::staged`] as sets. A gateway has thousands, and each poll of a session needs them.
+#[derive(Debug)]
+struct StagedIndex {
+    all: BoardSet,
+    complete: BoardSet,
+    /// For each origin, the complete snapshots that have a piece of it.
+    by_origin: Vec<(u64, BoardSet)>,
 }
 
 impl Snapshots {
     pub fn stage_piece(&mut self, board: BoardId, piece: Piece) {
+        self.index = Arc::default();
         if piece.start.is_empty() {
             self.staged.insert(board, vec![piece]);
         } else if let Some(pieces) = self.staged.get_mut(&board)
@@ -60,6 +76,32 @@ impl Snapshots {
                 pieces.push(piece);
             }
         }
+    }
+
+    pub fn drop_boards(&mut self, staged: &BoardSet, retained: &BoardSet) {
+        self.index = Arc::default();
+        staged.iter().for_each(|board| drop(self.staged.remove(&board)));
+        retained.iter().for_each(|board| drop(self.retained.remove(&board)));
+        let pieces = self.staged.values().flatten().chain(self.retained.values());
+        let used: foldhash::HashSet<u64> = pieces.map(|piece| piece.origin_id).collect();
+        if used.len() < self.origins.len() {
+            self.origins = self.origins.clone().into_iter().filter(|(id, _)| used.contains(id)).collect();
+        }
+    }
+
+    /// The boards that have a staged snapshot, complete or not.
+    pub fn get_staged_boards(&self) -> &BoardSet {
+        &self.get_index().all
+    }
+
+    /// The boards that have a complete staged snapshot.
+    pub fn get_complete_boards(&self) -> &BoardSet {
+        &self.get_index().complete
+    }
+
+    /// The boards that have a complete snapshot, staged or retained.
+    pub fn collect_kept_boards(&self) -> BoardSet {
+        self.get_complete_boards().union(&self.retained.keys().copied().collect())
     }
 
     /// The item id at which an incomplete staged snapshot continues.
@@ -81,29 +123,43 @@ impl Snapshots {
         &self.origins[&piece.origin_id].cut
     }
 
+    /// The cut of each origin, with those of `boards` whose complete staged snapshot has a piece of it, if any has.
+    pub fn group_by_cut(&self, boards: &BoardSet) -> impl Iterator<Item = (&Cut, BoardSet)> {
+        let groups = self.get_index().by_origin.iter();
+        groups
+            .map(|(id, members)| (&self.origins[id].cut, members.intersection(boards)))
+            .filter(|(_, members)| !members.is_empty())
+    }
+
     /// The distinct cuts of the complete staged snapshots of `boards`.
     pub fn list_staged_cuts(&self, boards: &BoardSet) -> impl Iterator<Item = &Cut> {
-        let pieces = boards.iter().filter_map(|board| self.get_staged(board)).flatten();
-        let ids: std::collections::BTreeSet<u64> = pieces.map(|piece| piece.origin_id).collect();
-        ids.into_iter().map(|id| &self.origins[&id].cut)
+        self.group_by_cut(boards).map(|(cut, _)| cut)
     }
 
     /// The memory of the staged snapshots of `boards`, complete or not.
     pub fn count_staged_bytes(&self, boards: &BoardSet) -> u64 {
-        boards
-            .iter()
-            .filter_map(|board| self.staged.get(&board))
-            .flatten()
-            .map(|piece| piece.slots.count_bytes())
-            .sum()
+        let staged = boards.intersection(self.get_staged_boards());
+        staged.iter().flat_map(|board| &self.staged[&board]).map(|piece| piece.slots.count_bytes()).sum()
     }
 
-    pub fn drop_unused_origins(&mut self) {
-        let pieces = self.staged.values().flatten().chain(self.retained.values());
-        let used: foldhash::HashSet<u64> = pieces.map(|piece| piece.origin_id).collect();
-        if used.len() < self.origins.len() {
-            self.origins = self.origins.clone().into_iter().filter(|(id, _)| used.contains(id)).collect();
-        }
+    fn get_index(&self) -> &StagedIndex {
+        self.index.get_or_init(|| {
+            let (mut complete, mut by_origin) = (Vec::new(), BTreeMap::<u64, Vec<BoardId>>::new());
+            for (&board, pieces) in &self.staged {
+                if pieces.last().is_some_and(|piece| piece.end.is_none()) {
+                    complete.push(board);
+                    pieces.iter().for_each(|piece| by_origin.entry(piece.origin_id).or_default().push(board));
+                }
+            }
+            StagedIndex {
+                all: self.staged.keys().copied().collect(),
+                complete: BoardSet::from_iter(complete),
+                by_origin: by_origin
+                    .into_iter()
+                    .map(|(id, boards)| (id, BoardSet::from_iter(boards)))
+                    .collect(),
+            }
+        })
     }
 }
 
@@ -140,7 +196,12 @@ impl State {
 
     /// The dots that must become visible before the snapshots of joining boards can be activated.
     pub fn find_required_dots(&self) -> DotSet {
-        let pieces = self.joining.iter().filter_map(|board| self.snapshots.get_staged(board)).flatten();
+        // The heads of a snapshot are within its cut.
+        let groups = self.snapshots.group_by_cut(&self.joining);
+        let boards = BoardSet::union_all(
+            groups.filter(|(cut, _)| !cut.is_subset(&self.visible)).map(|(_, boards)| boards),
+        );
+        let pieces = boards.iter().flat_map(|board| &self.snapshots.staged[&board]);
         let heads = pieces.flat_map(|piece| piece.heads.last_dots());
         DotSet::from_prefixes(heads.filter(|dot| !self.visible.contains(*dot)))
     }
@@ -154,8 +215,7 @@ impl State {
 
     /// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.
     pub fn find_blocked_snapshots(&self) -> BoardSet {
-        let is_staged = |board: &_| self.snapshots.get_staged(*board).is_some();
-        let staged: BoardSet = self.list_needed_snapshots().iter().filter(is_staged).collect();
+        let staged = self.list_needed_snapshots().intersection(self.snapshots.get_complete_boards());
         let find_blocked = |boards: BoardSet, cut: Cut| {
             boards.difference(
                 &self.find_replayable(&boards, &cut).into_iter().map(|(board, _)| board).collect(),
@@ -170,13 +230,13 @@ impl State {
 
     /// For each of `boards` that has one, a complete snapshot that the log can bring to `cut`.
     pub fn find_replayable(&self, boards: &BoardSet, cut: &Cut) -> Vec<(BoardId, &[Piece])> {
-        let candidates = boards.iter().filter(|&board| self.snapshots.list_complete(board).next().is_some());
+        let candidates = boards.intersection(&self.snapshots.collect_kept_boards());
         let mut replayable = Vec::new();
-        for (class, covered) in self.coverage.partition(&candidates.collect(), &self.whole) {
+        for (class, covered) in self.coverage.partition(&candidates, &self.whole) {
             let mut results: foldhash::HashMap<u64, bool> = foldhash::HashMap::default();
             let mut is_replayable = |piece: &Piece| {
                 let is_covered = || cut.difference(self.snapshots.get_cut(piece)).is_subset(&covered);
-                piece.heads.is_subset(cut) && *results.entry(piece.origin_id).or_insert_with(is_covered)
+                *results.entry(piece.origin_id).or_insert_with(is_covered) && piece.heads.is_subset(cut)
             };
             for board in class.iter() {
                 let snapshot =

@@ -3,6 +3,7 @@
 //! All requests that do not depend on each other are open at once. The urgent streams and those of relay data each
 //! have their own rounds, so news on the active boards never waits for a long response of relay data.
 
+mod carried_snapshots;
 mod crew;
 mod needs;
 mod neighborhood;
@@ -51,6 +52,8 @@ pub(super) struct Fetch {
     rounds: [Option<Round>; 2],
     /// Whether a round of each kind has ever had nothing left to ask for.
     has_finished: [bool; 2],
+    /// While a round waits for its turn, when it next checks that it still has anything to ask for.
+    next_listing_ms: [Option<u64>; 2],
     /// The peer's count of inventories with steps when it was last asked for the whole neighborhood.
     steps_count: u64,
     announced_scope: Option<BoardSet>,
@@ -150,8 +153,12 @@ impl Fetch {
     /// Whether the round `index` has nothing open and nothing left to ask for.
     fn is_idle(&self, index: usize) -> bool {
         self.rounds[index].as_ref().is_some_and(|round| round.is_listed)
-            && !self.streams.keys().any(|stream| get_round_index(*stream) == index)
+            && !self.has_open_stream(index)
             && (index == URGENT || self.has_finished[URGENT])
+    }
+
+    fn has_open_stream(&self, index: usize) -> bool {
+        self.streams.keys().any(|stream| get_round_index(*stream) == index)
     }
 
     /// Starts the first round, or a further one if the last is over and there is a reason.
@@ -192,6 +199,12 @@ impl Fetch {
         (peer, crew): (&Peer, &CrewRole),
         channel: &mut Channel,
     ) -> Vec<(Stream, Request)> {
+        // Each change of the state polls every session, so those that wait for the turn must not list their needs each time.
+        let is_waiting = self.next_listing_ms[index].is_some_and(|ms| channel.wait_until(ms, inputs.now));
+        if is_waiting && !take_turn(index, inputs, channel) {
+            return Vec::new();
+        }
+        self.next_listing_ms[index] = None;
         let followers = crew.list_followers(inputs);
         let deferred_boards = self.list_deferred_boards(index, inputs, channel);
         let takes_relay_data = inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
@@ -218,10 +231,14 @@ impl Fetch {
                 continue;
             };
             if !take_turn(index, inputs, channel) {
+                self.next_listing_ms[index] = Some(inputs.now.monotonic_ms + TURN_CHECK_INTERVAL_MS);
                 return requests;
             }
             self.open_stream(stream, &request, inputs);
             requests.push((stream, request));
+        }
+        if is_waiting && !self.has_open_stream(index) {
+            inputs.hub.lock_scheduler().release_turn(inputs.hub.id, index, inputs.now.monotonic_ms);
         }
         // Most needs follow from the peer's inventory.
         let round = self.rounds[index].as_mut().expect("the caller has started the round");
@@ -256,8 +273,7 @@ impl Fetch {
             }
             Request::Snapshots(request) => {
                 round.snapshot_boards = round.snapshot_boards.union(&request.boards);
-                let is_staged = |board: &_| inputs.state.snapshots.get_staged(*board).is_some();
-                let replaced: BoardSet = request.boards.iter().filter(is_staged).collect();
+                let replaced = request.boards.intersection(inputs.state.snapshots.get_complete_boards());
                 if !replaced.is_empty() {
                     let interval_ms =
                         (4 * self.refresh_ms.1).clamp(REFRESH_INTERVALS_MS.0, REFRESH_INTERVALS_MS.1);

@@ -1,14 +1,15 @@
 //! The requests for relay data: what other devices need from this one.
 
+use super::carried_snapshots::request_carried_snapshots;
 use super::needs::{
     ARCHIVED, CARRIED_SNAPSHOTS, MULTI_HOP_BOARDS, NAMES, ONE_HOP_BOARDS, REFILL, Situation, UNARCHIVED,
 };
 use super::neighborhood::request_neighborhood;
-use super::requests::{collect_boards, request_entries, request_own_boards, request_snapshots};
+use super::requests::{collect_boards, request_entries, request_own_boards};
 use crate::session::channel::Inputs;
 use crate::session::link::Link;
 use crate::session::wire::{Entries, Inventory, Request, Stream};
-use crate::state::{JoinRequest, Piece, State};
+use crate::state::State;
 use crate::{BoardSet, DotSet};
 
 /// The next request on the `stream` of relay data, if the peer has anything to add to it.
@@ -34,7 +35,7 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
             request_neighborhood(stream, &select_neighborhood(stream, situation)?, &DotSet::new(), situation)
         }
         CARRIED_SNAPSHOTS => {
-            let requested = collect_foreign_requests(situation);
+            let requested = state.neighborhood.list_foreign_requests(config.peer);
             request_gateway_boards(situation, &requested)
                 .or_else(|| request_carried_snapshots(situation, &requested))
         }
@@ -122,88 +123,16 @@ fn select_neighborhood(stream: Stream, situation: &Situation<'_>) -> Option<Boar
     (!has_urgent_stream).then(|| boards.union(&history_boards))
 }
 
-/// The open requests for snapshots of other devices than this one and the peer.
-fn list_foreign_requests<'a>(situation: &Situation<'a>) -> impl Iterator<Item = &'a JoinRequest> {
-    let Inputs { state, config, .. } = situation.inputs;
-    let requests = state.neighborhood.requests.values().map(|(request, _)| request);
-    requests
-        .filter(|request| request.needs_snapshots && request.hop_count > 0 && request.device != config.peer)
-}
-
-fn collect_foreign_requests(situation: &Situation<'_>) -> BoardSet {
-    list_foreign_requests(situation)
-        .fold(BoardSet::default(), |boards, request| boards.union(&request.boards))
-}
-
 /// Asks a tablet for the snapshots that this gateway needs. A tablet's uplink is too scarce to fill a cache, so it
 /// carries only those that another device has `requested`.
-fn request_gateway_boards(situation: &Situation<'_>, requested: &BoardSet) -> Option<Request> {
+fn request_gateway_boards(situation: &Situation<'_>, requested: &[BoardSet]) -> Option<Request> {
     let Inputs { state, config, .. } = situation.inputs;
     if !state.is_gateway() || config.is_peer_archive {
         None
     } else if situation.link.is_uplink() {
-        request_own_boards(&Situation { deferred_boards: &state.joining.difference(requested), ..*situation })
+        let unrequested = state.joining.difference(&BoardSet::union_all(requested.iter().cloned()));
+        request_own_boards(&Situation { deferred_boards: &unrequested, ..*situation })
     } else {
         request_own_boards(situation)
     }
-}
-
-/// Asks for the snapshots of the nearest open join request that lacks any, or has only outdated ones.
-fn request_carried_snapshots(situation: &Situation<'_>, requested: &BoardSet) -> Option<Request> {
-    if requested.is_empty() {
-        return None;
-    }
-    let Situation { inputs: Inputs { state, .. }, round, .. } = *situation;
-    let snapshots = &state.snapshots;
-    // A snapshot is of use only while the history after it can be had, and the entries that its heads name.
-    let recent_cut = state
-        .retention_checkpoints
-        .iter()
-        .nth_back(1)
-        .map_or(state.relay_floor.clone(), |(_, cut)| cut.join(&state.relay_floor));
-    let available = state.archived.union(&state.whole);
-    let is_outdated =
-        |piece: &Piece| !recent_cut.is_subset(snapshots.get_cut(piece)) || !piece.heads.is_subset(&available);
-    let requests: Vec<_> = list_foreign_requests(situation).collect();
-    let hop_count = |boards: &BoardSet| {
-        requests
-            .iter()
-            .filter(|request| !request.boards.intersection(boards).is_empty())
-            .map(|request| request.hop_count)
-            .min()
-    };
-    let candidates =
-        requested.difference(&state.active).difference(&state.joining).difference(&round.snapshot_boards);
-    let stranded = find_stranded_boards(situation, &candidates);
-    let is_missing = |board: &_| match snapshots.get_staged(*board) {
-        Some(_) if situation.refreshed_boards.contains(*board) => false,
-        Some(pieces) => stranded.contains(*board) || pieces.iter().any(is_outdated),
-        None => true,
-    };
-    let missing: BoardSet = candidates.iter().filter(is_missing).collect();
-    let nearest = hop_count(&missing)?;
-    let nearest = requests.iter().filter(|request| request.hop_count == nearest);
-    let boards = missing
-        .intersection(&nearest.fold(BoardSet::default(), |boards, request| boards.union(&request.boards)));
-    let held_boards: BoardSet =
-        boards.iter().filter(|board| snapshots.get_staged(*board).is_some()).collect();
-    let held_cut =
-        snapshots.list_staged_cuts(&held_boards).fold(DotSet::new(), |union, cut| union.union(cut));
-    let held_cut = held_cut.intersection(&state.archived);
-    let byte_limit = state.count_free_snapshot_bytes() + snapshots.count_staged_bytes(&held_boards);
-    request_snapshots(state, &boards, (held_boards, held_cut), byte_limit)
-}
-
-/// Those of `boards` whose carried snapshots the peer has left with a gap below its own cut. It has them only as state.
-fn find_stranded_boards(situation: &Situation<'_>, boards: &BoardSet) -> BoardSet {
-    let (state, snapshots) = (situation.inputs.state, &situation.inputs.state.snapshots);
-    let has_steps_pending = situation.open_streams.first().is_some_and(|open| *open < CARRIED_SNAPSHOTS);
-    let is_carried = |board: &_| !has_steps_pending && snapshots.get_staged(*board).is_some();
-    let goal = situation.peer.visible.intersection(&state.archived);
-    let mut classes = state.coverage.partition(&boards.iter().filter(is_carried).collect(), &state.whole);
-    classes.retain(|(boards, covered)| {
-        let gap = goal.difference(covered);
-        snapshots.list_staged_cuts(boards).any(|cut| !gap.is_subset(cut))
-    });
-    classes.iter().fold(BoardSet::default(), |all, (boards, _)| all.union(boards))
 }

@@ -155,8 +155,7 @@ fn request_needed_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let needed =
         if situation.has_active_response() { state.list_needed_snapshots() } else { state.joining.clone() };
     let boards = needed.difference(&round.snapshot_boards).difference(situation.deferred_boards);
-    let boards = boards.iter().filter(|board| state.snapshots.get_staged(*board).is_none()).collect();
-    request_own_snapshots(state, boards)
+    request_own_snapshots(state, boards.difference(state.snapshots.get_complete_boards()))
 }
 
 /// Asks again where a staged snapshot is still blocked: its holder may have been lost with its entries.
@@ -198,11 +197,12 @@ pub fn request_snapshots(
 ) -> Option<Request> {
     let get_resume_id = |board| Some((board, state.snapshots.get_resume_id(board)?.to_owned()));
     (!boards.is_empty() && byte_limit > 0).then(|| {
+        let partial = state.snapshots.get_staged_boards().difference(state.snapshots.get_complete_boards());
         Request::Snapshots(Snapshots {
             boards: boards.clone().into(),
             held_cut: if held.0.is_empty() { DotSet::new() } else { held.1 }.into(),
             held_boards: held.0.into(),
-            resume_ids: boards.iter().filter_map(get_resume_id).collect(),
+            resume_ids: boards.intersection(&partial).iter().filter_map(get_resume_id).collect(),
             byte_limit,
         })
     })

@@ -54,6 +54,10 @@ pub struct Link {
     meter: RateMeter,
     /// Working time of either side that has delayed the timed writes, and is not yet subtracted from their time.
     working_ms: u64,
+    /// The sum of all that was added to `working_ms`.
+    total_working_ms: u64,
+    /// Whether working time was most of the delay of the last acknowledged write.
+    is_limited_by_work: bool,
     /// This side's working time since its last acknowledgement.
     unreported_working_ms: u32,
     window: Window,
@@ -78,6 +82,7 @@ struct TimedWrite {
     end_offset: u64,
     sent_ms: u64,
     unacked_bytes: u64,
+    total_working_ms: u64,
 }
 
 impl Link {
@@ -91,6 +96,8 @@ impl Link {
             presumed,
             meter: RateMeter::default(),
             working_ms: 0,
+            total_working_ms: 0,
+            is_limited_by_work: false,
             unreported_working_ms: 0,
             window: Window::new(presumed || config.is_metered),
             min_round_trip_ms: config.round_trip_ms,
@@ -146,22 +153,27 @@ impl Link {
     }
 
     /// The length of a bulk frame, or `None` if the link is slow enough to be worth the compact encoding.
+    ///
+    /// A busy device also narrows the window, and the compact encoding would make it busier.
     pub fn get_bulk_frame_length(&self) -> Option<usize> {
         let window_bytes = self.window.window_bytes;
-        (!self.is_uplink() && window_bytes >= MIN_BULK_WINDOW_BYTES)
-            .then(|| (window_bytes as usize / 4).min(MAX_BULK_FRAME_LENGTH))
+        (!self.is_uplink() && (window_bytes >= MIN_BULK_WINDOW_BYTES || self.is_limited_by_work))
+            .then(|| (window_bytes.max(MIN_BULK_WINDOW_BYTES) as usize / 4).min(MAX_BULK_FRAME_LENGTH))
     }
 
     /// Working time counts only on a local link. On an uplink, an overloaded archive would otherwise measure a high rate.
     pub fn record_work(&mut self, working_ms: u32) {
+        self.record_peer_work(working_ms);
         if !self.is_uplink() {
-            self.working_ms += u64::from(working_ms);
             self.unreported_working_ms = self.unreported_working_ms.saturating_add(working_ms);
         }
     }
 
     pub fn record_peer_work(&mut self, working_ms: u32) {
-        self.working_ms += if self.is_uplink() { 0 } else { working_ms.into() };
+        if !self.is_uplink() {
+            self.working_ms += u64::from(working_ms);
+            self.total_working_ms += u64::from(working_ms);
+        }
     }
 
     pub fn take_unreported_work(&mut self) -> u32 {
@@ -216,6 +228,7 @@ impl Link {
                 end_offset: self.sent_bytes,
                 sent_ms: now_ms,
                 unacked_bytes,
+                total_working_ms: self.total_working_ms,
             });
         }
     }
@@ -230,6 +243,7 @@ impl Link {
         if let Some(write) = last_write {
             let delay_ms = now_ms.saturating_sub(write.sent_ms);
             self.min_round_trip_ms = self.min_round_trip_ms.min(delay_ms);
+            self.is_limited_by_work = 2 * (self.total_working_ms - write.total_working_ms) > delay_ms;
             let sample = Sample {
                 unacked_bytes: write.unacked_bytes,
                 acked_bytes: new_bytes,

@@ -102,3 +102,18 @@ fn occasional_short_writes_do_not_make_a_local_link_an_uplink() {
     }
     assert!(!sender.is_uplink());
 }
+
+#[test]
+fn a_window_that_working_time_has_narrowed_keeps_bulk_frames() {
+    // Each frame is acknowledged after 400 ms, which exceeds the window's target delay.
+    for (working_ms, expected) in [(350, Some(16 << 10)), (50, None)] {
+        let mut link = create_link(false, 2);
+        for index in 0..3 {
+            link.record_write(20_000, true, index * 400);
+            link.record_peer_work(working_ms);
+            link.record_ack(link.sent_bytes, (index + 1) * 400);
+        }
+        assert!(!link.is_uplink() && link.window.window_bytes < MIN_BULK_WINDOW_BYTES);
+        assert_eq!(link.get_bulk_frame_length(), expected, "working_ms {working_ms}");
+    }
+}

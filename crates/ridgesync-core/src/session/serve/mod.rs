@@ -203,7 +203,9 @@ impl Reply {
                 self.source = Some(planned.source);
                 self.queue_responses(planned.opening, SentCounts::default());
             }
-            Request::Snapshots(request) => self.source = Some(Box::new(SnapshotSource::new(state, request))),
+            Request::Snapshots(request) => {
+                self.source = Some(Box::new(SnapshotSource::new(state, request, stream.is_urgent())))
+            }
             Request::Entries(request) => {
                 let mut dots = if request.is_exclusion {
                     state.whole.difference(&request.dots).difference(&state.expired)

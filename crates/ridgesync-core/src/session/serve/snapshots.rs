@@ -1,5 +1,6 @@
 //! Sends snapshots: state transfers from the empty cut.
 
+use std::cmp::max_by_key;
 use std::collections::{BTreeMap, VecDeque};
 
 use super::source::Source;
@@ -13,6 +14,9 @@ use crate::state::{Origin, Piece, State};
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, DotSet};
 
+/// A run keeps its encoding, so a run of bulk frames ends after this many bytes of slots while the link may be an uplink.
+const MAX_UNMEASURED_RUN_LENGTH: u64 = 128 << 10;
+
 pub struct SnapshotSource {
     parts: VecDeque<Part>,
     origins: BTreeMap<u64, Origin>,
@@ -20,6 +24,7 @@ pub struct SnapshotSource {
     /// The current run, with its parts whose heads have not been sent.
     run: Option<(SlotWriter, VecDeque<Part>)>,
     has_more: bool,
+    is_urgent: bool,
 }
 
 /// A range of one board's item ids.
@@ -33,7 +38,7 @@ struct Part {
 
 impl SnapshotSource {
     /// Serves each board from the active board, or else from a snapshot that this device keeps.
-    pub fn new(state: &State, request: &Snapshots) -> Self {
+    pub fn new(state: &State, request: &Snapshots, is_urgent: bool) -> Self {
         let resume_ids: BTreeMap<BoardId, &String> =
             request.resume_ids.iter().map(|(board, id)| (*board, id)).collect();
         let own_origin = state.create_origin();
@@ -42,12 +47,15 @@ impl SnapshotSource {
         origins.insert(own_origin_id, own_origin);
         let adds_entries =
             |origin: &Origin| !origin.cut.intersection(&state.archived).is_subset(&request.held_cut);
-        let is_newer: BTreeMap<u64, bool> = origins
-            .iter()
-            .map(|(id, origin)| (*id, request.held_cut.is_empty() || adds_entries(origin)))
-            .collect();
+        let mut results = BTreeMap::new();
+        let mut is_newer = |piece: &Piece| {
+            request.held_cut.is_empty()
+                || *results.entry(piece.origin_id).or_insert_with(|| adds_entries(&origins[&piece.origin_id]))
+        };
+        let stored = state.active.union(&state.snapshots.collect_kept_boards());
+        let served = if state.is_archive { stored.union(&request.held_boards) } else { stored };
         let (mut boards, mut free_bytes, mut has_more) = (Vec::new(), request.byte_limit, false);
-        for board in request.boards.iter() {
+        for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
             let mut pieces = if state.active.contains(board) || (state.is_archive && is_held) {
@@ -55,15 +63,14 @@ impl SnapshotSource {
                 Vec::from_iter((!state.shows_written_off()).then(|| state.create_piece(board, own_origin_id)))
             } else {
                 let kept = state.snapshots.list_complete(board);
-                kept.max_by_key(|kept| state.snapshots.get_cut(&kept[0]).count_dots())
-                    .unwrap_or_default()
-                    .to_vec()
+                let count_dots = |kept: &&[Piece]| state.snapshots.get_cut(&kept[0]).count_dots();
+                kept.reduce(|left, right| max_by_key(left, right, count_dots)).unwrap_or_default().to_vec()
             };
             if let Some(&resume_id) = resume_ids.get(&board) {
                 pieces.retain(|piece| piece.end.as_ref().is_none_or(|end| end > resume_id));
                 pieces.iter_mut().take(1).for_each(|piece| piece.start.clone_from(resume_id));
             }
-            if pieces.is_empty() || (is_held && !pieces.iter().any(|piece| is_newer[&piece.origin_id])) {
+            if pieces.is_empty() || (is_held && !pieces.iter().any(&mut is_newer)) {
                 continue;
             }
             let length = pieces.iter().map(|piece| piece.slots.count_bytes()).sum();
@@ -84,15 +91,26 @@ impl SnapshotSource {
                 parts.push_back(Part { board, name: name.take(), piece, is_large });
             }
         }
-        Self { parts, origins, archived: state.archived.to_dots(), run: None, has_more }
+        Self { parts, origins, archived: state.archived.to_dots(), run: None, has_more, is_urgent }
     }
 
     /// Starts a run with the next parts that share an origin and ascend by board.
     fn start_run(&mut self, channel: &Channel) -> Option<Response> {
         let mut parts = VecDeque::from([self.parts.pop_front()?]);
+        let is_measured = channel.link.is_known_local();
+        let bulk_length = if parts[0].is_large {
+            Some(usize::MAX)
+        } else {
+            choose_bulk_length(channel, self.is_urgent && !is_measured)
+        };
+        let max_length =
+            if bulk_length.is_some() && !is_measured { MAX_UNMEASURED_RUN_LENGTH } else { u64::MAX };
+        let mut length = 0;
         while let Some(part) = self.parts.pop_front_if(|next| {
             let last = &parts[parts.len() - 1];
-            !last.is_large
+            length += last.piece.slots.count_bytes();
+            length <= max_length
+                && !last.is_large
                 && !next.is_large
                 && last.piece.origin_id == next.piece.origin_id
                 && last.board < next.board
@@ -119,11 +137,6 @@ impl SnapshotSource {
         let source = pieces.into_iter().map(|(board, piece)| {
             (board, piece.slots.select_range(&piece.start, piece.end.as_deref()).to_difference(board).into())
         });
-        let bulk_length = if parts[0].is_large {
-            Some(usize::MAX)
-        } else {
-            choose_bulk_length(channel, !channel.link.is_known_local())
-        };
         self.run = Some((SlotWriter::new(&context, source, (BoardMap::default(), &[]), bulk_length), parts));
         Some(Response::Snapshots(run))
     }
