@@ -299,7 +299,6 @@ class Campaign:
             checker = Checker(self.history)
             checker.check_records()
             checker.check_final_state(boards)
-            self.counts += checker.tasks.exception_counts
         finally:
             self.history.write(self.fleet.directory / "history.jsonl")
         kinds = Counter(record["kind"] for record in self.history.records)

@@ -4,7 +4,7 @@ A `set` writes its transaction's index into fields, so a read names the write th
 A device has *applied* an operation if the ledger of a board that the operation names shows its transaction.
 """
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from typing import Any, NamedTuple
 
@@ -19,7 +19,8 @@ class Copy(NamedTuple):
 
     board: str
     versions: dict[str, int]
-    missing_fields: list[str]
+    # `None` unless the copy is pending.
+    missing_fields: list[str] | None
 
 
 def iterate_bits(mask: int) -> Iterator[int]:
@@ -35,7 +36,7 @@ def collect_copies(boards: dict[str, Any]) -> dict[str, list[Copy]]:
     for board, content in boards.items():
         for name, item in [*content["items"].items(), *content.get("pending", {}).items()]:
             versions = {field: item["fields"][field] for field in VERSION_FIELDS if field in item["fields"]}
-            copies[name].append(Copy(board, versions, item.get("missing_fields", [])))
+            copies[name].append(Copy(board, versions, item.get("missing_fields")))
     return dict(copies)
 
 
@@ -71,8 +72,6 @@ class TaskChecker:
         self.get_past = get_past
         self.is_expirable = is_expirable
         self.has_births = has_births
-        # The tasks in reads that are right only under an exception of docs/items.md.
-        self.exception_counts: Counter[str] = Counter()
         self.locations: dict[str, Register] = defaultdict(Register)
         self.fields: dict[tuple[str, str], Register] = defaultdict(Register)
 
@@ -99,18 +98,13 @@ class TaskChecker:
 
     def check_read(self, context: str, shown: dict[str, int], copies: dict[str, list[Copy]]) -> None:
         for task, initial_board in self.initial_boards.items():
-            task_copies = copies.get(task, [])
-            problem = self.find_problem(task, initial_board, shown, task_copies)
-            # Only location keys link the slots of a task from before 0.4.0, and only through stored boards.
-            if problem and not self.has_births and not set(self.locations[task].masks_by_board) <= set(shown):
-                self.exception_counts["exceptions for upgraded tasks"] += 1
-                continue
+            problem = self.find_problem(task, initial_board, shown, copies.get(task, []))
             require(not problem, f"{problem} in {context}")
 
-    def is_losing_copy(self, task: str, board: str | None, shown: dict[str, int]) -> bool:
+    def may_withhold(self, task: str, board: str, shown: dict[str, int]) -> bool:
         """Whether the task has not left `board` itself, and its moves involve a board that is not stored."""
         location = self.locations[task]
-        if board is None or set(location.masks_by_board) <= set(shown):
+        if set(location.masks_by_board) <= set(shown):
             return False
         applied = location.select_applied({board: shown[board]})
         current = applied & ~self.find_overwritten(applied)
@@ -119,7 +113,13 @@ class TaskChecker:
     def find_problem(
         self, task: str, initial_board: str, shown: dict[str, int], copies: list[Copy]
     ) -> str | None:
-        if len(copies) > 1:
+        certain_copies = [
+            copy
+            for copy in copies
+            if copy.missing_fields is None or not self.may_withhold(task, copy.board, shown)
+        ]
+        # Without a birth, a device cannot tell one task's copies from two tasks, so it lists the older as pending.
+        if len(copies if self.has_births else certain_copies) > 1:
             return f"one copy: {task} is shown as {copies}"
         location = self.locations[task]
         applied = location.select_applied(shown)
@@ -134,15 +134,15 @@ class TaskChecker:
             expected.add(None)
         if not applied:
             expected.add(initial_board if initial_board in shown else None)
-        actual = copies[0].board if copies else None
-        if actual not in expected and self.is_losing_copy(task, actual, shown):
-            self.exception_counts["exceptions for losing copies"] += 1
-        elif actual not in expected:
+        actual: set[str | None] = {copy.board for copy in certain_copies or copies}
+        if not certain_copies:
+            actual.add(None)
+        if not actual & expected:
             return f"location: {task} is on {actual}, expected one of {expected},"
         for copy in copies:
-            if copy.missing_fields and len(shown) >= self.board_count:
+            if copy.missing_fields is not None and len(shown) >= self.board_count:
                 return f"pending: {task} lacks {copy.missing_fields}, although every board is stored,"
-            for field in set(VERSION_FIELDS) - set(copy.missing_fields):
+            for field in set(VERSION_FIELDS) - set(copy.missing_fields or []):
                 register, version = self.fields[task, field], copy.versions.get(field)
                 applied = register.select_applied(shown)
                 if version is None:

@@ -64,15 +64,15 @@ class CheckerTest(unittest.TestCase):
             Checker(history).check_records()
 
         shown, versions = {"X": 0b1101, "Y": 1}, {"version": 3, "version-0": 3, "version-2": 2}
-        check_copies(shown, Copy("Y", versions, []))
-        check_copies({"Y": 1}, Copy("Y", {}, []))
+        check_copies(shown, Copy("Y", versions, None))
+        check_copies({"Y": 1}, Copy("Y", {}, None))
         check_copies({"X": 0b1101})
         wrong_copies = [
-            ("one copy", [Copy("X", versions, []), Copy("Y", versions, [])]),
-            ("location", [Copy("X", versions, [])]),
+            ("one copy", [Copy("X", versions, None), Copy("Y", versions, None)]),
+            ("location", [Copy("X", versions, None)]),
             ("location", []),
-            ("overwritten", [Copy("Y", versions | {"version": 2}, [])]),
-            ("overwritten", [Copy("Y", {}, [])]),
+            ("overwritten", [Copy("Y", versions | {"version": 2}, None)]),
+            ("overwritten", [Copy("Y", {}, None)]),
             ("pending", [Copy("Y", versions, ["version"])]),
         ]
         for promise, copies in wrong_copies:

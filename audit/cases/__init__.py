@@ -39,4 +39,4 @@ SLOW_CASES = {
     "silent-link",
 }
 # These start on `--previous-binary`.
-UPGRADE_CASES = {"previous-protocol", "upgrade-during-transfers"}
+UPGRADE_CASES = {"previous-protocol", "upgrade-during-transfers", "upgraded-tasks"}

@@ -5,6 +5,8 @@ from fleet import ApiError, Fleet, Node, Violation, require
 from .support import (
     KIB,
     build_create,
+    build_move,
+    build_set,
     create_large_items,
     generate_text,
     register_case,
@@ -68,3 +70,40 @@ def check_upgrade_during_transfers(fleet: Fleet) -> None:
         sync_in_windows(node, archive)
         require_equal_boards(board, archive, node)
     require_settled(*tablets)
+
+
+@register_case
+def check_upgraded_tasks(fleet: Fleet) -> None:
+    """The first read after the upgrade has every stranded edit, and two equal tasks with one id both stay."""
+    mover, editor, holder, reader = map(fleet.add_node, ("mover", "editor", "holder", "reader"))
+    source, destination = (share_board(mover, editor, holder) for _ in range(2))
+    twin_boards = [mover.create_board() for _ in range(2)]
+    items = [f"item-{index}" for index in range(5_000)]
+    mover.commit(*(build_create(source, item) for item in items))
+    mover.commit(*(build_create(board, "twin") for board in (source, destination)))
+    mover.commit(build_move(source, "twin", twin_boards[0]), build_move(destination, "twin", twin_boards[1]))
+    reader.join_boards(*twin_boards)
+    for node in (editor, reader):
+        node.sync(mover)
+    mover.commit(*(build_move(source, item, destination) for item in items))
+    editor.commit(*(build_set(source, item, status="done") for item in items))
+    mover.stop()
+    holder.sync(editor)
+    editor.stop()
+    mover.start()
+    courier = fleet.add_node("courier")
+    courier.sync(mover)
+    holder.sync(courier)
+    assert fleet.upgrade_binary
+    require(not holder.read_items(destination)[items[0]]["fields"], "set-up: the edits are not stranded")
+    holder.binary = fleet.upgrade_binary
+    holder.restart()
+    shown = holder.read_items(destination)
+    stale = [item for item in items if shown[item]["fields"] != {"status": "done"}]
+    require(not stale, f"overwritten: the first read lacks the edits of {stale[:5]}")
+    fleet.upgrade_nodes(fleet.upgrade_binary)
+    archive = fleet.add_node("archive", is_archive=True)
+    for node in (mover, reader, reader):
+        node.sync(archive)
+    for board in twin_boards:
+        require("twin" in reader.read_items(board), f"one copy: the task on {board} is not shown")

@@ -45,9 +45,11 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
     for &(id, json) in &boards {
         for (item, task) in serde_json::from_str::<PendingTasks>(json.get())?.pending {
             let (board, missing) = (directory.get_name(id), task.missing_fields);
-            print_warning(&format!(
-                "task {item:?} on {board:?} is pending, and is exported without {missing:?}"
-            ));
+            let consequence = match missing.is_empty() {
+                true => "may be on another board".to_owned(),
+                false => format!("is exported without {missing:?}"),
+            };
+            print_warning(&format!("task {item:?} on {board:?} is pending, and {consequence}"));
         }
     }
     let snapshot = Snapshot { boards, directory: &directory, board_counts: count_boards_by_name(&directory) };

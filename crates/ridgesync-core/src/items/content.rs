@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::encoding::{is_valid_list, is_valid_name, read_stamp, write_stamp};
+use super::minimum_versions::Target;
 use super::{Address, StampedField, ValueRef};
 use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
@@ -78,6 +79,16 @@ impl<'a> Content<'a> {
             }
             _ => Some((*absent.split_off_first()?).into()),
         })
+    }
+
+    /// The stamp of the field `name`, in either list.
+    pub(super) fn get_stamp(&self, name: &[u8]) -> Option<Stamp> {
+        match self.fields.binary_search_by_key(&name, |field| field.name) {
+            Ok(index) => Some(self.fields[index].stamp),
+            Err(_) => {
+                Some(self.absent[self.absent.binary_search_by_key(&name, |field| field.name).ok()?].stamp)
+            }
+        }
     }
 
     /// Appends `register`, whose name must exceed all others.
@@ -208,7 +219,10 @@ impl<'a> Content<'a> {
     /// Checks names, values and order, and that no name is in both lists.
     pub(super) fn is_valid(&self) -> bool {
         is_valid_list(&self.fields)
-            && self.absent.iter().all(|field| is_valid_name(field.name))
+            && self.absent.iter().all(|field| match Target::parse(field.name) {
+                Some(Target::Field(name)) => is_valid_name(name),
+                _ => is_valid_name(field.name),
+            })
             && (self.absent.is_empty()
                 || self.registers(BoardId::default()).is_sorted_by(|left, right| left.name < right.name))
     }

@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::expiry::FINAL_DELETE_FIELD;
 use super::limits::{MAX_COUNTER_COUNT, MAX_FIELD_COUNT, MAX_ITEM_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
 use super::merge::find_or_insert;
+use super::minimum_versions::{Target, is_version_marker};
 use super::value::to_str;
 use super::{
     AbsentField, Address, Amount, Content, Effect, Field, ItemKind, OperationError, Slot, StampedField,
@@ -49,7 +50,9 @@ impl<'a> Draft<'a> {
     }
 
     pub fn from_slot(id: &'a str, stamp: Stamp, slot: &'a Slot) -> Self {
-        let data = slot.parse();
+        let mut data = slot.parse();
+        // A move is later than the minimum version of the location.
+        data.content.absent.retain(|absent| Target::parse(absent.name) != Some(Target::Location));
         let mut draft = Self { incarnation: data.incarnation, content: data.content, ..Self::new(id, stamp) };
         for counter in data.counters {
             draft.counters.insert(
@@ -68,7 +71,7 @@ impl<'a> Draft<'a> {
     pub fn set_field(&mut self, name: &'a str, value: ValueRef<'a>) -> Result<(), OperationError> {
         let id = self.id;
         check_limit(name.len(), MAX_NAME_LENGTH, || format!("item {id:?}: field name length"))?;
-        if name.as_bytes() == FINAL_DELETE_FIELD {
+        if name.as_bytes() == FINAL_DELETE_FIELD || is_version_marker(name.as_bytes()) {
             return Err(OperationError::InvalidRequest(format!(
                 "item {id:?}: field name {name:?} is reserved"
             )));
@@ -85,7 +88,9 @@ impl<'a> Draft<'a> {
             _ => {}
         }
         let field = StampedField::new(name.as_bytes(), self.stamp, value);
-        self.content.absent.retain(|absent| absent.name != field.name);
+        self.content.absent.retain(|absent| {
+            absent.name != field.name && Target::parse(absent.name) != Some(Target::Field(field.name))
+        });
         *find_or_insert(&mut self.content.fields, field).0 = field;
         Ok(())
     }
@@ -126,15 +131,6 @@ impl<'a> Draft<'a> {
     /// Whether a value is still on another board.
     pub fn is_pending(&self) -> bool {
         !self.content.absent.is_empty()
-    }
-
-    /// Whether `slot`, which has the key of this task, holds another item. Only items of unknown birth share a key.
-    pub fn is_other_item(&self, slot: &Slot) -> bool {
-        let data = slot.parse();
-        slot.is_located()
-            || !data.counters.is_empty()
-            || (data.content.created != Stamp(0)
-                && (data.incarnation, data.content.created) != (self.incarnation, self.content.created))
     }
 
     pub fn to_create(&self) -> Result<Effect<'a>, OperationError> {

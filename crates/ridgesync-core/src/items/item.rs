@@ -7,8 +7,9 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use super::encoding::Element;
+use super::minimum_versions::{Target, is_version_marker};
 use super::value::to_str;
-use super::{Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
+use super::{AbsentField, Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
 
@@ -32,15 +33,15 @@ impl Item {
     }
 }
 
-/// A task that is on a board, but withheld from its items until the latest value of each field has arrived. Concurrent
-/// moves took those values to other boards. The task can still be set, moved and deleted.
+/// A task that is on a board, but withheld from its items until a conflict is repaired: concurrent moves took its latest
+/// values or another copy to other boards. The task can still be set, moved and deleted.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PendingTask {
     /// The fields whose latest values are here.
     pub fields: BTreeMap<String, Value>,
-    /// The names of the other fields, ascending.
+    /// The names of the other fields, ascending. It is empty if only the task's board is in doubt.
     pub missing_fields: Vec<String>,
-    /// The boards that those values went to, ascending. A holder of each sends them on.
+    /// The boards that have those values, or a later move or delete of the task, ascending.
     pub waiting_for: Vec<BoardId>,
 }
 
@@ -203,9 +204,16 @@ impl SlotData<'_> {
     pub(super) fn to_pending_task(&self) -> PendingTask {
         let absent = &self.content.absent;
         let boards: BTreeSet<BoardId> = absent.iter().map(|field| field.address.board).collect();
+        let get_field_name = |field: &AbsentField<'_>| match Target::parse(field.name) {
+            Some(Target::Field(name)) => Some(to_str(name).to_owned()),
+            _ => (!is_version_marker(field.name)).then(|| to_str(field.name).to_owned()),
+        };
+        let missing_fields: BTreeSet<String> = absent.iter().filter_map(get_field_name).collect();
+        let mut fields = self.to_item().fields;
+        fields.retain(|name, _| !missing_fields.contains(name));
         PendingTask {
-            fields: self.to_item().fields,
-            missing_fields: absent.iter().map(|field| to_str(field.name).to_owned()).collect(),
+            fields,
+            missing_fields: missing_fields.into_iter().collect(),
             waiting_for: boards.into_iter().collect(),
         }
     }

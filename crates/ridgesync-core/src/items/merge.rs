@@ -7,7 +7,8 @@ use smallvec::{Array, SmallVec};
 
 use super::encoding::Element;
 use super::{
-    Amount, Content, Counter, Effect, Field, Location, SliceOperation, SlotData, SlotDifference, StampedField,
+    Amount, Birth, Content, Counter, Effect, Field, Location, SliceOperation, SlotData, SlotDifference,
+    StampedField,
 };
 use crate::{BoardId, Stamp};
 
@@ -34,13 +35,16 @@ impl<'a> SlotData<'a> {
                     .filter(|key| Some(**key) == winner || key.is_open_elsewhere(board))
                     .all(|key| find_key(locations, key).is_some());
                 // A repair of a release before 0.4 has its values on every board.
-                let has_stranded_value = self.has_departed(board)
+                let leads_here = locations.iter().any(|key| key.board == Some(board));
+                let has_stranded_value = (self.has_departed(board)
+                    || (self.may_be_unlinked() && !leads_here))
                     && !self.content.fields.is_empty()
                     && self.content.fields[..] != content.fields[..];
                 is_stated = is_covered && !has_stranded_value;
                 has_changed || has_stranded_value || self.has_unrepaired_key(board, locations)
             }
         };
+        self.remove_inactive_minimums();
         self.update_due_flag(board, is_stated, has_location_changed, has_new_value);
     }
 
@@ -66,6 +70,7 @@ impl<'a> SlotData<'a> {
             self.settle_locations(board, locations.iter().copied().filter(|key| key.is_settled));
             has_location_changed |= self.has_unrepaired_key(board, locations);
         }
+        self.remove_inactive_minimums();
         self.update_due_flag(board, is_base && !is_due, has_location_changed, has_new_value);
     }
 
@@ -94,9 +99,18 @@ impl<'a> SlotData<'a> {
         has_location_changed: bool,
         has_new_value: bool,
     ) {
-        let is_due = self.is_due || has_location_changed || (has_new_value && self.has_departed(board));
+        let is_due = self.is_due
+            || has_location_changed
+            || (has_new_value && (self.has_departed(board) || self.may_be_unlinked()));
         // A slot that names no other board has nobody to inform.
         self.is_due = (is_due && !is_stated && self.names_other_board(board)) || self.has_overruled_move();
+    }
+
+    /// Whether the task is deleted, and no key may lead a later move back to its values. A repair of a release before 0.4
+    /// left the key of this board settled.
+    #[inline]
+    fn may_be_unlinked(&self) -> bool {
+        self.birth == Birth::Unknown && self.location().is_some_and(|key| key.board.is_none())
     }
 
     fn names_other_board(&self, board: BoardId) -> bool {

@@ -15,6 +15,7 @@ mod item;
 mod key;
 pub mod limits;
 mod merge;
+mod minimum_versions;
 mod operation;
 mod orphans;
 mod properties;
@@ -27,6 +28,7 @@ mod slot_list;
 mod tallies;
 mod task_index;
 mod transaction;
+mod unjoined_copies;
 mod value;
 
 pub use board::{BoardMap, BoardState, apply_entry};
@@ -40,7 +42,7 @@ pub use operation::{Operation, OperationError};
 pub(crate) use orphans::{build_orphan_repair, find_orphans};
 pub use properties::BoardUpdate;
 pub(crate) use properties::build_acceptance;
-pub use repair::build_repair;
+pub use repair::{build_repair, collect_slices};
 pub(crate) use repair_time::add_wall_time;
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
@@ -48,6 +50,6 @@ pub use slice::{
 pub use slot::{Counter, ItemKind, Slot, SlotData};
 pub(crate) use slot_list::extract_prefix;
 pub use tallies::Tallies;
-pub use task_index::TaskIndex;
+pub use task_index::{Inconsistencies, TaskIndex};
 pub use transaction::{build_slices, build_slices_at};
 pub use value::{Value, ValueRef};

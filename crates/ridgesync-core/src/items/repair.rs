@@ -1,6 +1,6 @@
 //! Builds the entry that repairs several tasks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::repair_scope::RepairScope;
 use super::{Birth, BoardMap, ItemKey, TaskIndex};
@@ -17,15 +17,28 @@ pub fn build_repair<'a>(
         boards_by_key.entry(key).or_default().push(board);
     }
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
-    for (key, mut start_boards) in boards_by_key {
-        // Unlinked slots of unknown birth may be different items. The others stay due for the next entry.
-        if key.birth == Birth::Unknown {
-            start_boards.truncate(1);
-        }
-        let scope = RepairScope::new(boards, index.list_boards(key).chain(start_boards), key);
-        for (board, operation) in scope.build_operations() {
-            operation.write(slices.entry(board).or_default());
+    for (key, start_boards) in boards_by_key {
+        // Unlinked slots of unknown birth may be different items, so each has a repair of its own.
+        let group_length = if key.birth == Birth::Unknown { 1 } else { start_boards.len() };
+        let mut repaired_boards = BTreeSet::new();
+        for group in start_boards.chunks(group_length) {
+            let scope = RepairScope::new(boards, index.list_boards(key).chain(group.iter().copied()), key);
+            let operations = scope.build_operations();
+            // A slice has one operation per key. A slot that this skips is found again once the entry is applied.
+            if operations.iter().all(|(board, _)| !repaired_boards.contains(board)) {
+                for (board, operation) in operations {
+                    repaired_boards.insert(board);
+                    operation.write(slices.entry(board).or_default());
+                }
+            }
         }
     }
+    slices.into_iter().collect()
+}
+
+/// The slices, ascending by board, of encoded `operations` that are ascending by key.
+pub fn collect_slices(operations: &[(BoardId, Vec<u8>)]) -> Vec<(BoardId, Vec<u8>)> {
+    let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
+    operations.iter().for_each(|(board, operation)| slices.entry(*board).or_default().extend(operation));
     slices.into_iter().collect()
 }

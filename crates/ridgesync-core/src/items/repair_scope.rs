@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
+use super::minimum_versions::Target;
 use super::{BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData};
 use crate::{BoardId, Stamp};
 
@@ -55,7 +56,7 @@ impl<'a> RepairScope<'a> {
             let is_behind = |(other_board, other): &(BoardId, SlotData<'_>)| match other.incarnation
                 == slot.incarnation
             {
-                true => other_board != board && other.content.registers(*other_board).any(is_ahead),
+                true => other_board != board && list_fields(*other_board, other).any(is_ahead),
                 false => other.incarnation > slot.incarnation,
             };
             let is_winner_stored = winner.board.is_none_or(|winner| self.get_slot(winner).is_some());
@@ -63,6 +64,10 @@ impl<'a> RepairScope<'a> {
                 || self.slots.iter().any(|(other, slot)| other != board && slot.is_located(*other))
                 || self.slots.iter().any(is_behind)
         })
+    }
+
+    pub fn slots(&self) -> &[(BoardId, SlotData<'a>)] {
+        &self.slots
     }
 
     fn get_slot(&self, board: BoardId) -> Option<&SlotData<'a>> {
@@ -148,7 +153,7 @@ impl<'a> RepairScope<'a> {
         let created = slots.clone().map(|(_, slot)| slot.content.created).max().unwrap_or_default();
         let mut content = Content { created, ..Content::default() };
         let Some(address) = winner.to_address() else { return content };
-        let mut registers: Vec<_> = slots.flat_map(|(board, slot)| slot.content.registers(*board)).collect();
+        let mut registers: Vec<_> = slots.flat_map(|(board, slot)| list_fields(*board, slot)).collect();
         registers
             .sort_by(|left, right| left.name.cmp(right.name).then_with(|| right.rank().cmp(&left.rank())));
         for copies in registers.chunk_by(|left, right| left.name == right.name) {
@@ -169,7 +174,12 @@ impl<'a> RepairScope<'a> {
     }
 }
 
+/// The registers of `slot`, which is on `board`, without the minimum versions, which concern only that copy.
+fn list_fields<'a>(board: BoardId, slot: &SlotData<'a>) -> impl Iterator<Item = Register<'a>> {
+    slot.content.registers(board).filter(|field| Target::parse(field.name).is_none())
+}
+
 /// The other boards that the open keys of `slot`, which is on `board`, name.
-fn list_linked_boards(board: BoardId, slot: &SlotData<'_>) -> impl Iterator<Item = BoardId> {
+pub(super) fn list_linked_boards(board: BoardId, slot: &SlotData<'_>) -> impl Iterator<Item = BoardId> {
     slot.locations.iter().filter(move |key| key.is_open_elsewhere(board)).filter_map(|key| key.board)
 }

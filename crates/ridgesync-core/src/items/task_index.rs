@@ -10,13 +10,14 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
-use super::{Birth, BoardMap, BoardState, ItemKey, Slot};
+use super::unjoined_copies::UnjoinedCopies;
+use super::{Birth, BoardMap, BoardState, ItemKey, Slot, parse_slice};
 use crate::BoardId;
 
 /// Follows the changes of one device's boards.
 ///
 /// Location keys lead from a due slot to the other copies of its task, but not back, and only through stored boards. So
-/// the index has every due slot. On a device that lacks some boards it also has each slot of a task that may have moved.
+/// the index has every due or pending slot. On a device that lacks some boards it also has each slot of a task that may have moved.
 #[derive(Clone, Debug, Default)]
 pub struct TaskIndex {
     stores_every_board: bool,
@@ -41,6 +42,15 @@ struct IndexEntry {
 /// The hash of a slot's key, its board, and the slot.
 type ChangedSlot<'a> = (u64, BoardId, &'a Slot);
 
+/// What the boards of a device must not show as it is. Both lists are ascending by key.
+#[derive(Debug, Default)]
+pub struct Inconsistencies {
+    /// A slot of each task that a board would show differently after a repair.
+    pub slots: Vec<(BoardId, Slot)>,
+    /// Encoded operations that add or void minimum versions, at most one per board and key.
+    pub minimums: Vec<(BoardId, Vec<u8>)>,
+}
+
 impl TaskIndex {
     /// Starts with no boards.
     pub fn new(stores_every_board: bool) -> Self {
@@ -52,9 +62,8 @@ impl TaskIndex {
         Self { stores_every_board, boards, needs_build: true, ..Self::default() }
     }
 
-    /// Takes `boards` as the current state. Returns a slot of each changed task that a board would show differently
-    /// after a repair, ascending by key.
-    pub fn update(&mut self, boards: &BoardMap) -> Vec<(BoardId, Slot)> {
+    /// Takes `boards` as the current state. Returns the inconsistencies of the changed tasks.
+    pub fn update(&mut self, boards: &BoardMap) -> Inconsistencies {
         let earlier = std::mem::replace(&mut self.boards, boards.clone());
         if std::mem::take(&mut self.needs_build) {
             self.insert_changed_slots(&BoardMap::new(), &earlier, |_| ());
@@ -62,15 +71,16 @@ impl TaskIndex {
         let mut changed = Vec::new();
         self.insert_changed_slots(&earlier, boards, |slot| changed.push(slot));
         changed.sort_unstable_by_key(|(hash, ..)| *hash);
-        let mut inconsistent = Vec::new();
+        let mut inconsistencies = Inconsistencies::default();
         for changes in changed.chunk_by_mut(|left, right| left.0 == right.0) {
             changes.sort_unstable_by_key(|(_, board, slot)| (slot.key(), !slot.is_due(), *board));
             for changes in changes.chunk_by(|left, right| left.2.key() == right.2.key()) {
-                self.check_task(boards, changes, &mut inconsistent);
+                self.check_task(boards, changes, &mut inconsistencies);
             }
         }
-        inconsistent.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
-        inconsistent
+        inconsistencies.slots.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
+        inconsistencies.minimums.sort_by(|left, right| read_key(&left.1).cmp(&read_key(&right.1)));
+        inconsistencies
     }
 
     /// Indexes the slots that differ between `earlier` and `boards`, and visits those that another board can have.
@@ -90,7 +100,9 @@ impl TaskIndex {
                     continue;
                 }
             };
-            if self.stores_every_board && earlier.is_empty() && state.due_items().next().is_none() {
+            let has_open_slot =
+                || state.due_items().next().is_some() || state.pending_tasks().next().is_some();
+            if self.stores_every_board && earlier.is_empty() && !has_open_slot() {
                 continue;
             }
             let board_index = *self.board_indices.entry(board).or_insert_with(|| {
@@ -108,36 +120,40 @@ impl TaskIndex {
         }
     }
 
-    /// Appends to `inconsistent` the slots from which the task of `changes` needs a repair. A due slot comes first in
-    /// `changes`.
+    /// Adds what the task of `changes` needs to `inconsistencies`. A due slot comes first in `changes`.
     fn check_task(
         &self,
         boards: &BoardMap,
         changes: &[ChangedSlot<'_>],
-        inconsistent: &mut Vec<(BoardId, Slot)>,
+        inconsistencies: &mut Inconsistencies,
     ) {
         let (hash, board, slot) = changes[0];
         let (key, indexed_boards) = (slot.key(), self.list_boards_by_hash(hash));
-        if key.birth == Birth::Unknown {
-            // Items of unknown birth on two boards may be different items, so each due slot is followed by itself.
-            for board in indexed_boards {
-                if RepairScope::new(boards, [board].into_iter(), key).is_inconsistent() {
-                    let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
-                    inconsistent.extend(slot.map(|slot| (board, slot.clone())));
-                }
-            }
-            return;
-        }
         if indexed_boards.is_empty()
             || (!slot.is_due() && !self.stores_every_board && indexed_boards[..] == [board])
         {
             return;
         }
-        let is_task = key.birth.board().is_some();
-        let start_boards = indexed_boards.into_iter().filter(|_| is_task).chain([board]);
+        let is_supply = matches!(key.birth, Birth::Supply { .. });
+        let start_boards = indexed_boards.into_iter().filter(|_| !is_supply).chain([board]);
         let changed_slots = changes.iter().map(|&(_, board, slot)| (board, slot));
-        if RepairScope::with_known_slots(boards, start_boards, key, changed_slots).is_inconsistent() {
-            inconsistent.push((board, slot.clone()));
+        let scope = RepairScope::with_known_slots(boards, start_boards, key, changed_slots);
+        let slot_count = inconsistencies.slots.len();
+        if key.birth == Birth::Unknown {
+            // Items of unknown birth on two boards may be different items, so each due slot is followed by itself.
+            for &(board, _) in scope.slots().iter().filter(|(_, slot)| slot.is_due) {
+                if RepairScope::new(boards, [board].into_iter(), key).is_inconsistent() {
+                    inconsistencies
+                        .slots
+                        .extend(boards[&board].get_slot_by_key(key).map(|slot| (board, slot.clone())));
+                }
+            }
+        } else if scope.is_inconsistent() {
+            inconsistencies.slots.push((board, slot.clone()));
+        }
+        if inconsistencies.slots.len() == slot_count {
+            let copies = UnjoinedCopies::new(scope.slots());
+            inconsistencies.minimums.extend(copies.build_operations(self.stores_every_board));
         }
     }
 
@@ -158,21 +174,33 @@ impl TaskIndex {
     /// Returns the hash of the key of `slot`, unless no other board can have the item.
     fn insert_slot(&mut self, (board, board_index): (BoardId, u32), slot: &Slot) -> Option<u64> {
         let key = slot.key();
-        let is_unmoved =
-            key.birth.board() == Some(board) && slot.tallies().slice_count == 1 && slot.is_located();
-        if !slot.is_due() && (is_unmoved || (matches!(key.birth, Birth::Supply { .. }) && slot.is_located()))
-        {
+        let is_unmoved = || match key.birth {
+            Birth::Task { board: birth_board, .. } => birth_board == board && slot.tallies().slice_count == 1,
+            Birth::Supply { .. } => true,
+            // An archive lists only open slots, so it saves the parse.
+            Birth::Unknown if self.stores_every_board => false,
+            Birth::Unknown => {
+                let data = slot.parse();
+                !data.counters.is_empty() || (data.locations.len() == 1 && data.has_create(board))
+            }
+        };
+        let is_open = slot.is_due() || slot.is_pending();
+        if !is_open && slot.is_located() && is_unmoved() {
             return None;
         }
         let hash = hash_key(key);
         let entry = IndexEntry { hash, board_index };
-        if slot.is_due() || (!self.stores_every_board && key.birth.board().is_some()) {
+        if is_open || !(self.stores_every_board || matches!(key.birth, Birth::Supply { .. })) {
             self.entries.entry(hash, |other| *other == entry, |other| other.hash).or_insert(entry);
         } else if let Ok(found) = self.entries.find_entry(hash, |other| *other == entry) {
             found.remove();
         }
         Some(hash)
     }
+}
+
+fn read_key(operation: &[u8]) -> Option<ItemKey<'_>> {
+    parse_slice(operation).next().map(|operation| operation.key())
 }
 
 fn hash_key(key: ItemKey<'_>) -> u64 {

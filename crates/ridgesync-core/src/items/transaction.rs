@@ -223,7 +223,9 @@ impl<'a> Transaction<'a> {
             let key = slot.key();
             let is_taken = |board| {
                 key.birth == Birth::Unknown
-                    && self.get_slot(board, key).is_some_and(|slot| draft.is_other_item(slot))
+                    && self
+                        .get_slot(board, key)
+                        .is_some_and(|other| is_other_item((source, slot), (board, other)))
             };
             match item.board {
                 Some(board) if board == source => {
@@ -286,4 +288,13 @@ impl<'a> Transaction<'a> {
         let generation = earlier.last().map_or(0, |birth| birth.generation().wrapping_add(1));
         ItemKey { id: id.as_bytes(), birth: first.with_generation(generation) }
     }
+}
+
+/// Whether the slot `other` holds another item than the task in `slot`, although neither has a birth to tell them apart.
+fn is_other_item((board, slot): (BoardId, &Slot), (other_board, other): (BoardId, &Slot)) -> bool {
+    let (task, other_data) = (slot.parse(), other.parse());
+    other.is_located()
+        || !other_data.counters.is_empty()
+        || (other_data.content.created != Stamp(0) && task.differs_in_create(&other_data))
+        || (task.has_create(board) && other_data.has_create(other_board))
 }

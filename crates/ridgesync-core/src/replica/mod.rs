@@ -124,7 +124,16 @@ impl<S: Store> Replica<S> {
     pub fn open(config: ReplicaConfig, store: S) -> Result<Self, StoreError> {
         let state = persistence::load_state(&config, &store)?;
         debug_assert_eq!(state.check_invariants(&state), Ok(()), "after recovery");
-        Ok(Self::from_state(config, store, state))
+        let mut replica = Self::from_state(config, store, state);
+        // An earlier release left conflicts unrepaired, so the first view would show them. A full disk must not prevent reads.
+        if replica.state.volatile.needs_first_save_point
+            && !replica.state.boards.is_empty()
+            && let Err(error) = replica.flush()
+            && error != StoreError::Full
+        {
+            return Err(error);
+        }
+        Ok(replica)
     }
 
     fn from_state(config: ReplicaConfig, store: S, mut state: State) -> Self {

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use super::Replica;
 use crate::delivery::Download;
 use crate::entry::MAX_ENTRY_LENGTH;
-use crate::items::{Slot, add_wall_time, build_repair, slice_item_ids};
+use crate::items::{Inconsistencies, Slot, add_wall_time, build_repair, collect_slices, slice_item_ids};
 use crate::state::Event;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
@@ -19,9 +19,9 @@ const REPAIR_DELAY_SPREAD_S: u64 = 24 * 3_600;
 /// The deadline of an archive or an author.
 const IMMEDIATE_DEADLINE_S: u64 = 0;
 
-/// A round repairs one of the items of unknown birth that share an id. The limit matters for slices from a faulty peer,
-/// which can leave slots that no repair makes consistent.
-const MAX_ROUND_COUNT: usize = 4;
+/// A task of unknown birth can need a round for each of its due slots, and one for minimum versions. The limit matters for
+/// slices from a faulty peer, which can leave slots that no repair makes consistent.
+const MAX_ROUND_COUNT: usize = 16;
 
 /// The most slots that one entry repairs.
 const MAX_SLOT_COUNT: usize = 64;
@@ -43,9 +43,12 @@ impl<S: Store> Replica<S> {
             if !self.writes_repairs() || !std::mem::take(&mut self.has_unchecked_changes) {
                 break;
             }
-            let slots = self.task_index.update(&self.state.boards);
-            if !slots.is_empty() {
+            let Inconsistencies { slots, minimums } = self.task_index.update(&self.state.boards);
+            if !slots.is_empty() || !minimums.is_empty() {
                 self.downloads.record_repair();
+            }
+            for operations in minimums.chunks(MAX_SLOT_COUNT) {
+                self.append_repair(collect_slices(operations), operations.len())?;
             }
             self.write_repairs(&slots)?;
         }
@@ -105,7 +108,7 @@ impl<S: Store> Replica<S> {
     fn write_repairs(&mut self, mut slots: &[(BoardId, Slot)]) -> Result<(), StoreError> {
         while !slots.is_empty() {
             let mut count = slots.len().min(MAX_SLOT_COUNT);
-            let mut slices = loop {
+            let slices = loop {
                 let keys = slots[..count].iter().map(|(board, slot)| (*board, slot.key()));
                 let slices = build_repair(&self.state.boards, &self.task_index, keys);
                 match slices.iter().map(|(_, slice)| slice.len()).sum() {
@@ -117,15 +120,24 @@ impl<S: Store> Replica<S> {
             };
             slots = &slots[count..];
             if !slices.is_empty() {
-                self.state.counters.repair_count += count as u64;
-                // A repair writes no stamp of its own into a slot, so a time that is too early does no harm.
-                let stamp = self.state.counters.clock.issue_successor();
-                add_wall_time(&mut slices, stamp, self.state.volatile.wall_s.unwrap_or(u64::MAX));
-                self.append_entry(stamp, None, &slices)?;
-                self.has_unchecked_changes = true;
+                self.append_repair(slices, count)?;
             }
         }
         Ok(())
+    }
+
+    /// Appends an entry with `slices`, which repair `slot_count` slots.
+    fn append_repair(
+        &mut self,
+        mut slices: Vec<(BoardId, Vec<u8>)>,
+        slot_count: usize,
+    ) -> Result<(), StoreError> {
+        self.state.counters.repair_count += slot_count as u64;
+        // A repair writes no stamp of its own into a slot, so a time that is too early does no harm.
+        let stamp = self.state.counters.clock.issue_successor();
+        add_wall_time(&mut slices, stamp, self.state.volatile.wall_s.unwrap_or(u64::MAX));
+        self.has_unchecked_changes = true;
+        self.append_entry(stamp, None, &slices).map(drop)
     }
 
     /// Makes `repair_deadlines` name exactly the due slots.

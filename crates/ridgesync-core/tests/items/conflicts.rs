@@ -355,17 +355,23 @@ fn two_items_with_one_id_on_one_board_both_stay() {
 }
 
 #[test]
-fn a_task_of_an_earlier_release_does_not_merge_with_another_that_had_its_id() {
-    let mut network = Network::new(&[&[X, Y, Z][..], &[Y]]);
-    network.devices[0].is_released = true;
+fn a_losing_copy_is_pending_while_the_winner_is_on_a_board_that_is_not_stored() {
+    const W: BoardId = BoardId(4);
+    let mut network = Network::new(&[&[X, Y, Z][..], &[X, W], &[W, Y]]);
     network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
-    network.commit(0, &[create_task(Y, "t", &[("b", 2)])]);
-    network.upgrade(0);
-    network.commit(0, &[move_task(Y, "t", Z)]);
-    network.commit(0, &[move_task(X, "t", Y)]);
     network.deliver_until_converged();
-    let copies = network.find_copies("t");
-    assert_eq!(json!([copies[&Y].fields, copies[&Z].fields]), json!([{"a": 1}, {"b": 2}]));
+    network.commit(1, &[move_task(X, "t", W)]);
+    network.deliver(2, 1);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(0, &[move_task(Y, "t", Z)]);
+    network.deliver(2, 3);
+    let expected =
+        PendingTask { fields: [("a".into(), 1.into())].into(), missing_fields: vec![], waiting_for: vec![Y] };
+    assert_eq!(network.devices[2].boards[&W].pending_tasks().collect::<Vec<_>>(), [("t", expected)]);
+    network.commit(2, &[move_task(W, "t", Y)]);
+    assert!(network.devices[2].boards[&Y].get_item(Y, "t").is_some());
+    network.deliver_until_converged();
+    network.assert_task("t", Y, json!({"a": 1}));
 }
 
 #[test]

@@ -7,3 +7,4 @@ mod network;
 mod released_rules;
 mod repair_model;
 mod transactions;
+mod upgrades;

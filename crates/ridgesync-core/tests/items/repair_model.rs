@@ -27,6 +27,9 @@ enum Workload {
     ConcurrentWithCreates,
     /// The devices start with release 0.3, and upgrade one by one.
     ConcurrentAcrossUpgrade,
+    /// Like the former, with two tasks that release 0.3 created with one id, stamp and content. One moves among the odd
+    /// boards and one among the even. The archive is never lost.
+    TwinsAcrossUpgrade,
     /// An archive expires deleted tasks at any age. The archive is never lost.
     ConcurrentWithExpiry,
     /// A create can be concurrent with the expiry of a task that has its birth.
@@ -47,6 +50,8 @@ enum Failure {
     Nondeterministic,
     Duplicate,
     WrongBoard,
+    /// A copy is among the items, although the device has applied a later move or delete.
+    LosingCopy,
     /// A field is older than in a transaction that the device has applied.
     OverwrittenValue,
     /// A value that no operation wrote to this task.
@@ -63,6 +68,7 @@ type Versions = BTreeMap<Vec<u8>, Stamp>;
 struct Record {
     entry: usize,
     birth: Birth,
+    twin: u64,
     boards: Vec<BoardId>,
     location: Option<(Stamp, Option<BoardId>)>,
     /// The fields that its author showed afterwards, or before a delete.
@@ -84,7 +90,20 @@ fn check(condition: bool, failure: Failure) -> Result<(), Failure> {
 }
 
 fn list_versions(slot: &Slot, board: BoardId) -> Versions {
-    slot.parse().content.registers(board).map(|field| (field.name.to_vec(), field.stamp)).collect()
+    let data = slot.parse();
+    let fields = data.content.registers(board).filter(|field| !is_reserved(field.name));
+    fields.map(|field| (field.name.to_vec(), field.stamp)).collect()
+}
+
+fn is_reserved(name: &[u8]) -> bool {
+    name.starts_with(b"\0")
+}
+
+impl Workload {
+    /// Which of two tasks with one key can be on `board`.
+    fn get_twin(self, board: BoardId) -> u64 {
+        if self == Self::TwinsAcrossUpgrade { board.0 % 2 } else { 0 }
+    }
 }
 
 impl Execution {
@@ -100,16 +119,20 @@ impl Execution {
         }
         let has_expiry =
             matches!(workload, Workload::ConcurrentWithExpiry | Workload::ConcurrentWithCreatesAndExpiry);
-        let archive = (transport == Transport::CoalescedSteps || has_expiry).then_some(replica_sets.len());
+        let has_twins = workload == Workload::TwinsAcrossUpgrade;
+        let keeps_archive = has_expiry || has_twins;
+        let archive = (transport == Transport::CoalescedSteps || keeps_archive).then_some(replica_sets.len());
         replica_sets.extend(archive.map(|_| boards));
         let mut network = Network::new(&replica_sets);
-        network
-            .devices
-            .iter_mut()
-            .for_each(|device| device.is_released = workload == Workload::ConcurrentAcrossUpgrade);
+        network.devices.iter_mut().for_each(|device| {
+            device.is_released = has_twins || workload == Workload::ConcurrentAcrossUpgrade
+        });
         archive.into_iter().for_each(|archive| network.make_archive(archive));
         let mut execution = Self { network, workload, records: Vec::new(), rng, reads: BTreeMap::new() };
         execution.commit(0, create_task(X, ID, &[("a", 0)]));
+        if has_twins {
+            execution.commit(1, create_task(Y, ID, &[("a", 0)]));
+        }
         execution.network.deliver_all();
         let step_count = execution.rng.random_range(5..80) * scale.pow(3);
         for _ in 0..step_count {
@@ -128,7 +151,7 @@ impl Execution {
                 execution.judge_device(device)?;
             }
         }
-        execution.network.devices.truncate(archive.filter(|_| !has_expiry).unwrap_or(usize::MAX));
+        execution.network.devices.truncate(archive.filter(|_| !keeps_archive).unwrap_or(usize::MAX));
         (0..execution.network.devices.len()).for_each(|device| execution.network.upgrade(device));
         Ok(execution)
     }
@@ -143,6 +166,8 @@ impl Execution {
         let (&board, state) = boards.iter().choose(rng).unwrap();
         let name = *["a", "b", "c"].choose(rng).unwrap();
         let id = state.slots().filter(|slot| slot.is_located()).choose(rng).map(Slot::id);
+        let is_reachable =
+            |to: &&BoardId| **to != board && self.workload.get_twin(**to) == self.workload.get_twin(board);
         let operation = match (rng.random_range(0..20), id) {
             (0..6, _) => {
                 let log_length = network.log.len();
@@ -150,8 +175,8 @@ impl Execution {
                 return network.deliver(device, rng.random_range(first_index..log_length));
             }
             (6..8, _) => return network.repair(device),
-            (8..14, Some(id)) if boards.len() > 1 => {
-                move_task(board, id, *boards.keys().filter(|&&to| to != board).choose(rng).unwrap())
+            (8..14, Some(id)) if boards.keys().any(|to| is_reachable(&to)) => {
+                move_task(board, id, *boards.keys().filter(is_reachable).choose(rng).unwrap())
             }
             (14, Some(id)) => delete_item(board, id),
             (_, Some(id)) => {
@@ -181,6 +206,7 @@ impl Execution {
                     self.records.extend(parse_slice(slice).map(|operation| Record {
                         entry,
                         birth: operation.birth,
+                        twin: 0,
                         boards: vec![*board],
                         location: Some(FINAL_DELETE),
                         versions: Versions::new(),
@@ -242,6 +268,7 @@ impl Execution {
         self.records.push(Record {
             entry,
             birth,
+            twin: self.workload.get_twin(board),
             boards: operation.boards().collect(),
             location: location.map(|location| (stamp, location)),
             versions,
@@ -253,16 +280,14 @@ impl Execution {
     fn judge_device(&self, device: usize) -> Result<(), Failure> {
         let Device { boards, applied, is_released, .. } = &self.network.devices[device];
         let is_stored = |board: &BoardId| boards.contains_key(board);
-        for birth in self.list_births().into_iter().filter(|_| !is_released) {
-            let records =
-                self.records.iter().filter(|record| record.birth == birth && applied.contains(&record.entry));
+        for task in self.list_tasks().into_iter().filter(|_| !is_released) {
+            let records = self.list_records(task).filter(|record| applied.contains(&record.entry));
             let is_complete = records.clone().all(|record| record.boards.iter().all(is_stored));
-            // Only location keys link the slots of an item of unknown birth.
-            if is_complete || birth != Birth::Unknown {
-                let records: Vec<_> = records.filter(|record| record.boards.iter().any(is_stored)).collect();
-                self.judge_task(boards, birth, &records, is_complete)
-                    .inspect_err(|_| self.print_history(boards, applied.iter().copied()))?;
-            }
+            let records: Vec<_> = records.filter(|record| record.boards.iter().any(is_stored)).collect();
+            let may_confuse_twins =
+                self.workload == Workload::TwinsAcrossUpgrade && device != self.network.devices.len() - 1;
+            self.judge_task(boards, task, &records, (is_complete, may_confuse_twins))
+                .inspect_err(|_| self.print_history(boards, applied.iter().copied()))?;
         }
         Ok(())
     }
@@ -271,9 +296,9 @@ impl Execution {
     fn judge_task(
         &self,
         boards: &BoardMap,
-        birth: Birth,
+        (birth, twin): (Birth, u64),
         records: &[&Record],
-        is_complete: bool,
+        (is_complete, may_confuse_twins): (bool, bool),
     ) -> Result<(), Failure> {
         let get_slot = |(board, state): (_, _)| {
             Some((
@@ -281,33 +306,52 @@ impl Execution {
                 BoardState::get_slot_by_key(state, ItemKey { id: ID.as_bytes(), birth })?,
             ))
         };
-        let copies: Vec<_> =
-            boards.iter().filter_map(get_slot).filter(|(_, slot)| slot.is_located()).collect();
-        check(copies.len() <= 1, Failure::Duplicate)?;
+        let copies: Vec<_> = (boards.iter().filter_map(get_slot))
+            .filter(|(board, slot)| slot.is_located() && self.workload.get_twin(*board) == twin)
+            .collect();
+        // A device cannot tell whether two unlinked copies without a birth are one task, so it may list one as pending.
+        let may_list_twice = birth == Birth::Unknown && !is_complete;
+        let counted = copies.iter().filter(|(_, slot)| !(may_list_twice && slot.is_pending()));
+        check(counted.count() <= 1, Failure::Duplicate)?;
         let location = records.iter().filter_map(|record| record.location).max().and_then(|(_, board)| board);
         // A second create of the birth can beat an expired delete. The task then has the expiry's tombstones.
         let is_create = |record: &&Record| record.location.is_some() && record.write.is_some();
-        let all_records = self.records.iter().filter(|record| record.birth == birth);
+        let all_records = self.list_records((birth, twin));
         let may_be_recreated = all_records.clone().filter(is_create).count() > 1
             && all_records.clone().any(|record| record.location == Some(FINAL_DELETE));
         check(
             !is_complete || may_be_recreated || copies.first().map(|(board, _)| *board) == location,
             Failure::WrongBoard,
         )?;
-        let Some(&(board, slot)) = copies.first() else { return Ok(()) };
-        check(!is_complete || !slot.is_pending(), Failure::NeedlessPending)?;
-        let versions = list_versions(slot, board);
-        let mut seen = records.iter().flat_map(|record| &record.versions);
-        check(seen.all(|(name, stamp)| versions.get(name) >= Some(stamp)), Failure::OverwrittenValue)?;
-        let writes = all_records.flat_map(|record| &record.write);
-        let are_written = slot.parse().content.fields.iter().all(|field| {
-            (may_be_recreated && field.value == ValueRef::Null)
-                || writes.clone().any(|(name, stamp, value)| {
-                    (name.as_bytes(), *stamp, value.map_or(ValueRef::Null, ValueRef::Int))
-                        == (field.name, field.stamp, field.value)
-                })
-        });
-        check(are_written, Failure::ForeignValue)
+        let latest_key = records.iter().filter_map(|record| record.location).max();
+        for (board, slot) in copies {
+            check(!is_complete || may_confuse_twins || !slot.is_pending(), Failure::NeedlessPending)?;
+            let key = slot.parse().location().map(|key| (key.stamp, key.board));
+            check(slot.is_pending() || may_be_recreated || key >= latest_key, Failure::LosingCopy)?;
+            let pending = boards[&board].pending_tasks().find(|(id, _)| *id == slot.id());
+            let missing_fields = pending.map(|(_, task)| task.missing_fields).unwrap_or_default();
+            let is_withheld = |name: &[u8]| {
+                birth == Birth::Unknown && missing_fields.iter().any(|missing| missing.as_bytes() == name)
+            };
+            let versions = list_versions(slot, board);
+            let mut seen = records.iter().flat_map(|record| &record.versions);
+            check(
+                seen.all(|(name, stamp)| versions.get(name) >= Some(stamp) || is_withheld(name)),
+                Failure::OverwrittenValue,
+            )?;
+            let writes = all_records.clone().flat_map(|record| &record.write);
+            let are_written = slot.parse().content.fields.iter().all(|field| {
+                let may_be_tombstone = may_be_recreated
+                    || (self.workload == Workload::TwinsAcrossUpgrade && is_reserved(field.name));
+                (may_be_tombstone && field.value == ValueRef::Null)
+                    || writes.clone().any(|(name, stamp, value)| {
+                        (name.as_bytes(), *stamp, value.map_or(ValueRef::Null, ValueRef::Int))
+                            == (field.name, field.stamp, field.value)
+                    })
+            });
+            check(are_written, Failure::ForeignValue)?;
+        }
+        Ok(())
     }
 
     fn print_history(&self, boards: &BoardMap, entries: impl Iterator<Item = usize>) {
@@ -320,8 +364,12 @@ impl Execution {
         boards.iter().for_each(|(board, state)| println!("slots on {}: {state:?}", board.0));
     }
 
-    fn list_births(&self) -> BTreeSet<Birth> {
-        self.records.iter().map(|record| record.birth).collect()
+    fn list_tasks(&self) -> BTreeSet<(Birth, u64)> {
+        self.records.iter().map(|record| (record.birth, record.twin)).collect()
+    }
+
+    fn list_records(&self, task: (Birth, u64)) -> impl Iterator<Item = &Record> + Clone {
+        self.records.iter().filter(move |record| (record.birth, record.twin) == task)
     }
 
     /// Lets every device repair until none does, and judges the result.
@@ -340,9 +388,9 @@ impl Execution {
                 check(!slot.has_departed(board) || slot.content.fields.is_empty(), Failure::DepartedValue)?;
             }
         }
-        for birth in self.list_births() {
-            let records: Vec<_> = self.records.iter().filter(|record| record.birth == birth).collect();
-            self.judge_task(&boards, birth, &records, true)
+        for task in self.list_tasks() {
+            let records: Vec<_> = self.list_records(task).collect();
+            self.judge_task(&boards, task, &records, (true, false))
                 .inspect_err(|_| self.print_history(&boards, 0..self.network.log.len()))?;
         }
         check(
@@ -358,6 +406,7 @@ fn assert_no_failures(seed_count: u64) {
         Workload::Concurrent,
         Workload::ConcurrentWithCreates,
         Workload::ConcurrentAcrossUpgrade,
+        Workload::TwinsAcrossUpgrade,
         Workload::ConcurrentWithExpiry,
         Workload::ConcurrentWithCreatesAndExpiry,
     ];
@@ -388,7 +437,7 @@ fn devices_show_one_copy_with_every_edit() {
 }
 
 #[test]
-#[ignore = "3,900,000 executions, or 13 times RIDGESYNC_SEED_COUNT"]
+#[ignore = "4,620,000 executions, or 15.4 times RIDGESYNC_SEED_COUNT"]
 fn devices_show_one_copy_with_every_edit_on_many_seeds() {
     assert_no_failures(std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap()));
 }

@@ -1,0 +1,160 @@
+//! Minimum versions: reserved registers that keep a copy of a task pending until a field or its location is newer.
+//!
+//! A device writes them where it knows of a later version on another of its boards, the *source*, but must not join the
+//! two slots. They remove no value, so one that came from an unrelated item can be voided (journal/upgraded-tasks.md).
+
+use std::collections::BTreeSet;
+
+use smallvec::SmallVec;
+
+use super::{
+    AbsentField, Address, Content, Effect, Register, SliceOperation, SlotData, StampedField, ValueRef,
+};
+use crate::{BoardId, Stamp};
+
+/// The name of a minimum version is this prefix and the source. That of a field continues with `:` and the field's name.
+const MINIMUM_PREFIX: &[u8] = b"\0minimum:";
+
+/// A tombstone with this prefix and a board says that the slot on that board holds another item.
+const UNRELATED_PREFIX: &[u8] = b"\0unrelated:";
+
+/// A tombstone with this prefix and a board names a task whose id and create stamp an unrelated task shares.
+const LINEAGE_PREFIX: &[u8] = b"\0lineage:";
+
+/// The hexadecimal digits of a board in a name.
+const BOARD_LENGTH: usize = 16;
+
+/// What a minimum version applies to.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Target<'a> {
+    Location,
+    Field(&'a [u8]),
+}
+
+impl<'a> Target<'a> {
+    /// The target of the register `name`, if that is a minimum version.
+    #[inline]
+    pub fn parse(name: &'a [u8]) -> Option<Self> {
+        match name.strip_prefix(MINIMUM_PREFIX)?.get(BOARD_LENGTH..)? {
+            [] => Some(Self::Location),
+            [b':', field @ ..] => Some(Self::Field(field)),
+            _ => None,
+        }
+    }
+}
+
+/// The stamp that `target` must reach, because of the slot on `source`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Minimum<'a> {
+    pub target: Target<'a>,
+    pub stamp: Stamp,
+    pub source: BoardId,
+}
+
+impl<'a> Minimum<'a> {
+    #[inline]
+    fn parse(field: &AbsentField<'a>) -> Option<Self> {
+        Some(Self { target: Target::parse(field.name)?, stamp: field.stamp, source: field.address.board })
+    }
+
+    fn to_name(self) -> Vec<u8> {
+        let name = format_name(MINIMUM_PREFIX, self.source);
+        if let Target::Field(field) = self.target { [&name[..], b":", field].concat() } else { name }
+    }
+}
+
+fn format_name(prefix: &[u8], board: BoardId) -> Vec<u8> {
+    [prefix, format!("{:0BOARD_LENGTH$x}", board.0).as_bytes()].concat()
+}
+
+/// Whether `name` has one of the prefixes of this module.
+#[inline]
+pub(super) fn is_version_marker(name: &[u8]) -> bool {
+    [MINIMUM_PREFIX, UNRELATED_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+}
+
+impl<'a> SlotData<'a> {
+    /// Removes the minimum versions that are reached or void. Both are final, so the result does not depend on the order.
+    #[inline]
+    pub(super) fn remove_inactive_minimums(&mut self) {
+        if self.list_minimums().next().is_some() {
+            let mut absent = self.content.absent.clone();
+            absent.retain(|field| Minimum::parse(field).is_none_or(|minimum| self.is_below(minimum)));
+            self.content.absent = absent;
+        }
+    }
+
+    #[inline]
+    pub(super) fn list_minimums(&self) -> impl Iterator<Item = Minimum<'a>> {
+        self.content.absent.iter().filter_map(Minimum::parse)
+    }
+
+    pub(super) fn list_lineages(&self) -> impl Iterator<Item = &'a [u8]> {
+        let names = self.content.registers(BoardId::default()).map(|field| field.name);
+        names.filter(|name| name.starts_with(LINEAGE_PREFIX))
+    }
+
+    /// The fields that clients wrote.
+    pub(super) fn list_client_fields(&self) -> impl Iterator<Item = Register<'a>> {
+        self.content.registers(BoardId::default()).filter(|field| !is_version_marker(field.name))
+    }
+
+    fn is_below(&self, Minimum { target, stamp, source }: Minimum<'_>) -> bool {
+        let version = match target {
+            Target::Location => self.location().map(|key| key.stamp),
+            Target::Field(name) => self.content.get_stamp(name),
+        };
+        version < Some(stamp) && self.content.get_stamp(&format_name(UNRELATED_PREFIX, source)).is_none()
+    }
+
+    /// The minimum versions that this copy lacks, if the slot `other` on `source` belongs to the same task.
+    pub(super) fn list_missing_minimums<'b>(
+        &self,
+        &(source, ref other): &(BoardId, SlotData<'b>),
+    ) -> impl Iterator<Item = Minimum<'b>> {
+        let get_rank = |slot: &SlotData<'_>| slot.location().map(|key| key.rank());
+        // Any later arrival reaches this minimum, so equal stamps need no tie-break by board.
+        let location = (get_rank(self).filter(|own| Some(*own) < get_rank(other)))
+            .map(|(stamp, _)| (Target::Location, Stamp(stamp.0.saturating_add(1))));
+        let fields = other.list_client_fields().map(|field| (Target::Field(field.name), field.stamp));
+        let minimums = fields.chain(location).map(move |(target, stamp)| Minimum { target, stamp, source });
+        minimums.filter(|minimum| {
+            self.is_below(*minimum)
+                && !self.list_minimums().any(|own| own.target == minimum.target && own.stamp >= minimum.stamp)
+        })
+    }
+
+    /// The encoded operation that adds the greatest of `minimums` for each target to this slot.
+    pub(super) fn encode_minimums(&self, mut minimums: Vec<Minimum<'_>>) -> Vec<u8> {
+        minimums.sort_by(|left, right| right.cmp(left));
+        minimums.dedup_by_key(|minimum| minimum.target);
+        let mut named: Vec<_> = minimums.into_iter().map(|minimum| (minimum.to_name(), minimum)).collect();
+        named.sort();
+        let absent = named.iter().map(|(name, minimum)| AbsentField {
+            name,
+            stamp: minimum.stamp,
+            address: Address { stamp: Stamp(0), board: minimum.source },
+        });
+        self.encode_repair(Content { absent: absent.collect(), ..Content::default() })
+    }
+
+    /// The encoded operation that voids the minimum versions from `sources` in this slot on `board`.
+    pub(super) fn encode_refutation(&self, board: BoardId, sources: Vec<BoardId>) -> Vec<u8> {
+        let lineage = self.list_lineages().next().is_none().then(|| format_name(LINEAGE_PREFIX, board));
+        let unrelated = sources.into_iter().map(|source| format_name(UNRELATED_PREFIX, source));
+        let names: BTreeSet<_> = unrelated.chain(lineage).collect();
+        let fields = names.iter().map(|name| StampedField::new(name, self.content.created, ValueRef::Null));
+        self.encode_repair(Content { fields: fields.collect(), ..Content::default() })
+    }
+
+    fn encode_repair<'b>(&self, mut content: Content<'b>) -> Vec<u8>
+    where
+        'a: 'b,
+    {
+        content.created = self.content.created;
+        let (item, birth, incarnation, mut bytes) = (self.id, self.birth, self.incarnation, Vec::new());
+        let effect = Effect::Repair { content, locations: SmallVec::new() };
+        SliceOperation { item, birth, incarnation, stated_count: None, time: None, effect }.write(&mut bytes);
+        bytes
+    }
+}

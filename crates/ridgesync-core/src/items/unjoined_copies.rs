@@ -1,0 +1,95 @@
+//! Compares the slots of one key that a repair must not join, and withholds each copy that another of them makes outdated.
+//!
+//! Slots without a birth may be one task or several. The slots of a task with a birth stay apart while its winning key
+//! names a board that the device does not store.
+
+use smallvec::SmallVec;
+
+use super::repair_scope::list_linked_boards;
+use super::{Birth, SlotData};
+use crate::BoardId;
+
+/// The slots of one key on the boards of a device.
+pub(super) struct UnjoinedCopies<'s, 'a> {
+    slots: &'s [(BoardId, SlotData<'a>)],
+    /// For each slot without a birth, the board of the create from which location keys lead to it, if that is known.
+    origins: SmallVec<[Option<BoardId>; 8]>,
+}
+
+impl<'s, 'a> UnjoinedCopies<'s, 'a> {
+    pub fn new(slots: &'s [(BoardId, SlotData<'a>)]) -> Self {
+        let mut origins: SmallVec<[_; 8]> = slots.iter().map(|_| None).collect();
+        for (origin, _) in
+            slots.iter().filter(|(board, slot)| slot.birth == Birth::Unknown && slot.has_create(*board))
+        {
+            let mut unvisited = vec![*origin];
+            while let Some(board) = unvisited.pop() {
+                let Some(index) = slots.iter().position(|(other, _)| *other == board) else { continue };
+                if origins[index].is_none() {
+                    origins[index] = Some(*origin);
+                    unvisited.extend(list_linked_boards(board, &slots[index].1));
+                }
+            }
+        }
+        Self { slots, origins }
+    }
+
+    /// For each copy that needs one, its board and the encoded operation that adds or voids minimum versions. With
+    /// `stores_every_board`, the slots must be repaired, so that a remaining minimum came from an unrelated task.
+    pub fn build_operations(&self, stores_every_board: bool) -> impl Iterator<Item = (BoardId, Vec<u8>)> {
+        let copies = self.slots.iter().enumerate().filter(|(_, (board, slot))| slot.is_located(*board));
+        copies.filter_map(move |(index, (board, slot))| {
+            let is_refuted = |source| {
+                let other_index = self.slots.iter().position(|(other, _)| *other == source);
+                stores_every_board || other_index.is_some_and(|other| self.are_unrelated(index, other))
+            };
+            let sources = slot.list_minimums().map(|minimum| minimum.source);
+            let refuted: Vec<_> = sources.filter(|source| is_refuted(*source)).collect();
+            if !refuted.is_empty() {
+                return Some((*board, slot.encode_refutation(*board, refuted)));
+            }
+            let related = self.slots.iter().enumerate().filter(|&(other_index, _)| {
+                !stores_every_board && other_index != index && !self.are_unrelated(index, other_index)
+            });
+            let missing: Vec<_> = related.flat_map(|(_, other)| slot.list_missing_minimums(other)).collect();
+            (!missing.is_empty()).then(|| (*board, slot.encode_minimums(missing)))
+        })
+    }
+
+    /// Whether the copy at `index` and the slot at `other_index` are known to come from different creates.
+    fn are_unrelated(&self, index: usize, other_index: usize) -> bool {
+        let (copy, other) = (&self.slots[index].1, &self.slots[other_index].1);
+        let origins = self.origins[index].zip(self.origins[other_index]);
+        copy.birth == Birth::Unknown
+            && (origins.is_some_and(|(left, right)| left != right) || copy.differs_in_create(other))
+    }
+}
+
+impl SlotData<'_> {
+    /// Whether this slot on `board` still has the location key of the item's create.
+    pub(super) fn has_create(&self, board: BoardId) -> bool {
+        self.locations.iter().any(|key| (key.board, key.stamp) == (Some(board), self.content.created))
+    }
+
+    /// Whether this copy of a task without a birth, and the slot `other` with its id, cannot come from one create.
+    pub(super) fn differs_in_create(&self, other: &SlotData<'_>) -> bool {
+        let created = self.content.created;
+        if (self.incarnation, created) != (other.incarnation, other.content.created)
+            || !other.counters.is_empty()
+        {
+            return true;
+        }
+        // One transaction can create an id on several boards, with one stamp.
+        let has_other_field = other.list_client_fields().any(|field| {
+            let has_other_value = |value| {
+                let mut fields = self.content.fields.iter();
+                fields.any(|own| (own.name, own.stamp) == (field.name, created) && own.value != value)
+            };
+            field.stamp == created
+                && (self.content.get_stamp(field.name).is_none() || field.value.is_some_and(has_other_value))
+        });
+        let has_lineages = self.list_lineages().next().is_some() && other.list_lineages().next().is_some();
+        let is_shared = |name| other.list_lineages().any(|other_name| other_name == name);
+        has_other_field || (has_lineages && !self.list_lineages().any(is_shared))
+    }
+}

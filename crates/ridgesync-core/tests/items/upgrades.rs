@@ -1,0 +1,152 @@
+//! Tasks that release 0.3 created, which have no birth.
+
+use ridgesync_core::BoardId;
+use ridgesync_core::items::limits::MAX_NAME_LENGTH;
+use serde_json::{Value, json};
+
+use crate::network::*;
+
+const W: BoardId = BoardId(4);
+
+fn create_released_network(replica_sets: &[&[BoardId]]) -> Network {
+    let mut network = Network::new(replica_sets);
+    network.devices.iter_mut().for_each(|device| device.is_released = true);
+    network
+}
+
+fn upgrade_all(network: &mut Network) {
+    (0..network.devices.len()).for_each(|device| network.upgrade(device));
+}
+
+/// The fields of `t` if `device` shows it on `board`, and its known and missing fields if it is pending.
+fn read_task(network: &Network, device: usize, board: BoardId) -> Value {
+    let state = &network.devices[device].boards[&board];
+    let pending = state.pending_tasks().next().map(|(_, task)| json!([task.fields, task.missing_fields]));
+    pending.unwrap_or_else(|| json!(state.get_item(board, "t").map(|item| item.fields)))
+}
+
+#[test]
+fn a_device_without_the_source_board_shows_one_copy_and_no_overwritten_value() {
+    let name = "n".repeat(MAX_NAME_LENGTH);
+    let mut network = create_released_network(&[&[X, Y], &[X, Z], &[Y, Z]]);
+    network.commit(0, &[create_task(X, "t", &[("a", 1), (&name, 1)])]);
+    network.deliver_all();
+    upgrade_all(&mut network);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(1, &[move_task(X, "t", Z)]);
+    (1..3).for_each(|index| network.deliver(2, index));
+    assert_eq!(read_task(&network, 2, Y), json!([{"a": 1, &name: 1}, []]));
+    assert_eq!(read_task(&network, 2, Z), json!({"a": 1, &name: 1}));
+    network.commit(2, &[set_field(Y, "t", &name, Some(2))]);
+    assert_eq!(read_task(&network, 2, Z), json!([{"a": 1}, [&name]]));
+    network.deliver_until_converged();
+    network.assert_task("t", Z, json!({"a": 1, &name: 2}));
+}
+
+/// One transaction has created `t` on X and on Y, with the values of `a` in `values`. They have moved to Z and W.
+/// Device 0 is an archive.
+fn create_twins(values: [i64; 2], replica_set: &[BoardId]) -> Network {
+    let mut network = create_released_network(&[&[X, Y, Z, W], replica_set]);
+    network.make_archive(0);
+    network.commit(0, &[create_task(X, "t", &[("a", values[0])]), create_task(Y, "t", &[("a", values[1])])]);
+    network.commit(0, &[move_task(X, "t", Z)]);
+    network.commit(0, &[move_task(Y, "t", W)]);
+    network.deliver_all();
+    upgrade_all(&mut network);
+    network
+}
+
+#[test]
+fn two_tasks_with_one_id_and_stamp_are_both_shown_if_their_values_or_boards_of_origin_differ() {
+    for (values, replica_set) in [([1, 2], &[Z, W][..]), ([1, 1], &[X, Y, Z, W])] {
+        let network = create_twins(values, replica_set);
+        assert_eq!(
+            [Z, W].map(|board| read_task(&network, 1, board)),
+            values.map(|value| json!({"a": value}))
+        );
+        assert_eq!(network.repair_count, 0);
+    }
+}
+
+#[test]
+fn two_tasks_with_one_id_and_different_stamps_are_both_shown() {
+    let mut network = create_released_network(&[&[X, Y, Z, W], &[Z, W]]);
+    for (board, to) in [(X, Z), (Y, W)] {
+        network.commit(0, &[create_task(board, "t", &[])]);
+        network.commit(0, &[move_task(board, "t", to)]);
+    }
+    network.deliver_all();
+    upgrade_all(&mut network);
+    assert_eq!([Z, W].map(|board| read_task(&network, 1, board)), [json!({}), json!({})]);
+}
+
+#[test]
+fn equal_tasks_with_one_id_and_stamp_are_pending_until_an_archive_tells_them_apart() {
+    let mut network = create_twins([1, 1], &[Z, W]);
+    assert_eq!(read_task(&network, 1, Z), json!([{"a": 1}, []]));
+    network.deliver_until_converged();
+    network.commit(1, &[set_field(W, "t", "a", Some(2))]);
+    assert_eq!([Z, W].map(|board| read_task(&network, 1, board)), [json!({"a": 1}), json!({"a": 2})]);
+}
+
+#[test]
+fn a_task_does_not_merge_with_the_slot_that_its_twin_has_left() {
+    let mut network = create_twins([1, 2], &[X]);
+    network.commit(0, &[move_task(W, "t", X)]);
+    network.deliver_until_converged();
+    assert_eq!([Z, X].map(|board| read_task(&network, 0, board)), [json!({"a": 1}), json!({"a": 2})]);
+}
+
+#[test]
+fn the_conflicts_of_many_tasks_with_one_id_are_repaired_in_one_step() {
+    let boards: Vec<BoardId> = (1..=40).map(BoardId).collect();
+    let mut network = create_released_network(&[&boards, &boards]);
+    boards.iter().step_by(2).for_each(|&board| _ = network.commit(0, &[create_task(board, "t", &[])]));
+    network.deliver_all();
+    for pair in boards.chunks(2) {
+        network.commit(0, &[move_task(pair[0], "t", pair[1])]);
+        network.commit(1, &[set_field(pair[0], "t", "a", Some(pair[0].0 as i64))]);
+    }
+    network.deliver_all();
+    network.upgrade(0);
+    assert_eq!(network.repair_count, 1);
+    boards.chunks(2).for_each(|pair| assert_eq!(read_task(&network, 0, pair[1]), json!({"a": pair[0].0})));
+}
+
+#[test]
+fn a_move_that_beats_a_repaired_delete_shows_an_edit_on_the_board_of_that_delete() {
+    for is_edit_first in [false, true] {
+        let mut network = create_released_network(&[&[X, Y], &[X, Z], &[X], &[Y], &[Y], &[X, Y, Z]]);
+        network.commit(0, &[create_task(X, "t", &[])]);
+        network.deliver_all();
+        network.commit(0, &[move_task(X, "t", Y)]);
+        network.commit(1, &[move_task(X, "t", Z)]);
+        (1..3).for_each(|index| network.deliver(2, index));
+        network.repair(2);
+        (3..5).for_each(|device| network.deliver(device, 1));
+        network.commit(3, &[delete_item(Y, "t")]);
+        network.deliver(3, 3);
+        network.repair(3);
+        network.commit(4, &[set_field(Y, "t", "a", Some(1))]);
+        network.commit(1, &[move_task(Z, "t", X)]);
+        network.upgrade(5);
+        let order = if is_edit_first { [6, 5, 7] } else { [5, 6, 7] };
+        order.into_iter().for_each(|index| network.apply_entries(5, index));
+        network.deliver(5, 7);
+        assert_eq!(read_task(&network, 5, X), json!({"a": 1}), "is_edit_first {is_edit_first}");
+    }
+}
+
+#[test]
+fn a_task_of_an_earlier_release_does_not_merge_with_another_that_had_its_id() {
+    let mut network = Network::new(&[&[X, Y, Z][..], &[Y]]);
+    network.devices[0].is_released = true;
+    network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+    network.commit(0, &[create_task(Y, "t", &[("b", 2)])]);
+    network.upgrade(0);
+    network.commit(0, &[move_task(Y, "t", Z)]);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.deliver_until_converged();
+    let copies = network.find_copies("t");
+    assert_eq!(json!([copies[&Y].fields, copies[&Z].fields]), json!([{"a": 1}, {"b": 2}]));
+}
