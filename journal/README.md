@@ -10,6 +10,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [coverage-and-steps](coverage-and-steps.md) | Record what is covered instead of gaps, so that a step resumes from any peer | |
 | [items-and-repair](items-and-repair.md) | Slots, counters, and the repair of concurrent moves | Incarnations and hidden values **superseded** by move-rules |
 | [move-rules](move-rules.md) | Forwarding addresses, births, immediate repair and expiry | |
+| [upgraded-tasks](upgraded-tasks.md) | Minimum versions keep an outdated copy pending where its slots must not be joined | |
 | [repair-custody](repair-custody.md) | An archive sends its repairs first, and divides a backlog among sessions | |
 | [writers-and-vectors](writers-and-vectors.md) | Stamps in seconds, heads of a board, a baseline per peer | Naming a cut **superseded** by set-tables |
 | [writer-table](writer-table.md) | Cuts whose cost follows the devices, not the restarts | |

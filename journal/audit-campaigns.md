@@ -50,7 +50,7 @@ which transactions each board shows.
 | Atomic, causal, joins | Every read shows, on all its boards, what it shows on any, their causal past, and all that the device showed or wrote before. |
 | Saved | The final state has every acknowledged transaction, except those that were unarchived when their author's disk was replaced. No read shows a refused one. |
 | Convergent | All holders end with equal boards. Each task has the board and the field of a write that no other follows. |
-| Tasks | No read shows a task twice, on a board that it has left, or with a value that an applied write overwrote. None is missing, and none is pending on a device that stores every board. Two cases are only counted, if a board of the conflict is not stored: a losing copy that awaits its repair, and a task from before 0.4. |
+| Tasks | No read shows a task twice, on a board that it has left, or with a value that an applied write overwrote. None is missing, and none is pending on a device that stores every board. If a board of the conflict is not stored, a losing copy may be listed as pending, and for a task from before 0.4 also beside the winning one. |
 | Round trips | On some days the faults stop while the clients write, and the chains make round trips. After the [stated number](../docs/guarantees.md#conditions), every tablet must show all that the archive did before them. The summary counts how many each delivery took. |
 | Ages | A board has all that an archive showed before its `current_as_of_s`, and at the end that time is of the same day. |
 | Available | Every request to a running node succeeds, or has an error code that the situation allows. |

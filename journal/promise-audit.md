@@ -274,13 +274,13 @@ Not checked here: the bytes that a departed task leaves, how long tasks stay pen
 | 35 | After new snapshots, a tablet showed a moved task without two edits that it had applied. | The repair started from a slot that the snapshot omitted. | Fixed in 5ee3ba4 |
 | 36 | A tablet showed a late copy without edits that it had applied, in about one run of four. | It had removed the expired slot. | Fixed in 8dabab7: no slot is removed |
 | 37 | An archive showed a task twice and did not repair it; devices with equal transactions ended different; a deleted task of 0.3.0 returned without its edits. | Late operations on expired slots | Fixed in 8dabab7: no slot is removed |
-| 38 | A task of 0.3.0 shows twice, or without an applied edit, if its conflict passes through a board that the tablet does not store (15 of 18 upgrade runs). | It has no birth, so only location keys link its slots. | **Open**. It ends with the repair. The audit counts such reads. |
+| 38 | A task of 0.3.0 shows twice, or without an applied edit, if its conflict passes through a board that the tablet does not store (15 of 18 upgrade runs). | It has no birth, so only location keys link its slots. | Fixed: the outdated copy is pending ([upgraded-tasks.md](upgraded-tasks.md)). |
 | 39 | A complete Wi-Fi meeting brought half of an archive's repairs. | Fast and closing sessions counted when repairs were divided. | Fixed |
 | 40 | A staged transfer starts over at an archive that lags behind the other one (46 windows). | That archive lacks entries that the tablet knows to be archived, so it does not wait for them. | **Open**; it costs only bytes |
 | 41 | An emptied archive did not refill through a gateway whose budget of 600 kB was full. Four more round trips and a day changed nothing. One run, by the maintainer of expiry. | Probably the gateway is full of entries that the archive holds back, so it has no room for the missing ones. | **Open** |
 | 42 | A courier at 661 kB of a budget of 600 kB did not serve a stale tablet in 8 round trips. It did after all nodes restarted. | Not traced | **Open** |
-| 43 | A tablet keeps showing a losing copy after it has applied a move of another copy to a board that it does not store. | It waits for the repair. Hiding the copy at once was built, and breaks the regression case `permanent_duplicate`. | No promise covers it, so the audit counts such reads. |
-| 44 | A tablet that was restored from a backup of 0.3.0 showed a task without an applied edit in one read, although it stored every board involved. The next read was right. | Not traced. One of 46 upgrade runs. | **Open** |
+| 43 | A tablet keeps showing a losing copy after it has applied a move of another copy to a board that it does not store. | It waits for the repair. Hiding the copy at once was built, and breaks the regression case `permanent_duplicate`. | Fixed: that copy is pending ([upgraded-tasks.md](upgraded-tasks.md)). |
+| 44 | A tablet that was restored from a backup of 0.3.0 showed a task without an applied edit in one read, although it stored every board involved. The next read was right. | The node published the migrated state before its first flush had repaired it. One of 46 upgrade runs. | Fixed; `upgraded-tasks` |
 | 45 | Two tablets behind a courier still reported `needs_snapshots` after 8 round trips, although their boards equalled the archive's. | Not traced; `gateways-tablet-loss`, seed 2 | **Open** |
 
 Wrong guesses of the audit itself: it reported a delete that beat a later move, which the rules allow once the delete has expired, and a written-off

@@ -70,7 +70,7 @@ pub enum ConflictKind {
         moved_at_s: u64,
     },
     /// Two items that were created independently with one id are on this board. `item` is the later one's id, which
-    /// has a suffix.
+    /// has a suffix. If both are from releases before 0.4, they have merged, and `item` equals `original`.
     DuplicateId {
         /// The id that both were created with.
         original: String,

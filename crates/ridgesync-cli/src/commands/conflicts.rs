@@ -53,6 +53,9 @@ fn describe_conflict(conflict: &Conflict, directory: &Directory) -> String {
         ConflictKind::NegativeCount { counter, value } => {
             format!("{counter} is {value}, which is below zero")
         }
+        ConflictKind::DuplicateId { original } if *original == conflict.item => {
+            "two tasks from an earlier release had this id and have merged: see the history".to_owned()
+        }
         ConflictKind::DuplicateId { original } => {
             format!("another item on this board has the id {original:?}")
         }

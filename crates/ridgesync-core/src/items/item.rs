@@ -60,6 +60,7 @@ pub enum Conflict {
         winner: Option<BoardId>,
     },
     /// Two items that were created independently with one id are on this board. The later one has a suffix.
+    /// If both are from releases before 0.4, they have merged, and `item` equals `original`.
     DuplicateId {
         /// The id with the suffix, by which operations name the later item.
         item: String,
@@ -222,7 +223,7 @@ impl SlotData<'_> {
 impl Slot {
     pub(super) fn collect_conflicts(&self, board: BoardId, conflicts: &mut Vec<Conflict>) {
         let (data, get_id) = (self.parse(), || self.id().to_owned());
-        if self.has_suffix() {
+        if self.has_suffix() || (self.is_located() && data.has_merged_items()) {
             conflicts.push(Conflict::DuplicateId { item: get_id(), original: to_str(data.id).to_owned() });
         }
         let winner = data.location().and_then(|location| location.board);

@@ -18,6 +18,9 @@ impl<'a> SlotData<'a> {
         let stamp = operation.get_stamp(stamp);
         let mut is_stated = operation.stated_count == Some(self.tallies.slice_count);
         self.tallies.apply(&operation.effect);
+        if let Effect::MoveIn { content } = &operation.effect {
+            self.mark_merge(board, operation.incarnation, content);
+        }
         let has_new_value = self.merge_values(board, stamp, operation);
         is_stated = is_stated && self.is_plausible(board, stamp, &operation.effect);
         let has_location_changed = match &operation.effect {
@@ -53,6 +56,9 @@ impl<'a> SlotData<'a> {
         let SlotData { is_due, tallies, incarnation, content, locations, counters, .. } = &difference.change;
         let is_base = self.tallies.slice_count == difference.base_count;
         self.tallies.merge(*tallies);
+        if tallies.task_balance > 0 {
+            self.mark_merge(board, *incarnation, content);
+        }
         let mut has_new_value = false;
         if self.admit_incarnation(*incarnation) {
             counters.iter().for_each(|counter| self.merge_counter(*counter));

@@ -21,6 +21,9 @@ const UNRELATED_PREFIX: &[u8] = b"\0unrelated:";
 /// A tombstone with this prefix and a board names a task whose id and create stamp an unrelated task shares.
 const LINEAGE_PREFIX: &[u8] = b"\0lineage:";
 
+/// A tombstone with this name says that the slot has merged two unrelated items without a birth.
+pub(super) const MERGED_FIELD: &[u8] = b"\0merged";
+
 /// The hexadecimal digits of a board in a name.
 const BOARD_LENGTH: usize = 16;
 
@@ -67,10 +70,11 @@ fn format_name(prefix: &[u8], board: BoardId) -> Vec<u8> {
     [prefix, format!("{:0BOARD_LENGTH$x}", board.0).as_bytes()].concat()
 }
 
-/// Whether `name` has one of the prefixes of this module.
+/// Whether `name` is one of the reserved names of this module.
 #[inline]
 pub(super) fn is_version_marker(name: &[u8]) -> bool {
-    [MINIMUM_PREFIX, UNRELATED_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
+    name == MERGED_FIELD
+        || [MINIMUM_PREFIX, UNRELATED_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
 }
 
 impl<'a> SlotData<'a> {

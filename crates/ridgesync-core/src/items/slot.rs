@@ -172,7 +172,7 @@ impl Slot {
         self.0[0] & IS_DUE != 0
     }
 
-    /// Whether a location is superseded, a count is below zero or the id has a suffix, without parsing the slot.
+    /// Whether a location is superseded, a count is below zero, two items merged or the id has a suffix, without parsing the slot.
     pub(super) fn may_have_conflict(&self) -> bool {
         self.0[0] & (MAY_HAVE_CONFLICT | HAS_SUFFIX) != 0
     }
@@ -238,7 +238,8 @@ impl<'a> SlotData<'a> {
     pub(super) fn write(&self, board: BoardId, buffer: &mut Vec<u8>) {
         let get_flag = |condition: bool, flag: u8| if condition { flag } else { 0 };
         let may_have_conflict = self.locations.iter().any(|location| location.is_superseded)
-            || self.counters.iter().any(|counter| counter.exact_value() < 0);
+            || self.counters.iter().any(|counter| counter.exact_value() < 0)
+            || self.has_merged_items();
         let address = Location::find_winning_address(&self.locations);
         let has_extension = self.content.has_addresses();
         buffer.push(

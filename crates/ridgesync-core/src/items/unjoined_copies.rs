@@ -5,9 +5,10 @@
 
 use smallvec::SmallVec;
 
+use super::minimum_versions::MERGED_FIELD;
 use super::repair_scope::list_linked_boards;
-use super::{Birth, SlotData};
-use crate::BoardId;
+use super::{Birth, Content, SlotData, StampedField, ValueRef};
+use crate::{BoardId, Stamp};
 
 /// The slots of one key on the boards of a device.
 pub(super) struct UnjoinedCopies<'s, 'a> {
@@ -71,25 +72,54 @@ impl SlotData<'_> {
         self.locations.iter().any(|key| (key.board, key.stamp) == (Some(board), self.content.created))
     }
 
+    /// Marks this slot on `board` if the task without a birth that arrives with `incarnation` and `content` is another item.
+    #[inline]
+    pub(super) fn mark_merge(&mut self, board: BoardId, incarnation: Stamp, content: &Content<'_>) {
+        if self.birth != Birth::Unknown || self.content.created.min(content.created) == Stamp(0) {
+            return;
+        }
+        if incarnation == self.incarnation && self.content.contradicts_create(content) {
+            let stamp = self.content.created.max(content.created);
+            self.content
+                .merge_fields(board, [StampedField::new(MERGED_FIELD, stamp, ValueRef::Null)].into_iter());
+        }
+    }
+
+    /// Whether two items merged in this slot, and the result has not moved since.
+    #[inline]
+    pub(super) fn has_merged_items(&self) -> bool {
+        self.birth == Birth::Unknown
+            && self.content.fields.iter().any(|field| field.name == MERGED_FIELD && field.arrival == Stamp(0))
+    }
+
     /// Whether this copy of a task without a birth, and the slot `other` with its id, cannot come from one create.
     pub(super) fn differs_in_create(&self, other: &SlotData<'_>) -> bool {
-        let created = self.content.created;
-        if (self.incarnation, created) != (other.incarnation, other.content.created)
+        if self.incarnation != other.incarnation
             || !other.counters.is_empty()
+            || self.content.contradicts_create(&other.content)
         {
             return true;
         }
-        // One transaction can create an id on several boards, with one stamp.
-        let has_other_field = other.list_client_fields().any(|field| {
-            let has_other_value = |value| {
-                let mut fields = self.content.fields.iter();
-                fields.any(|own| (own.name, own.stamp) == (field.name, created) && own.value != value)
-            };
-            field.stamp == created
-                && (self.content.get_stamp(field.name).is_none() || field.value.is_some_and(has_other_value))
-        });
+        let mut initial_fields =
+            other.list_client_fields().filter(|field| field.stamp == self.content.created);
+        let has_other_field = initial_fields.any(|field| self.content.get_stamp(field.name).is_none());
         let has_lineages = self.list_lineages().next().is_some() && other.list_lineages().next().is_some();
         let is_shared = |name| other.list_lineages().any(|other_name| other_name == name);
         has_other_field || (has_lineages && !self.list_lineages().any(is_shared))
+    }
+}
+
+impl Content<'_> {
+    /// Whether the two creates differ in their stamp, or in a value that both still have. One transaction can create an
+    /// id on several boards, with one stamp.
+    fn contradicts_create(&self, other: &Content<'_>) -> bool {
+        let has_other_value = |own: &StampedField<'_>| {
+            let index = other.fields.binary_search_by_key(&own.name, |field| field.name);
+            index.is_ok_and(|index| {
+                other.fields[index].stamp == own.stamp && other.fields[index].value != own.value
+            })
+        };
+        self.created != other.created
+            || self.fields.iter().any(|own| own.stamp == self.created && has_other_value(own))
     }
 }

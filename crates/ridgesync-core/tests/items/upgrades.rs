@@ -1,6 +1,7 @@
 //! Tasks that release 0.3 created, which have no birth.
 
 use ridgesync_core::BoardId;
+use ridgesync_core::items::Conflict;
 use ridgesync_core::items::limits::MAX_NAME_LENGTH;
 use serde_json::{Value, json};
 
@@ -46,7 +47,7 @@ fn a_device_without_the_source_board_shows_one_copy_and_no_overwritten_value() {
 /// One transaction has created `t` on X and on Y, with the values of `a` in `values`. They have moved to Z and W.
 /// Device 0 is an archive.
 fn create_twins(values: [i64; 2], replica_set: &[BoardId]) -> Network {
-    let mut network = create_released_network(&[&[X, Y, Z, W], replica_set]);
+    let mut network = create_released_network(&[&[X, Y, Z, W, BoardId(5)], replica_set]);
     network.make_archive(0);
     network.commit(0, &[create_task(X, "t", &[("a", values[0])]), create_task(Y, "t", &[("a", values[1])])]);
     network.commit(0, &[move_task(X, "t", Z)]);
@@ -95,6 +96,25 @@ fn a_task_does_not_merge_with_the_slot_that_its_twin_has_left() {
     network.commit(0, &[move_task(W, "t", X)]);
     network.deliver_until_converged();
     assert_eq!([Z, X].map(|board| read_task(&network, 0, board)), [json!({"a": 1}), json!({"a": 2})]);
+}
+
+#[test]
+fn two_tasks_that_concurrent_moves_merge_are_reported_until_the_result_moves() {
+    let destination = BoardId(5);
+    let mut network = create_twins([1, 2], &[Z, W, destination]);
+    network.commit(0, &[move_task(Z, "t", destination)]);
+    network.commit(1, &[move_task(W, "t", destination)]);
+    let arrival = network.log.len() - 1;
+    network.deliver_coalesced(1, 0, 0, 10);
+    network.deliver(0, arrival);
+    let expected = Conflict::DuplicateId { item: "t".into(), original: "t".into() };
+    for device in &network.devices {
+        assert!(device.boards[&destination].list_conflicts(destination).contains(&expected));
+    }
+    network.deliver_until_converged();
+    network.commit(0, &[move_task(destination, "t", W)]);
+    let mut boards = network.devices[0].boards.iter();
+    assert!(boards.all(|(&board, state)| !state.list_conflicts(board).contains(&expected)));
 }
 
 #[test]

@@ -106,8 +106,11 @@ function describeConflict(conflict, getBoardName) {
   switch (conflict.type) {
     case "negative_count":
       return [`Overdrawn: ${isolateText(conflict.counter)} is ${conflict.value} on ${board}.`];
-    case "duplicate_id":
-      return [`Two items with the id ${isolateText(conflict.original)} met on ${board}. Both are kept.`];
+    case "duplicate_id": {
+      const hasMerged = conflict.original === conflict.item;
+      const outcome = hasMerged ? "They have merged, and the history has both." : "Both are kept.";
+      return [`Two items with the id ${isolateText(conflict.original)} met on ${board}. ${outcome}`];
+    }
     case "edit_after_close":
       return [`Changed on ${board} by an edit that arrived after the board was closed. The edit is kept.`];
     case "superseded_move": {
