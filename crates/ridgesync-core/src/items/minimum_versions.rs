@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 
 use super::{
-    AbsentField, Address, Content, Effect, Register, SliceOperation, SlotData, StampedField, ValueRef,
+    AbsentField, Address, Birth, Content, Effect, Register, SliceOperation, SlotData, StampedField, ValueRef,
 };
 use crate::{BoardId, Stamp};
 
@@ -120,7 +120,11 @@ impl<'a> SlotData<'a> {
         // Any later arrival reaches this minimum, so equal stamps need no tie-break by board.
         let location = (get_rank(self).filter(|own| Some(*own) < get_rank(other)))
             .map(|(stamp, _)| (Target::Location, Stamp(stamp.0.saturating_add(1))));
-        let fields = other.list_client_fields().map(|field| (Target::Field(field.name), field.stamp));
+        // A repair has brought the fields of a task with a birth up to date.
+        let fields = other
+            .list_client_fields()
+            .take_while(|_| self.birth == Birth::Unknown)
+            .map(|field| (Target::Field(field.name), field.stamp));
         let minimums = fields.chain(location).map(move |(target, stamp)| Minimum { target, stamp, source });
         minimums.filter(|minimum| {
             self.is_below(*minimum)
