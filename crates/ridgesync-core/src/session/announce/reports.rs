@@ -20,8 +20,8 @@ use crate::{BoardSet, DecodeError, Delivery, DeviceId, View};
 const COLLECTOR_INTERVAL_MS: u64 = 2_000;
 const IDLE_INTERVAL_S: u64 = 600;
 
-/// On an uplink, other devices' reports take at most these bytes plus this fraction of the bytes received. A gateway's
-/// take twice as much, since its link is the only path of its tablets.
+/// On an uplink, other devices' reports take these bytes or this fraction of the bytes received, whichever is more. A
+/// gateway's take twice the sum, since its link is the only path of its tablets.
 const MIN_UPLINK_BYTES: u64 = 512;
 const UPLINK_SHARE_DIVISOR: u64 = 64;
 
@@ -180,10 +180,13 @@ impl ReportExchange {
             .filter(|stored| self.is_due(&stored.report))
             .collect();
         carried.sort_by_key(|stored| stored.report.contact_s);
-        let max_bytes = (MIN_UPLINK_BYTES + channel.link.received_bytes / UPLINK_SHARE_DIVISOR)
-            << u32::from(state.is_gateway());
+        let share = channel.link.received_bytes / UPLINK_SHARE_DIVISOR;
+        let max_bytes =
+            if state.is_gateway() { 2 * (MIN_UPLINK_BYTES + share) } else { MIN_UPLINK_BYTES.max(share) };
+        // A report's length is known only once it is sent, so the previous one's stands for it.
+        let mut report_bytes = 0;
         for stored in carried {
-            if channel.link.is_uplink() && self.relayed_bytes >= max_bytes {
+            if channel.link.is_uplink() && self.relayed_bytes + report_bytes >= max_bytes {
                 break;
             }
             let report = &stored.report;
@@ -196,7 +199,8 @@ impl ReportExchange {
                 });
             let output_length = channel.output.len();
             self.send_report(report.clone(), profile, state, channel);
-            self.relayed_bytes += (channel.output.len() - output_length) as u64;
+            report_bytes = (channel.output.len() - output_length) as u64;
+            self.relayed_bytes += report_bytes;
         }
     }
 
