@@ -146,13 +146,13 @@ class BindingsTest(unittest.TestCase):
         [creation] = self.crew.read_item_history(self.supplies, "hose", before=page.previous).changes
         self.assertEqual(creation.ops, [Operation.CREATE(self.supplies, "hose", {}, {"count": 10})])
         loser = "crew" if "line" in self.crew.read().boards[done] else "dispatcher"
-        [cause] = [
+        causes = [
             self.crew.find_conflict_cause(board, conflict)
             for board in (self.tasks, done, other)
             for conflict in self.crew.list_conflicts(board)
         ]
-        assert cause is not None
-        self.assertEqual((cause.device_name, cause.other_ops), (loser, [draws[loser]]))
+        summaries = [(cause.device_name, cause.other_ops) for cause in causes if cause is not None]
+        self.assertEqual(summaries, [(loser, [draws[loser]])] * 3)
 
     def test_link_days_count_a_metered_sync_as_an_uplink(self) -> None:
         report = self.crew.sync(self.dispatcher.get_listen_address(), metered=True)
