@@ -88,7 +88,7 @@ export async function requestJson(method, path, body, signal = AbortSignal.timeo
   let failure;
   try {
     const response = await sendRequest(method, path, body, signal);
-    const result = JSON.parse(await response.text(), preserveLargeInteger);
+    const result = parseJson(await response.text());
     if (response.ok) return result;
     failure = new ApiError(result.error.code, result.error.message);
   } catch {
@@ -146,6 +146,11 @@ export async function followChanges(onChange) {
 function sendRequest(method, path, body, signal) {
   const headers = { Authorization: `Bearer ${encodeURI(getToken() ?? "")}`, "Content-Type": "application/json" };
   return fetch(path, { method, headers, body: body && encodeJson(body), signal });
+}
+
+/** A reviver makes parsing several times slower, so only a text with a number of 16 digits gets one. @param {string} text */
+function parseJson(text) {
+  return JSON.parse(text, /[:,[]\s*-?\d{16}/.test(text) ? preserveLargeInteger : undefined);
 }
 
 /**

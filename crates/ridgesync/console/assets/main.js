@@ -1,6 +1,6 @@
 // The entry point: sign-in, navigation and the refresh loop.
 
-import { followChanges, getToken, hasErrorCode, setToken, sleep } from "./api.js";
+import { followChanges, getToken, hasErrorCode, setToken } from "./api.js";
 import { BoardView } from "./board-view.js";
 import { ConflictView } from "./conflict-view.js";
 import { formatError, getElement, getInput } from "./dom.js";
@@ -18,18 +18,24 @@ const requestBoardRefresh = createRefresher(1, () => boardView.refresh());
 const requestStatusRefresh = createRefresher(5, refreshStatus);
 const requestConflictRefresh = createRefresher(5, () => conflictView.refresh());
 const requestFleetRefresh = createRefresher(2, () => fleetView.refresh());
-const boardView = new BoardView(requestBoardRefresh);
-const fleetView = new FleetView(requestFleetRefresh);
-const conflictView = new ConflictView(requestConflictRefresh, (board, item) => {
-  boardView.selectBoard(board, item);
-  showView("boards");
-});
+const boardView = new BoardView(() => requestBoardRefresh(true));
+const fleetView = new FleetView(() => requestFleetRefresh(true));
+const conflictView = new ConflictView(
+  () => requestConflictRefresh(true),
+  (board, item) => {
+    boardView.selectBoard(board, item);
+    showView("boards");
+  },
+);
 
-function requestRefresh() {
-  requestBoardRefresh();
-  requestStatusRefresh();
-  if (!getElement("conflicts-view").hidden) requestConflictRefresh();
-  if (!getElement("fleet-view").hidden) requestFleetRefresh();
+/** @param {boolean} isAwaited Whether the user has just asked for what the visible view shows. */
+function requestRefresh(isAwaited = false) {
+  const isShown = (/** @type {string} */ view) => !getElement(`${view}-view`).hidden;
+  // The fleet view does not need an archive's 20,000 boards.
+  if (isShown("fleet")) requestFleetRefresh(isAwaited);
+  else requestBoardRefresh(isAwaited && isShown("boards"));
+  requestStatusRefresh(isAwaited && isShown("status"));
+  if (isShown("conflicts")) requestConflictRefresh(isAwaited);
 }
 
 async function refreshStatus() {
@@ -44,19 +50,22 @@ async function refreshStatus() {
 
 /**
  * Returns a function that requests a call of `refresh`. Requests during a call, or during the delay after
- * it, are coalesced into one further call.
+ * it, are coalesced into one further call. A request with `isAwaited` skips the delay.
  * @param {number} delayFactor The delay as a multiple of the call's duration, which bounds the node's load.
  * @param {() => Promise<void>} refresh
  */
 function createRefresher(delayFactor, refresh) {
   let [isRunning, isRequested, errorText] = [false, false, ""];
   const banner = getElement("refresh-error");
-  return async () => {
+  let [skipsDelay, endDelay] = [false, () => {}];
+  return async (isAwaited = false) => {
     isRequested = true;
+    skipsDelay ||= isAwaited;
+    if (isAwaited) endDelay();
     if (isRunning) return;
     isRunning = true;
     while (isRequested && !document.hidden) {
-      isRequested = false;
+      [isRequested, skipsDelay] = [false, false];
       const startTime = performance.now();
       try {
         await refresh();
@@ -66,7 +75,11 @@ function createRefresher(delayFactor, refresh) {
         errorText = `${formatError(error)} This page may be out of date.`;
         banner.textContent = errorText;
       }
-      await sleep(Math.min(POLL_INTERVAL_MS, 50 + delayFactor * (performance.now() - startTime)));
+      if (skipsDelay) continue;
+      await new Promise((resolve) => {
+        endDelay = () => resolve(null);
+        setTimeout(endDelay, Math.min(POLL_INTERVAL_MS, 50 + delayFactor * (performance.now() - startTime)));
+      });
     }
     isRunning = false;
   };
@@ -79,7 +92,7 @@ function showView(name) {
     button.ariaCurrent = String(view === name);
     getElement(`${view}-view`).hidden = view !== name;
   }
-  requestRefresh();
+  requestRefresh(true);
 }
 
 /** @param {string} message */
@@ -113,8 +126,8 @@ function startApplication() {
   getElement("sign-out").onclick = () => restartWithToken(null);
   showView("boards");
   resumeUnresolvedWrites();
-  addEventListener("formsubmitted", requestRefresh);
-  document.addEventListener("visibilitychange", requestRefresh);
+  addEventListener("formsubmitted", () => requestRefresh(true));
+  document.addEventListener("visibilitychange", () => requestRefresh());
   setInterval(requestRefresh, POLL_INTERVAL_MS);
   followChanges(() => {
     dispatchEvent(new Event("boardschanged"));

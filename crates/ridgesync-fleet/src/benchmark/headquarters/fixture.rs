@@ -84,6 +84,7 @@ impl<'a> Fixture<'a> {
             view.visible_cut().count_dots(),
             view.visible_cut().select_device(devices[0]).count_dots()
         );
+        ridgesync::history::update_history_index(&replica)?;
         drop((view, replica));
         write_link_days(&directory, &devices, now_s)?;
 
