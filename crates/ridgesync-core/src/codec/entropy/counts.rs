@@ -29,6 +29,10 @@ const OBSERVATIONS_PER_PENDING_OBSERVATION: u32 = 32;
 /// [`SparseCounts`] with at most this many cells after a symbol count it at once.
 const MAX_IMMEDIATE_LENGTH: usize = 16;
 
+/// A search of [`DenseCounts`] first finds a block of this many symbols, in a table that stays in the CPU's cache.
+pub const BLOCK_LENGTH: usize = 16;
+const MIN_BLOCKED_LENGTH: usize = 1024;
+
 /// The mean count above which [`SparseCounts`] are saturated.
 const SATURATED_COUNT: u32 = 16 * UNIT;
 
@@ -39,6 +43,8 @@ pub struct DenseCounts {
     counts: Vec<u32>,
     /// The sum of the counts below each symbol, and the total. Empty if `counts` is.
     sums: Vec<u32>,
+    /// The element of `sums` for each symbol that starts a block, once there are `MIN_BLOCKED_LENGTH` symbols.
+    block_sums: Vec<u32>,
     pending_count: usize,
 }
 
@@ -47,6 +53,12 @@ impl DenseCounts {
     #[inline]
     pub fn sums(&self) -> &[u32] {
         &self.sums
+    }
+
+    /// Every [`BLOCK_LENGTH`]th of [`DenseCounts::sums`], as far as they were at the last update of the sums.
+    #[inline]
+    pub fn block_sums(&self) -> &[u32] {
+        &self.block_sums
     }
 
     /// The sum of all counts.
@@ -83,7 +95,12 @@ impl DenseCounts {
         let part = coder.divide_interval(get_start(symbol_count as usize));
         let symbol = match C::IS_ENCODER {
             true => symbol as usize,
-            false => find_last_index(0..symbol_count as usize, |symbol| get_start(symbol) <= part),
+            false => {
+                let is_below =
+                    |block: usize| self.block_sums[block] + (block * BLOCK_LENGTH) as u32 * prior <= part;
+                let symbols = find_block(0..symbol_count as usize, self.block_sums.len(), is_below);
+                find_last_index(symbols, |symbol| get_start(symbol) <= part)
+            }
         };
         coder.select_parts(get_start(symbol), get_start(symbol + 1) - get_start(symbol));
         self.add(symbol as u32, UNIT);
@@ -115,6 +132,11 @@ impl DenseCounts {
             *sum = total;
         }
         self.pending_count = 0;
+        if self.counts.len() >= MIN_BLOCKED_LENGTH {
+            self.block_sums.clear();
+            // The last sum is left out, since it changes between updates.
+            self.block_sums.extend(self.sums[..self.counts.len()].iter().step_by(BLOCK_LENGTH));
+        }
     }
 }
 
@@ -128,6 +150,20 @@ pub fn find_last_index(indices: Range<usize>, predicate: impl Fn(usize) -> bool)
         length -= length / 2;
     }
     index
+}
+
+/// Narrows `symbols` to those of the last block whose first symbol `is_below` a bound. Only the first `block_count`
+/// blocks are known, so the last of them extends to the end.
+#[inline(always)]
+pub fn find_block(
+    symbols: Range<usize>,
+    block_count: usize,
+    is_below: impl Fn(usize) -> bool,
+) -> Range<usize> {
+    let blocks = symbols.start / BLOCK_LENGTH..symbols.end.div_ceil(BLOCK_LENGTH).min(block_count);
+    let block = find_last_index(blocks.clone(), is_below);
+    let end = if block + 1 < blocks.end { (block + 1) * BLOCK_LENGTH } else { symbols.end };
+    symbols.start.max(block * BLOCK_LENGTH)..end
 }
 
 /// One symbol of [`SparseCounts`] in 24 bits, its pending observations in 8, and a sum in 32. It is one integer

@@ -6,7 +6,8 @@
 use std::array::from_fn;
 
 use super::counts::{
-    Cell, CellPosition, DenseCounts, SparseCounts, UNIT, find_cell, find_last_index, sum_cells,
+    BLOCK_LENGTH, Cell, CellPosition, DenseCounts, SparseCounts, UNIT, find_block, find_cell,
+    find_last_index, sum_cells,
 };
 use super::numbers::get_width;
 use super::range_coder::Coder;
@@ -44,6 +45,7 @@ struct Mixture<'a, const DENSE: usize, const SPARSE: usize> {
     uniform_scale: u64,
     /// Each level's prefix sums.
     dense: [(&'a [u32], u64); DENSE],
+    block_sums: [&'a [u32]; DENSE],
     sparse: [(&'a [Cell], u64); SPARSE],
     guess: (u32, u64),
 }
@@ -127,6 +129,7 @@ impl<const DENSE: usize, const SPARSE: usize> Mixer<DENSE, SPARSE> {
             symbol_count,
             uniform_scale: 1 << MASS_BITS,
             dense: from_fn(|index| (&dense[index].sums()[..=symbol_count as usize], 0)),
+            block_sums: from_fn(|index| dense[index].block_sums()),
             sparse: from_fn(|index| (sparse[index].cells(), 0)),
             guess: guess.map_or((0, 0), |guess| (guess.symbol, take_scale(DENSE + SPARSE, guess.class, 1))),
         };
@@ -180,10 +183,16 @@ impl<const DENSE: usize, const SPARSE: usize> Mixture<'_, DENSE, SPARSE> {
     /// The mass below `symbol`, without that of the sparse levels.
     #[inline(always)]
     fn sum_below(&self, symbol: u32) -> u64 {
+        self.sum_levels(symbol, |level| self.dense[level].0[symbol as usize])
+    }
+
+    /// Like [`Mixture::sum_below`]. `get_sum` gives the sum of a dense level's counts below `symbol`.
+    #[inline(always)]
+    fn sum_levels(&self, symbol: u32, get_sum: impl Fn(usize) -> u32) -> u64 {
         let mut sum =
             self.uniform_scale * u64::from(symbol) + self.guess.1 * u64::from(self.guess.0 < symbol);
-        for (sums, scale) in &self.dense {
-            sum += scale * u64::from(sums[symbol as usize]);
+        for (level, (_, scale)) in self.dense.iter().enumerate() {
+            sum += scale * u64::from(get_sum(level));
         }
         sum
     }
@@ -240,7 +249,12 @@ impl<const DENSE: usize, const SPARSE: usize> Mixture<'_, DENSE, SPARSE> {
         let is_below = |symbol: usize| settled_mass + self.sum_below(symbol as u32) < limit;
         let mut symbol = symbols.start;
         if is_below(symbol as usize + 1) {
-            symbol = find_last_index(symbol as usize..symbols.end as usize, is_below) as u32;
+            let block_count = self.block_sums.iter().map(|sums| sums.len()).min().unwrap_or(0);
+            let symbols = find_block(symbol as usize..symbols.end as usize, block_count, |block| {
+                let first_symbol = (block * BLOCK_LENGTH) as u32;
+                settled_mass + self.sum_levels(first_symbol, |level| self.block_sums[level][block]) < limit
+            });
+            symbol = find_last_index(symbols, is_below) as u32;
         }
         self.find_interval(symbol, |level| {
             let (cells, cell_count) = (self.sparse[level].0, cell_counts[level]);

@@ -5,6 +5,8 @@ pub mod literals;
 mod phrases;
 mod tokens;
 
+use smallvec::SmallVec;
+
 use self::literals::LiteralModel;
 use self::phrases::{PhraseHistory, SearchCredit};
 use self::tokens::{append_token, split_tokens};
@@ -99,7 +101,11 @@ impl TextModel {
             || style.text_count.is_multiple_of(PROBE_INTERVAL);
         // The contexts of the last two tokens, the latest first.
         let mut contexts = uses_contexts.then(|| [self.enter_context(style.start, style); 2]);
-        let (mut tokens, style_memory) = (split_tokens(text), style.frequencies.get_memory_usage());
+        // The searches miss the CPU's cache. In one loop they overlap.
+        let tokens: SmallVec<[_; 32]> =
+            split_tokens(text).map(|token| (token, self.tokens.find(token))).collect();
+        let (mut tokens, first_count) = (tokens.into_iter(), self.tokens.len());
+        let style_memory = style.frequencies.get_memory_usage();
         let (start, mut follows_word) = (output.len(), false);
         for position in 0..=MAX_MODELLED_LENGTH {
             coder.check_input()?;
@@ -112,7 +118,11 @@ impl TextModel {
                 output.extend_from_slice(if C::IS_ENCODER { text } else { &[] });
                 return Ok(());
             }
-            let symbol = self.code_token(coder, token.unwrap_or_default(), style, contexts, output)?;
+            let (token, mut known) = token.unwrap_or_default();
+            if C::IS_ENCODER && known.is_none() && self.tokens.len() > first_count {
+                known = self.tokens.find(token);
+            }
+            let symbol = self.code_token(coder, (token, known), style, contexts, output)?;
             contexts = contexts.map(|[latest, _]| [self.enter_context(symbol, style), latest]);
             if !C::IS_ENCODER {
                 let token = self.tokens.get(symbol);
@@ -149,17 +159,16 @@ impl TextModel {
             + self.literals.get_memory_usage()
     }
 
-    /// The end of `scratch` is overwritten.
+    /// Codes `token`, whose symbol is `known` unless it is new. The end of `scratch` is overwritten.
     #[inline]
     fn code_token<C: Coder>(
         &mut self,
         coder: &mut C,
-        token: &[u8],
+        (token, known): (&[u8], Option<u32>),
         style: &mut TextStyle,
         contexts: Option<[usize; 2]>,
         scratch: &mut Vec<u8>,
     ) -> Result<u32, DecodeError> {
-        let known = if C::IS_ENCODER { self.tokens.find(token) } else { None };
         style.novelty = style.novelty.max(0.1) * 0.998;
         // The context and the distance of a list of successors that needs no mixing.
         let saturated = contexts.and_then(|contexts| {
