@@ -37,7 +37,7 @@ pub use bulk::{
 pub use columns::{Column, ColumnBits};
 pub use dot_sets::{decode_device_counts, decode_dot_set, encode_device_counts, encode_dot_set};
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary};
-pub use stream_context::StreamContext;
+pub use stream_context::{References, StreamContext};
 pub use transfer::{
     DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
     decode_bulk_piece, encode_bulk_piece,

@@ -9,7 +9,7 @@ use super::entropy::numbers::BitModel;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};
 use super::limits::{ELEMENT_OVERHEAD, MAX_FRAME_CONTENT, MAX_LARGE_MODEL_MEMORY, MAX_MODEL_MEMORY};
 use super::shared::dictionary::Dictionary;
-use super::stream_context::StreamContext;
+use super::stream_context::{References, StreamContext};
 use crate::entry::split_bodies;
 use crate::items::BoardMap;
 use crate::{DecodeError, Dot, Entry, EntryRef, Stamp};
@@ -107,6 +107,7 @@ impl EntryDecoder {
 
 /// What an encoder and a decoder keep in step.
 struct Stream {
+    /// For the models that replace the first ones. It has no references.
     context: StreamContext,
     model: Box<EntryModel>,
     has_checksums: bool,
@@ -130,10 +131,14 @@ struct Frame {
 
 impl Stream {
     fn new(context: &StreamContext, dictionary: Option<Dictionary>) -> Self {
-        let has_checksums = dictionary.is_some();
+        let has_checksums = dictionary.is_some() || !matches!(context.references, References::None);
         let (model, has_entry) = (EntryModel::new(context, dictionary), Default::default());
         Self {
-            context: context.clone(),
+            context: StreamContext {
+                from: context.from.clone(),
+                boards: context.boards.clone(),
+                ..Default::default()
+            },
             model,
             has_checksums,
             is_primed: false,

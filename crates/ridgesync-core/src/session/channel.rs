@@ -10,7 +10,7 @@ use super::hub::Registration;
 use super::link::Link;
 use super::sets::{Baseline, Encoding, Sets};
 use super::wire::{Hello, Inventory, Message};
-use crate::codec::StreamContext;
+use crate::codec::{References, StreamContext};
 use crate::state::State;
 use crate::store::StoreReader;
 use crate::{BoardSet, Delivery, Dot, DotSet, Entry, Time, Tuning, View};
@@ -78,6 +78,8 @@ pub(super) struct Channel {
     pub codec: Arc<dyn EntryCodec>,
     /// What both sides know before a stream of whole entries: the cut and the scope of the base.
     entry_context: (DotSet, BoardSet),
+    /// Whether the peer has rejected a base since it lacks a part of its cut.
+    pub has_base_mismatch: bool,
     pub output: Vec<u8>,
     /// Whether `output` has data of a response, which the peer acknowledges promptly.
     pub is_output_timed: bool,
@@ -101,6 +103,7 @@ impl Channel {
             encoding,
             codec,
             entry_context: Default::default(),
+            has_base_mismatch: false,
             output: Vec::new(),
             is_output_timed: false,
             deliveries: Vec::new(),
@@ -186,15 +189,19 @@ impl Channel {
     }
 
     /// An encoder for a stream of whole entries.
-    pub fn create_encoder(&self) -> Box<dyn FrameEncoder> {
-        self.codec.create_encoder(&create_stream_context(&self.entry_context.0, &self.entry_context.1), None)
+    pub fn create_encoder(&self, references: References) -> Box<dyn FrameEncoder> {
+        self.codec.create_encoder(&self.create_entry_context(references), None)
     }
 
-    pub fn create_decoder(&self) -> Box<dyn FrameDecoder> {
-        self.codec.create_decoder(&create_stream_context(&self.entry_context.0, &self.entry_context.1), None)
+    pub fn create_decoder(&self, references: References) -> Box<dyn FrameDecoder> {
+        self.codec.create_decoder(&self.create_entry_context(references), None)
+    }
+
+    fn create_entry_context(&self, references: References) -> StreamContext {
+        StreamContext { references, ..create_stream_context(&self.entry_context.0, &self.entry_context.1) }
     }
 }
 
 pub(super) fn create_stream_context(from: &DotSet, scope: &BoardSet) -> StreamContext {
-    StreamContext { from: from.clone(), boards: scope.iter().collect() }
+    StreamContext { from: from.clone(), boards: scope.iter().collect(), references: References::None }
 }

@@ -89,6 +89,7 @@ impl Components {
             Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
             Message::BaseRejected(mismatch) => {
                 self.opening.receive_rejection(mismatch.as_ref(), channel)?;
+                channel.has_base_mismatch |= mismatch.is_some();
                 (self.fetch, self.announce, self.gossip, channel.sent_dots) = Default::default();
                 self.is_unsubscribed = false;
             }
@@ -167,7 +168,7 @@ impl Components {
             }
             Message::ClaimSeen(number) => inputs.hub.update_link(|link| link.seen_claim_number = number),
             Message::Subscribed(is_subscribed) => peer.is_unsubscribed = !is_subscribed,
-            Message::Push(push) => self.announce.receive_push(&push, channel)?,
+            Message::Push(push) => self.announce.receive_push(&push, inputs, channel)?,
             Message::Receipt(bytes) => record_stored_entries(
                 DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?,
                 inputs,

@@ -7,11 +7,12 @@ use super::codec::{FrameDecoder, FrameEncoder};
 use super::sets::Encoding;
 use super::wire::Frame;
 use crate::codec::{
-    DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
-    decode_bulk_piece, encode_bulk_piece,
+    DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, References, SlotPosition,
+    TransferContext, decode_bulk_piece, encode_bulk_piece,
 };
 use crate::items::BoardMap;
-use crate::{BoardId, DecodeError, Entry};
+use crate::store::{StoreError, StoreReader};
+use crate::{BoardId, DecodeError, DotSet, Entry};
 
 /// An entry or a slot above this length gets a bulk frame of its own, which is the same from every peer.
 pub(super) const LARGE_VALUE_LENGTH: usize = 24 << 10;
@@ -22,6 +23,9 @@ const COMPACT_FRAME_LENGTHS: (usize, usize) = (1 << 10, 4 << 10);
 
 /// The uncompressed length of a bulk frame on an uplink.
 const MIN_BULK_FRAME_LENGTH: usize = 16 << 10;
+
+/// A stream refers to entries of about this many bytes at most. More would exceed the memory of its models.
+const MAX_REFERENCE_LENGTH: usize = 2 << 20;
 
 /// The usual length of an entry's header in a bulk frame, before compression.
 const BULK_HEADER_LENGTH: u64 = 5;
@@ -97,9 +101,14 @@ pub(super) fn encode_bulk_entries(
 
 /// Encodes a stream of whole entries, in the form that suits the link at each frame.
 #[derive(Default)]
-pub(super) struct EntryWriter(Option<CompactWriter>);
+pub(super) struct EntryWriter(Option<CompactWriter>, References);
 
 impl EntryWriter {
+    /// The reader needs the same kind of `references`.
+    pub fn new(references: References) -> Self {
+        Self(None, references)
+    }
+
     /// Encodes a prefix of `entries`, which is not empty, and returns its length.
     pub fn encode_frame(
         &mut self,
@@ -111,7 +120,9 @@ impl EntryWriter {
             Some(frame_length) => encode_bulk_entries(entries, frame_length, channel),
             None => self
                 .0
-                .get_or_insert_with(|| CompactWriter::new(channel.create_encoder()))
+                .get_or_insert_with(|| {
+                    CompactWriter::new(channel.create_encoder(std::mem::take(&mut self.1)))
+                })
                 .encode_frame(entries, channel),
         }
     }
@@ -119,18 +130,36 @@ impl EntryWriter {
 
 /// The other end of an [`EntryWriter`].
 #[derive(Default)]
-pub(super) struct EntryReader(Option<Box<dyn FrameDecoder>>);
+pub(super) struct EntryReader(Option<Box<dyn FrameDecoder>>, References);
 
 impl EntryReader {
+    pub fn new(references: References) -> Self {
+        Self(None, references)
+    }
+
     pub fn decode_frame(&mut self, frame: &Frame, channel: &Channel) -> Result<Vec<Entry>, DecodeError> {
         let entries = match frame {
             Frame::Bulk(bytes) => channel.codec.decode_bulk(bytes)?,
-            Frame::Compact(bytes) => {
-                self.0.get_or_insert_with(|| channel.create_decoder()).decode_frame(bytes)?
-            }
+            Frame::Compact(bytes) => self
+                .0
+                .get_or_insert_with(|| channel.create_decoder(std::mem::take(&mut self.1)))
+                .decode_frame(bytes)?,
         };
         check_whole(entries)
     }
+}
+
+/// The entries `dots` as the references of a stream, without the large ones.
+pub(super) fn read_references(store: &dyn StoreReader, dots: &DotSet) -> Result<References, StoreError> {
+    let (mut entries, mut length) = (Vec::new(), 0);
+    store.scan_dots(dots, &mut |entry| {
+        if entry.body.len() <= LARGE_VALUE_LENGTH && length < MAX_REFERENCE_LENGTH {
+            length += entry.body.len();
+            entries.push(entry.to_entry());
+        }
+    })?;
+    entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+    Ok(if dots.is_empty() { References::None } else { References::Entries(entries) })
 }
 
 pub(super) fn check_whole(entries: Vec<Entry>) -> Result<Vec<Entry>, DecodeError> {

@@ -17,5 +17,6 @@ mod satellite;
 mod scoped;
 mod season;
 mod uplinks;
+mod uploads;
 mod vectors;
 mod write_offs;

@@ -14,7 +14,7 @@ const LIVE_ENTRY_COUNT: usize = 200;
 
 /// Measures a tablet's own `entries`, and returns their bytes.
 pub fn measure_upload(from: &DotSet, entries: &[Entry], table: &mut Table) -> Result<f64> {
-    let context = StreamContext { from: from.clone(), boards: Vec::new() };
+    let context = StreamContext { from: from.clone(), ..Default::default() };
     let (length, bits) = measure_stream(&context, None, entries, FRAME_LENGTH)?;
     table.add_accounts("upload", length, &bits);
     Ok(length as f64)
@@ -27,7 +27,11 @@ pub fn measure_catch_up(
     entries: &[Entry],
     table: &mut Table,
 ) -> Result<()> {
-    let context = StreamContext { from: from.clone(), boards: boards[0].keys().copied().collect() };
+    let context = StreamContext {
+        from: from.clone(),
+        boards: boards[0].keys().copied().collect(),
+        ..Default::default()
+    };
     let (length, bits) = measure_stream(&context, Some(boards), entries, FRAME_LENGTH)?;
     table.add_cell("catch-up with every entry", length as f64);
     table.add_cell("  metadata per entry", count_metadata(&bits) / entries.len() as f64);
@@ -36,7 +40,7 @@ pub fn measure_catch_up(
 
 /// Measures the fleet's whole `entries`, which follow `from`.
 pub fn measure_relaying(from: &DotSet, mut entries: Vec<Entry>, table: &mut Table) -> Result<()> {
-    let context = StreamContext { from: from.clone(), boards: Vec::new() };
+    let context = StreamContext { from: from.clone(), ..Default::default() };
     let live = &entries[..entries.len().min(LIVE_ENTRY_COUNT)];
     table.add_cell(
         "live entry, one per frame",

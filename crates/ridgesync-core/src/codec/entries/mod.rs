@@ -1,17 +1,21 @@
 //! One entry of a stream: its header, its shape, its boards, then its operations.
 
 mod absent_fields;
+mod known_tasks;
 mod layout;
 mod operations;
 mod payloads;
+mod slot_hashes;
 mod targets;
 mod versions;
 mod write_times;
 
 use smallvec::SmallVec;
 
+use self::known_tasks::KnownTasks;
 pub use self::layout::SourceEntry;
 use self::operations::OperationModel;
+use self::slot_hashes::SlotHashModel;
 use self::targets::TargetModel;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::BitModel;
@@ -22,7 +26,7 @@ use crate::codec::models::shapes::ShapeModel;
 use crate::codec::models::stamps::EntryStampModel;
 use crate::codec::shared::SharedModels;
 use crate::codec::shared::dictionary::Dictionary;
-use crate::codec::stream_context::StreamContext;
+use crate::codec::stream_context::{References, StreamContext};
 use crate::codec::writers::WriterModel;
 use crate::entry::RequestHash;
 use crate::{BoardId, DecodeError, Dot, EntryRef, Stamp};
@@ -74,7 +78,17 @@ impl EntryModel {
     pub fn new(context: &StreamContext, dictionary: Option<Dictionary>) -> Box<Self> {
         let (shared, writers) =
             (SharedModels::new(&context.boards, dictionary), WriterModel::new(context.from.clone()));
-        Box::new(Self { shared, writers, ..Self::default() })
+        let mut model = Box::new(Self { shared, writers, ..Self::default() });
+        match &context.references {
+            References::None => {}
+            References::SlotHashes(boards) => model.targets.hashes = Some(SlotHashModel::new(boards.clone())),
+            // Both sides stop at the same error.
+            References::Entries(entries) => {
+                model.operations.known_tasks =
+                    KnownTasks::load(entries, &mut model.shared).unwrap_or_default()
+            }
+        }
+        model
     }
 
     /// Codes `entry`, and returns its dot and stamp. A decoder appends the body to `output`. `source` is scratch

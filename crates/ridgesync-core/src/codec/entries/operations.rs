@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::EntryContext;
 use super::absent_fields::{AbsentFieldModel, KnownAbsentField, KnownAbsentFields};
+use super::known_tasks::KnownTasks;
 use super::layout::{EntryBuilder, derive_repair_content};
 use super::payloads::{Payload, PayloadContext, PayloadModel, PayloadUsage};
 use super::targets::Target;
@@ -65,6 +66,10 @@ pub struct OperationModel {
     pub builder: EntryBuilder,
     /// The entry starts it.
     pub write_times: WriteTimeModel,
+    /// The stream starts them.
+    pub known_tasks: KnownTasks,
+    /// By the number of the task's known boards that are left to name.
+    is_known_board: [BitModel; 3],
     /// Of the operation being coded, and of those that it implies.
     time: Option<WriteTime>,
     payloads: PayloadModel,
@@ -346,12 +351,25 @@ impl OperationModel {
         let own_board = shared.slots.get(slot).board;
         let mut boards: SmallVec<[BoardIndex; 4]> = SmallVec::new();
         let own_id = shared.boards.get_id(own_board);
+        let task = self.known_tasks.find_task(shared.slots.get_key(slot));
+        let mut known_boards = task.map(|task| task.boards.clone()).unwrap_or_default();
+        known_boards.retain(|board| *board != own_board);
         let locations = self.locations.code(
             coder,
             locations,
-            (own_id, Timeline { latest: context.stamp, likely_stamps: &[] }),
+            (
+                own_id,
+                Timeline { latest: context.stamp, likely_stamps: task.map_or(&[], |task| &task.stamps) },
+            ),
             |coder, id| {
-                let board = shared.boards.code(coder, id, context.group, BoardRole::Destination)?;
+                let index = known_boards.iter().position(|&board| shared.boards.get_id(board) == id);
+                let count = known_boards.len();
+                let board = if count > 0 && self.is_known_board[count.min(3) - 1].code(coder, index.is_some())
+                {
+                    known_boards.remove(coder.code_index(index.unwrap_or(0), count)?)
+                } else {
+                    shared.boards.code(coder, id, context.group, BoardRole::Destination)?
+                };
                 boards.push(board);
                 Ok(shared.boards.get_id(board))
             },

@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::EntryContext;
+use super::slot_hashes::SlotHashModel;
 use crate::codec::columns::Column;
 use crate::codec::entropy::numbers::{BitModel, get_width};
 use crate::codec::entropy::range_coder::Coder;
@@ -34,6 +35,8 @@ pub type Targets = SmallVec<[Target; 4]>;
 /// The models of targets.
 #[derive(Default)]
 pub struct TargetModel {
+    /// Present if the receiver has every slot that an entry changes and the stream has not added.
+    pub hashes: Option<SlotHashModel>,
     /// By kind, likely class and what is known of the board: is the slot unknown, is it of the likely class,
     /// is it of the first other class.
     classes: [[[[BitModel; 3]; 8]; 2]; OperationKind::ALL.len()],
@@ -109,8 +112,16 @@ impl TargetModel {
                     coder.set_column(Column::NewIds);
                     let key = get_item(target.source);
                     target.payload_slot = self.code_departure(coder, key, signature.kind, context, shared)?;
-                    let key = match target.payload_slot {
-                        Some(slot) => shared.slots.get_key(slot),
+                    let has_slot = !matches!(signature.kind, OperationKind::Create | OperationKind::MoveIn);
+                    let known_key = match (target.payload_slot, &mut self.hashes) {
+                        (Some(slot), _) => Some(shared.slots.get_key(slot)),
+                        (None, Some(hashes)) if has_slot => {
+                            hashes.code(coder, key, shared.boards.get_id(board))?
+                        }
+                        _ => None,
+                    };
+                    let key = match known_key {
+                        Some(key) => key,
                         None => {
                             let model = if is_supply {
                                 2

@@ -108,7 +108,8 @@ fn count_digits(id: &[u8]) -> usize {
     id.iter().rev().take(MAX_DIGIT_COUNT).take_while(|byte| byte.is_ascii_digit()).count()
 }
 
-fn extract_pattern(id: &[u8]) -> SmallVec<[u8; 64]> {
+/// `id` with zeros in place of the number that it ends with.
+pub fn extract_pattern(id: &[u8]) -> SmallVec<[u8; 64]> {
     let mut pattern = SmallVec::from_slice(id);
     pattern[id.len() - count_digits(id)..].fill(b'0');
     pattern

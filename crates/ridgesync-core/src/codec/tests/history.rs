@@ -93,7 +93,7 @@ impl History {
         let [receiver_boards, mut sender_boards] = [(); 2].map(|()| self.build_coalesced_boards(&from));
         self.apply_entries(&mut sender_boards, &sender_cut.difference(&from));
         CatchUp {
-            context: StreamContext { from, boards: scope },
+            context: StreamContext { from, boards: scope, ..StreamContext::default() },
             receiver_boards,
             sender_boards,
             sent,

@@ -4,6 +4,7 @@ mod differences;
 mod history;
 mod malformed;
 mod models;
+mod references;
 mod stateless;
 mod streams;
 mod transfers;

@@ -178,7 +178,7 @@ pub fn create_regular_catch_up() -> CatchUp {
         entry.dot.writer = WriterId::new(DeviceId((index * index % 11) as u32), 1);
         sent.push(entry);
     }
-    let context = crate::codec::StreamContext { from: DotSet::new(), boards: scope };
+    let context = crate::codec::StreamContext { from: DotSet::new(), boards: scope, ..Default::default() };
     CatchUp { context, receiver_boards, sender_boards: boards, sent, unsent: Vec::new() }
 }
 
@@ -202,6 +202,10 @@ fn commit(boards: &mut BoardMap, sequence: u64, operations: &[Operation]) -> Ent
 }
 
 fn create_catch_up(receiver_boards: BoardMap, sender_boards: BoardMap, sent: Vec<Entry>) -> CatchUp {
-    let context = crate::codec::StreamContext { from: DotSet::new(), boards: vec![SOURCE, DESTINATION] };
+    let context = crate::codec::StreamContext {
+        from: DotSet::new(),
+        boards: vec![SOURCE, DESTINATION],
+        ..Default::default()
+    };
     CatchUp { context, receiver_boards, sender_boards, sent, unsent: Vec::new() }
 }

@@ -142,8 +142,13 @@ impl Announce {
             deliveries.iter().filter(|delivery| matches!(delivery, Delivery::Cut(_))).count() as u64;
     }
 
-    pub fn receive_push(&mut self, push: &Push, channel: &mut Channel) -> Result<(), DecodeError> {
-        self.pushes.receive_push(push, channel)
+    pub fn receive_push(
+        &mut self,
+        push: &Push,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), DecodeError> {
+        self.pushes.receive_push(push, inputs, channel)
     }
 
     /// Reports which of the peer's own entries are now stored, and asks for what pushed entries wait for.

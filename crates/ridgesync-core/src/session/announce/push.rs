@@ -2,11 +2,12 @@
 
 use super::Urgency;
 use crate::board_set::BoardFilter;
+use crate::codec::References;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::frames::{EntryReader, EntryWriter, is_large};
 use crate::session::wire::{Message, Push};
 use crate::store::StoreError;
-use crate::{DecodeError, Dot, DotSet, Entry};
+use crate::{DecodeError, Dot, DotSet, Entry, ProtocolPath};
 
 /// Up to this many unforwarded entries go to an archive before it has answered, which saves a round trip.
 const MAX_EARLY_UPLOAD_COUNT: u64 = 8_192;
@@ -21,7 +22,10 @@ const MAX_INSPECTED_COUNT: u64 = 4_096;
 #[derive(Default)]
 pub struct Pushes {
     writer: EntryWriter,
-    reader: EntryReader,
+    /// From the first frame of the peer's encoder on.
+    reader: Option<EntryReader>,
+    /// Whether the rest of that encoder's frames is skipped, since a slot hash could not be resolved.
+    is_skipping: bool,
     /// The entries that the peer has pushed since the last poll.
     received: DotSet,
 }
@@ -48,10 +52,10 @@ impl Pushes {
         // A response that was interrupted has followed an upload.
         let is_resumed = state.transfer.is_some()
             || !state.find_covered(&state.active).difference(&state.whole).is_subset(from);
-        let mut entries = Vec::new();
+        let (unarchived, mut entries) =
+            (unarchived.filter_devices(|device| device != config.peer), Vec::new());
         if channel.link.is_uplink() && !is_resumed {
-            entries =
-                read_entries(&unarchived.filter_devices(|device| device != config.peer).union(&unforwarded))?;
+            entries = read_entries(&unarchived.union(&unforwarded))?;
         }
         if entries.is_empty()
             || entries.iter().map(|entry| entry.body.len()).sum::<usize>() > MAX_SPECULATIVE_UPLOAD_LENGTH
@@ -60,7 +64,13 @@ impl Pushes {
         }
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         entries.truncate(entries.iter().take_while(|entry| !is_large(entry)).count());
-        self.send_entries(&entries, true, channel);
+        // The archive then shows the causal past of the entries, and so has the slots that they change.
+        let has_slot_hashes = !channel.has_base_mismatch
+            && unarchived.is_subset(&entries.iter().map(|entry| entry.dot).collect());
+        if has_slot_hashes {
+            self.writer = EntryWriter::new(References::SlotHashes(state.boards.clone()));
+        }
+        self.send_entries(&entries, (true, has_slot_hashes), channel);
         Ok(())
     }
 
@@ -118,15 +128,34 @@ impl Pushes {
                 urgency = urgency.into_iter().chain([entry_urgency]).min();
             }
         }
-        self.send_entries(&pushed, false, channel);
+        self.send_entries(&pushed, (false, false), channel);
         Ok(urgency)
     }
 
-    pub fn receive_push(&mut self, push: &Push, channel: &mut Channel) -> Result<(), DecodeError> {
-        let entries = self.reader.decode_frame(&push.frame, channel)?;
+    pub fn receive_push(
+        &mut self,
+        push: &Push,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), DecodeError> {
+        let reader = self.reader.get_or_insert_with(|| match push.has_slot_hashes {
+            true => EntryReader::new(References::SlotHashes(inputs.state.boards.clone())),
+            false => EntryReader::default(),
+        });
+        let entries = match (!self.is_skipping).then(|| reader.decode_frame(&push.frame, channel)).transpose()
+        {
+            // The peer's inventory follows, and this device asks for the entries that it lacks.
+            Err(_) if push.has_slot_hashes => {
+                inputs.hub.count_path(ProtocolPath::DictionaryFailed);
+                self.is_skipping = true;
+                None
+            }
+            result => result?,
+        };
         if push.ends_encoder {
-            self.reader = EntryReader::default();
+            (self.reader, self.is_skipping) = (None, false);
         }
+        let Some(entries) = entries else { return Ok(()) };
         self.received = self.received.union(&entries.iter().map(|entry| entry.dot).collect());
         channel.deliver_entries(entries, false);
         Ok(())
@@ -143,12 +172,21 @@ impl Pushes {
     }
 
     /// With `ends_encoder`, both sides free their models afterwards.
-    fn send_entries(&mut self, mut entries: &[Entry], ends_encoder: bool, channel: &mut Channel) {
+    fn send_entries(
+        &mut self,
+        mut entries: &[Entry],
+        (ends_encoder, has_slot_hashes): (bool, bool),
+        channel: &mut Channel,
+    ) {
         while !entries.is_empty() {
             let (entry_count, frame) = self.writer.encode_frame(entries, true, channel);
             entries = &entries[entry_count..];
             channel.is_output_timed = true;
-            channel.send(Message::Push(Push { frame, ends_encoder: ends_encoder && entries.is_empty() }));
+            channel.send(Message::Push(Push {
+                frame,
+                ends_encoder: ends_encoder && entries.is_empty(),
+                has_slot_hashes,
+            }));
         }
         if ends_encoder {
             self.writer = EntryWriter::default();

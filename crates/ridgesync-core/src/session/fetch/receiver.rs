@@ -3,9 +3,10 @@
 use super::snapshots::SnapshotReceiver;
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
+use crate::codec::decode_dot_set;
 use crate::session::channel::{Channel, Inputs};
 use crate::session::config::SessionError;
-use crate::session::frames::EntryReader;
+use crate::session::frames::{EntryReader, read_references};
 use crate::session::names::decode_names;
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
@@ -120,6 +121,10 @@ impl OpenStream {
             }
             (Response::Transfer(transfer), Request::CatchUp(request), receiver @ Receiver::None) => {
                 expect_entries(request, transfer.entry_count, channel);
+                if !transfer.referenced_dots.is_empty() {
+                    let dots = decode_dot_set(&transfer.referenced_dots, &DotSet::new())?;
+                    self.whole_entries = EntryReader::new(read_references(inputs.store, &dots)?);
+                }
                 let started = TransferReceiver::new(transfer, request, state, channel)?;
                 *receiver =
                     Receiver::Transfer(Box::new(started.ok_or(SessionError::UnexpectedResponse(stream.0))?));

@@ -44,7 +44,7 @@ define_paths! {
     BaselineUnknown = "baseline_unknown",
     /// A listener found another cut for the dialer's counts.
     BaseMismatch = "base_mismatch",
-    /// A response failed its checksum against this device's boards, and was requested again without them.
+    /// A frame referred to boards or entries that this device lacks, so its content was requested again.
     DictionaryFailed = "dictionary_failed",
     /// A long set was sent in parts.
     SetInParts = "set_in_parts",

@@ -5,11 +5,11 @@
 use super::plan::{Plan, Selection};
 use super::source::Source;
 use crate::board_set::BoardFilter;
-use crate::codec::{SlotPosition, TransferContext};
+use crate::codec::{References, SlotPosition, TransferContext, encode_dot_set};
 use crate::items::{BoardMap, Difference, coalesce_entries};
 use crate::session::channel::{Channel, Inputs};
-use crate::session::frames::{EntryWriter, SlotWriter, choose_bulk_length};
-use crate::session::sets::encode_heads;
+use crate::session::frames::{EntryWriter, SlotWriter, choose_bulk_length, read_references};
+use crate::session::sets::{Encoding, encode_heads};
 use crate::session::wire::{Response, Transfer, TransferSets};
 use crate::store::{StoreError, StoreReader};
 use crate::{DotSet, Entry, Stamp};
@@ -49,7 +49,7 @@ impl TransferSource {
             return Ok(None);
         }
         let (heads, stamp) = plan.find_heads(selection, &cut);
-        let header = Transfer {
+        let mut header = Transfer {
             heads: encode_heads(&heads, &cut),
             stamp,
             follows_dependencies: !heads.is_empty(),
@@ -65,10 +65,23 @@ impl TransferSource {
                 .filter(|entry| entry.as_ref().is_whole() && cut.contains(entry.dot))
                 .cloned(),
         );
+        // An archive's whole entries are mostly repairs of the conflicts that the requester's upload has caused.
+        let mut referenced = DotSet::new();
+        if state.is_archive
+            && header.uses_dictionary
+            && !entries.is_empty()
+            && channel.encoding == Encoding::Compact
+        {
+            let uploaded = plan.request.from.intersection(&plan.peer_whole).intersection(&state.whole);
+            referenced = uploaded
+                .difference(&state.applied_write_offs)
+                .filter_devices(|device| device != state.device);
+        }
+        header.referenced_dots = encode_dot_set(&referenced, &DotSet::new());
         Ok(Some(Self::create(
             plan,
             (header, difference),
-            entries,
+            (entries, read_references(store, &referenced)?),
             Some(selection),
             cut != plan.target,
             channel,
@@ -112,7 +125,14 @@ impl TransferSource {
             ..create_header(&plan, [&DotSet::new(); 3])
         };
         let entries = selection.entries.iter().filter(|entry| entry.as_ref().is_whole()).cloned().collect();
-        Ok(Some(Self::create(&plan, (header, difference), entries, Some(&selection), true, channel)))
+        Ok(Some(Self::create(
+            &plan,
+            (header, difference),
+            (entries, References::None),
+            Some(&selection),
+            true,
+            channel,
+        )))
     }
 
     /// The transfer that this device has applied last, if it brings the requester forward.
@@ -148,14 +168,21 @@ impl TransferSource {
         let difference =
             kept.difference.iter().filter(|(board, _)| plan.scope.contains(*board)).cloned().collect();
         let entries = read_entries(store, &whole.difference(&plan.peer_whole))?;
-        Ok(Some(Self::create(plan, (header, difference), entries, None, kept.cut != *state.visible, channel)))
+        Ok(Some(Self::create(
+            plan,
+            (header, difference),
+            (entries, References::None),
+            None,
+            kept.cut != *state.visible,
+            channel,
+        )))
     }
 
     /// `selection` has the entries that the sender's boards show above the base, if the header uses a dictionary.
     fn create(
         plan: &Plan<'_>,
         (header, difference): (Transfer, Difference),
-        mut entries: Vec<Entry>,
+        (mut entries, references): (Vec<Entry>, References),
         selection: Option<&Selection>,
         has_more: bool,
         channel: &Channel,
@@ -177,7 +204,7 @@ impl TransferSource {
         let bulk_length = choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local());
         let source = Self {
             entries,
-            entry_writer: EntryWriter::default(),
+            entry_writer: EntryWriter::new(references),
             slot_writer: SlotWriter::new(&context, difference.into_iter(), dictionary, bulk_length),
             entry_count: header.entry_count as usize,
             has_more,
@@ -223,6 +250,7 @@ fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transf
         uses_dictionary: plan.active.is_some_and(|active| active.allows_dictionary)
             && plan.request.from.is_subset(&plan.inputs.state.visible),
         entry_count: 0,
+        referenced_dots: Vec::new(),
     }
 }
 

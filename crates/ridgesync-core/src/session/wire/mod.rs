@@ -236,6 +236,8 @@ pub(super) struct Push {
     pub frame: Frame,
     /// Whether the next push starts with a new encoder.
     pub ends_encoder: bool,
+    /// Whether the encoder names the receiver's slots by hashes. If that fails, the receiver skips the encoder's frames.
+    pub has_slot_hashes: bool,
 }
 
 /// Entries, or slots of a difference.
@@ -416,6 +418,8 @@ pub(super) struct Transfer {
     pub age: Option<Age>,
     pub uses_dictionary: bool,
     pub entry_count: u64,
+    /// The requester's entries that the response's whole entries refer to, coded against the empty set.
+    pub referenced_dots: Vec<u8>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

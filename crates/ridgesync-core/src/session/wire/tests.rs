@@ -73,7 +73,7 @@ fn list_messages() -> Vec<Message> {
         ),
         Message::ClaimSeen(5),
         Message::Subscribed(true),
-        Message::Push(Push { frame: Frame::Compact(bytes()), ends_encoder: true }),
+        Message::Push(Push { frame: Frame::Compact(bytes()), ends_encoder: true, has_slot_hashes: false }),
         Message::Receipt(bytes()),
         Message::Synced,
         request(Request::Names(Some(refer(1)))),
@@ -121,6 +121,7 @@ fn list_messages() -> Vec<Message> {
             age,
             uses_dictionary: false,
             entry_count: 6,
+            referenced_dots: bytes(),
         })),
         respond(Response::Snapshots(SnapshotRun {
             cut: refer(1),
