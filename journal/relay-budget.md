@@ -16,6 +16,14 @@ My first guess, that the gateway of finding 41 was full of unarchived entries, w
 | Unarchived entries were requested before those of a refill. | They took each free byte again. | The refill is stream 16. |
 | Snapshots took three quarters of the budget, whatever the unarchived entries had. | Up to 1.75 budgets | Their limit falls once the budget is exceeded. |
 
+Boards that together exceed a relay's room stalled too, which a season's camp reaches with the default budget:
+
+| cause | fix |
+|---|---|
+| A gateway that was full of its camp's boards had no room for the one that a tablet joined. | Boards that a device waits for are requested first, and displace the others. |
+| A stale tablet asked for all its boards until it had all, so a relay brought the same part each time. | `JoinRequest` names the snapshots that are still lacking. A far tablet that joins one board also no longer asks for snapshots of all. |
+| A relay kept an old snapshot from a stale crew mate, and its replacement exceeded the limit. | The oldest go first. Dropping all, and not charging for replacements, both cycled. |
+
 ## Options for the deadlock
 
 | option | verdict |

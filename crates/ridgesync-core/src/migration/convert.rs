@@ -324,12 +324,13 @@ impl From<store3::Neighborhood> for Neighborhood {
 
 impl From<store3::JoinRequest> for JoinRequest {
     fn from(stored: store3::JoinRequest) -> Self {
+        let boards: BoardSet = stored.boards.into();
         Self {
             device: DeviceId(stored.device),
             version: Stamp(stored.version),
-            boards: stored.boards.into(),
+            boards: boards.clone(),
             hop_count: stored.hop_count,
-            needs_snapshots: true,
+            snapshot_boards: boards,
         }
     }
 }

@@ -75,8 +75,8 @@ impl<S: Store> Replica<S> {
             replica.state.counters.clock.compare(now.wall_s);
             if !has_worked {
                 replica.publish_join_request(now)?;
-                replica.drop_unneeded_snapshots()?;
                 replica.measure_cached_boards();
+                replica.drop_unneeded_snapshots()?;
             }
             Ok(has_worked || replica.update_gateway_boards(now)?)
         })
@@ -173,20 +173,24 @@ impl<S: Store> Replica<S> {
     /// Keeps this device's join request equal to the snapshots that it needs.
     fn publish_join_request(&mut self, now: Time) -> Result<(), StoreError> {
         let state = &self.state;
+        let published = state.neighborhood.requests.get(&state.device);
         // A gateway passes on the requests of its tablets.
-        let mut boards = if state.is_gateway() { BoardSet::default() } else { state.list_needed_snapshots() };
-        let needs_snapshots = !boards.is_empty();
-        if state.lag.needs_history && !state.is_gateway() {
-            boards = boards.union(&state.active);
-        }
-        let is_published = match state.neighborhood.requests.get(&state.device) {
-            Some((request, wall_s)) => {
-                (&request.boards, request.needs_snapshots) == (&boards, needs_snapshots)
-                    && (boards.is_empty() || wall_s.abs_diff(now.wall_s) < REQUEST_RENEWAL_S)
+        let (mut boards, mut snapshot_boards) = (BoardSet::default(), BoardSet::default());
+        if !state.is_gateway() && !state.is_archive {
+            (boards, snapshot_boards) = (state.list_needed_snapshots(), state.find_lacking_snapshots());
+            if state.lag.needs_history {
+                boards = boards.union(&state.active);
             }
-            None => boards.is_empty(),
-        };
-        if is_published || state.is_archive {
+        }
+        let is_published = published.map_or(boards.is_empty(), |(request, wall_s)| {
+            // Each piece of a running download would shorten the request again.
+            let is_shrinking = boards.is_subset(&request.boards)
+                && snapshot_boards.is_subset(&request.snapshot_boards)
+                && self.downloads.is_open(Download::Other, now);
+            (is_shrinking || (&request.boards, &request.snapshot_boards) == (&boards, &snapshot_boards))
+                && (boards.is_empty() || wall_s.abs_diff(now.wall_s) < REQUEST_RENEWAL_S)
+        });
+        if is_published {
             return Ok(());
         }
         let request = JoinRequest {
@@ -194,7 +198,7 @@ impl<S: Store> Replica<S> {
             version: self.state.counters.clock.issue_stamp(now.wall_s),
             boards,
             hop_count: 0,
-            needs_snapshots,
+            snapshot_boards,
         };
         self.record(Event::JoinRequested { request, wall_s: now.wall_s })
     }
@@ -205,9 +209,8 @@ impl<S: Store> Replica<S> {
         if snapshots.origins.is_empty() {
             return Ok(());
         }
-        let has_room = state.volatile.cached_bytes <= state.get_max_cached_bytes();
-        let requested = has_room.then(|| state.neighborhood.collect_requested_boards());
-        let carried = requested.unwrap_or_default().difference(&state.active);
+        let carried = state.neighborhood.collect_requested_boards().difference(&state.active);
+        let carried = carried.difference(&state.select_excess_boards());
         let staged =
             snapshots.get_staged_boards().difference(&carried).difference(&state.list_needed_snapshots());
         // The heads of an empty board are in every cut, though no archive may know of the board.
@@ -227,7 +230,9 @@ impl<S: Store> Replica<S> {
             Ok(())
         } else {
             self.measured_update_count = None;
-            self.record(Event::SnapshotsDropped { staged, retained })
+            self.record(Event::SnapshotsDropped { staged, retained })?;
+            self.measure_cached_boards();
+            Ok(())
         }
     }
 }

@@ -7,7 +7,7 @@
 use super::Replica;
 use crate::state::Event;
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Time};
+use crate::{BoardSet, Time};
 
 impl<S: Store> Replica<S> {
     /// Makes a gateway's boards those that its neighbors need. Returns whether that changed any.
@@ -28,7 +28,7 @@ impl<S: Store> Replica<S> {
         if state.needs_rebase() || !state.meetings.values().any(is_recent_archive) {
             needed = BoardSet::default();
         }
-        let leave = cached.difference(&needed).union(&self.select_excess_boards());
+        let leave = cached.difference(&needed).union(&state.select_excess_boards());
         let join = needed.difference(&cached);
         if join.is_empty() && leave.is_empty() {
             return Ok(false);
@@ -57,27 +57,8 @@ impl<S: Store> Replica<S> {
         {
             return;
         }
-        let staged = state.snapshots.get_staged_boards();
-        state.volatile.cached_bytes = if state.is_gateway() {
-            state.snapshots.count_staged_bytes(staged)
-                + state.boards.values().map(|slots| slots.count_bytes()).sum::<u64>()
-        } else {
-            state.snapshots.count_staged_bytes(&staged.difference(&state.list_needed_snapshots()))
-        };
-    }
-
-    /// The largest boards, as far as they exceed the budget. Joining them again brings no snapshot until one fits.
-    fn select_excess_boards(&self) -> BoardSet {
-        let mut excess_bytes =
-            self.state.volatile.cached_bytes.saturating_sub(self.state.get_max_cached_bytes());
-        let boards = self.state.boards.iter().take_while(|_| excess_bytes > 0);
-        let mut sizes: Vec<(u64, BoardId)> =
-            boards.map(|(board, slots)| (slots.count_bytes(), *board)).collect();
-        sizes.sort_unstable();
-        let is_excess = |(size, _): &(u64, BoardId)| {
-            let remaining_bytes = excess_bytes.saturating_sub(*size);
-            std::mem::replace(&mut excess_bytes, remaining_bytes) > 0
-        };
-        sizes.into_iter().rev().take_while(is_excess).map(|(_, board)| board).collect()
+        let active = state.boards.values().take_while(|_| state.is_gateway());
+        state.volatile.cached_bytes = state.snapshots.count_staged_bytes(&state.collect_cached_boards())
+            + active.map(|slots| slots.count_bytes()).sum::<u64>();
     }
 }

@@ -223,7 +223,7 @@ impl<S: Store> Replica<S> {
         // A device with an emptied disk or a corrected clock can issue a lower version than that of its last request.
         if let Some((known, _)) = self.state.neighborhood.requests.get(&request.device)
             && request.hop_count == 0
-            && (&known.boards, known.needs_snapshots) != (&request.boards, request.needs_snapshots)
+            && (&known.boards, &known.snapshot_boards) != (&request.boards, &request.snapshot_boards)
         {
             request.version = request.version.max(Stamp(known.version.0.saturating_add(1)));
         }

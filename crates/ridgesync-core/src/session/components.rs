@@ -138,7 +138,7 @@ impl Components {
                 version,
                 boards,
                 hop_count,
-                needs_snapshots,
+                snapshot_boards,
             }) => {
                 self.gossip.record_join_request(device, version);
                 channel.deliveries.push(Delivery::JoinRequest(JoinRequest {
@@ -146,7 +146,7 @@ impl Components {
                     version,
                     boards: boards.set,
                     hop_count,
-                    needs_snapshots,
+                    snapshot_boards: snapshot_boards.set,
                 }));
             }
             Message::RefillRequest(wire::RefillRequest { archive, time_s, dots }) => {

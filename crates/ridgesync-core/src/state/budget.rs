@@ -3,8 +3,11 @@
 //! In descending priority, the kinds are entries on their way to an archive, boards and snapshots for other devices,
 //! and archived history. A request for one kind is limited only by the kinds above it (journal/relay-budget.md).
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use super::State;
-use crate::{DotSet, EntryRef};
+use crate::{BoardId, BoardSet, DotSet, EntryRef};
 
 /// Snapshots are in memory, so a tablet carries at most this many bytes of them, whatever its relay budget.
 const MAX_CARRIED_BYTES: u64 = 32 << 20;
@@ -74,6 +77,55 @@ impl State {
     /// The part of that which is not used.
     pub fn count_free_snapshot_bytes(&self) -> u64 {
         self.get_max_cached_bytes().saturating_sub(self.volatile.cached_bytes)
+    }
+
+    /// The boards that this device keeps only for others, as active boards or as snapshots.
+    pub fn collect_cached_boards(&self) -> BoardSet {
+        let staged = self.snapshots.get_staged_boards();
+        if self.is_gateway() {
+            staged.union(&self.active)
+        } else {
+            staged.difference(&self.active).difference(&self.joining)
+        }
+    }
+
+    /// The cached boards that exceed their limit: first those that no device waits for, then the oldest, then the largest.
+    pub fn select_excess_boards(&self) -> BoardSet {
+        let mut excess_bytes = self.volatile.cached_bytes.saturating_sub(self.get_max_cached_bytes());
+        if excess_bytes == 0 {
+            return BoardSet::default();
+        }
+        let requested = self.neighborhood.collect_requested_boards();
+        let entry_counts: BTreeMap<u64, u64> =
+            self.snapshots.origins.iter().map(|(id, origin)| (*id, origin.cut.count_dots())).collect();
+        let mut ranked: Vec<BoardId> = self.collect_cached_boards().iter().collect();
+        ranked.sort_by_cached_key(|&board| {
+            let staged = self.snapshots.staged.get(&board);
+            let entry_count = staged.map_or(u64::MAX, |pieces| entry_counts[&pieces[0].origin_id]);
+            (requested.contains(board), entry_count, Reverse(self.count_cached_bytes(board)))
+        });
+        let is_excess = |board: &BoardId| {
+            let remaining_bytes = excess_bytes.saturating_sub(self.count_cached_bytes(*board));
+            std::mem::replace(&mut excess_bytes, remaining_bytes) > 0
+        };
+        ranked.into_iter().take_while(is_excess).collect()
+    }
+
+    /// The memory of the cached `board`.
+    fn count_cached_bytes(&self, board: BoardId) -> u64 {
+        let pieces = self.snapshots.staged.get(&board).into_iter().flatten().map(|piece| &piece.slots);
+        pieces.chain(self.boards.get(&board)).map(|slots| slots.count_bytes()).sum()
+    }
+
+    /// The bytes that a gateway has for the snapshots of `boards`. Boards that a device waits for displace the others.
+    pub fn count_claimable_snapshot_bytes(&self, boards: &BoardSet) -> u64 {
+        let requested = self.neighborhood.collect_requested_boards();
+        if !boards.is_subset(&requested) {
+            return self.count_free_snapshot_bytes() + self.snapshots.count_staged_bytes(boards);
+        }
+        let used_bytes =
+            requested.difference(boards).iter().map(|board| self.count_cached_bytes(board)).sum();
+        self.get_max_cached_bytes().saturating_sub(used_bytes)
     }
 
     /// Archived entries outside the neighborhood leave this much of the budget to more urgent relay data.

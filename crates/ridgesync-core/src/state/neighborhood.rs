@@ -32,8 +32,8 @@ pub struct JoinRequest {
     pub(crate) version: Stamp,
     pub(crate) boards: BoardSet,
     pub(crate) hop_count: u8,
-    /// If not, it needs only their history.
-    pub(crate) needs_snapshots: bool,
+    /// Those of `boards` of which it lacks a usable snapshot. Of the others it needs only the history.
+    pub(crate) snapshot_boards: BoardSet,
 }
 
 /// The entries that an archive knows to be archived and lacks. An empty set closes its earlier request.
@@ -155,9 +155,10 @@ impl Neighborhood {
     /// The boards of which devices other than this one and `peer` need snapshots, by hop count, ascending.
     pub fn list_foreign_requests(&self, peer: DeviceId) -> Vec<BoardSet> {
         let mut by_hop_count = self.get_requested_boards().by_hop_count.clone();
-        if let Some((own, _)) = self.requests.get(&peer).filter(|(request, _)| request.needs_snapshots) {
+        if let Some((own, _)) = self.requests.get(&peer).filter(|(own, _)| !own.snapshot_boards.is_empty()) {
             by_hop_count[usize::from(own.hop_count)] = self.collect_boards(|request| {
-                request.needs_snapshots && request.hop_count == own.hop_count && request.device != peer
+                (request.hop_count == own.hop_count && request.device != peer)
+                    .then_some(&request.snapshot_boards)
             });
         }
         by_hop_count.into_iter().skip(1).collect()
@@ -167,21 +168,24 @@ impl Neighborhood {
         self.requested_boards.get_or_init(|| {
             let max_hop_count = self.requests.values().map(|(request, _)| request.hop_count).max();
             let collect_hop = |hop_count| {
-                self.collect_boards(|request| request.needs_snapshots && request.hop_count == hop_count)
+                self.collect_boards(|request| {
+                    (request.hop_count == hop_count).then_some(&request.snapshot_boards)
+                })
             };
             let by_hop_count: Vec<BoardSet> = (0..=max_hop_count.unwrap_or(0)).map(collect_hop).collect();
             RequestedBoards {
                 snapshots: BoardSet::union_all(by_hop_count.iter().cloned()),
-                history: self.collect_boards(|request| request.hop_count > u8::from(request.needs_snapshots)),
+                history: self.collect_boards(|request| {
+                    (request.hop_count > u8::from(!request.snapshot_boards.is_empty()))
+                        .then_some(&request.boards)
+                }),
                 by_hop_count,
             }
         })
     }
 
-    fn collect_boards(&self, predicate: impl Fn(&JoinRequest) -> bool) -> BoardSet {
-        let requests =
-            self.requests.values().map(|(request, _)| request).filter(|request| predicate(request));
-        BoardSet::union_all(requests.map(|request| request.boards.clone()))
+    fn collect_boards(&self, select_boards: impl Fn(&JoinRequest) -> Option<&BoardSet>) -> BoardSet {
+        BoardSet::union_all(self.requests.values().filter_map(|(request, _)| select_boards(request).cloned()))
     }
 }
 

@@ -194,6 +194,21 @@ impl State {
         if self.needs_rebase() { self.joining.union(&self.active) } else { self.joining.clone() }
     }
 
+    /// Those of them that relays should carry. A stale device leaves out the staged ones while an active board has
+    /// none, so that a relay with room for a part brings the next part.
+    pub fn find_lacking_snapshots(&self) -> BoardSet {
+        let (needed, staged) = (self.list_needed_snapshots(), self.snapshots.get_complete_boards());
+        if !self.needs_rebase() {
+            return needed;
+        }
+        let unstaged = needed.difference(staged);
+        if !self.active.is_subset(staged) {
+            return unstaged;
+        }
+        let blocked = self.find_blocked_snapshots().intersection(&self.active);
+        unstaged.union(if blocked.is_empty() { &self.active } else { &blocked })
+    }
+
     /// The dots that must become visible before the snapshots of joining boards can be activated.
     pub fn find_required_dots(&self) -> DotSet {
         // The heads of a snapshot are within its cut.

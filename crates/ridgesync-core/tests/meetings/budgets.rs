@@ -32,8 +32,12 @@ fn write_history(fleet: &mut Fleet, device: usize) {
     }
 }
 
-/// Runs round trips a minute apart until all of `devices` show the same boards, and returns their number.
-fn count_round_trips(fleet: &mut Fleet, relays: &[usize], devices: &[usize]) -> Option<usize> {
+/// Runs round trips a minute apart until all of `devices` show `boards` as the archive does, and returns their number.
+fn count_round_trips(
+    fleet: &mut Fleet,
+    relays: &[usize],
+    (devices, boards): (&[usize], &str),
+) -> Option<usize> {
     (1..=40).find(|_| {
         run_round_trip(fleet, relays);
         fleet.pass_time(60);
@@ -43,7 +47,7 @@ fn count_round_trips(fleet: &mut Fleet, relays: &[usize], devices: &[usize]) -> 
         }
         let has_same_board =
             |device, board| fleet.hash_board(device, board) == fleet.hash_board(ARCHIVE, board);
-        devices.iter().all(|&device| has_same_board(device, 'A') && has_same_board(device, 'B'))
+        devices.iter().all(|&device| boards.chars().all(|board| has_same_board(device, board)))
     })
 }
 
@@ -54,13 +58,13 @@ fn an_archive_refills_three_budgets_of_history_while_newer_entries_fill_the_rela
             let (mut fleet, relays) = create_chain(replica_sets);
             for _ in 0..3 {
                 write_history(&mut fleet, CREW[0]);
-                count_round_trips(&mut fleet, &relays, &CREW).unwrap();
+                count_round_trips(&mut fleet, &relays, (&CREW, "AB")).unwrap();
             }
             (0..unarchived_budget_count).for_each(|_| write_history(&mut fleet, CREW[0]));
             fleet.run_meeting(CREW[0], relays[0], true);
             fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, Default::default());
             fleet.run_meeting(DISPATCHER, ARCHIVE, true);
-            let count = count_round_trips(&mut fleet, &relays, &CREW);
+            let count = count_round_trips(&mut fleet, &relays, (&CREW, "AB"));
             assert!(
                 count.is_some(),
                 "relays {replica_sets:?} with {unarchived_budget_count} unarchived budgets"
@@ -80,7 +84,7 @@ fn a_relay_that_is_full_of_blocked_entries_carries_the_entry_that_blocks_them() 
         for sequence in first.sequence + 1..=last.sequence {
             relays.iter().for_each(|&relay| fleet.copy_entry(Dot { sequence, ..first }, CREW[0], relay));
         }
-        assert!(count_round_trips(&mut fleet, &relays, &CREW).is_some(), "relays {replica_sets:?}");
+        assert!(count_round_trips(&mut fleet, &relays, (&CREW, "AB")).is_some(), "relays {replica_sets:?}");
     }
 }
 
@@ -106,7 +110,7 @@ fn tablets_catch_up_with_more_history_than_fits_in_any_relay() {
         fleet.run_meeting(DISPATCHER, ARCHIVE, false);
         fleet.run_meeting(relays[relays.len() - 1], ARCHIVE, true);
         fleet.pass_time(60);
-        let count = count_round_trips(&mut fleet, &relays, &CREW);
+        let count = count_round_trips(&mut fleet, &relays, (&CREW, "AB"));
         assert!(count.is_some_and(|count| count <= 4), "{count:?} round trips with relays {replica_sets:?}");
         assert!(!fleet.get_status(CREW[0]).needs_snapshots);
     }
@@ -132,10 +136,45 @@ fn snapshots_give_way_to_unarchived_entries() {
         let status = fleet.get_status(relays[0]);
         assert!((30_000..=BUDGET_BYTES).contains(&status.relay_bytes), "{status:?}");
 
-        count_round_trips(&mut fleet, &relays, &CREW).unwrap();
+        count_round_trips(&mut fleet, &relays, (&CREW, "AB")).unwrap();
         for peer in [joiner, ARCHIVE, joiner] {
             fleet.run_meeting(relays[0], peer, true);
         }
         assert_eq!(fleet.hash_board(joiner, 'C'), fleet.hash_board(ARCHIVE, 'C'), "relay {replica_set:?}");
+    }
+}
+
+/// A fleet whose eight boards take four relay budgets, and a chain of relays.
+fn create_large_boards(replica_sets: &[&str]) -> (Fleet, Vec<usize>) {
+    let mut fleet = Fleet::new(&["*", "ABCDEFGHZ", "AB", "AB"]);
+    "ABCDEFGH".chars().for_each(|board| fleet.create_large_item(DISPATCHER, board, "note", 2, 10_000));
+    fleet.run_meeting(DISPATCHER, ARCHIVE, false);
+    let relays: Vec<usize> = replica_sets.iter().map(|boards| fleet.add_device(boards)).collect();
+    relays.iter().for_each(|&relay| fleet.set_relay_budget(relay, BUDGET_BYTES));
+    (fleet, relays)
+}
+
+#[test]
+fn a_tablet_joins_more_boards_than_fit_in_any_relay() {
+    for replica_sets in CHAINS {
+        let (mut fleet, relays) = create_large_boards(replica_sets);
+        fleet.compact(ARCHIVE);
+        fleet.change_replica_set(CREW[0], "CDEFGH", "");
+        let count = count_round_trips(&mut fleet, &relays, (&CREW[..1], "ABCDEFGH"));
+        assert!(count.is_some(), "relays {replica_sets:?}: {:?}", fleet.get_status(CREW[0]));
+    }
+}
+
+#[test]
+fn a_stale_tablet_replaces_more_boards_than_fit_in_any_relay() {
+    for replica_sets in CHAINS {
+        let (mut fleet, relays) = create_large_boards(replica_sets);
+        fleet.change_replica_set(CREW[0], "CDEFGH", "");
+        fleet.run_meeting(CREW[0], ARCHIVE, false);
+        fleet.add(DISPATCHER, "ABCDEFGH");
+        fleet.run_meeting(DISPATCHER, ARCHIVE, false);
+        fleet.compact(ARCHIVE);
+        let count = count_round_trips(&mut fleet, &relays, (&CREW[..1], "ABCDEFGH"));
+        assert!(count.is_some(), "relays {replica_sets:?}: {:?}", fleet.get_status(CREW[0]));
     }
 }

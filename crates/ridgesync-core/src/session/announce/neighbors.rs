@@ -44,14 +44,14 @@ impl NeighborGossip {
             neighborhood.requests.values().filter(|(request, _)| request.device != inputs.config.peer)
         {
             if self.record_join_request(request.device, request.version) {
-                let crate::state::JoinRequest { device, version, ref boards, hop_count, needs_snapshots } =
+                let crate::state::JoinRequest { device, version, ref boards, hop_count, ref snapshot_boards } =
                     *request;
                 channel.send(Message::JoinRequest(wire::JoinRequest {
                     device,
                     version,
                     boards: boards.clone().into(),
                     hop_count,
-                    needs_snapshots,
+                    snapshot_boards: snapshot_boards.clone().into(),
                 }));
             }
         }

@@ -178,13 +178,13 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
 }
 
 fn request_own_snapshots(state: &State, boards: BoardSet) -> Option<Request> {
+    // A gateway asks first for the boards that a device waits for.
+    let requested = boards.intersection(&state.neighborhood.collect_requested_boards());
+    let boards = if state.is_gateway() && !requested.is_empty() { requested } else { boards };
     // After a write-off a snapshot at the same cut differs from the board.
     let held_cut = if state.shows_written_off() { DotSet::new() } else { state.visible.to_dots() };
-    let byte_limit = if state.is_gateway() {
-        state.count_free_snapshot_bytes() + state.snapshots.count_staged_bytes(&boards)
-    } else {
-        u64::MAX
-    };
+    let byte_limit =
+        if state.is_gateway() { state.count_claimable_snapshot_bytes(&boards) } else { u64::MAX };
     request_snapshots(state, &boards, (boards.intersection(&state.active), held_cut), byte_limit)
 }
 

@@ -179,7 +179,7 @@ pub(super) struct JoinRequest {
     pub version: Stamp,
     pub boards: SetRef<BoardSet>,
     pub hop_count: u8,
-    pub needs_snapshots: bool,
+    pub snapshot_boards: SetRef<BoardSet>,
 }
 
 /// See [`crate::state::RefillRequest`].
@@ -328,7 +328,7 @@ pub(super) struct Snapshots {
     pub held_boards: SetRef<BoardSet>,
     pub held_cut: SetRef<DotSet>,
     pub resume_ids: Vec<(BoardId, String)>,
-    /// The response ends once its slots have this many bytes in memory.
+    /// The response omits the boards whose slots would exceed this many bytes in memory.
     pub byte_limit: u64,
 }
 
@@ -467,7 +467,10 @@ impl Message {
                 visitor.visit_boards(&mut sets.directory);
             }
             Self::Neighbors(sets) => sets.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
-            Self::JoinRequest(request) => visitor.visit_boards(&mut request.boards),
+            Self::JoinRequest(request) => {
+                visitor.visit_boards(&mut request.boards);
+                visitor.visit_boards(&mut request.snapshot_boards)
+            }
             Self::Report(Report { profile: Some(profile), .. }) => {
                 visitor.visit_boards(&mut profile.reference)
             }

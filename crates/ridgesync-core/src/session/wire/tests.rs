@@ -58,7 +58,7 @@ fn list_messages() -> Vec<Message> {
             version: stamp,
             boards: refer(1),
             hop_count: 2,
-            needs_snapshots: true,
+            snapshot_boards: refer(1),
         }),
         Message::RefillRequest(RefillRequest { archive: device, time_s: 8, dots: refer(1) }),
         Message::Claim(
