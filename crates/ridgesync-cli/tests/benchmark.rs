@@ -18,13 +18,14 @@ fn read_stdout(output: Output) -> String {
 fn measurements_end_with_the_values_of_the_archive() {
     let directory = tempfile::tempdir().unwrap();
     let fleet = "--tablets 20 --items-per-board 8 --hours 12 --from-hour 4 --to-hour 12 --restarts 2";
-    let measurements = "catch-up gateway join wifi crew features headquarters device-reports archive-load failover --sessions 3 --reassignment-interval 3 \
+    let measurements = "catch-up gateway join new-tablet wifi crew features headquarters device-reports archive-load failover --sessions 3 --reassignment-interval 3 \
          --crew-round-trip-ms 120 --tablet tablet-00000,tablet-00011";
     let arguments = format!("benchmark {measurements} {fleet} --unshaped --prepared-dir prepared");
     let stdout = read_stdout(run_fleet_command(directory.path(), &arguments));
     for label in [
         "tablet-00011",
         "JSON, zstd -19",
+        "the cut and one board",
         "loopback",
         "five crew mates",
         "archive is killed",

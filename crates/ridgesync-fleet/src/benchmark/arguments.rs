@@ -72,6 +72,8 @@ pub enum Measurement {
     Crew,
     /// A current tablet joins 400 boards.
     Join,
+    /// A tablet without data joins one board, and so downloads every writer and every board's name.
+    NewTablet,
     /// Start time, memory and commit latency of a tablet.
     Tablet,
     /// The first meeting of two current tablets, and the memory of a live session.

@@ -44,7 +44,9 @@ pub(super) fn measure_catch_ups(testbed: &Testbed, tablet_names: &[String]) -> R
     Ok(table.with_summary())
 }
 
-/// The tablets catch up in turn from the archive. Then their copies do from the gateway, which has just met the archive.
+/// The tablets catch up in turn from the archive. Then their copies do from the gateway, which meets the archive after
+/// each of them, as on a live uplink. On an unshaped link the bytes include the relay data that arrives while a tablet
+/// applies its catch-up.
 pub(super) fn measure_gateway(testbed: &Testbed, tablet_names: &[String]) -> Result<Table> {
     let mut from_archive = Vec::new();
     let archive = testbed.start_archive()?;
@@ -62,7 +64,8 @@ pub(super) fn measure_gateway(testbed: &Testbed, tablet_names: &[String]) -> Res
     let (archived, mut tablets) = (read_cut(&archive)?, Vec::new());
     for ((index, name), expected) in tablet_names.iter().enumerate().zip(from_archive) {
         let tablet = testbed.start_device(name)?;
-        let actual = testbed.run_catch_up(&tablet, &gateway, index)?;
+        let actual = testbed.run_until_current(&tablet, &gateway, index)?;
+        gateway.run_meeting(&archive, testbed.create_satellite_link(0), true)?;
         ensure!(
             archived.is_subset(&read_cut(&tablet)?),
             "the gateway did not bring tablet {name:?} up to date"

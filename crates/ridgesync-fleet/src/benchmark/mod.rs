@@ -60,6 +60,7 @@ pub fn run_benchmark(
             Measurement::SmallSyncs => small_syncs::measure_small_syncs(testbed, &workload.tablets),
             Measurement::Crew => crew::measure_crew(testbed, &workload.crew, &arguments.crew_round_trips_ms),
             Measurement::Join => transfers::measure_joins(testbed, &workload.tablets),
+            Measurement::NewTablet => transfers::measure_new_tablet(testbed),
             Measurement::Tablet => tablet::measure_tablets(testbed, &workload.tablets),
             Measurement::TabletMeetings => tablet::measure_tablet_meetings(testbed, &workload.tablets),
             Measurement::Failover => failover::measure_failover(testbed, &workload.load_tablets),

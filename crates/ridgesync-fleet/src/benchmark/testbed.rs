@@ -62,6 +62,14 @@ pub(super) struct CatchUp {
 }
 
 impl Meeting {
+    fn into_catch_up(self) -> Result<CatchUp> {
+        let SyncReport { current_after_bytes: Some(bytes), current_after_ms: Some(duration_ms), .. } = self.report
+        else {
+            bail!("the meeting ended before the tablet was current: {:?}", self.report.error);
+        };
+        Ok(CatchUp { bytes: bytes as f64, duration_s: duration_ms as f64 / 1e3, meeting: self })
+    }
+
     /// The time from dialing until the dialer's boards were current.
     pub fn get_current_after_s(&self) -> f64 {
         self.report.current_after_ms.map_or(f64::NAN, |time| time as f64 / 1e3)
@@ -139,13 +147,20 @@ impl Testbed {
 
     /// Lets `tablet` meet `peer` over the satellite link with `link_index`.
     pub fn run_catch_up(&self, tablet: &Device, peer: &Device, link_index: usize) -> Result<CatchUp> {
-        let meeting = tablet.run_meeting(peer, self.create_satellite_link(link_index), self.relay)?;
-        let SyncReport { current_after_bytes: Some(bytes), current_after_ms: Some(duration_ms), .. } =
-            meeting.report
-        else {
-            bail!("the meeting ended before the tablet was current: {:?}", meeting.report.error);
-        };
-        Ok(CatchUp { bytes: bytes as f64, duration_s: duration_ms as f64 / 1e3, meeting })
+        tablet.run_meeting(peer, self.create_satellite_link(link_index), self.relay)?.into_catch_up()
+    }
+
+    /// Like [`Testbed::run_catch_up`], and cuts the link once `tablet` is current, before the rest of its relay data.
+    pub fn run_until_current(&self, tablet: &Device, peer: &Device, link_index: usize) -> Result<CatchUp> {
+        let link = peer.open_link(self.create_satellite_link(link_index))?;
+        thread::scope(|scope| {
+            let meeting = scope.spawn(|| tablet.try_meet(&link, self.relay));
+            let waited = wait_until(POLL_INTERVAL, || {
+                Ok(meeting.is_finished() || tablet.client.list_sessions()?.iter().any(|session| session.is_current))
+            });
+            link.cut();
+            waited.and(join_thread(meeting))?.into_catch_up()
+        })
     }
 
     /// A satellite link with a rate of its own. Links with the same `index` have the same address.

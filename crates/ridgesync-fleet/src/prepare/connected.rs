@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ridgesync_core::items::{self, BoardMap, ItemKind, Slot, apply_entry, build_slices};
-use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp};
+use ridgesync_core::{BoardId, DeviceId, Dot, Entry, Stamp, WriterId};
 
 use super::dependencies::DependencyTracker;
 use super::initial::{InitialBoards, derive_writer};
@@ -24,6 +24,8 @@ pub struct ConnectedFleet {
     /// How often in a day a device that commits takes a new writer, instead of `restart_count`. A run without a
     /// transaction has an empty entry. Default 0.
     pub restarts_per_day: f64,
+    /// How many copies of the fleet run beside it. A copy's entries are empty, so only cuts show them. Default 0.
+    pub copy_count: u32,
     /// The transactions before this time have been committed.
     time_s: f64,
     /// The restarts for `restarts_per_day` so far, which go through the devices in turn.
@@ -77,6 +79,7 @@ impl ConnectedFleet {
             refused_count: 0,
             restart_count: 0,
             restarts_per_day: 0.0,
+            copy_count: 0,
             time_s: 0.0,
             played_restart_count: 0,
             board_ids: initial.board_ids.clone(),
@@ -103,7 +106,7 @@ impl ConnectedFleet {
                 entries.push(Entry::new(dot, stamp, Some(author.earlier_entry.replace(dot).as_slice()), []));
             }
         }
-        entries
+        self.add_copies(entries)
     }
 
     /// Commits the remaining transactions of `events` before `end_s`, except those of `absent_devices`. Returns their
@@ -121,6 +124,21 @@ impl ConnectedFleet {
             }
         }
         self.restart_devices(end_s, absent_devices, &mut entries);
+        self.add_copies(entries)
+    }
+
+    /// Appends to `entries` those of the fleet's copies, each with the sequence number and the stamp of its original.
+    fn add_copies(&self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        // The author of the initial boards follows the devices.
+        let (original_count, device_count) = (entries.len(), self.devices.len() as u32 + 1);
+        for copy_number in 1..=self.copy_count {
+            for index in 0..original_count {
+                let Entry { dot: Dot { writer, sequence }, stamp, .. } = entries[index];
+                let device = DeviceId(writer.device().0 + copy_number * device_count);
+                let writer = derive_writer(device, writer.ordinal() - WriterId::FIRST_ORDINAL);
+                entries.push(Entry::new(Dot::new(writer, sequence), stamp, Some(&[]), []));
+            }
+        }
         entries
     }
 
