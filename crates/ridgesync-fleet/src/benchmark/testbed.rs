@@ -63,7 +63,8 @@ pub(super) struct CatchUp {
 
 impl Meeting {
     fn into_catch_up(self) -> Result<CatchUp> {
-        let SyncReport { current_after_bytes: Some(bytes), current_after_ms: Some(duration_ms), .. } = self.report
+        let SyncReport { current_after_bytes: Some(bytes), current_after_ms: Some(duration_ms), .. } =
+            self.report
         else {
             bail!("the meeting ended before the tablet was current: {:?}", self.report.error);
         };
@@ -156,7 +157,8 @@ impl Testbed {
         thread::scope(|scope| {
             let meeting = scope.spawn(|| tablet.try_meet(&link, self.relay));
             let waited = wait_until(POLL_INTERVAL, || {
-                Ok(meeting.is_finished() || tablet.client.list_sessions()?.iter().any(|session| session.is_current))
+                Ok(meeting.is_finished()
+                    || tablet.client.list_sessions()?.iter().any(|session| session.is_current))
             });
             link.cut();
             waited.and(join_thread(meeting))?.into_catch_up()

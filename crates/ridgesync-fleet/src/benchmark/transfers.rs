@@ -54,13 +54,17 @@ pub(super) fn measure_joins(testbed: &Testbed, tablet_names: &[String]) -> Resul
 /// The tablet joins the archive's last board without relay data, and then meets the archive with it.
 pub(super) fn measure_new_tablet(testbed: &Testbed) -> Result<Table> {
     let archive = testbed.start_archive()?;
-    let tablet = Device::start(&NodeCommand::new(testbed.executable(), testbed.enroll_tablet(DeviceId::MAX)?))?;
+    let tablet =
+        Device::start(&NodeCommand::new(testbed.executable(), testbed.enroll_tablet(DeviceId::MAX)?))?;
     tablet.client.change_replica_set(archive.list_active_boards()?.last().copied().as_slice(), &[])?;
     let mut table = Table::new(format!("A new tablet over {}", testbed.describe_satellite_link()));
     for (label, relay) in [("the cut and one board", false), ("the names of all boards", true)] {
         let meeting = tablet.run_meeting(&archive, testbed.create_satellite_link(0), relay)?;
         let peak_megabytes = tablet.process.read_usage().peak_memory_bytes as f64 / MEGABYTE;
-        table.add_row(label, &[("bytes", meeting.bytes), ("s", meeting.duration_s), ("tablet peak MB", peak_megabytes)]);
+        table.add_row(
+            label,
+            &[("bytes", meeting.bytes), ("s", meeting.duration_s), ("tablet peak MB", peak_megabytes)],
+        );
     }
     tablet.check_boards(&archive)?;
     Ok(table)

@@ -73,7 +73,13 @@ impl Workload {
             names.extend(workload.crew.iter().cloned().chain([UNION_NAME.to_owned()]));
         }
         let load_tablets = workload.load_tablets.clone();
-        let participants = Participants { tablets: names, load_tablets, has_gateway, has_second_archive };
+        let participants = Participants {
+            tablets: names,
+            load_tablets,
+            has_gateway,
+            has_second_archive,
+            shared: Default::default(),
+        };
         prepare_catch_up(scenario, &participants, arguments.period, directory)?;
         fs::write(&manifest_path, serde_json::to_vec(&workload)?)?;
         Ok(workload)

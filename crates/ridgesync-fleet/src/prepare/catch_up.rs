@@ -15,6 +15,7 @@ use ridgesync_core::{DeviceId, MemoryStore, Replica, ReplicaConfig, ReplicaError
 use super::connected::ConnectedFleet;
 use super::devices::{close_replica, enroll_devices, ingest_entries};
 use super::initial::InitialBoards;
+use crate::run::derive_authority_seed;
 use crate::scenario::{Device, EventKind, Scenario, resolve_picks_on_boards};
 
 /// The name of the archive's data directory, whatever the scenario calls the device.
@@ -49,7 +50,7 @@ pub struct PrepareArguments {
 #[derive(Clone, Debug, clap::Args)]
 pub struct Participants {
     /// The tablets that are offline between the two hours. Repeat the option, or list several names.
-    #[arg(long = "tablet", value_name = "NAME", required = true, num_args = 1..)]
+    #[arg(long = "tablet", value_name = "NAME", required_unless_present = "remote_tablets", num_args = 1..)]
     pub tablets: Vec<String>,
     /// More such tablets, which only load the archives: they meet no gateway, and --running-days does not apply.
     #[arg(skip)]
@@ -60,6 +61,25 @@ pub struct Participants {
     /// Add the data directory `archive-2`, of a second archive that has everything too.
     #[arg(long = "second-archive")]
     pub has_second_archive: bool,
+    #[command(flatten)]
+    #[allow(missing_docs)]
+    pub shared: SharedFleet,
+}
+
+/// What machines must agree on so that the directories that each prepares form one fleet.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Many machines")]
+pub struct SharedFleet {
+    /// The offline tablets that other machines prepare. It may include those of --tablet.
+    #[arg(long = "remote-tablet", value_name = "NAME", num_args = 1..)]
+    #[arg(requires_all = ["present_time", "fleet_seed", "is_first_contact"])]
+    pub remote_tablets: Vec<String>,
+    /// The Unix time of --to-hour [default: now].
+    #[arg(long, value_name = "SECONDS")]
+    pub present_time: Option<u32>,
+    /// The secret from which the fleet's keys are derived. For test fleets only.
+    #[arg(long, value_name = "TEXT")]
+    pub fleet_seed: Option<String>,
 }
 
 /// The time that the tablets have missed, and what precedes it.
@@ -132,7 +152,10 @@ pub fn prepare_catch_up(
         .map(|&tablet| (tablet, output_directory.join(&scenario.devices[tablet].name)))
         .collect();
     let peer_directories = add_peers(&mut scenario, participants, output_directory);
-    ridgesync::init_fleet(&output_directory.join(FLEET_NAME))?;
+    let SharedFleet { remote_tablets, present_time, fleet_seed } = &participants.shared;
+    let absent_tablets = [tablets.clone(), find_tablets(&scenario, remote_tablets)?].concat();
+    let seed = fleet_seed.as_deref().map_or_else(rand::random, derive_authority_seed);
+    ridgesync::init_fleet_with_seed(&output_directory.join(FLEET_NAME), seed)?;
     enroll_devices(
         &scenario,
         &[&peer_directories[..], &tablet_directories].concat(),
@@ -140,6 +163,7 @@ pub fn prepare_catch_up(
     )?;
 
     let now_s = SystemTime::UNIX_EPOCH.elapsed().context("the system clock is before 1970")?.as_secs();
+    let now_s = present_time.map_or(now_s, u64::from);
     let initial = InitialBoards::new(&scenario, now_s.saturating_sub(to_s.ceil() as u64))?;
     let mut archives = Vec::new();
     for (_, directory) in &peer_directories {
@@ -191,7 +215,7 @@ pub fn prepare_catch_up(
         let (shared_peers, now) = (Mutex::new(&mut peers), initial.convert_time(at));
         tablet_directories[..count].par_iter().enumerate().try_for_each(|(index, (device, directory))| {
             let mut tablet = ridgesync::open_replica(directory)?;
-            let mut peers = shared_peers.lock().unwrap_or_else(PoisonError::into_inner);
+            let lock_peers = || shared_peers.lock().unwrap_or_else(PoisonError::into_inner);
             if period.is_first_contact {
                 let config = ReplicaConfig {
                     min_coalesced_count: None,
@@ -199,12 +223,11 @@ pub fn prepare_catch_up(
                 };
                 let mut courier = Replica::open(config, MemoryStore::default())?;
                 source.load_tablet(&mut courier, *device)?;
-                peers.meet_tablet(&mut courier, index < running_count, now)?;
+                lock_peers().meet_tablet(&mut courier, index < running_count, now)?;
                 run_meeting(&mut tablet, &mut courier, false, now)?;
             } else {
-                peers.meet_tablet(&mut tablet, index < running_count, now)?;
+                lock_peers().meet_tablet(&mut tablet, index < running_count, now)?;
             }
-            drop(peers);
             maintain_replica(&mut tablet, now)?;
             if remaining_count == 0 {
                 commit_alone(&scenario, &initial, *device, &mut tablet, from_s..to_s)?;
@@ -218,7 +241,7 @@ pub fn prepare_catch_up(
     }
     report_progress(format!("Prepared {} tablets", tablets.len()));
     drop(source);
-    commit_until(&mut peers, to_s, &tablets)?;
+    commit_until(&mut peers, to_s, &absent_tablets)?;
     peers.archives.into_iter().chain(peers.gateway).try_for_each(close_replica)
 }
 

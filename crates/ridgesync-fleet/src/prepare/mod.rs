@@ -8,7 +8,7 @@ mod initial;
 
 pub use catch_up::{
     ARCHIVE_NAME, CatchUpPeriod, FLEET_NAME, GATEWAY_NAME, Participants, PrepareArguments,
-    SECOND_ARCHIVE_NAME, prepare_catch_up, run_prepare_command,
+    SECOND_ARCHIVE_NAME, SharedFleet, prepare_catch_up, run_prepare_command,
 };
 pub use connected::ConnectedFleet;
 pub use devices::prepare_devices;

@@ -32,6 +32,7 @@ pub use arguments::{RunArguments, ShardArguments};
 pub(crate) use interrupts::create_temporary_directory;
 pub use process::{NodeCommand, NodeProcess, ResourceUsage};
 pub use proxy::{LinkConditions, Proxy, Rate};
+pub(crate) use set_up::derive_authority_seed;
 pub(crate) use work_directory::copy_directory;
 
 use crate::check::check_history;

@@ -94,7 +94,7 @@ pub(super) fn create_fleet(
     Ok((fleet, history_path))
 }
 
-fn derive_authority_seed(text: &str) -> [u8; 32] {
+pub(crate) fn derive_authority_seed(text: &str) -> [u8; 32] {
     std::array::from_fn(|index| xxh3_128_with_seed(text.as_bytes(), index as u64) as u8)
 }
 
