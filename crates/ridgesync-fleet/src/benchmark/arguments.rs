@@ -18,7 +18,7 @@ pub struct BenchmarkArguments {
     /// The scenario. Without it, one is generated from the generator's options.
     #[arg(long, value_name = "FILE")]
     pub scenario: Option<PathBuf>,
-    /// The tablets that catch up [default: eight, spread over the fleet].
+    /// The tablets that catch up [default: eight, spread over the fleet]. `crew` measures the first one's crew.
     #[arg(long = "tablet", value_name = "NAME", value_delimiter = ',')]
     pub tablet_names: Vec<String>,
     /// Choose the eight tablets among the 1% that have missed the most.

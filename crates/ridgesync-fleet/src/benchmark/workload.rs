@@ -69,7 +69,9 @@ impl Workload {
                 "the scenario has {} tablets, expected {CREW_SIZE}",
                 tablets.len()
             );
-            workload.crew = add_crew_union(&mut scenario, tablets);
+            let named = arguments.tablet_names.first().and_then(|name| scenario.find_device(name));
+            let first_tablet = named.unwrap_or(tablets[tablets.len() / 4]);
+            workload.crew = add_crew_union(&mut scenario, first_tablet, tablets);
             names.extend(workload.crew.iter().cloned().chain([UNION_NAME.to_owned()]));
         }
         let load_tablets = workload.load_tablets.clone();
@@ -86,10 +88,10 @@ impl Workload {
     }
 }
 
-/// Returns one tablet and the four that share the most boards with it, and adds [`UNION_NAME`].
-fn add_crew_union(scenario: &mut Scenario, mut tablets: Vec<usize>) -> Vec<String> {
+/// Returns `first_tablet` and the four that share the most boards with it, and adds [`UNION_NAME`].
+fn add_crew_union(scenario: &mut Scenario, first_tablet: usize, mut tablets: Vec<usize>) -> Vec<String> {
     let boards = scenario.list_initial_boards();
-    let first_boards = &boards[tablets[tablets.len() / 4]];
+    let first_boards = &boards[first_tablet];
     tablets.sort_by_cached_key(|&tablet| {
         Reverse(boards[tablet].iter().filter(|board| first_boards.binary_search(board).is_ok()).count())
     });

@@ -2,7 +2,8 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, mpsc};
+use std::thread;
 use std::time::{Instant, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -10,7 +11,7 @@ use rayon::prelude::*;
 use ridgesync::DiskStore;
 use ridgesync_core::local::{apply_deliveries, run_meeting};
 use ridgesync_core::store::Store;
-use ridgesync_core::{DeviceId, MemoryStore, Replica, ReplicaConfig, ReplicaError, Time, View};
+use ridgesync_core::{DeviceId, Entry, MemoryStore, Replica, ReplicaConfig, ReplicaError, Time, View};
 
 use super::connected::ConnectedFleet;
 use super::devices::{close_replica, enroll_devices, ingest_entries};
@@ -29,6 +30,10 @@ pub const FLEET_NAME: &str = "fleet";
 const HOUR_S: f64 = 3600.0;
 /// Up to --from-hour, archives do their periodic work and running tablets meet them at this interval.
 const MEETING_INTERVAL_S: f64 = 16.0 * HOUR_S;
+/// Archives start that work this long before the tablets run. Earlier work would leave nothing but older save points.
+const MAINTENANCE_LEAD_S: f64 = ReplicaConfig::DEFAULT_RETENTION_S as f64 + 2.0 * MEETING_INTERVAL_S;
+/// The entries of this many intervals are committed ahead of the archives.
+const QUEUED_INTERVAL_COUNT: usize = 16;
 
 /// The arguments of `fleet prepare-catch-up`.
 #[derive(Clone, Debug, clap::Args)]
@@ -104,6 +109,10 @@ pub struct CatchUpPeriod {
     #[arg(long = "earlier-restarts", value_name = "COUNT", default_value_t = 0)]
     #[arg(value_parser = clap::value_parser!(u32).range(..=10_000))]
     pub earlier_restart_count: u32,
+    /// Adds this many copies of the fleet, whose entries are empty. They lengthen every cut, and nothing else.
+    #[arg(long = "fleet-copies", value_name = "COUNT", default_value_t = 0)]
+    #[arg(value_parser = clap::value_parser!(u32).range(..=100))]
+    pub copy_count: u32,
     /// The tablets become current at --from-hour through another tablet, and so have never met the archive.
     #[arg(long = "first-contact", conflicts_with = "running_days")]
     pub is_first_contact: bool,
@@ -172,11 +181,19 @@ pub fn prepare_catch_up(
     let gateway = archives.pop_if(|_| participants.has_gateway);
     let mut fleet = ConnectedFleet::new(&scenario, &initial);
     (fleet.restart_count, fleet.restarts_per_day) = (period.restart_count, period.restarts_per_day);
+    fleet.copy_count = period.copy_count;
     let earlier_entries = fleet.commit_earlier_runs(period.earlier_restart_count);
     for archive in &mut archives {
         ingest_entries(archive, earlier_entries.clone(), initial.convert_time(0.0))?;
         initial.load_archive(&scenario, archive)?;
     }
+    let meeting_times_s: Vec<f64> = (0..=(from_s / MEETING_INTERVAL_S) as u32)
+        .rev()
+        .map(|remaining_count| from_s - f64::from(remaining_count) * MEETING_INTERVAL_S)
+        .collect();
+    let scenario = Arc::new(scenario);
+    let intervals = meeting_times_s.iter().map(|&at| (at, Vec::new())).chain([(to_s, absent_tablets)]);
+    let committed = commit_intervals(fleet, scenario.clone(), intervals.collect());
     let source = Source {
         scenario: &scenario,
         initial: &initial,
@@ -190,24 +207,26 @@ pub fn prepare_catch_up(
     })?;
     report_progress(format!("Created {} boards", scenario.boards.len()));
 
-    let mut commit_until = |peers: &mut Peers, end_s, absent_devices| {
-        let entries = fleet.commit_until(&scenario.events, end_s, absent_devices);
-        let (count, refused_count) = (entries.len(), std::mem::take(&mut fleet.refused_count));
+    let running_s = from_s - f64::from(period.running_days) * 24.0 * HOUR_S;
+    let commit_until = |peers: &mut Peers, end_s| {
+        let (entries, refused_count) = committed.recv().context("the thread that commits has ended")?;
+        let count = entries.len();
         peers.archives.par_iter_mut().try_for_each(|archive| {
             ingest_entries(archive, entries.clone(), initial.convert_time(end_s))?;
-            maintain_replica(archive, initial.convert_time(end_s))
+            match end_s < running_s - MAINTENANCE_LEAD_S {
+                true => Ok(()),
+                false => maintain_replica(archive, initial.convert_time(end_s)),
+            }
         })?;
         report_progress(format!("Hour {}: {count} transactions, {refused_count} refused", end_s / HOUR_S));
         anyhow::Ok(())
     };
     let mut peers = Peers { archives, gateway };
-    for remaining_count in (0..=(from_s / MEETING_INTERVAL_S) as u32).rev() {
-        let at = from_s - f64::from(remaining_count) * MEETING_INTERVAL_S;
-        commit_until(&mut peers, at, &[])?;
-        let is_running = from_s - at <= f64::from(period.running_days) * 24.0 * HOUR_S;
-        let count = if remaining_count == 0 {
+    for at in meeting_times_s {
+        commit_until(&mut peers, at)?;
+        let count = if at == from_s {
             tablets.len()
-        } else if is_running {
+        } else if at >= running_s {
             running_count
         } else {
             0
@@ -229,20 +248,38 @@ pub fn prepare_catch_up(
                 lock_peers().meet_tablet(&mut tablet, index < running_count, now)?;
             }
             maintain_replica(&mut tablet, now)?;
-            if remaining_count == 0 {
+            if at == from_s {
                 commit_alone(&scenario, &initial, *device, &mut tablet, from_s..to_s)?;
             }
             close_replica(tablet)
         })?;
         if let Some(gateway) = peers.gateway.as_mut().filter(|_| count > 0) {
-            run_meeting(gateway, &mut peers.archives[0], true, now)?;
+            // A metered uplink leaves out the fleet's archived history too.
+            run_meeting(gateway, &mut peers.archives[0], false, now)?;
             maintain_replica(gateway, now)?;
         }
     }
     report_progress(format!("Prepared {} tablets", tablets.len()));
     drop(source);
-    commit_until(&mut peers, to_s, &absent_tablets)?;
+    commit_until(&mut peers, to_s)?;
     peers.archives.into_iter().chain(peers.gateway).try_for_each(close_replica)
+}
+
+/// Commits each of `intervals`, an end time with the devices that are absent until then, on another thread. The receiver
+/// gets each one's entries and its number of refused transactions.
+fn commit_intervals(
+    mut fleet: ConnectedFleet,
+    scenario: Arc<Scenario>,
+    intervals: Vec<(f64, Vec<usize>)>,
+) -> mpsc::Receiver<(Vec<Entry>, usize)> {
+    let (sender, receiver) = mpsc::sync_channel(QUEUED_INTERVAL_COUNT);
+    thread::spawn(move || {
+        intervals.into_iter().try_for_each(|(end_s, absent_devices)| {
+            let entries = fleet.commit_until(&scenario.events, end_s, &absent_devices);
+            sender.send((entries, std::mem::take(&mut fleet.refused_count))).ok()
+        })
+    });
+    receiver
 }
 
 /// The boards of time 0.
