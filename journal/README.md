@@ -73,7 +73,8 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [http](http.md) | Streamed reads, errors, OpenAPI and idle connections | |
 | [api-connections](api-connections.md) | Half-closed clients, JSON memory and exact numbers | |
 | [board-properties](board-properties.md) | Renaming and closing boards, and accepting conflicts | |
-| [device-reports](device-reports.md) | What an archive knows about each device | |
+| [device-reports](device-reports.md) | What an archive knows about each device | The arrival rows **superseded** by headquarters-timings |
+| [headquarters-timings](headquarters-timings.md) | Timing headquarters' features at full size, arrival rows by device, and the reports' share of bytes | |
 | [command-line](command-line.md) | The allocator, repeated imports and reading CSV | |
 | [text-and-import](text-and-import.md) | One key for names and search, and cells that an import keeps | |
 
