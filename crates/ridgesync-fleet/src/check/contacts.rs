@@ -15,8 +15,8 @@ pub(super) struct Contact {
     pub link: usize,
     /// At least two.
     pub devices: Vec<usize>,
-    /// Whether it starts with its meeting, has the device that dials, and meets no unscripted downtime. Others
-    /// depend on reconnects or on a failing disk, so they count only for the lower bound.
+    /// Whether it starts with its meeting, and meets no unscripted downtime. Others depend
+    /// on reconnects or on a failing disk, so they count only for the lower bound.
     pub is_assured: bool,
 }
 
@@ -100,7 +100,7 @@ fn list_contacts(scenario: &Scenario, authorships: &[Authorship]) -> Vec<Contact
                     start: part[0],
                     end: part[1],
                     link,
-                    is_assured: part[0] == start && present[0] == devices[0] && !has_failure,
+                    is_assured: part[0] == start && !has_failure,
                     devices: present,
                 });
             }

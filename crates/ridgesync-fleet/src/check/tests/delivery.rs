@@ -1,7 +1,7 @@
 //! Which missing transactions are undelivered, and which drops a full disk excuses.
 
 use ridgesync_core::{Dot, DotSet};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use super::script::{Script, build_meeting, build_write, get_dot};
 use crate::history::Disk;
@@ -35,6 +35,17 @@ fn only_a_meeting_with_enough_capacity_counts() {
         script.commit(0);
         assert_eq!(script.count_undelivered(), expected);
     }
+}
+
+#[test]
+fn a_meeting_counts_for_the_others_when_its_first_device_is_down() {
+    let mut script = Script::new(&[
+        build_write(1, "a", &["y"]),
+        json!({"type": "fault", "at": 2, "device": "c", "kind": "destroy"}),
+        json!({"type": "meeting", "at": 10, "duration_s": 10, "link": "wifi", "devices": ["c", "a", "b"]}),
+    ]);
+    script.commit(0);
+    assert_eq!(script.count_undelivered(), 1);
 }
 
 #[test]
