@@ -224,6 +224,7 @@ impl Components {
     pub fn poll_components(&mut self, inputs: &Inputs<'_>) -> Result<(), SessionError> {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         channel.share_table(peer, inputs.state);
+        channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
         self.opening.send_notices(inputs.state, channel);
         let may_fetch = self.crew.poll_start(inputs, channel);
         // On an uplink the first sets are named as late as possible, when the least differs.

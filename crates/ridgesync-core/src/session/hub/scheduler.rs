@@ -195,6 +195,10 @@ impl Scheduler {
         crew
     }
 
+    pub fn count_local_links(&self) -> usize {
+        self.links.values().filter(|link| !link.is_uplink).count()
+    }
+
     /// The turn `index` of the other sessions of the same link class.
     fn list_rivals(&self, id: u64, index: usize) -> impl Iterator<Item = (u64, Turn)> {
         let is_uplink = self.links.get(&id).map(|link| link.is_uplink);

@@ -40,6 +40,13 @@ const PROCESSING_ALLOWANCE_MS: u64 = 25;
 /// The bytes that the round trip of a TLS handshake carries, at least.
 const HANDSHAKE_LENGTH: u64 = 700;
 
+/// Most responses end before their link is measured, and until then get the compact encoding. That yields about 1 MB/s on
+/// a core, so among this many links it is slower than any local link.
+const MIN_CAMP_LINK_COUNT: usize = 8;
+
+/// The handshake alone takes longer than this on a link of 20 kB/s.
+const MAX_CAMP_ROUND_TRIP_MS: u64 = 30;
+
 /// From this window on, a local link is limited by CPU time rather than by bytes.
 const MIN_BULK_WINDOW_BYTES: u64 = 64 << 10;
 const MAX_BULK_FRAME_LENGTH: usize = 512 << 10;
@@ -51,6 +58,8 @@ pub struct Link {
     measured: Option<bool>,
     /// The class until then: a link between a tablet and an archive is an uplink, and any other is local.
     presumed: bool,
+    /// The number of this device's links that count as local.
+    pub local_link_count: usize,
     meter: RateMeter,
     /// Working time of either side that has delayed the timed writes, and is not yet subtracted from their time.
     working_ms: u64,
@@ -94,6 +103,7 @@ impl Link {
             is_metered: config.is_metered,
             measured: None,
             presumed,
+            local_link_count: 0,
             meter: RateMeter::default(),
             working_ms: 0,
             total_working_ms: 0,
@@ -124,9 +134,11 @@ impl Link {
         self.is_metered || self.measured == Some(true)
     }
 
-    /// Whether the link has been measured as local.
+    /// Whether the link has been measured as local, or is one of many with a short round trip, as on a camp's Wi-Fi.
     pub fn is_known_local(&self) -> bool {
-        !self.is_metered && self.measured == Some(false)
+        let is_in_camp =
+            self.local_link_count >= MIN_CAMP_LINK_COUNT && self.min_round_trip_ms <= MAX_CAMP_ROUND_TRIP_MS;
+        !self.is_uplink() && (self.measured.is_some() || is_in_camp)
     }
 
     pub fn declare_metered(&mut self) {

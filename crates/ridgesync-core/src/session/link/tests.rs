@@ -117,3 +117,13 @@ fn a_window_that_working_time_has_narrowed_keeps_bulk_frames() {
         assert_eq!(link.get_bulk_frame_length(), expected, "working_ms {working_ms}");
     }
 }
+
+#[test]
+fn only_many_links_with_a_short_round_trip_are_local_without_a_measurement() {
+    for (local_link_count, round_trip_ms, expected) in [(4, 2, false), (40, 10, true), (40, 35, false)] {
+        let mut link = Link { local_link_count, ..create_link(false, round_trip_ms) };
+        assert_eq!(link.is_known_local(), expected, "{local_link_count} links at {round_trip_ms} ms");
+        link.record_class(true);
+        assert!(!link.is_known_local());
+    }
+}
