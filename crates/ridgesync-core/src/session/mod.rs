@@ -34,12 +34,15 @@ use self::link::Link;
 use self::opening::Opening;
 use self::sets::Encoding;
 pub use self::wire::PROTOCOL_VERSION;
-use self::wire::read_frame;
+use self::wire::{Message, Response, read_frame};
 use crate::store::StoreError;
 use crate::{Delivery, Time};
 
 /// A handshake that took longer has waited for a lost packet or for the peer.
 const MAX_COUNTED_ROUND_TRIP_MS: u64 = 1_500;
+
+/// The most bytes of a catch-up that a host may collect for one call of [`Session::receive`].
+const MAX_BATCH_LENGTH: u64 = 32 << 10;
 
 /// The protocol state of one connection. It only reads the replica, so sessions run in parallel.
 ///
@@ -131,6 +134,31 @@ impl Session {
         }
         components.finish_receiving(first_index, &inputs);
         result
+    }
+
+    /// Whether the host may wait for more bytes before it passes `bytes`, which have just arrived, to
+    /// [`Session::receive`]. That holds in the middle of a long catch-up on an uplink, where a call and a flush for each
+    /// frame would double the CPU time (journal/tablet-cpu.md).
+    pub fn postpone_input(&mut self, mut bytes: &[u8], now: Time) -> bool {
+        let Channel { link, progress, .. } = &self.components.channel;
+        // Batches are short at the start, which a short window needs, and at the end, which the user waits for.
+        let remaining_count = progress.expected_entries.saturating_sub(progress.entries_received);
+        let remaining_length =
+            link.received_bytes.saturating_mul(remaining_count) / progress.entries_received.max(1);
+        let max_length = MAX_BATCH_LENGTH.min(link.received_bytes.min(remaining_length) / 2);
+        if !link.is_uplink() || !self.input.is_empty() || bytes.len() as u64 >= max_length {
+            return false;
+        }
+        loop {
+            match read_frame(&mut bytes) {
+                Ok(Some(Message::Response(stream, Response::Slots(_) | Response::StepEntries(_))))
+                    if stream.is_urgent() => {}
+                Ok(None) => break,
+                _ => return false,
+            }
+        }
+        self.hub.lock_scheduler().record_received(self.hub.id, now.monotonic_ms);
+        true
     }
 
     /// Returns the next bytes to send, if any.

@@ -38,6 +38,9 @@ const MIN_OVERLAP_LENGTH: usize = 64 << 10;
 /// After this long, the overlap pauses so that the session can send more than acknowledgements.
 const MAX_OVERLAP_DURATION: Duration = Duration::from_millis(200);
 
+/// Postponed input is processed after this much silence: more than a frame takes on a 20 kB/s link.
+const MAX_BATCH_GAP: Duration = Duration::from_millis(400);
+
 pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, handle: Arc<SessionHandle>) {
     let Connection { mut reader, mut writer, .. } = connection;
     let (peer, address) = (&handle.peer.name, handle.address);
@@ -168,10 +171,10 @@ impl<'a> Driver<'a> {
                 self.next_update_time =
                     Instant::now() + UPDATE_INTERVAL_PER_SESSION * session_count.saturating_sub(1);
             };
-            let idle_start = Instant::now();
+            let (idle_start, backlog_limit) = (Instant::now(), engine.get_backlog_limit());
             tokio::select! {
-                () = self.input.wait_for_bytes() => {}
-                () = self.output.wait_for_backlog_below(engine.get_backlog_limit()), if !is_drained => {}
+                () = self.input.wait_for_batch(MAX_BATCH_GAP, |bytes| engine.postpone_input(bytes)) => {}
+                () = self.output.wait_for_backlog_below(backlog_limit), if !is_drained => {}
                 () = sleep(self.host.clock.get_duration_until(outcome.deadline_ms)), if is_drained => {}
                 () = sleep_until(silence_deadline) => {}
                 () = completion.wait_for_deadline() => {}

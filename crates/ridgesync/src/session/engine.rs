@@ -70,6 +70,11 @@ impl Engine {
         self.work_start += duration;
     }
 
+    /// See [`Session::postpone_input`].
+    pub(super) fn postpone_input(&mut self, bytes: &[u8]) -> bool {
+        self.session.as_mut().is_some_and(|session| session.postpone_input(bytes, self.host.clock.now()))
+    }
+
     /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
     /// the queue is full. Otherwise it only acknowledges the input, which is empty if only a part of a TLS record
     /// has arrived.

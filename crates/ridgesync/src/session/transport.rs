@@ -5,9 +5,11 @@
 
 use std::convert::Infallible;
 use std::io::ErrorKind;
+use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::{mpsc, watch};
+use tokio::time::timeout;
 
 use crate::net::{Stream, describe_error};
 
@@ -30,9 +32,23 @@ pub(super) struct Input {
 
 impl Input {
     /// Waits until there are bytes, or the stream has ended. Cancel-safe.
-    pub(super) async fn wait_for_bytes(&mut self) {
+    async fn wait_for_bytes(&mut self) {
         let read = self.reads.recv().await;
         self.append(read.expect("the pump runs as long as the session"));
+    }
+
+    /// Waits for bytes, and then for more while they follow within `max_gap` and `can_postpone` accepts all so far.
+    /// Cancel-safe.
+    pub(super) async fn wait_for_batch(
+        &mut self,
+        max_gap: Duration,
+        mut can_postpone: impl FnMut(&[u8]) -> bool,
+    ) {
+        self.wait_for_bytes().await;
+        while self.end_reason.is_none()
+            && can_postpone(&self.bytes)
+            && timeout(max_gap, self.wait_for_bytes()).await.is_ok()
+        {}
     }
 
     /// The number of bytes that have arrived.
@@ -124,5 +140,32 @@ async fn read_once(reader: &mut ReadHalf<Stream>, buffer: &mut Vec<u8>) -> Resul
         Ok(1..) => Ok(buffer.clone()),
         Err(error) if error.kind() != ErrorKind::UnexpectedEof => Err(describe_error(&error)),
         _ => Err(CONNECTION_CLOSED.into()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_batch_ends_with_urgent_bytes_with_silence_or_with_the_stream() {
+        let (sender, reads) = mpsc::channel(8);
+        let mut input = Input { reads, bytes: Vec::new(), end_reason: None };
+        for read in [&b"a"[..], b"b!", b"c"] {
+            sender.send(Ok(read.to_vec())).await.unwrap();
+        }
+        let can_postpone = |bytes: &[u8]| !bytes.ends_with(b"!");
+        input.wait_for_batch(Duration::MAX, can_postpone).await;
+        assert_eq!(std::mem::take(&mut input.bytes), b"ab!");
+        input.wait_for_batch(Duration::ZERO, can_postpone).await;
+        assert_eq!(input.take_bytes(), b"c");
+        for read in [Ok(b"d".to_vec()), Err(CONNECTION_CLOSED.into())] {
+            sender.send(read).await.unwrap();
+        }
+        input.wait_for_batch(Duration::MAX, can_postpone).await;
+        assert_eq!(
+            (input.take_bytes(), input.end_reason.as_deref()),
+            (b"d".to_vec(), Some(CONNECTION_CLOSED))
+        );
     }
 }
