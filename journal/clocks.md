@@ -19,15 +19,30 @@ shifted the fleet's times for good, and a corrected slow clock ran ahead by its 
 All writes that follow one future stamp share the block, so true time orders them, and nothing runs further ahead. A block is one second for leads
 up to 12 days, and 32 seconds for a year.
 
-## What it does not solve
+## The case that is left
 
-- A write that follows a future stamp beats a concurrent later write that does not. Any total order has this: the first is above the future
-  stamp and the second is below it. Only a register with several values could avoid it.
-- A write can follow an edit that is still on a board that its device does not store. It cannot see that stamp, so on a task that has moved it takes
-  the entry's stamp. That keeps causal order, and extends the first point to such tasks. I looked for a narrower test. "The device stores
-  every board of the task" is not decidable, since repairs remove settled keys, and deciding at the repair makes the order cyclic.
-- With a lead above 12 days, two first writes can choose different blocks if the lead passes a power of two between them. The chance is about their
-  distance in time divided by the lead.
+A tablet with a fast clock writes E, with the stamp F. Tablet P receives it, and tablet Q does not. With right clocks, P then writes A, and Q later writes B to the
+same field. A wins if E wrote that field, or if the task has ever moved. This ends for Q's writes as soon as it has met any device that knows of F.
+
+**E against B: no rule can be right.** Compare two histories. In the first, E's clock is a day ahead, and B is written an hour after E. In the second, both clocks are
+right, and E is written 23 hours after B. Their entries are the same bytes, but the first needs B to win and the second E. Only a receiver's clock and the time of arrival differ. They are not part of the entries, so a rule
+that reads them gives different values on devices with equal transactions.
+
+**A against B: no rule that keeps one value per field can be right.** Merging two writes then selects one of them, and convergence needs that selection to be
+associative and commutative, which makes it a total order. A follows E, so E < A. By the second history, B < E. So B < A.
+
+| way around | why not |
+|---|---|
+| Keep every value that no other write follows, and choose the latest by wall time | It needs to know which writes A follows: a version vector per field, or the log that state transfers omit. It also keeps B's value on every holder while E wins, for each lost write in the fleet, since no device can tell that F is false. And E still beats B until A arrives. |
+| B's author or an archive writes B again above F | A third tablet that saw B but not F may have overwritten it with C. The repeated B beats C, so a device shows a value that an applied write overwrote. That breaks a promise that holds for any clocks. |
+| Receivers lower a stamp that is ahead of their clock | Each lowers it differently, and one with a slow clock lowers true stamps. |
+
+**Why tasks that have moved are included.** A can follow an edit that is still on a board which P does not store. P cannot see that stamp, so it takes the entry's. With its wall
+time instead, A would lose to a write that it follows. "P stores every board of the task" is not decidable, since repairs remove settled keys. "An archive has repaired
+that edit" is not either, since the move can be unarchived while the edit is archived and trimmed. An exact test needs the set of tasks with future stamps in every cut's summary, which was not built.
+
+**Leads above 12 days.** Two first writes above F can choose different blocks if the lead passes a power of two between them. The chance is about their distance in time divided by the
+lead. To exclude it, the end of the block must not fall as the lead shrinks, so a lead of one second would jump as far as one of a year does: 32 seconds. Ordinary skew between tablets would then cause the first case all the time.
 
 ## What failed
 
