@@ -76,7 +76,7 @@ def move_merged_task(fleet: Fleet, write_count: int) -> tuple[Node, Node, str, s
 
 @register_case
 def check_merged_item_within_limit(fleet: Fleet) -> None:
-    """Below 8 MiB over its two boards, the task is repaired, and its boards can be joined."""
+    """Below 16 MiB, the task is repaired, and its boards can be joined."""
     archive, _, board, destination = move_merged_task(fleet, 8)
     joiner = fleet.add_node("joiner")
     joiner.join_boards(board, destination)
@@ -87,5 +87,7 @@ def check_merged_item_within_limit(fleet: Fleet) -> None:
 
 @register_case
 def check_merged_item_above_frame_limit(fleet: Fleet) -> None:
-    """A task of 22 MB is not repaired, and must not stop the sync of its holders."""
-    move_merged_task(fleet, 44)
+    """A task of 22 MB is repaired by several entries, and must not stop the sync of its holders."""
+    _, tablet, _, destination = move_merged_task(fleet, 44)
+    field_count = len(tablet.read_items(destination)["wide"]["fields"])
+    require(field_count == 88, f"the moved task has {field_count} fields, expected 88")

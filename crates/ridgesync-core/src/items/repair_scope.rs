@@ -5,8 +5,14 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 
 use super::minimum_versions::Target;
-use super::{BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData};
+use super::{
+    BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData, ValueRef,
+};
 use crate::{BoardId, Stamp};
+
+/// A repair carries no further value once it has this many bytes of text, so that it fits an entry. The others stay
+/// stranded, so the next repair carries them.
+const MAX_CARRIED_LENGTH: usize = 4 << 20;
 
 /// The slots of one task that a device stores.
 pub(super) struct RepairScope<'a> {
@@ -156,6 +162,7 @@ impl<'a> RepairScope<'a> {
         let mut registers: Vec<_> = slots.flat_map(|(board, slot)| list_fields(*board, slot)).collect();
         registers
             .sort_by(|left, right| left.name.cmp(right.name).then_with(|| right.rank().cmp(&left.rank())));
+        let mut carried_length = 0;
         for copies in registers.chunk_by(|left, right| left.name == right.name) {
             let latest = copies[0];
             let mut available =
@@ -165,7 +172,11 @@ impl<'a> RepairScope<'a> {
             let is_delivered = latest.address == address
                 && (latest.value.is_some() || self.get_slot(address.board).is_none());
             let is_stranded = !is_delivered && available.any(|copy| copy.address.board != address.board);
-            content.push(match is_stranded {
+            let is_carried = is_stranded && carried_length < MAX_CARRIED_LENGTH;
+            if is_carried && let Some(ValueRef::Text(text)) = value {
+                carried_length += text.len();
+            }
+            content.push(match is_carried {
                 true => Register { address, value, ..latest },
                 false => Register { value: None, ..latest },
             });

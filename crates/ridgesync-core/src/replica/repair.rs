@@ -47,7 +47,16 @@ impl<S: Store> Replica<S> {
             if !slots.is_empty() || !minimums.is_empty() {
                 self.downloads.record_repair();
             }
-            for operations in minimums.chunks(MAX_SLOT_COUNT) {
+            let mut length = 0;
+            let fits_entry = |operation: &(_, Vec<u8>), _: &_| {
+                length += operation.1.len();
+                let is_full = length > MAX_REPAIR_LENGTH;
+                if is_full {
+                    length = 0;
+                }
+                !is_full
+            };
+            for operations in minimums.chunk_by(fits_entry) {
                 self.append_repair(collect_slices(operations), operations.len())?;
             }
             self.write_repairs(&slots)?;

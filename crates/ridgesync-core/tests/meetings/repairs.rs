@@ -1,5 +1,6 @@
 //! Which devices write repairs, and when.
 
+use ridgesync_core::items::limits::MAX_VALUE_LENGTH;
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{Delivery, DeviceId, Download};
 use serde_json::json;
@@ -80,6 +81,27 @@ fn a_holder_of_both_boards_publishes_the_edit_with_the_move() {
     let task =
         fleet.replicas[2].view().get_board(destination).unwrap().get_item(destination, "task").unwrap();
     assert_eq!(json!(task.fields), json!({"a": 1}));
+}
+
+#[test]
+fn stranded_edits_that_exceed_one_entry_are_published_with_the_move() {
+    const EDIT_COUNT: usize = 36;
+    let mut fleet = Fleet::new(&[["AB"; 2].as_slice(), &["A"; EDIT_COUNT]].concat());
+    let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
+    let created = fleet.commit(0, json!([{"op": "create", "board": source, "item": "task"}]));
+    fleet.copy_entry(created, 0, 1);
+    for editor in 2..2 + EDIT_COUNT {
+        fleet.copy_entry(created, 0, editor);
+        let fields = json!({editor.to_string(): "x".repeat(MAX_VALUE_LENGTH)});
+        let edited =
+            fleet.commit(editor, json!([{"op": "set", "board": source, "item": "task", "fields": fields}]));
+        fleet.copy_entry(edited, editor, 1);
+    }
+    let moved = fleet.commit(0, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
+    fleet.copy_entry(moved, 0, 1);
+    let task =
+        fleet.replicas[1].view().get_board(destination).unwrap().get_item(destination, "task").unwrap();
+    assert_eq!(task.fields.len(), EDIT_COUNT);
 }
 
 #[test]
