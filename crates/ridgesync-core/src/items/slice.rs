@@ -287,9 +287,11 @@ pub fn find_wall_s(entry: EntryRef<'_>) -> u64 {
     first.and_then(|header| header.time).map_or(entry.stamp.seconds(), |time| time.wall_s)
 }
 
-/// The ids of the items that `slice` changes, ascending.
+/// The ids of the items that clients have changed in `slice`, ascending.
 pub fn slice_item_ids(slice: &[u8]) -> impl Iterator<Item = &str> {
-    parse_slice(slice).map(|operation| to_str(operation.item))
+    parse_slice(slice)
+        .filter(|operation| !operation.effect.is_maintenance())
+        .map(|operation| to_str(operation.item))
 }
 
 /// Checks that `slice` is well-formed, and that writing its operations gives the same bytes. It may be empty.

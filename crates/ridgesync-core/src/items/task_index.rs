@@ -51,6 +51,13 @@ pub struct Inconsistencies {
     pub minimums: Vec<(BoardId, Vec<u8>)>,
 }
 
+impl Inconsistencies {
+    /// Whether the boards can be shown.
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty() && self.minimums.is_empty()
+    }
+}
+
 impl TaskIndex {
     /// Starts with no boards.
     pub fn new(stores_every_board: bool) -> Self {

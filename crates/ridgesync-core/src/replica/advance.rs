@@ -67,7 +67,7 @@ impl<S: Store> Replica<S> {
             let has_worked = replica.apply_write_offs()?
                 || replica.advance_transfer()?
                 || replica.install_snapshots(now)?
-                || (!replica.downloads.delays_steps(now) && replica.extend_visible_cut()?)
+                || replica.extend_unless_repairs_may_arrive(now)?
                 || replica.repair_slots(now)?
                 || replica.repair_orphans(now)?
                 || replica.leave_kept_boards()?
@@ -82,7 +82,7 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    fn extend_visible_cut(&mut self) -> Result<bool, StoreError> {
+    pub(super) fn extend_visible_cut(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
         if self.frontier.loaded_step.as_mut().is_some_and(|step| step.prepare_boards(state)) {
             return Ok(true);

@@ -18,6 +18,8 @@ pub(super) struct Downloads {
     open: BTreeMap<DeviceId, (Download, u64)>,
     /// Whether the open responses have caused a repair. Their rest probably has more conflicts, and then their repairs.
     has_caused_repair: bool,
+    /// Whether a step was taken back, and the visible cut has not caught up since. A second one could starve the cut.
+    pub has_undone_step: bool,
     /// The boards of the staged transfer that have been applied to copies, and the id of that transfer.
     prepared: (PreparedBoards, u64),
     /// The state in which the staged transfer was last found applicable. That check is linear in the fleet.
@@ -51,6 +53,11 @@ impl Downloads {
     /// are still to arrive (journal/move-rules.md).
     pub fn delays_steps(&self, now: Time) -> bool {
         self.has_caused_repair && self.is_open(Download::Other, now)
+    }
+
+    /// Whether a step that needs a repair may wait until a response ends.
+    pub fn may_undo_step(&self, now: Time) -> bool {
+        !self.has_undone_step && self.is_open(Download::Other, now)
     }
 
     /// Lets joins go ahead of the open responses, until those deliver more.

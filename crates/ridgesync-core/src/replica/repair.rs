@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
+use super::advance::Frontier;
 use crate::delivery::Download;
 use crate::entry::MAX_ENTRY_LENGTH;
 use crate::items::{Inconsistencies, Slot, add_wall_time, build_repair, collect_slices, slice_item_ids};
@@ -43,10 +44,11 @@ impl<S: Store> Replica<S> {
             if !self.writes_repairs() || !std::mem::take(&mut self.has_unchecked_changes) {
                 break;
             }
-            let Inconsistencies { slots, minimums } = self.task_index.update(&self.state.boards);
-            if !slots.is_empty() || !minimums.is_empty() {
+            let inconsistencies = self.task_index.update(&self.state.boards);
+            if !inconsistencies.is_empty() {
                 self.downloads.record_repair();
             }
+            let Inconsistencies { slots, minimums } = inconsistencies;
             let mut length = 0;
             let fits_entry = |operation: &(_, Vec<u8>), _: &_| {
                 length += operation.1.len();
@@ -64,12 +66,43 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    /// Does one unit of extending the visible cut, and returns whether there was any. A tablet takes back the first step of a
+    /// download that needs a repair, and applies it with the rest, which probably has that repair (journal/move-rules.md).
+    pub(super) fn extend_unless_repairs_may_arrive(&mut self, now: Time) -> Result<bool, StoreError> {
+        if self.downloads.delays_steps(now) {
+            return Ok(false);
+        }
+        if self.state.is_archive || !self.writes_repairs() || !self.downloads.may_undo_step(now) {
+            let has_worked = self.extend_visible_cut()?;
+            self.downloads.has_undone_step &= has_worked;
+            return Ok(has_worked);
+        }
+        self.repair_inconsistent_tasks()?;
+        let (state, record_length, change_count) =
+            (self.state.clone(), self.journal_record.len(), self.changes.len());
+        let has_worked = self.extend_visible_cut()?;
+        if !std::mem::take(&mut self.has_unchecked_changes)
+            || self.task_index.update(&self.state.boards).is_empty()
+        {
+            return Ok(has_worked);
+        }
+        (self.state, self.frontier) = (state, Frontier::default());
+        self.journal_record.truncate(record_length);
+        self.changes.truncate(change_count);
+        // The index must find the conflict again when the step returns.
+        self.task_index.update(&self.state.boards);
+        self.downloads.record_repair();
+        self.downloads.has_undone_step = true;
+        Ok(false)
+    }
+
     /// Repairs the due slots on `boards`, which this device is about to leave.
     pub(super) fn repair_boards(&mut self, boards: &BoardSet) -> Result<(), StoreError> {
         self.repair_inconsistent_tasks()?;
         let states = boards.iter().filter_map(|board| Some((board, self.state.boards.get(&board)?)));
         let names: Vec<SlotName> = states
             .flat_map(|(board, state)| state.due_items().map(move |id| (board, id.to_owned())))
+            .filter(|name| self.needs_own_repair(name))
             .collect();
         names.chunks(MAX_SLOT_COUNT).try_for_each(|names| self.repair_due_slots(names))
     }
@@ -162,8 +195,7 @@ impl<S: Store> Replica<S> {
         }
         let mut authored = newly_due.clone();
         if !self.state.is_archive {
-            // Most other slots are due only because of duplicate repairs, so a known archive gets to them first.
-            authored.retain(|name| self.state.archived.is_empty() || self.has_open_conflict(name));
+            authored.retain(|name| self.needs_own_repair(name));
             authored = self.select_authored(&authored)?;
         }
         for slot in newly_due {
@@ -177,15 +209,17 @@ impl<S: Store> Replica<S> {
         if updates.is_empty() { Ok(()) } else { self.record(Event::RepairsScheduled(updates)) }
     }
 
-    /// Whether a slot with `id` on `board` has a stranded value, or names a move that lost and is not repaired.
-    fn has_open_conflict(&self, (board, id): &SlotName) -> bool {
-        self.state.boards[board].slots_with_id(id.as_bytes()).map(Slot::parse).any(|slot| {
-            (slot.has_departed(*board) && !slot.content.fields.is_empty())
-                || slot.locations.iter().any(|key| key.is_superseded && !key.is_settled)
-        })
+    /// Whether no archive is known, or a slot with `id` on `board` has a stranded value or an unrepaired move that lost. Most
+    /// other slots are due only because of duplicate repairs.
+    fn needs_own_repair(&self, (board, id): &SlotName) -> bool {
+        self.state.archived.is_empty()
+            || self.state.boards[board].slots_with_id(id.as_bytes()).map(Slot::parse).any(|slot| {
+                (slot.has_departed(*board) && !slot.content.fields.is_empty())
+                    || slot.locations.iter().any(|key| key.is_superseded && !key.is_settled)
+            })
     }
 
-    /// The members of `slots` that this device changed in an unarchived entry. The archive that has the
+    /// The members of `slots` that this device changed in an unarchived transaction of a client. The archive that has the
     /// other entries repairs their conflicts itself.
     fn select_authored(&self, slots: &BTreeSet<SlotName>) -> Result<BTreeSet<SlotName>, StoreError> {
         let mut authored = BTreeSet::new();

@@ -2,7 +2,7 @@
 
 use ridgesync_core::items::limits::MAX_VALUE_LENGTH;
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Delivery, DeviceId, Download};
+use ridgesync_core::{Delivery, DeviceId, Dot, Download};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -81,6 +81,52 @@ fn a_holder_of_both_boards_publishes_the_edit_with_the_move() {
     let task =
         fleet.replicas[2].view().get_board(destination).unwrap().get_item(destination, "task").unwrap();
     assert_eq!(json!(task.fields), json!({"a": 1}));
+}
+
+/// Device 2 stores both boards and has applied a move. Returns the concurrent edit, which only device 1 has.
+fn create_stranded_edit() -> (Fleet, Dot) {
+    let mut fleet = Fleet::new(&["AB", "A", "AB"]);
+    let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
+    fleet.commit(0, json!([{"op": "create", "board": source, "item": "task"}]));
+    fleet.meet_all();
+    let moved = fleet.commit(0, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
+    let edited = fleet.commit(1, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
+    fleet.copy_entry(moved, 0, 2);
+    (fleet, edited)
+}
+
+fn report_download(fleet: &mut Fleet, peer: u32, download: Download) {
+    let delivery = Delivery::Download(DeviceId(peer), download);
+    apply_deliveries(&mut fleet.replicas[2], vec![delivery], fleet.now).unwrap();
+}
+
+fn count_shown_fields(fleet: &Fleet) -> usize {
+    let board = fleet.boards[&'B'];
+    fleet.replicas[2].view().get_board(board).unwrap().get_item(board, "task").unwrap().fields.len()
+}
+
+#[test]
+fn a_tablet_writes_no_repair_that_the_rest_of_its_download_has() {
+    let (mut fleet, edited) = create_stranded_edit();
+    report_download(&mut fleet, 0, Download::ActiveBoards);
+    fleet.copy_entry(edited, 1, 0);
+    fleet.copy_entry(edited, 1, 2);
+    assert!(!fleet.replicas[2].view().visible_cut().contains(edited));
+    let cut = fleet.replicas[0].view().visible_cut().clone();
+    let repair =
+        cut.difference(fleet.replicas[2].view().visible_cut()).iter().find(|dot| *dot != edited).unwrap();
+    fleet.copy_entry(repair, 0, 2);
+    report_download(&mut fleet, 0, Download::Idle);
+    assert_eq!((count_shown_fields(&fleet), fleet.get_status(2).repair_count), (1, 0));
+}
+
+#[test]
+fn a_conflict_waits_for_one_download_only() {
+    let (mut fleet, edited) = create_stranded_edit();
+    (0..2).for_each(|peer| report_download(&mut fleet, peer, Download::ActiveBoards));
+    fleet.copy_entry(edited, 1, 2);
+    report_download(&mut fleet, 1, Download::Idle);
+    assert_eq!((count_shown_fields(&fleet), fleet.get_status(2).repair_count), (1, 1));
 }
 
 #[test]
