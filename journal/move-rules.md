@@ -73,10 +73,39 @@ written in the middle of a download whose end had the same repairs. Both sides o
   1,481 repair entries, against 1,228 in bold and 1,521 in the row above.
 - The last row is cheaper, but delays every step behind any open download, also on an archive that always has one. It would need the delay per peer.
 - Taking every plausible move as stated, whatever its slice count, passed a sample of the model and gained under 1%.
-- A losing copy whose winner is on an unstored board stays shown if it lacks no value. Repairing it at once (10607bf) took the simulator's repairs on uneven from 1,489
+- A losing copy whose winner is on an unstored board is now pending (upgraded-tasks.md). Repairing it at once (10607bf) took the simulator's repairs on uneven from 1,489
   to 2,564 and the bytes from 95.6 to 97.5 MB, and broke `correctness/permanent_duplicate`, which moves such a copy. The audit's location check rejected such a copy in
   2 of 9 runs, where the winning move had the losing one in its causal past. Slots cannot tell that from concurrency.
 - A derived view needs no repairs, but then a board's content depends on which other boards a device stores.
+
+### From 7 repairs to 3.4
+
+A trace of every repair, by task, winning key and field stamps, on the same two scenarios. A repair here includes a minimum version (upgraded-tasks.md). Each variant ran once.
+
+| kind of repair, before | uneven | cause |
+|---|--:|---|
+| The first for its result | 15% | |
+| Equal to one that another device wrote within 2 s | 35% | Crew mates receive the same conflict at once. |
+| Equal to an older one, written during a download | 15% | The first step with a conflict was still repaired, and only the later ones waited. |
+| Equal to the device's own earlier one | 27% | Others' duplicates made the slot due again, and its own repair made the device an *author*. |
+| Minimum versions | 3% | |
+
+| variant | uneven: repairs per conflict | MB | slow links, kB a day | CPU s | hot: repairs per conflict | MB | slow links, kB a day | CPU s |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| a9ed2ea, without minimum versions | not counted | 99.6 | 234 | 68 | not counted | 130.6 | 1,430 | 108 |
+| With them | 7.2 | 103.4 | 236 | 79 | 6.0 | 131.6 | 1,440 | 128 |
+| And every download in one step (not kept) | 4.8 | 87.5 | 212 | 68 | | | | |
+| Instead, only clients' operations make an author, and a leave has the authors' exception | 5.5 | 97.2 | 193 | 76 | | | | |
+| **And a tablet takes back the first step that needs a repair** | **3.4** | **82.5** | **170** | **71** | **3.4** | **107.5** | **1,230** | **110** |
+
+The CPU times include the checker and the trace, on a loaded machine, and the later rows have other changes of the same half hour. Taking a step back is a restore of the
+shared state, and costs one step of at most 48 KiB twice. Unlike one step per download, it leaves a download without conflicts as it was.
+
+Over half of what remains is crew mates that repair at once. One of them could go first, but the others would need a timer, and a meeting would report
+completion over a step that is not applied. **So 2 to 3 is still missed.**
+
+Minimum versions for losing copies add pending episodes, most of which end within their meeting: 683 on uneven (median 0.02 s, mean 3.8 h, p99 22 h), and 825 on hot (0.01 s, 9.5 min, 4.7 h).
+Before them:
 
 | pending tasks | episodes on 40 tablets | share of the tasks shown, sampled hourly | duration: median, p90, longest |
 |---|--:|--:|---|
