@@ -210,7 +210,7 @@ fn convert_snapshots(
 
 fn convert_origin(stored: store3::Origin, state: &State) -> Origin {
     let write_offs = state.applied_write_offs.intersection(&stored.cut.0);
-    Origin { cut: stored.cut.into(), stamp: Stamp(stored.stamp), write_offs }
+    Origin { cut: stored.cut.into(), stamp: Stamp(stored.stamp), write_offs, dependencies: DotSet::new() }
 }
 
 fn convert_piece(

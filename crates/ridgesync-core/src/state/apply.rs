@@ -11,7 +11,7 @@ use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Dot, DotSet, Stamp};
 
 /// Up to this count a board's heads are exact, so a joiner waits for no entry on other boards.
-const MAX_BOARD_HEAD_COUNT: usize = 128;
+pub(super) const MAX_BOARD_HEAD_COUNT: usize = 128;
 
 /// Entries that have been read from the log, and wait to be applied. Local commits keep it valid.
 #[derive(Debug)]
@@ -151,7 +151,7 @@ impl State {
         let filter = BoardFilter::new(&installed);
         self.visible = self.visible.extend(added);
         let mut batches: BTreeMap<u64, SliceBatch> = BTreeMap::new();
-        let mut all_heads = Vec::new();
+        let mut heads_by_origin: BTreeMap<u64, Vec<Dot>> = BTreeMap::new();
         for choice @ &(board, _) in boards {
             let (mut slots, mut heads) = (BoardState::default(), DotSet::new());
             for (index, piece) in get_pieces(choice).iter().enumerate() {
@@ -164,18 +164,25 @@ impl State {
                 batches[&piece.origin_id].apply_slices(board, &mut piece_slots);
                 batches[&piece.origin_id].update_heads(board, &mut piece_heads);
                 heads = heads.union(&piece_heads);
+                heads_by_origin.entry(piece.origin_id).or_default().extend(piece_heads.last_dots());
                 if index == 0 && piece.end.is_none() {
                     slots = piece_slots;
                 } else {
                     slots.append(&piece_slots.select_range(&piece.start, piece.end.as_deref()));
                 }
             }
-            all_heads.extend(heads.last_dots());
             self.boards.insert(board, slots);
             self.board_heads.insert(board, heads);
         }
         let replayed: Vec<_> = batches.into_values().flat_map(|batch| batch.entries).collect();
-        self.add_dependencies(&replayed, &DotSet::from_prefixes(all_heads), DependencyGraph::default());
+        let mut all_heads = DotSet::new();
+        for (origin_id, dots) in heads_by_origin {
+            let (origin, heads) = (&snapshots.origins[&origin_id], DotSet::from_prefixes(dots));
+            let is_replaced =
+                origin.has_fewer_dependencies(&heads) && origin.dependencies.is_subset(&self.visible);
+            all_heads = all_heads.union(if is_replaced { &origin.dependencies } else { &heads });
+        }
+        self.add_dependencies(&replayed, &all_heads, DependencyGraph::default());
         if self.active.is_subset(&installed) {
             self.written_off = DotSet::new();
         }

@@ -7,6 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::apply::MAX_BOARD_HEAD_COUNT;
 use crate::items::BoardState;
 use crate::serialization::compute_hash;
 use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};
@@ -19,9 +20,18 @@ pub struct Origin {
     pub(crate) stamp: Stamp,
     /// The members of `cut` that the snapshots count as empty.
     pub(crate) write_offs: DotSet,
+    /// The holder's pending dependencies, which follow every entry in the snapshots. Empty if they are not known.
+    pub(crate) dependencies: DotSet,
 }
 
 impl Origin {
+    /// Whether `dependencies` should stand in for `heads`, the union of the heads of some snapshots. That union has a
+    /// dot for nearly every run of their boards' authors.
+    pub(crate) fn has_fewer_dependencies(&self, heads: &DotSet) -> bool {
+        !self.dependencies.is_empty()
+            && heads.count_ranges() > MAX_BOARD_HEAD_COUNT.max(2 * self.dependencies.count_ranges())
+    }
+
     pub(crate) fn compute_id(&self) -> u64 {
         compute_hash(&(self.cut.compute_hash(), Self { cut: Cut::new(), ..self.clone() }))
     }
@@ -170,6 +180,7 @@ impl State {
             cut: self.visible.clone(),
             stamp: self.counters.clock.latest,
             write_offs: self.applied_write_offs.intersection(&self.visible),
+            dependencies: self.dependencies.clone(),
         }
     }
 

@@ -76,6 +76,34 @@ fn a_write_off_unblocks_an_archive_that_lost_its_disk() {
     }
 }
 
+/// Adds 1 on `boards`, and returns the number of that entry's dependencies.
+fn count_next_dependencies(fleet: &mut Fleet, device: usize, boards: &str) -> usize {
+    let (dot, mut dependency_count) = (fleet.add(device, boards), 0);
+    let store = fleet.replicas[device].store();
+    store.scan_entries(&[dot.into()], &mut |entry| dependency_count = entry.dependencies().count()).unwrap();
+    dependency_count
+}
+
+#[test]
+fn the_entry_after_a_join_of_many_boards_has_the_dependencies_of_their_holder() {
+    const BOARDS: &str = "ABCDEFGH";
+    let (author, archive) = (0, 1);
+    let mut fleet = Fleet::new(&[BOARDS, "*"]);
+    // Each board has 40 exact heads, since no entry depends directly on the previous one on its board.
+    for board in BOARDS.chars().cycle().take(320) {
+        fleet.restart(author);
+        fleet.add(author, &board.to_string());
+    }
+    fleet.run_meeting(author, archive, false);
+    for holder in [author, archive] {
+        let joiner = fleet.add_device(BOARDS);
+        fleet.run_meeting(joiner, holder, false);
+        fleet.restart(joiner);
+        assert_eq!(count_next_dependencies(&mut fleet, joiner, "A"), 1, "holder {holder}");
+        assert_eq!(['A', 'H'].map(|board| fleet.get_count(joiner, board)), [Some(41), Some(40)]);
+    }
+}
+
 #[test]
 fn a_join_does_not_grow_with_the_restarts_of_the_holders() {
     let mut fleet = Fleet::new(&["XY", "*"]);
@@ -88,10 +116,7 @@ fn a_join_does_not_grow_with_the_restarts_of_the_holders() {
     fleet.run_meeting(0, 1, false);
     let joiner = fleet.add_device("X");
     fleet.run_meeting(joiner, 0, false);
-    let dot = fleet.add(joiner, "X");
-    let mut dependency_count = 0;
-    let store = fleet.replicas[joiner].store();
-    store.scan_entries(&[dot.into()], &mut |entry| dependency_count = entry.dependencies().count()).unwrap();
+    let dependency_count = count_next_dependencies(&mut fleet, joiner, "X");
     assert_eq!(fleet.get_count(joiner, 'X'), Some(201));
     assert!((1..=129).contains(&dependency_count), "{dependency_count}");
 }

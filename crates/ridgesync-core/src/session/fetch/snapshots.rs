@@ -30,8 +30,12 @@ impl SnapshotReceiver {
             return Err(DecodeError::Malformed("a snapshot has an empty range of item ids"));
         }
         deliveries.push(Delivery::Archived(run.archived.set));
-        let origin =
-            Origin { cut: run.cut.set.try_into()?, stamp: run.stamp, write_offs: run.write_offs.set };
+        let origin = Origin {
+            dependencies: decode_heads(&run.dependencies, &run.cut)?,
+            cut: run.cut.set.try_into()?,
+            stamp: run.stamp,
+            write_offs: run.write_offs.set,
+        };
         let context = TransferContext { boards: run.boards.iter().collect(), ..TransferContext::default() };
         Ok(Self {
             origin_id: origin.compute_id(),

@@ -84,6 +84,13 @@ impl SnapshotSource {
             boards.push((board, pieces));
         }
         boards.sort_by_key(|(_, pieces)| pieces[0].origin_id);
+        for (id, origin) in &mut origins {
+            let pieces = boards.iter().flat_map(|(_, pieces)| pieces).filter(|piece| piece.origin_id == *id);
+            let heads = DotSet::from_prefixes(pieces.flat_map(|piece| piece.heads.last_dots()));
+            if !origin.has_fewer_dependencies(&heads) {
+                origin.dependencies = DotSet::new();
+            }
+        }
         let mut parts = VecDeque::new();
         for (board, pieces) in boards {
             let mut name = state.names.get(&board).map(|name| name.to_string());
@@ -128,6 +135,7 @@ impl SnapshotSource {
             archived: origin.cut.intersection(&self.archived).into(),
             stamp: origin.stamp,
             write_offs: origin.write_offs.clone().into(),
+            dependencies: encode_heads(&origin.dependencies, &origin.cut),
             boards: context.boards.iter().copied().collect::<crate::BoardSet>().into(),
             ranges: partial
                 .map(|part| (part.board, part.piece.start.clone(), part.piece.end.clone()))

@@ -429,6 +429,9 @@ pub(super) struct SnapshotRun {
     pub archived: SetRef<DotSet>,
     pub stamp: Stamp,
     pub write_offs: SetRef<DotSet>,
+    /// Heads of `cut` that follow those of all boards, if they are far fewer.
+    #[serde(with = "serde_bytes")]
+    pub dependencies: Vec<u8>,
     pub boards: SetRef<BoardSet>,
     /// The range of item ids of each board of which the run has only a part.
     pub ranges: Vec<(BoardId, String, Option<String>)>,

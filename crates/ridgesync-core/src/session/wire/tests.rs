@@ -128,6 +128,7 @@ fn list_messages() -> Vec<Message> {
             archived: refer(2),
             stamp,
             write_offs: refer(3),
+            dependencies: bytes(),
             boards: refer(4),
             ranges: vec![(BoardId(5), "a".into(), Some("b".into()))],
         })),
