@@ -305,11 +305,14 @@ impl DotSet {
         if self.table.get_hash() == table.get_hash() {
             return Cow::Owned(Self { table: table.clone(), ..self.clone() });
         }
-        let (mut spans, mut plain) = (Vec::new(), Vec::new());
-        for &range in self.plain.iter() {
-            let (inside, beyond) = table.get_device(range.writer.device()).split_range(range);
-            spans.extend(inside);
-            plain.extend(beyond);
+        let mut spans = Vec::with_capacity(self.plain.len().max(self.spans.len()));
+        let mut plain = Vec::with_capacity(self.plain.len());
+        for ranges in self.plain.chunk_by(|left, right| left.writer.device() == right.writer.device()) {
+            let target = table.get_device(ranges[0].writer.device());
+            for (inside, beyond) in ranges.iter().map(|&range| target.split_range(range)) {
+                spans.extend(inside);
+                plain.extend(beyond);
+            }
         }
         let located = if spans.is_empty() {
             Self { plain: self.plain.clone(), ..Self::new() }

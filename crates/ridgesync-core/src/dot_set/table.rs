@@ -67,12 +67,15 @@ struct DeviceRows {
     /// The position of the last dot. With it, most look-ups of a span read no row.
     dot_count: u32,
     hash: u128,
+    /// See [`DeviceTable::previous_hash`].
+    previous_hash: u128,
 }
 
 impl DeviceRows {
     #[inline]
     fn as_table(&self, device: DeviceId) -> DeviceTable<'_> {
-        DeviceTable { device, rows: &self.rows, dot_count: self.dot_count, hash: self.hash }
+        let Self { ref rows, dot_count, ref hash, ref previous_hash } = *self;
+        DeviceTable { device, rows, dot_count, hash, previous_hash }
     }
 }
 
@@ -103,7 +106,7 @@ impl WriterTable {
     pub(super) fn get_device(&self, device: DeviceId) -> DeviceTable<'_> {
         match self.0.as_ref().and_then(|contents| contents.devices.get(&device)) {
             Some(rows) => rows.as_table(device),
-            None => DeviceTable { device, rows: &[], dot_count: 0, hash: 0 },
+            None => DeviceTable { device, rows: &[], dot_count: 0, hash: &0, previous_hash: &0 },
         }
     }
 
@@ -133,7 +136,7 @@ impl WriterTable {
             let new = new_rows.as_table(device);
             contents.writer_count += new.rows.len() - old.rows.len();
             contents.dot_count += u64::from(new.count_dots() - old.count_dots());
-            contents.hash = contents.hash.wrapping_sub(old.hash).wrapping_add(new.hash);
+            contents.hash = contents.hash.wrapping_sub(*old.hash).wrapping_add(*new.hash);
             contents.devices.insert(device, new_rows);
         }
         Ok(Self((contents.writer_count > 0).then(|| Arc::new(contents))))
@@ -154,7 +157,10 @@ pub(super) struct DeviceTable<'a> {
     rows: &'a [u64],
     dot_count: u32,
     /// The hash of all its dots.
-    hash: u128,
+    hash: &'a u128,
+    /// That hash before the last extension if it only appended dots, and otherwise 0. With it, converting a set to the
+    /// next table reads no row.
+    previous_hash: &'a u128,
 }
 
 impl<'a> DeviceTable<'a> {
@@ -260,13 +266,20 @@ impl<'a> DeviceTable<'a> {
         let [shorter, longer] =
             if self.count_dots() <= other.count_dots() { [self, other] } else { [other, self] };
         let shared = Span { device: self.device, first: 1, last: shorter.count_dots() };
-        shorter.hash == longer.hash || longer.hash_span(shared) == shorter.hash
+        [longer.hash, longer.previous_hash].contains(&shorter.hash)
+            || longer.hash_span(shared) == *shorter.hash
     }
 
     /// The rows after inserting `added`, whose low bits are their writers' own counts.
     fn insert_rows(self, mut added: Vec<u64>) -> Result<DeviceRows, DecodeError> {
-        let mut hash = self.hash;
+        let mut hash = *self.hash;
         added.sort_unstable();
+        let is_appended = self
+            .rows
+            .last()
+            .zip(added.first())
+            .is_none_or(|(last, first)| last >> POSITION_BITS <= first >> POSITION_BITS);
+        let previous_hash = if is_appended { hash } else { 0 };
         // Of two rows of one writer, the later has the higher count.
         added.dedup_by(|later, earlier| {
             let is_same_writer = *later >> POSITION_BITS == *earlier >> POSITION_BITS;
@@ -299,7 +312,7 @@ impl<'a> DeviceTable<'a> {
             hash = hash.wrapping_add(range.compute_hash());
         }
         rows.extend(self.rows[copied_count..].iter().map(|row| row + u64::from(growth)));
-        Ok(DeviceRows { rows: rows.into(), dot_count: self.dot_count + growth, hash })
+        Ok(DeviceRows { rows: rows.into(), dot_count: self.dot_count + growth, hash, previous_hash })
     }
 
     /// The index of the first row for which `is_before` is false. Most searches end at the first or the last row.

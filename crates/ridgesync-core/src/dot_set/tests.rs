@@ -124,6 +124,7 @@ proptest! {
         let (mut table, mut extensions) = (WriterTable::default(), Vec::new());
         for (set, dots) in sets {
             extensions.extend(table.find_extension(&set));
+            let set = set.convert_to(&table).into_owned();
             table = table.extend(&extensions[extensions.len().saturating_sub(1)..]).unwrap();
             assert_equal(&set.convert_to(&table), dots);
         }
