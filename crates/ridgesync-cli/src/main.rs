@@ -91,12 +91,15 @@ enum Command {
 
 fn main() -> ExitCode {
     let command = Arguments::parse().command;
-    if matches!(
-        command,
-        Command::Import(_)
-            | Command::Export(_)
-            | Command::Fleet(FleetCommand::Simulate(_) | FleetCommand::Campaign(_))
-    ) {
+    let uses_mimalloc = match &command {
+        Command::Import(_) | Command::Export(_) => true,
+        Command::Fleet(
+            FleetCommand::Simulate(_) | FleetCommand::Campaign(_) | FleetCommand::PrepareCatchUp(_),
+        ) => true,
+        Command::Fleet(FleetCommand::Benchmark(arguments)) => !arguments.runs_node_in_process(),
+        _ => false,
+    };
+    if uses_mimalloc {
         allocator::enable_mimalloc();
     }
     let Some(result) = output::catch_print_panic(|| run_command(command)) else {

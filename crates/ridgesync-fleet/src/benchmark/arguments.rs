@@ -93,6 +93,13 @@ pub enum Measurement {
 }
 
 impl BenchmarkArguments {
+    /// Whether a measured node runs inside the benchmark's process, which must then keep a node's allocator.
+    pub fn runs_node_in_process(&self) -> bool {
+        [Measurement::Features, Measurement::Headquarters]
+            .iter()
+            .any(|other| self.measurements.contains(other))
+    }
+
     /// Reads or generates the scenario.
     pub fn load_scenario(&self) -> Result<Scenario> {
         self.scenario.as_deref().map_or_else(|| generate_scenario(&self.generator), Scenario::read)
