@@ -57,7 +57,7 @@ pub use replica::{
 };
 pub use session::{
     Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, Progress, ProtocolPath, Session,
-    SessionConfig, SessionError, WireCodec,
+    SessionConfig, SessionError, WireCodec, Work,
 };
 pub use state::Age;
 pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};

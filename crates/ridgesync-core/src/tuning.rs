@@ -25,8 +25,7 @@ pub struct Tuning {
     pub max_backlog_count: u32,
     /// One tablet's upload causes fewer repair entries than this. An archive divides more among its sessions.
     pub max_undivided_repair_count: usize,
-    /// While the planned responses of all sessions hold this much memory, no further one of relay data is planned. That
-    /// also bounds the CPU time that relay data takes from catch-ups, since each response is paced by its link.
+    /// While the planned responses of relay data of all sessions hold this much memory, no further one is planned.
     pub max_planned_bytes: usize,
 }
 

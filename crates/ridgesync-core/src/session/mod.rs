@@ -32,6 +32,8 @@ pub use self::hub::{Hub, ProtocolPath};
 use self::hub::{LinkState, Registration};
 use self::link::Link;
 use self::opening::Opening;
+pub use self::serve::Work;
+use self::serve::WorkPermit;
 use self::sets::Encoding;
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Message, Response, read_frame};
@@ -170,15 +172,40 @@ impl Session {
             return Err(SessionError::Timeout(silence_ms));
         }
         components.channel.wake_ms = u64::MAX;
-        match components.poll_components(&inputs) {
-            Err(SessionError::Store(StoreError::DamagedEntries(range))) => {
-                // The replica forgets them, and the next poll plans without them.
-                components.channel.deliveries.push(Delivery::Damaged(range));
-                components.channel.wake_ms = context.now.monotonic_ms;
-            }
-            result => result?,
-        }
-        Ok(components.take_output(context.now))
+        let result = components.poll_components(&inputs);
+        self.handle_damage(result, context.now)?;
+        Ok(self.components.take_output(context.now))
+    }
+
+    /// Encodes one frame before the link can take it, and returns whether there was one. A host that calls it until
+    /// it returns false frees the response's encoder early. The rules for deliveries are those of a poll.
+    pub fn encode_ahead(&mut self, context: &Context<'_>) -> Result<bool, SessionError> {
+        let Components { serve, peer, channel, .. } = &mut self.components;
+        let result = serve.encode_ahead(&create_inputs(&self.config, &self.hub, context), peer, channel);
+        self.handle_damage(result, context.now)
+    }
+
+    /// Lets later calls plan and encode responses only up to the class `work`. At first they may do all.
+    pub fn set_allowed_work(&mut self, work: Option<Work>) {
+        self.components.serve.permit = WorkPermit { allowed: work, postponed: None };
+    }
+
+    /// The work that the last call has left undone because of [`Session::set_allowed_work`]. The host calls
+    /// [`Session::poll_keep_alive`] until it allows that.
+    pub fn get_postponed_work(&self) -> Option<Work> {
+        self.components.serve.permit.postponed
+    }
+
+    /// The replica forgets damaged entries, and the next poll plans without them.
+    fn handle_damage<T: Default>(
+        &mut self,
+        result: Result<T, SessionError>,
+        now: Time,
+    ) -> Result<T, SessionError> {
+        let Err(SessionError::Store(StoreError::DamagedEntries(range))) = result else { return result };
+        self.components.channel.deliveries.push(Delivery::Damaged(range));
+        self.components.channel.wake_ms = now.monotonic_ms;
+        Ok(T::default())
     }
 
     /// Returns an acknowledgement or a keep-alive, if one is due. It plans and encodes nothing. A host calls it while

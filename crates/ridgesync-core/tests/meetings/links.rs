@@ -122,7 +122,10 @@ impl Network {
                         let context = Context { view: &replica.view(), store: replica.store(), now };
                         output = match side == 1 && now.monotonic_ms < link.queued_until_ms {
                             true => session.poll_keep_alive(now),
-                            false => session.poll_transmit(&context).unwrap(),
+                            false => {
+                                while session.encode_ahead(&context).unwrap() {}
+                                session.poll_transmit(&context).unwrap()
+                            }
                         };
                     }
                 }

@@ -36,7 +36,7 @@ const TCP_KEEPALIVE: socket2::TcpKeepalive = socket2::TcpKeepalive::new()
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Holds the connections of a whole fleet's camps that arrive at once.
-const LISTEN_BACKLOG: u32 = 1024;
+const LISTEN_BACKLOG: u32 = 4096;
 
 pub(crate) type Stream = TlsStream<MeteredStream>;
 

@@ -15,7 +15,7 @@ pub(crate) struct ConnectionLimits {
 /// most 1/16 of the process's descriptor limit.
 pub const MAX_UNAUTHENTICATED_CONNECTION_COUNT: usize = 256;
 
-const MAX_HANDSHAKE_COUNT: usize = 1024;
+/// It also bounds the handshakes, since all tablets dial at once when an outage ends.
 const MAX_SESSION_COUNT: usize = 4096;
 
 impl ConnectionLimits {
@@ -27,7 +27,7 @@ impl ConnectionLimits {
         let descriptor_limit: Option<u64> = None;
         let descriptor_limit = descriptor_limit.and_then(|limit| limit.try_into().ok()).unwrap_or(usize::MAX);
         Self {
-            handshake_count: (descriptor_limit / 4).clamp(1, MAX_HANDSHAKE_COUNT),
+            handshake_count: (descriptor_limit / 4).clamp(1, MAX_SESSION_COUNT),
             session_count: (descriptor_limit / 2).clamp(1, MAX_SESSION_COUNT),
             unauthenticated_api_count: (descriptor_limit / 16).clamp(1, MAX_UNAUTHENTICATED_CONNECTION_COUNT),
         }

@@ -4,12 +4,13 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgesync_core::{Delivery, Download, Progress, SessionError};
+use ridgesync_core::{Delivery, Download, Progress, SessionError, Work};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::engine::{CallOutcome, Engine};
 use super::transport::{CONNECTION_CLOSED, Input, Output, build_transport};
+use super::work_queue::Permit;
 use super::{SessionHandle, SessionHost};
 use crate::changes::PublishedState;
 use crate::net::{Connection, close_stream};
@@ -84,11 +85,10 @@ struct Driver<'a> {
     generation: u64,
     /// Whether the session refuses relay data only because the disk was full when it began.
     is_relay_suspended: bool,
-    entries_sent: u64,
-    /// Whether it has sent entries since it last had nothing to send.
-    is_streaming: bool,
-    /// Whether it has ever sent entries or a stored response, or its peer is an archive.
-    is_admitted: bool,
+    /// The permit for the next call, if the session has waited for one.
+    permit: Option<Permit>,
+    /// Since when it has postponed work without interruption.
+    queued_since: Option<Instant>,
     /// The earliest time at which a change of the view or the hub causes a call.
     next_update_time: Instant,
     /// The bytes of the stream, in both directions, when input was last taken.
@@ -110,9 +110,8 @@ impl<'a> Driver<'a> {
             hub_versions: host.hub_version.subscribe(),
             generation,
             is_relay_suspended: is_disk_full && handle.options.relay,
-            entries_sent: 0,
-            is_streaming: false,
-            is_admitted: handle.peer.is_archive,
+            permit: None,
+            queued_since: None,
             next_update_time: Instant::now(),
             byte_count: 0,
             last_received: (0, Instant::now()),
@@ -135,13 +134,13 @@ impl<'a> Driver<'a> {
             self.handle.set_progress(outcome.progress, self.byte_count);
             self.host.record_usage(self.handle, false);
             let is_drained = outcome.result.map_err(|error| self.report_error(&error))?;
-            let has_sent_entries =
-                std::mem::replace(&mut self.entries_sent, outcome.progress.entries_sent) < self.entries_sent;
-            self.is_streaming =
-                !is_drained && (self.is_streaming || has_sent_entries || outcome.has_urgent_frames);
-            self.is_admitted |= has_sent_entries || outcome.has_urgent_frames;
+            let postponed_work = outcome.postponed_work;
+            self.queued_since = postponed_work.map(|_| self.queued_since.unwrap_or_else(Instant::now));
 
-            if completion.update(outcome.progress.is_complete, is_drained && !has_delivered) {
+            if completion.update(
+                outcome.progress.is_complete,
+                is_drained && !has_delivered && postponed_work.is_none(),
+            ) {
                 let _ = timeout(COMPLETION_TIMEOUT, self.output.wait_for_backlog_below(1)).await;
                 self.handle.mark_completed();
                 if !live {
@@ -171,14 +170,23 @@ impl<'a> Driver<'a> {
                 self.next_update_time =
                     Instant::now() + UPDATE_INTERVAL_PER_SESSION * session_count.saturating_sub(1);
             };
-            let (idle_start, backlog_limit) = (Instant::now(), engine.get_backlog_limit());
+            // A session announces nothing while it owes an urgent response.
+            let follows_updates = postponed_work.is_none_or(|work| work == Work::RelayData);
+            let (host, idle_start, backlog_limit) = (self.host, Instant::now(), engine.get_backlog_limit());
+            let shared_engine = parking_lot::Mutex::new(&mut engine);
+            let wait_for_permit = async {
+                let permit = host.work_queue.acquire_permit(postponed_work, self.handle.id);
+                let send_keep_alive = || shared_engine.lock().send_keep_alive();
+                wait_with_keep_alives(send_keep_alive, self.queued_since.unwrap_or(idle_start), permit).await
+            };
             tokio::select! {
-                () = self.input.wait_for_batch(MAX_BATCH_GAP, |bytes| engine.postpone_input(bytes)) => {}
+                () = self.input.wait_for_batch(MAX_BATCH_GAP, |bytes| shared_engine.lock().postpone_input(bytes)) => {}
                 () = self.output.wait_for_backlog_below(backlog_limit), if !is_drained => {}
                 () = sleep(self.host.clock.get_duration_until(outcome.deadline_ms)), if is_drained => {}
                 () = sleep_until(silence_deadline) => {}
                 () = completion.wait_for_deadline() => {}
-                () = wait_for_update => {}
+                () = wait_for_update, if follows_updates => {}
+                permit = wait_for_permit, if postponed_work.is_some() => self.permit = Some(permit),
             }
             engine.record_idle_time(idle_start.elapsed());
         }
@@ -213,22 +221,11 @@ impl<'a> Driver<'a> {
                 self.handle.set_progress(outcome.progress, byte_count);
                 (engine, outcome) = next?;
             } else {
-                self.wait_with_keep_alives(&mut engine, ingest(&mut outcome)).await?;
+                wait_with_keep_alives(|| engine.send_keep_alive(), Instant::now(), ingest(&mut outcome))
+                    .await?;
             }
         }
         Ok((engine, outcome, has_delivered))
-    }
-
-    async fn wait_with_keep_alives<T>(&self, engine: &mut Engine, future: impl Future<Output = T>) -> T {
-        let (mut future, start) = (pin!(future), Instant::now());
-        loop {
-            let (short, long) = QUEUED_POLL_INTERVALS;
-            match timeout(if start.elapsed() < MAX_QUEUED_DURATION { short } else { long }, &mut future).await
-            {
-                Ok(output) => return output,
-                Err(_) => engine.send_keep_alive(&self.host.writer.publisher.get_state()),
-            }
-        }
     }
 
     async fn call_session(
@@ -236,22 +233,13 @@ impl<'a> Driver<'a> {
         mut engine: Engine,
         may_transmit: bool,
     ) -> Result<(Engine, CallOutcome), String> {
-        let queues = [
-            (&self.host.admission_permits, !self.is_admitted),
-            (&self.host.planning_permits, !self.is_streaming),
-        ];
-        let acquire_permits = async {
-            let mut permits = Vec::new();
-            for (semaphore, is_needed) in queues {
-                if is_needed {
-                    permits.extend(semaphore.clone().acquire_owned().await);
-                }
+        let next_permit = self.host.work_queue.acquire_permit(None, self.handle.id);
+        let permit = match self.permit.take() {
+            Some(permit) => permit,
+            None if may_transmit => {
+                wait_with_keep_alives(|| engine.send_keep_alive(), Instant::now(), next_permit).await
             }
-            permits
-        };
-        let permits = match may_transmit {
-            true => self.wait_with_keep_alives(&mut engine, acquire_permits).await,
-            false => acquire_permits.await,
+            None => next_permit.await,
         };
         self.hub_versions.mark_unchanged();
         let published = self.published_states.borrow_and_update().clone();
@@ -271,8 +259,9 @@ impl<'a> Driver<'a> {
             self.last_received = (received_count, Instant::now());
         }
         let task = self.host.compute_pool.run(move || {
-            let _permits = permits;
-            let outcome = engine.call_session(has_received.then_some(&bytes), &published, may_transmit);
+            let input = has_received.then_some(&bytes[..]);
+            let outcome = engine.call_session(input, &published, (may_transmit, permit.allowed_work));
+            drop(permit);
             (engine, outcome)
         });
         task.await.ok_or_else(|| "the session panicked".into())
@@ -302,6 +291,22 @@ impl<'a> Driver<'a> {
             self.host.writer.report_read_error(error, self.generation);
         }
         error.to_string()
+    }
+}
+
+/// Awaits `future` for a session that has been waiting since `start`.
+async fn wait_with_keep_alives<T>(
+    mut send_keep_alive: impl FnMut(),
+    start: Instant,
+    future: impl Future<Output = T>,
+) -> T {
+    let mut future = pin!(future);
+    loop {
+        let (short, long) = QUEUED_POLL_INTERVALS;
+        match timeout(if start.elapsed() < MAX_QUEUED_DURATION { short } else { long }, &mut future).await {
+            Ok(output) => return output,
+            Err(_) => send_keep_alive(),
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ridgesync_core::{Context, Delivery, Progress, Session, SessionConfig, SessionError};
+use ridgesync_core::{Context, Delivery, Progress, Session, SessionConfig, SessionError, Work};
 
 use super::transport::Output;
 use super::{SessionHandle, SessionHost};
@@ -36,6 +36,8 @@ pub(super) struct CallOutcome {
     /// Whether the session has nothing more to send.
     pub result: Result<bool, SessionError>,
     pub has_urgent_frames: bool,
+    /// What the session waits to be allowed.
+    pub postponed_work: Option<Work>,
     pub progress: Progress,
     pub deadline_ms: u64,
 }
@@ -76,13 +78,13 @@ impl Engine {
     }
 
     /// Feeds `input` to the session, and if `may_transmit`, sends frames until there are deliveries or
-    /// the queue is full. Otherwise it only acknowledges the input, which is empty if only a part of a TLS record
+    /// the queue is full and nothing is left to encode ahead. Otherwise it only acknowledges the input, which is empty if only a part of a TLS record
     /// has arrived.
     pub(super) fn call_session(
         &mut self,
         input: Option<&[u8]>,
         published: &PublishedState,
-        may_transmit: bool,
+        (may_transmit, allowed_work): (bool, Option<Work>),
     ) -> CallOutcome {
         let context = Context { view: &published.view, store: &published.reader, now: self.host.clock.now() };
         let mut session = self.take_session(&context);
@@ -90,23 +92,35 @@ impl Engine {
         session.record_work(working_ms.try_into().unwrap_or(u32::MAX));
         let is_over_quota = session.progress().is_uplink && self.host.links.is_over_quota(context.now.wall_s);
         session.set_relay(self.config.relay && !is_over_quota);
+        session.set_allowed_work(allowed_work);
         let mut result = input.map_or(Ok(false), |bytes| session.receive(bytes, &context).map(|()| false));
         let mut deliveries = session.take_deliveries();
         let mut output_length = 0;
         while may_transmit
-            && matches!(result, Ok(false))
-            && deliveries.is_empty()
-            && output_length < MAX_CALL_OUTPUT_LENGTH
-            && self.output.get_backlog() < get_backlog_limit(session.progress().is_uplink)
+            && deliveries.iter().all(Delivery::is_advisory)
+            && let Ok(is_drained) = result
         {
             let context = Context { now: self.host.clock.now(), ..context };
-            result = session.poll_transmit(&context).map(|frame| {
-                let Some(frame) = frame else { return true };
-                output_length += frame.len();
-                self.output.send_frame(frame);
-                false
-            });
-            deliveries = session.take_deliveries();
+            let has_room = output_length < MAX_CALL_OUTPUT_LENGTH
+                && self.output.get_backlog() < get_backlog_limit(session.progress().is_uplink);
+            let mut is_finished = false;
+            result = if has_room && !is_drained && deliveries.is_empty() {
+                session.poll_transmit(&context).map(|frame| {
+                    let Some(frame) = frame else { return true };
+                    output_length += frame.len();
+                    self.output.send_frame(frame);
+                    false
+                })
+            } else {
+                session.encode_ahead(&context).map(|has_encoded| {
+                    is_finished = !has_encoded;
+                    is_drained
+                })
+            };
+            deliveries.append(&mut session.take_deliveries());
+            if is_finished {
+                break;
+            }
         }
         if !may_transmit
             && result.is_ok()
@@ -125,13 +139,15 @@ impl Engine {
             deliveries,
             result,
             has_urgent_frames: session.has_urgent_frames(),
+            postponed_work: session.get_postponed_work(),
             progress: session.progress(),
             deadline_ms: session.next_deadline_ms(),
         }
     }
 
     /// Keeps the peer from timing out while the next call waits for a planner or the writer.
-    pub(super) fn send_keep_alive(&mut self, published: &PublishedState) {
+    pub(super) fn send_keep_alive(&mut self) {
+        let published = self.host.writer.publisher.get_state();
         let context = Context { view: &published.view, store: &published.reader, now: self.host.clock.now() };
         let session = self.take_session(&context);
         if let Some(frame) = self.session.insert(session).poll_keep_alive(context.now) {

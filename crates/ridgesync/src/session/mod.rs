@@ -6,19 +6,21 @@ mod engine;
 mod parallel_codec;
 mod registry;
 mod transport;
+mod work_queue;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use ridgesync_core::{Hub, ProtocolPath};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use self::compute_pool::ComputePool;
 use self::parallel_codec::ParallelCodec;
 pub(crate) use self::registry::{SessionHandle, SessionRegistry};
+use self::work_queue::WorkQueue;
 use crate::clock::Clock;
 use crate::config::get_core_count;
 use crate::identity::FleetTrust;
@@ -49,12 +51,7 @@ pub(crate) struct SessionHost {
     hub: Hub,
     hub_version: watch::Sender<u64>,
     compute_pool: ComputePool,
-    /// A session that is not streaming entries holds one of these during a call. There is one fewer than
-    /// threads, so hundreds of sessions that begin at once do not delay the frames of those under way.
-    planning_permits: Arc<Semaphore>,
-    /// A session that has sent no entries takes one of these first, so a session under way that has a
-    /// further request to plan does not queue behind all of them.
-    admission_permits: Arc<Semaphore>,
+    work_queue: WorkQueue,
 }
 
 impl SessionHost {
@@ -84,8 +81,7 @@ impl SessionHost {
             hub: Hub::default(),
             hub_version: watch::Sender::new(0),
             compute_pool: ComputePool::start(planner_count + 1)?,
-            planning_permits: Arc::new(Semaphore::new(planner_count)),
-            admission_permits: Arc::new(Semaphore::new(planner_count)),
+            work_queue: WorkQueue::new(planner_count),
         })
     }
 

@@ -9,6 +9,7 @@ mod snapshots;
 mod source;
 mod steps;
 mod transfer;
+mod work;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,6 +18,8 @@ use self::catch_up::plan_catch_up;
 use self::entries::{EntrySource, select_latest_entries};
 use self::snapshots::SnapshotSource;
 use self::source::Source;
+pub use self::work::Work;
+pub(super) use self::work::WorkPermit;
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::split_response;
 use super::config::SessionError;
@@ -26,10 +29,8 @@ use super::names::encode_names;
 use super::wire::{Message, Purpose, Request, Response, Stream};
 use crate::DotSet;
 
-/// An urgent response is encoded ahead by this many times what has been written of it, up to the length. Its first
-/// frame then leaves early, and its entries and models are soon freed.
-const ENCODE_AHEAD_FACTOR: usize = 8;
-const MAX_ENCODE_AHEAD_LENGTH: usize = 1 << 20;
+/// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.
+const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
 
 /// A response of relay data that waits for memory checks this often.
 const MEMORY_CHECK_INTERVAL_MS: u64 = 1_500;
@@ -37,6 +38,9 @@ const MEMORY_CHECK_INTERVAL_MS: u64 = 1_500;
 #[derive(Default)]
 pub(super) struct Serve {
     replies: BTreeMap<Stream, Reply>,
+    pub permit: WorkPermit,
+    /// Whether a response has brought the peer's active boards all that this device had.
+    is_peer_current: bool,
 }
 
 #[derive(Default)]
@@ -45,16 +49,14 @@ struct Reply {
     request: Option<Request>,
     /// Until it has produced `End`.
     source: Option<Box<dyn Source>>,
-    /// The memory of `source`. A response that is encoded at once keeps it until its last frame is written, so that
-    /// the links' rates limit how often an archive spends that CPU time.
+    /// The memory of `source`. It is kept until the last frame is written, also if that was encoded ahead, so that the
+    /// links' rates limit how often an archive spends that CPU time.
     reservation: Option<Reservation>,
-    /// Whether it is encoded [`MAX_ENCODE_AHEAD_LENGTH`] ahead from its start. An archive does that with relay data
-    /// for an uplink: the frames take a tenth of the memory of `source`, and the link needs a minute for them.
-    is_encoded_at_once: bool,
     queue: VecDeque<(Response, SentCounts)>,
-    /// The lengths of the frames produced, and of those written.
-    produced_length: usize,
-    written_length: usize,
+    /// The length of the frames in `queue`.
+    queued_length: usize,
+    /// Whether `queued_length` has reached its limit, and has not fallen to the lower one since.
+    is_queue_full: bool,
     /// The cut that a response on the peer's active boards reaches.
     active_cut: Option<DotSet>,
 }
@@ -118,17 +120,22 @@ impl Serve {
         channel: &mut Channel,
     ) -> Result<Option<DotSet>, SessionError> {
         let start_length = channel.output.len();
+        self.permit.postponed = None;
         while channel.output.len() - start_length < ACK_INTERVAL_BYTES as usize
             && let Some(mut first) = self.replies.first_entry()
         {
             let (stream, reply) = (*first.key(), first.get_mut());
             let is_held = !stream.is_urgent() && (holds.is_awaiting_urgent || !channel.link.is_window_open());
-            if is_held || !reply.plan(stream, inputs, (peer, holds), channel)? {
+            if is_held || reply.is_plan_blocked(stream, inputs, holds, channel) {
                 break;
             }
-            let target_length = reply.written_length + reply.get_ahead_length(stream);
-            while reply.queue.is_empty() || (reply.source.is_some() && reply.produced_length < target_length)
+            if reply.queue.is_empty()
+                && !(self.permit.request_work(reply.classify_work(stream, inputs, self.is_peer_current))
+                    && reply.plan(stream, inputs, peer, channel)?)
             {
+                break;
+            }
+            while reply.queue.is_empty() {
                 reply.produce(inputs, peer, channel)?;
             }
             // A step shares the write, and so the TLS record, of the entries that it makes visible.
@@ -136,7 +143,10 @@ impl Serve {
             while let Some((response, counts)) = next {
                 channel.progress.entries_sent += counts.entry_count;
                 channel.progress.operation_bytes_sent += counts.operation_length;
-                reply.written_length += measure_frame(&response);
+                reply.queued_length -= measure_frame(&response);
+                reply.is_queue_full &= reply.queued_length >= ENCODE_AHEAD_LENGTHS.0;
+                self.is_peer_current |=
+                    reply.active_cut.is_some() && matches!(response, Response::End { has_more: false });
                 channel.is_output_timed |= measure_frame(&response) > 0;
                 channel.send(Message::Response(stream, response));
                 next = reply.queue.pop_front_if(|(response, _)| {
@@ -152,18 +162,65 @@ impl Serve {
         }
         Ok(None)
     }
+
+    /// Encodes a frame of the first response before the link can take it. Returns whether there was one.
+    ///
+    /// The frames take a tenth of the memory of their source, and an uplink needs seconds or minutes for them. A
+    /// tablet does not do it for relay data, since a cut meeting would waste its battery.
+    pub fn encode_ahead(
+        &mut self,
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &mut Channel,
+    ) -> Result<bool, SessionError> {
+        let Some((&stream, reply)) = self.replies.iter_mut().next() else { return Ok(false) };
+        let is_due = reply.source.is_some()
+            && !reply.is_queue_full
+            && channel.link.is_uplink()
+            && (stream.is_urgent() || inputs.state.is_archive)
+            && self.permit.request_work(reply.classify_work(stream, inputs, self.is_peer_current));
+        if is_due {
+            reply.produce(inputs, peer, channel)?;
+            reply.is_queue_full = reply.queued_length >= ENCODE_AHEAD_LENGTHS.1;
+        }
+        Ok(is_due)
+    }
 }
 
 impl Reply {
-    /// The length of the frames that are to be encoded beyond the written ones.
-    fn get_ahead_length(&self, stream: Stream) -> usize {
-        if self.is_encoded_at_once {
-            MAX_ENCODE_AHEAD_LENGTH
-        } else if stream.is_urgent() {
-            (ENCODE_AHEAD_FACTOR * self.written_length).min(MAX_ENCODE_AHEAD_LENGTH)
-        } else {
-            0
+    fn classify_work(&self, stream: Stream, inputs: &Inputs<'_>, is_peer_current: bool) -> Work {
+        match &self.request {
+            _ if inputs.config.is_peer_archive => Work::Continuation,
+            _ if !stream.is_urgent() => Work::RelayData,
+            None => Work::Continuation,
+            Some(Request::CatchUp(request)) if is_peer_current && request.purpose != Purpose::Gaps => {
+                Work::Update
+            }
+            Some(_) => Work::CatchUp,
         }
+    }
+
+    /// Whether the request waits for the peer's entries, or for memory.
+    fn is_plan_blocked(
+        &self,
+        stream: Stream,
+        inputs: &Inputs<'_>,
+        holds: Holds,
+        channel: &mut Channel,
+    ) -> bool {
+        let Some(Request::CatchUp(request)) = &self.request else { return false };
+        // The peer's entries go first: their conflicts are then repaired in the same response, and the peer's
+        // boards can be its dictionary.
+        if holds.awaits_upload && !request.from.is_subset(&inputs.state.visible) {
+            return true;
+        }
+        let lacks_memory = !stream.is_urgent()
+            && inputs.hub.get_planned_bytes().get_total() >= inputs.get_tuning().max_planned_bytes;
+        if lacks_memory {
+            channel.link.report_postponement(inputs.now.monotonic_ms);
+            channel.wait_until(inputs.now.monotonic_ms + MEMORY_CHECK_INTERVAL_MS, inputs.now);
+        }
+        lacks_memory
     }
 
     /// Returns whether the response is planned.
@@ -171,24 +228,13 @@ impl Reply {
         &mut self,
         stream: Stream,
         inputs: &Inputs<'_>,
-        (peer, holds): (&mut Peer, Holds),
+        peer: &mut Peer,
         channel: &mut Channel,
     ) -> Result<bool, SessionError> {
         let Some(request) = &self.request else { return Ok(true) };
         let state = inputs.state;
         match request {
             Request::CatchUp(request) => {
-                // The peer's entries go first: their conflicts are then repaired in the same response, and the peer's
-                // boards can be its dictionary.
-                if holds.awaits_upload && !request.from.is_subset(&state.visible) {
-                    return Ok(false);
-                }
-                let planned_bytes = inputs.hub.get_planned_bytes();
-                if !stream.is_urgent() && planned_bytes.get_total() >= inputs.get_tuning().max_planned_bytes {
-                    channel.link.report_postponement(inputs.now.monotonic_ms);
-                    channel.wait_until(inputs.now.monotonic_ms + MEMORY_CHECK_INTERVAL_MS, inputs.now);
-                    return Ok(false);
-                }
                 let planned = plan_catch_up(*inputs, request, peer, channel)?;
                 // Entries were evicted during the planning. A newer view follows.
                 if inputs.store.get_removal_count() != state.volatile.removal_count {
@@ -198,8 +244,8 @@ impl Reply {
                     peer.visible = peer.visible.union(&planned.cut);
                     self.active_cut = Some(planned.cut);
                 }
-                self.is_encoded_at_once = state.is_archive && !stream.is_urgent() && channel.link.is_uplink();
-                self.reservation = Some(planned_bytes.reserve_bytes(planned.source.count_bytes()));
+                self.reservation = (!stream.is_urgent())
+                    .then(|| inputs.hub.get_planned_bytes().reserve_bytes(planned.source.count_bytes()));
                 self.source = Some(planned.source);
                 self.queue_responses(planned.opening, SentCounts::default());
             }
@@ -258,10 +304,8 @@ impl Reply {
         };
         if matches!(responses.last(), Some(Response::End { .. })) {
             self.source = None;
-            self.reservation.take_if(|_| !self.is_encoded_at_once);
         }
         for response in responses {
-            self.produced_length += measure_frame(&response);
             let partial_frame = peer.hello.as_ref().and_then(|hello| hello.partial_frame);
             let parts = split_response(response, channel.link.get_bulk_frame_length(), partial_frame);
             self.queue_responses(parts, std::mem::take(&mut counts));
@@ -271,6 +315,7 @@ impl Reply {
 
     /// The first of `responses` carries `counts`.
     fn queue_responses(&mut self, responses: Vec<Response>, mut counts: SentCounts) {
+        self.queued_length += responses.iter().map(measure_frame).sum::<usize>();
         self.queue.extend(responses.into_iter().map(|response| (response, std::mem::take(&mut counts))));
     }
 }

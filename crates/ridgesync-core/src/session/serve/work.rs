@@ -1,0 +1,35 @@
+//! The classes in which a host schedules the planning and encoding of its sessions' responses.
+
+/// Work that can take 100 ms or more. A lower value is more urgent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Work {
+    /// The next frames of an urgent response, or any response to an archive.
+    Continuation,
+    /// A response that the peer needs to become current or to join boards.
+    CatchUp,
+    /// A response on the boards of a peer that has been current in this session.
+    Update,
+    /// A response of relay data.
+    RelayData,
+}
+
+/// What the host allows the session's next polls to do, and what they have had to postpone.
+pub struct WorkPermit {
+    /// The least urgent class that is allowed.
+    pub allowed: Option<Work>,
+    pub postponed: Option<Work>,
+}
+
+impl Default for WorkPermit {
+    fn default() -> Self {
+        Self { allowed: Some(Work::RelayData), postponed: None }
+    }
+}
+
+impl WorkPermit {
+    /// Returns whether `work` is allowed, and records it otherwise.
+    pub fn request_work(&mut self, work: Work) -> bool {
+        self.postponed = Some(work).filter(|_| self.allowed < Some(work));
+        self.postponed.is_none()
+    }
+}

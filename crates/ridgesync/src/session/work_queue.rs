@@ -1,0 +1,127 @@
+//! Decides which session computes next (journal/archive-capacity.md).
+//!
+//! Every call into the protocol holds a [`Permit`]. A *short* call takes input and writes frames that exist already,
+//! and goes first. A call that plans or encodes waits for the more urgent ones, and then runs to the end of its
+//! response, so that no more encoders exist than planners.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use ridgesync_core::Work;
+use tokio::sync::oneshot;
+
+/// The work of a call, or `None` for a short one, and the id of its session. The lowest goes first.
+type Rank = (Option<Work>, u64);
+
+/// Clones share their state.
+#[derive(Clone)]
+pub(super) struct WorkQueue(Arc<Mutex<State>>);
+
+struct State {
+    /// This many calls may plan or encode at once. One more call may run if it is short.
+    planner_count: usize,
+    running_count: usize,
+    waiters: BTreeMap<Rank, oneshot::Sender<Permit>>,
+}
+
+/// The right to one call, until it is dropped.
+pub(super) struct Permit {
+    /// `None` if the permit was never counted.
+    queue: Option<WorkQueue>,
+    /// The least urgent work that the call may do.
+    pub allowed_work: Option<Work>,
+}
+
+impl WorkQueue {
+    pub(super) fn new(planner_count: usize) -> Self {
+        Self(Arc::new(Mutex::new(State { planner_count, running_count: 0, waiters: BTreeMap::new() })))
+    }
+
+    /// Waits for a permit that allows at least `work`. A session waits for one permit at a time. Cancel-safe, and
+    /// a repeated call has the same position in the queue.
+    pub(super) async fn acquire_permit(&self, work: Option<Work>, session_id: u64) -> Permit {
+        let (sender, receiver) = oneshot::channel();
+        {
+            let mut state = self.0.lock();
+            state.waiters.insert((work, session_id), sender);
+            self.grant_permits(&mut state);
+        }
+        receiver.await.expect("only a later call of the same session replaces a waiter")
+    }
+
+    fn grant_permits(&self, state: &mut State) {
+        while let Some(waiter) = state.waiters.first_entry() {
+            let (work, has_planner) = (waiter.key().0, state.running_count < state.planner_count);
+            if !(has_planner || (work.is_none() && state.running_count == state.planner_count)) {
+                break;
+            }
+            let sender = waiter.remove();
+            // A call that delays no other may do anything, which saves an idle node a second call.
+            let allowed_work =
+                if has_planner && state.waiters.is_empty() { Some(Work::RelayData) } else { work };
+            match sender.send(Permit { queue: Some(self.clone()), allowed_work }) {
+                Ok(()) => state.running_count += 1,
+                Err(mut permit) => permit.queue = None,
+            }
+        }
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        if let Some(queue) = &self.queue {
+            let mut state = queue.0.lock();
+            state.running_count -= 1;
+            queue.grant_permits(&mut state);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::Pin;
+    use std::task::{Context, Poll, Waker};
+
+    use super::*;
+
+    type Waiter<'a> = Pin<Box<dyn Future<Output = Permit> + 'a>>;
+
+    fn poll_waiter(waiter: &mut Waiter<'_>) -> Option<Permit> {
+        match waiter.as_mut().poll(&mut Context::from_waker(Waker::noop())) {
+            Poll::Ready(permit) => Some(permit),
+            Poll::Pending => None,
+        }
+    }
+
+    fn create_waiter(queue: &WorkQueue, (work, session_id): Rank) -> Waiter<'_> {
+        Box::pin(queue.acquire_permit(work, session_id))
+    }
+
+    #[test]
+    fn permits_follow_urgency_and_then_the_age_of_the_session() {
+        let queue = WorkQueue::new(1);
+        let mut permit = poll_waiter(&mut create_waiter(&queue, (None, 0))).unwrap();
+        assert_eq!(permit.allowed_work, Some(Work::RelayData));
+        let ranks = [(Work::RelayData, 1), (Work::CatchUp, 5), (Work::Update, 2), (Work::CatchUp, 4)];
+        let mut waiters = ranks.map(|(work, session_id)| create_waiter(&queue, (Some(work), session_id)));
+        assert!(waiters.iter_mut().all(|waiter| poll_waiter(waiter).is_none()));
+        for index in [3, 1, 2, 0] {
+            drop(permit);
+            permit = poll_waiter(&mut waiters[index]).unwrap();
+            assert_eq!(permit.allowed_work, Some(ranks[index].0));
+        }
+    }
+
+    #[test]
+    fn one_short_call_runs_beside_the_planners_and_a_cancelled_waiter_takes_no_permit() {
+        let queue = WorkQueue::new(1);
+        let planning = poll_waiter(&mut create_waiter(&queue, (Some(Work::CatchUp), 1))).unwrap();
+        assert!(poll_waiter(&mut create_waiter(&queue, (Some(Work::CatchUp), 2))).is_none());
+        let short = poll_waiter(&mut create_waiter(&queue, (None, 3))).unwrap();
+        assert_eq!(short.allowed_work, None);
+        assert!(poll_waiter(&mut create_waiter(&queue, (None, 4))).is_none());
+        drop((planning, short));
+        assert!(poll_waiter(&mut create_waiter(&queue, (Some(Work::RelayData), 5))).is_some());
+    }
+}
