@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Lets prepared tablets catch up at once over the kernel's TCP, on many machines (docs/tools.md).
 
-`start` and `measure` run on each machine of tablets. `hashes` runs everywhere once all have settled, and
+`start`, `reassign` and `measure` run on each machine of tablets. `hashes` runs everywhere once all have settled, and
 `report` merges their output. Any release since 0.3.0 can be measured.
 """
 
@@ -77,8 +77,24 @@ def start_tablets(arguments: argparse.Namespace) -> None:
             time.sleep(POLL_INTERVAL_S)
 
 
+def reassign_crews(arguments: argparse.Namespace) -> None:
+    """Gives one crew in `interval` the boards of the crew at the other end of the list, instead of its own."""
+    directories, crew_size = arguments.data_directories, arguments.crew_size
+    lists = [call_api(path, "GET", "boards?replicated_only=true")["boards"] for path in directories]
+    boards = [{board["id"] for board in board_list} for board_list in lists]
+    for index, directory in enumerate(directories):
+        if (arguments.first_crew + index // crew_size) % arguments.interval == 0:
+            joined = boards[-1 if 2 * index < len(directories) else 0]
+            change = {"join": list(joined), "leave": list(boards[index] - joined)}
+            call_api(directory, "PATCH", "replica-set", change)
+
+
+def has_joined_boards(data_directory: Path) -> bool:
+    return bool(call_api(data_directory, "GET", "status")["joining_board_count"] == 0)
+
+
 def measure_catch_up(directory: Path, archives: list[str], start_s: float, timeout_s: float) -> Json:
-    """Adds `archives` as live peers, and waits until the node is current with one of them."""
+    """Adds `archives` as live peers, and waits until the node is current with one of them and joins no board."""
     call_api(directory, "PATCH", "peers", {"add": [{"address": address} for address in archives]})
     open_bytes: dict[str, int] = {}
     closed_bytes, current_after_s = 0, None
@@ -90,7 +106,7 @@ def measure_catch_up(directory: Path, archives: list[str], start_s: float, timeo
         }
         closed_bytes += sum(count for address, count in open_bytes.items() if counts.get(address, 0) < count)
         open_bytes = counts
-        if any(session["is_current"] for session in sessions):
+        if any(session["is_current"] for session in sessions) and has_joined_boards(directory):
             current_after_s = time.monotonic() - start_s
     byte_count = closed_bytes + sum(open_bytes.values())
     return {"name": directory.name, "current_after_s": current_after_s, "bytes": byte_count}
@@ -146,6 +162,11 @@ def main() -> None:
         "--crew-size", type=int, default=5, help="consecutive tablets with live Wi-Fi sessions"
     )
     start.set_defaults(run=start_tablets)
+    reassign = commands.add_parser("reassign")
+    reassign.add_argument("--crew-size", type=int, default=5)
+    reassign.add_argument("--interval", type=int, default=14)
+    reassign.add_argument("--first-crew", type=int, default=0, help="the crews on earlier machines")
+    reassign.set_defaults(run=reassign_crews)
     measure.add_argument("--archive", dest="archives", action="append", required=True, metavar="HOST:PORT")
     measure.add_argument("--timeout-s", type=float, default=300)
     measure.add_argument(
@@ -153,7 +174,7 @@ def main() -> None:
     )
     measure.set_defaults(run=measure_catch_ups)
     hashes.set_defaults(run=print_hashes)
-    for command in (start, measure, hashes):
+    for command in (start, reassign, measure, hashes):
         command.add_argument("data_directories", type=Path, nargs="+")
     report.add_argument("files", type=Path, nargs="+")
     report.set_defaults(run=print_report)
