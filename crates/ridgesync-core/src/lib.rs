@@ -56,8 +56,8 @@ pub use replica::{
     RequestOutcome,
 };
 pub use session::{
-    Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, Progress, ProtocolPath, Session,
-    SessionConfig, SessionError, WireCodec, Work,
+    Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, PendingWork, Progress,
+    ProtocolPath, Session, SessionConfig, SessionError, WireCodec, Work,
 };
 pub use state::Age;
 pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};

@@ -27,6 +27,9 @@ pub struct Tuning {
     pub max_undivided_repair_count: usize,
     /// While the planned responses of relay data of all sessions hold this much memory, no further one is planned.
     pub max_planned_bytes: usize,
+    /// Requests for the same boards share one state transfer, which is a few percent longer, if the first one's wait for
+    /// a planner times the number of the others is at least this.
+    pub min_shared_wait_ms: u64,
 }
 
 impl Default for Tuning {
@@ -43,6 +46,7 @@ impl Default for Tuning {
             max_backlog_count: 3_000,
             max_undivided_repair_count: 48,
             max_planned_bytes: 512 << 20,
+            min_shared_wait_ms: 1_000,
         }
     }
 }
@@ -68,6 +72,7 @@ impl Tuning {
             max_undivided_repair_count: choose(9, [0, 1, default.max_undivided_repair_count]),
             // A small value would let one slow link use up another's meeting, which delivery checks do not allow for.
             max_planned_bytes: default.max_planned_bytes,
+            min_shared_wait_ms: choose(10, [0, default.min_shared_wait_ms as usize, 0]) as u64,
         }
     }
 }

@@ -191,8 +191,8 @@ impl SlotWriter {
     }
 
     /// The next frame, if any, and the position of the one after it.
-    pub fn encode_frame(&mut self, channel: &mut Channel) -> Option<(Frame, Option<SlotPosition>)> {
-        let (frame, next) = match self {
+    pub fn encode_frame(&mut self) -> Option<(Frame, Option<SlotPosition>)> {
+        Some(match self {
             Self::Compact(encoder, length) => {
                 (Frame::Compact(encoder.encode_frame(length.take_next())?), encoder.position().cloned())
             }
@@ -200,9 +200,7 @@ impl SlotWriter {
                 let piece = splitter.take_piece(*length)?;
                 (Frame::Bulk(encode_bulk_piece(&piece)), piece.next)
             }
-        };
-        channel.progress.count_sent(0, frame.as_bytes().len());
-        Some((frame, next))
+        })
     }
 }
 

@@ -32,8 +32,8 @@ pub use self::hub::{Hub, ProtocolPath};
 use self::hub::{LinkState, Registration};
 use self::link::Link;
 use self::opening::Opening;
-pub use self::serve::Work;
 use self::serve::WorkPermit;
+pub use self::serve::{PendingWork, Work};
 use self::sets::Encoding;
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Message, Response, read_frame};
@@ -192,7 +192,7 @@ impl Session {
 
     /// The work that the last call has left undone because of [`Session::set_allowed_work`]. The host calls
     /// [`Session::poll_keep_alive`] until it allows that.
-    pub fn get_postponed_work(&self) -> Option<Work> {
+    pub fn get_postponed_work(&self) -> Option<PendingWork> {
         self.components.serve.permit.postponed
     }
 

@@ -3,10 +3,11 @@
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use ridgesync_core::items::Operation;
-use ridgesync_core::{DeviceId, Replica, ReplicaConfig};
+use ridgesync_core::{DeviceId, ProtocolPath, Replica, ReplicaConfig, Work};
 use serde_json::json;
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 const ARCHIVE: usize = 6;
 
@@ -18,35 +19,40 @@ fn create_backlog(min_coalesced_count: u32) -> Fleet {
             ReplicaConfig { min_coalesced_count, ..ReplicaConfig::new(DeviceId(device as u32), false, 0) };
         fleet.replicas[device] = Replica::open(config, fleet.replicas[device].store().clone()).unwrap();
     }
-    let boards: Vec<_> = fleet.boards.values().copied().collect();
     for _ in 0..20_000 {
-        let random = &mut fleet.random;
-        let (writer, item) = (random.random_range(0..3), format!("task-{}", random.random_range(0..12)));
-        let (board, to) = (boards.choose(random), boards.choose(random));
-        let fields = json!({*["status", "note"].choose(random).unwrap(): random.random_range(0..1_000)});
-        let delta = *[1, -7, 300, i64::MAX / 2, i64::MIN / 2].choose(random).unwrap();
-        let operation = match random.random_range(0..20) {
-            0..2 => json!({"op": "create", "board": board, "item": item, "fields": fields}),
-            2 => json!({"op": "delete", "board": board, "item": item}),
-            3..7 => json!({"op": "move", "board": board, "item": item, "to": to}),
-            7..10 => {
-                json!({"op": "add", "board": board, "item": "supply", "counter": "count", "delta": delta})
-            }
-            _ => json!({"op": "set", "board": board, "item": item, "fields": fields}),
-        };
-        fleet.now.wall_s += random.random_range(0..2);
-        // Operations that do not fit the writer's boards are refused.
-        let _ = fleet.replicas[writer].commit(
-            &[serde_json::from_value::<Operation>(operation).unwrap()],
-            None,
-            fleet.now,
-        );
+        let writer = fleet.random.random_range(0..3);
+        commit_random_operation(&mut fleet, writer, 12);
         if fleet.random.random_bool(0.02) {
             fleet.run_meeting(writer, ARCHIVE, false);
         }
     }
     (0..6).for_each(|round| _ = fleet.run_meeting(round % 3, ARCHIVE, false));
     fleet
+}
+
+fn commit_random_operation(fleet: &mut Fleet, writer: usize, task_count: usize) {
+    let boards: Vec<_> = fleet.boards.values().copied().collect();
+    let random = &mut fleet.random;
+    let item = format!("task-{}", random.random_range(0..task_count));
+    let (board, to) = (boards.choose(random), boards.choose(random));
+    let fields = json!({*["status", "note"].choose(random).unwrap(): random.random_range(0..1_000)});
+    let delta = *[1, -7, 300, i64::MAX / 2, i64::MIN / 2].choose(random).unwrap();
+    let operation = match random.random_range(0..20) {
+        0..2 => json!({"op": "create", "board": board, "item": item, "fields": fields}),
+        2 => json!({"op": "delete", "board": board, "item": item}),
+        3..7 => json!({"op": "move", "board": board, "item": item, "to": to}),
+        7..10 => {
+            json!({"op": "add", "board": board, "item": "supply", "counter": "count", "delta": delta})
+        }
+        _ => json!({"op": "set", "board": board, "item": item, "fields": fields}),
+    };
+    fleet.now.wall_s += random.random_range(0..2);
+    // Operations that do not fit the writer's boards are refused.
+    let _ = fleet.replicas[writer].commit(
+        &[serde_json::from_value::<Operation>(operation).unwrap()],
+        None,
+        fleet.now,
+    );
 }
 
 fn assert_current(fleet: &Fleet, device: usize) {
@@ -96,4 +102,77 @@ fn the_repairs_of_an_upload_refer_to_the_values_that_the_tablet_has() {
     assert_eq!(fleet.get_status(2).repair_count, 4);
     assert!(byte_count < 1_500, "{byte_count} B, and the values of one item take 1,760 B");
     assert_eq!(fleet.replicas[1].view().boards()[&board], fleet.replicas[2].view().boards()[&board]);
+}
+
+const MATES: [usize; 3] = [3, 4, 5];
+
+/// The mates show the same archived cut, one has a further board, and each has edited and moved the tasks that the others have too. They all dial
+/// the archive, which plans nothing for `wait_ms`. Returns the network once they are current.
+fn catch_up_mates(seed: u64, wait_ms: u64) -> Network {
+    let mut fleet = Fleet::new(&["ABCD", "ABCD", "BC", "AB", "ABD", "AB", "*"]);
+    fleet.random = rand::SeedableRng::seed_from_u64(seed);
+    for device in MATES {
+        let config = ReplicaConfig::new(DeviceId(device as u32), false, seed);
+        let config = ReplicaConfig { min_coalesced_count: Some(40), ..config };
+        fleet.replicas[device] = Replica::open(config, fleet.replicas[device].store().clone()).unwrap();
+    }
+    let task_count = [6, 40, 150][seed as usize % 3];
+    let write_history = |fleet: &mut Fleet| {
+        for index in 0..2_000 {
+            commit_random_operation(fleet, index % 3, task_count);
+            if index >= 1_994 || fleet.random.random_bool(0.02) {
+                fleet.run_meeting(index % 3, ARCHIVE, false);
+            }
+        }
+    };
+    write_history(&mut fleet);
+    (0..6).for_each(|round| _ = fleet.run_meeting(MATES[round % 3], ARCHIVE, false));
+    (0..150).for_each(|index| commit_random_operation(&mut fleet, MATES[index % 3], task_count));
+    write_history(&mut fleet);
+    (0..150).for_each(|index| commit_random_operation(&mut fleet, MATES[index % 3], task_count));
+
+    let mut network = Network::new(fleet, ARCHIVE);
+    MATES.into_iter().for_each(|device| network.dial_archive(device));
+    network.links.iter_mut().for_each(|link| link.allow_listener_work(None));
+    network.run_for(wait_ms);
+    network.links.iter_mut().for_each(|link| link.allow_listener_work(Some(Work::RelayData)));
+    network.complete_meetings();
+    network
+}
+
+#[test]
+fn mates_that_wait_for_a_planner_share_one_transfer_and_count_their_own_entries_once() {
+    for seed in 0..24 {
+        let mut network = catch_up_mates(seed, 3_000);
+        let get_count = |device: usize, path| network.hubs[device].get_path_count(path);
+        assert_eq!(get_count(ARCHIVE, ProtocolPath::TransferShared), 3, "seed {seed}");
+        assert_eq!(
+            MATES.map(|device| get_count(device, ProtocolPath::DictionaryFailed)),
+            [0; 3],
+            "seed {seed}"
+        );
+        let fleet = &mut network.fleet;
+        (0..6).for_each(|round| _ = fleet.run_meeting(MATES[round % 3], ARCHIVE, false));
+        for device in MATES {
+            assert_current(fleet, device);
+            assert_eq!(fleet.hash_board(MATES[1], 'D'), fleet.hash_board(ARCHIVE, 'D'));
+            for board in ['A', 'B'].map(|name| fleet.boards[&name]) {
+                let [actual, expected] = [device, ARCHIVE].map(|device| {
+                    let state = fleet.replicas[device].view().boards()[&board].clone();
+                    let slots = state.slots().map(|slot| slot.parse());
+                    let sums =
+                        slots.map(|slot| (slot.tallies, slot.counters.first().map(|counter| counter.sum)));
+                    sums.collect::<Vec<_>>()
+                });
+                assert_eq!(actual, expected, "seed {seed}");
+            }
+        }
+    }
+}
+
+#[test]
+fn mates_that_need_not_wait_get_their_own_transfers() {
+    let network = catch_up_mates(1, 0);
+    let counts = [ProtocolPath::TransferShared, ProtocolPath::TransferStarted];
+    assert_eq!(counts.map(|path| network.hubs[ARCHIVE].get_path_count(path)), [0, 3]);
 }

@@ -1,7 +1,7 @@
 //! Concurrent connections between the devices of a [`Fleet`]. Each device keeps its hub between them.
 
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Context, DeviceId, Hub, Progress, Session, SessionConfig};
+use ridgesync_core::{Context, DeviceId, Hub, Progress, Session, SessionConfig, Work};
 
 use crate::fleet::Fleet;
 
@@ -43,6 +43,10 @@ impl Link {
     /// The delivered bytes and those in flight.
     pub fn count_written_bytes(&self) -> usize {
         self.byte_count + self.in_flight[0].len() + self.in_flight[1].len()
+    }
+
+    pub fn allow_listener_work(&mut self, work: Option<Work>) {
+        self.sessions[1].set_allowed_work(work);
     }
 
     pub fn get_listener_progress(&self) -> Progress {

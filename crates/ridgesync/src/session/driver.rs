@@ -171,7 +171,7 @@ impl<'a> Driver<'a> {
                     Instant::now() + UPDATE_INTERVAL_PER_SESSION * session_count.saturating_sub(1);
             };
             // A session announces nothing while it owes an urgent response.
-            let follows_updates = postponed_work.is_none_or(|work| work == Work::RelayData);
+            let follows_updates = postponed_work.is_none_or(|pending| pending.work == Work::RelayData);
             let (host, idle_start, backlog_limit) = (self.host, Instant::now(), engine.get_backlog_limit());
             let shared_engine = parking_lot::Mutex::new(&mut engine);
             let wait_for_permit = async {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use ridgesync_core::{Context, Delivery, Progress, Session, SessionConfig, SessionError, Work};
+use ridgesync_core::{Context, Delivery, PendingWork, Progress, Session, SessionConfig, SessionError, Work};
 
 use super::transport::Output;
 use super::{SessionHandle, SessionHost};
@@ -37,7 +37,7 @@ pub(super) struct CallOutcome {
     pub result: Result<bool, SessionError>,
     pub has_urgent_frames: bool,
     /// What the session waits to be allowed.
-    pub postponed_work: Option<Work>,
+    pub postponed_work: Option<PendingWork>,
     pub progress: Progress,
     pub deadline_ms: u64,
 }

@@ -8,11 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgesync_core::Work;
+use ridgesync_core::{PendingWork, Work};
 use tokio::sync::oneshot;
 
 /// The work of a call, or `None` for a short one, and the id of its session. The lowest goes first.
-type Rank = (Option<Work>, u64);
+type Rank = (Option<PendingWork>, u64);
 
 /// Clones share their state.
 #[derive(Clone)]
@@ -40,7 +40,7 @@ impl WorkQueue {
 
     /// Waits for a permit that allows at least `work`. A session waits for one permit at a time. Cancel-safe, and
     /// a repeated call has the same position in the queue.
-    pub(super) async fn acquire_permit(&self, work: Option<Work>, session_id: u64) -> Permit {
+    pub(super) async fn acquire_permit(&self, work: Option<PendingWork>, session_id: u64) -> Permit {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.0.lock();
@@ -52,7 +52,8 @@ impl WorkQueue {
 
     fn grant_permits(&self, state: &mut State) {
         while let Some(waiter) = state.waiters.first_entry() {
-            let (work, has_planner) = (waiter.key().0, state.running_count < state.planner_count);
+            let (work, has_planner) =
+                (waiter.key().0.map(|pending| pending.work), state.running_count < state.planner_count);
             if !(has_planner || (work.is_none() && state.running_count == state.planner_count)) {
                 break;
             }
@@ -94,17 +95,18 @@ mod tests {
         }
     }
 
-    fn create_waiter(queue: &WorkQueue, (work, session_id): Rank) -> Waiter<'_> {
-        Box::pin(queue.acquire_permit(work, session_id))
+    fn create_waiter(queue: &WorkQueue, (work, start_ms): (Option<Work>, u64)) -> Waiter<'_> {
+        let pending = work.map(|work| PendingWork { work, start_ms: start_ms as i64 });
+        Box::pin(queue.acquire_permit(pending, u64::MAX - start_ms))
     }
 
     #[test]
-    fn permits_follow_urgency_and_then_the_age_of_the_session() {
+    fn permits_follow_urgency_and_then_the_start_of_the_wait() {
         let queue = WorkQueue::new(1);
         let mut permit = poll_waiter(&mut create_waiter(&queue, (None, 0))).unwrap();
         assert_eq!(permit.allowed_work, Some(Work::RelayData));
         let ranks = [(Work::RelayData, 1), (Work::CatchUp, 5), (Work::Update, 2), (Work::CatchUp, 4)];
-        let mut waiters = ranks.map(|(work, session_id)| create_waiter(&queue, (Some(work), session_id)));
+        let mut waiters = ranks.map(|(work, start_ms)| create_waiter(&queue, (Some(work), start_ms)));
         assert!(waiters.iter_mut().all(|waiter| poll_waiter(waiter).is_none()));
         for index in [3, 1, 2, 0] {
             drop(permit);

@@ -72,6 +72,8 @@ impl OpenStream {
         }
         let has_frame = response.get_frame().is_some();
         self.has_data |= has_frame;
+        // The entries that a shared transfer repeats can have been evicted since the request.
+        let is_shared_header = matches!(&response, Response::Transfer(header) if header.shared.is_some());
         let uses_dictionary = match &self.receiver {
             Receiver::Steps(receiver) => receiver.uses_dictionary,
             Receiver::Transfer(receiver) => receiver.uses_dictionary,
@@ -79,7 +81,7 @@ impl OpenStream {
         };
         match self.receive_content((stream, response), inputs, channel) {
             // The two sides' boards can differ at the same cut, for example after a write-off.
-            Err(SessionError::Malformed(_)) if has_frame && uses_dictionary => {
+            Err(SessionError::Malformed(_)) if (has_frame && uses_dictionary) || is_shared_header => {
                 inputs.hub.lock_scheduler().is_dictionary_suspect = true;
                 inputs.hub.count_path(ProtocolPath::DictionaryFailed);
                 self.outcome.is_undecodable = true;
@@ -125,7 +127,7 @@ impl OpenStream {
                     let dots = decode_dot_set(&transfer.referenced_dots, &DotSet::new())?;
                     self.whole_entries = EntryReader::new(read_references(inputs.store, &dots)?);
                 }
-                let started = TransferReceiver::new(transfer, request, state, channel)?;
+                let started = TransferReceiver::new(transfer, request, (state, inputs), channel)?;
                 *receiver =
                     Receiver::Transfer(Box::new(started.ok_or(SessionError::UnexpectedResponse(stream.0))?));
             }

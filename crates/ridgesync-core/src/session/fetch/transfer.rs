@@ -1,7 +1,9 @@
 //! Receives a state transfer on the active boards. The replica stages each piece on disk.
 
 use crate::codec::{SlotPosition, TransferContext};
-use crate::session::channel::Channel;
+use crate::items::{BoardMap, Overlap};
+use crate::session::channel::{Channel, Inputs};
+use crate::session::config::SessionError;
 use crate::session::frames::SlotReader;
 use crate::session::sets::decode_heads;
 use crate::session::wire::{CatchUp, Frame, Purpose, Transfer};
@@ -11,6 +13,7 @@ use crate::{BoardSet, DecodeError, Delivery, DotSet};
 pub struct TransferReceiver {
     pub uses_dictionary: bool,
     reader: SlotReader,
+    overlap: Overlap,
     transfer_id: u64,
     cut: DotSet,
     scope: BoardSet,
@@ -25,29 +28,33 @@ impl TransferReceiver {
     pub fn new(
         header: Transfer,
         request: &CatchUp,
-        state: &State,
+        (state, inputs): (&State, &Inputs<'_>),
         channel: &mut Channel,
-    ) -> Result<Option<Self>, DecodeError> {
+    ) -> Result<Option<Self>, SessionError> {
         let Purpose::Active(active) = &request.purpose else { return Ok(None) };
         let Transfer { sets, start, stamp, uses_dictionary, .. } = header;
         if !sets.base.is_subset(&sets.cut) || !sets.archived.is_subset(&sets.cut) {
             return Err(DecodeError::Malformed(
                 "a transfer's cut does not contain its base and its archived part",
-            ));
+            )
+            .into());
         }
+        let (overlap, dictionary) = match &header.shared {
+            Some(shared) => read_overlap(&sets.base.difference(&shared.base), state, inputs)?,
+            None => (Overlap::default(), state.boards.clone()),
+        };
+        let (scope, shown) = header
+            .shared
+            .as_ref()
+            .map_or((&sets.scope, &request.scope), |shared| (&shared.scope, &shared.common_scope));
         let dominated = if header.follows_dependencies {
             decode_heads(&active.dependencies, &request.from)?
         } else {
             DotSet::new()
         };
         let context = TransferContext {
-            boards: sets.scope.iter().collect(),
-            dictionary_boards: sets
-                .scope
-                .intersection(&request.scope)
-                .iter()
-                .filter(|_| uses_dictionary)
-                .collect(),
+            boards: scope.iter().collect(),
+            dictionary_boards: scope.intersection(shown).iter().filter(|_| uses_dictionary).collect(),
             start: start.clone(),
         };
         let transfer = StateTransfer {
@@ -64,7 +71,8 @@ impl TransferReceiver {
         };
         let receiver = Self {
             uses_dictionary,
-            reader: SlotReader::new(context, state.boards.clone()),
+            reader: SlotReader::new(context, dictionary),
+            overlap,
             transfer_id: transfer.compute_id(),
             cut: transfer.cut.clone(),
             scope: transfer.scope.clone(),
@@ -88,7 +96,9 @@ impl TransferReceiver {
             .position
             .take()
             .ok_or(DecodeError::Malformed("slots follow the last piece of a transfer"))?;
-        let piece = self.reader.decode_frame(frame)?;
+        let mut piece = self.reader.decode_frame(frame)?;
+        piece.difference.retain(|(board, _)| self.scope.contains(*board));
+        self.overlap.subtract_from(&mut piece.difference);
         if piece.next.as_ref().is_some_and(|next| *next < start) {
             return Err(DecodeError::Malformed("a piece of a transfer ends before its start"));
         }
@@ -105,4 +115,19 @@ impl TransferReceiver {
         channel.deliveries.push(Delivery::TransferPiece { transfer_id: self.transfer_id, start, piece });
         Ok(self.position.is_none().then(|| (self.cut.clone(), self.scope.clone())))
     }
+}
+
+/// The overlap of the entries `dots`, which `state` shows, and the dictionary for it.
+fn read_overlap(
+    dots: &DotSet,
+    state: &State,
+    inputs: &Inputs<'_>,
+) -> Result<(Overlap, BoardMap), SessionError> {
+    let mut entries = Vec::new();
+    inputs.store.scan_dots(dots, &mut |entry| entries.extend(entry.is_whole().then(|| entry.to_entry())))?;
+    if entries.len() as u64 != dots.count_dots() || !dots.is_subset(&state.visible) {
+        return Err(DecodeError::Malformed("a shared transfer repeats entries that the log lacks").into());
+    }
+    entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+    Ok(Overlap::new(&entries, &state.boards))
 }

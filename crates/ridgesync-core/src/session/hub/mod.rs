@@ -4,6 +4,7 @@ mod paths;
 mod repair_claims;
 mod reservation;
 mod scheduler;
+mod transfer_groups;
 mod unarchived_index;
 
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -14,6 +15,8 @@ pub(super) use self::repair_claims::RepairClaims;
 use self::reservation::PlannedBytes;
 pub(super) use self::reservation::Reservation;
 pub(super) use self::scheduler::{Crew, LinkState, Scheduler};
+use self::transfer_groups::TransferGroups;
+pub(super) use self::transfer_groups::{EncodedTransfer, TransferGroup};
 use self::unarchived_index::UnarchivedIndex;
 use super::history::SharedHistory;
 
@@ -30,6 +33,7 @@ struct Shared {
     history: Mutex<SharedHistory>,
     unarchived_index: Mutex<UnarchivedIndex>,
     repair_claims: Mutex<RepairClaims>,
+    transfer_groups: Mutex<TransferGroups>,
     planned_bytes: PlannedBytes,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
 }
@@ -75,6 +79,10 @@ impl Registration {
 
     pub fn lock_repair_claims(&self) -> MutexGuard<'_, RepairClaims> {
         lock(&self.hub.0.repair_claims)
+    }
+
+    pub fn lock_transfer_groups(&self) -> MutexGuard<'_, TransferGroups> {
+        lock(&self.hub.0.transfer_groups)
     }
 
     pub fn get_planned_bytes(&self) -> &PlannedBytes {

@@ -32,6 +32,8 @@ define_paths! {
     TransferResumed = "transfer_resumed",
     /// A state transfer that this device had received was passed on.
     TransferForwarded = "transfer_forwarded",
+    /// A state transfer was sent whose frames serve all waiting requesters with the same boards.
+    TransferShared = "transfer_shared",
     /// A request included the boards of other tablets on the local network.
     CrewScope = "crew_scope",
     /// A session waited for another tablet's download.

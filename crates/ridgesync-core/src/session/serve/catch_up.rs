@@ -1,12 +1,16 @@
 //! Chooses the form of the response to `CatchUp`: steps, or a state transfer.
 
+use std::sync::Arc;
+
 use super::plan::Plan;
+use super::shared_transfer::{encode_transfer, is_sharing_due, send_transfer};
 use super::source::Source;
 use super::steps::StepSource;
 use super::transfer::TransferSource;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
-use crate::session::wire::{CatchUp, Response};
+use crate::session::hub::TransferGroup;
+use crate::session::wire::{CatchUp, Response, Transfer};
 use crate::{DotSet, ProtocolPath};
 
 /// A state transfer repeats what the requester has above its cut, which may be one in this many entries.
@@ -20,24 +24,43 @@ pub struct CatchUpReply {
     pub cut: DotSet,
 }
 
+/// `None` while another session plans the transfer of `group`.
 pub fn plan_catch_up(
     inputs: Inputs<'_>,
-    request: &CatchUp,
+    (request, group): (&CatchUp, Option<&Arc<TransferGroup>>),
     peer: &Peer,
     channel: &Channel,
-) -> Result<CatchUpReply, SessionError> {
-    let mut plan = Plan::new(inputs, request, peer)?;
-    let stored = match TransferSource::resume(&plan, channel)? {
-        Some(resumed) => Some((resumed, ProtocolPath::TransferResumed)),
-        None => TransferSource::forward(&plan, channel)?.map(|kept| (kept, ProtocolPath::TransferForwarded)),
+) -> Result<Option<CatchUpReply>, SessionError> {
+    let shared = match group.map(|group| (group, group.try_lock_result())) {
+        Some((_, None)) => return Ok(None),
+        Some((group, Some(result))) => Some((group, result)),
+        None => None,
     };
-    if let Some(((source, header), path)) = stored {
+    let create_reply = |(source, header): (TransferSource, Transfer), mut opening: Vec<Response>, path| {
         inputs.hub.count_path(path);
-        return Ok(CatchUpReply {
-            cut: header.sets.cut.set.clone(),
-            opening: vec![Response::Transfer(header)],
-            source,
-        });
+        let cut = header.sets.cut.set.clone();
+        opening.push(Response::Transfer(header));
+        Ok(Some(CatchUpReply { opening, source: Box::new(source), cut }))
+    };
+    let mut plan = Plan::new(inputs, request, peer)?;
+    // Only a member that encodes the group's transfer keeps the lock.
+    let encoded = shared.as_ref().and_then(|(_, result)| (**result).clone().flatten());
+    let shared = shared.filter(|(group, result)| result.is_none() && is_sharing_due(&plan, group));
+    if let Some(started) = encoded.map(|transfer| send_transfer(&plan, &transfer)).transpose()?.flatten() {
+        return create_reply(started, Vec::new(), ProtocolPath::TransferShared);
+    } else if let Some(started) = TransferSource::resume(&plan, channel)? {
+        return create_reply(started, Vec::new(), ProtocolPath::TransferResumed);
+    } else if let Some(started) = TransferSource::forward(&plan, channel)? {
+        return create_reply(started, Vec::new(), ProtocolPath::TransferForwarded);
+    }
+    if let Some((group, mut result)) = shared {
+        let encoded = result.insert(encode_transfer(&mut plan, group, channel)?.map(Arc::new));
+        if let Some(started) =
+            encoded.as_ref().map(|transfer| send_transfer(&plan, transfer)).transpose()?.flatten()
+        {
+            return create_reply(started, Vec::new(), ProtocolPath::TransferShared);
+        }
+        plan.repairs = Default::default();
     }
     plan.choose_target(channel.link.is_uplink())?;
     let mut opening = Vec::from_iter(plan.lost_cut.take().map(|cut| Response::Stale(cut.into())));
@@ -49,16 +72,13 @@ pub fn plan_catch_up(
     let uses_dictionary = has_boards && plan.active.is_some_and(|active| active.allows_dictionary);
     let mut selection = plan.select_entries(archived, &skipped, uses_dictionary || min_count.is_some())?;
     if min_count.is_some_and(|count| selection.entries.len() >= count as usize)
-        && let Some((source, header)) = TransferSource::start(&plan, &mut selection, channel)?
+        && let Some(started) = TransferSource::start(&plan, &mut selection, channel)?
     {
-        inputs.hub.count_path(ProtocolPath::TransferStarted);
-        let cut = header.sets.cut.set.clone();
-        opening.push(Response::Transfer(header));
-        return Ok(CatchUpReply { opening, source, cut });
+        return create_reply(started, opening, ProtocolPath::TransferStarted);
     }
     let (source, header) = StepSource::new(&plan, selection, uses_dictionary, channel)?;
     opening.push(Response::Steps(header));
-    Ok(CatchUpReply { opening, source: Box::new(source), cut: plan.target })
+    Ok(Some(CatchUpReply { opening, source: Box::new(source), cut: plan.target }))
 }
 
 /// The least number of entries for a state transfer, if the request and the link allow one. It saves bytes, and costs

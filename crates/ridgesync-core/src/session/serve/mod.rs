@@ -5,6 +5,7 @@ mod catch_up;
 mod entries;
 mod plan;
 mod repairs;
+mod shared_transfer;
 mod snapshots;
 mod source;
 mod steps;
@@ -12,18 +13,20 @@ mod transfer;
 mod work;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use self::backlog::Backlog;
 use self::catch_up::plan_catch_up;
 use self::entries::{EntrySource, select_latest_entries};
+use self::shared_transfer::join_group;
 use self::snapshots::SnapshotSource;
 use self::source::Source;
-pub use self::work::Work;
 pub(super) use self::work::WorkPermit;
+pub use self::work::{PendingWork, Work};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::split_response;
 use super::config::SessionError;
-use super::hub::Reservation;
+use super::hub::{Reservation, TransferGroup};
 use super::link::ACK_INTERVAL_BYTES;
 use super::names::encode_names;
 use super::wire::{Message, Purpose, Request, Response, Stream};
@@ -34,6 +37,15 @@ const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
 
 /// A response of relay data that waits for memory checks this often.
 const MEMORY_CHECK_INTERVAL_MS: u64 = 1_500;
+
+/// A request whose response another session is encoding checks this often.
+const SHARED_TRANSFER_INTERVAL_MS: u64 = 200;
+
+/// The time on an uplink of 1,000 entries, and of a board's snapshot. They only order the waiting requests.
+const ASSUMED_LINK_MS: (u64, u64) = (700, 50);
+
+/// No request overtakes one that has waited this much longer.
+const MAX_HEAD_START_MS: u64 = 20_000;
 
 #[derive(Default)]
 pub(super) struct Serve {
@@ -47,6 +59,10 @@ pub(super) struct Serve {
 struct Reply {
     /// Until it is planned.
     request: Option<Request>,
+    /// See [`PendingWork::start_ms`]. It is set once the request needs only a planner.
+    start_ms: Option<i64>,
+    /// From then until it is planned, the requests that the same state transfer could answer.
+    group: Option<Arc<TransferGroup>>,
     /// Until it has produced `End`.
     source: Option<Box<dyn Source>>,
     /// The memory of `source`. It is kept until the last frame is written, also if that was encoded ahead, so that the
@@ -129,6 +145,9 @@ impl Serve {
             if is_held || reply.is_plan_blocked(stream, inputs, holds, channel) {
                 break;
             }
+            if reply.start_ms.is_none() {
+                reply.start_waiting(inputs, peer, channel);
+            }
             if reply.queue.is_empty()
                 && !(self.permit.request_work(reply.classify_work(stream, inputs, self.is_peer_current))
                     && reply.plan(stream, inputs, peer, channel)?)
@@ -188,8 +207,24 @@ impl Serve {
 }
 
 impl Reply {
-    fn classify_work(&self, stream: Stream, inputs: &Inputs<'_>, is_peer_current: bool) -> Work {
-        match &self.request {
+    fn start_waiting(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &Channel) {
+        let state = inputs.state;
+        let link_ms = match &self.request {
+            Some(Request::CatchUp(request)) => {
+                self.group = join_group(inputs, request, peer, channel);
+                let share = (request.scope.len() as f64 / state.active.len().max(1) as f64).min(1.0);
+                let entry_count = state.archived.difference(&request.from).count_dots() as f64 * share;
+                entry_count as u64 * ASSUMED_LINK_MS.0 / 1_000
+            }
+            Some(Request::Snapshots(request)) => request.boards.len() as u64 * ASSUMED_LINK_MS.1,
+            _ => 0,
+        };
+        let start_ms = self.group.as_ref().map_or(inputs.now.monotonic_ms, |group| group.start_ms);
+        self.start_ms = Some(start_ms as i64 - link_ms.min(MAX_HEAD_START_MS) as i64);
+    }
+
+    fn classify_work(&self, stream: Stream, inputs: &Inputs<'_>, is_peer_current: bool) -> PendingWork {
+        let work = match &self.request {
             _ if inputs.config.is_peer_archive => Work::Continuation,
             _ if !stream.is_urgent() => Work::RelayData,
             None => Work::Continuation,
@@ -197,7 +232,8 @@ impl Reply {
                 Work::Update
             }
             Some(_) => Work::CatchUp,
-        }
+        };
+        PendingWork { work, start_ms: self.start_ms.unwrap_or_default() }
     }
 
     /// Whether the request waits for the peer's entries, or for memory.
@@ -235,9 +271,15 @@ impl Reply {
         let state = inputs.state;
         match request {
             Request::CatchUp(request) => {
-                let planned = plan_catch_up(*inputs, request, peer, channel)?;
+                let Some(planned) = plan_catch_up(*inputs, (request, self.group.as_ref()), peer, channel)?
+                else {
+                    channel.link.report_postponement(inputs.now.monotonic_ms);
+                    channel.wait_until(inputs.now.monotonic_ms + SHARED_TRANSFER_INTERVAL_MS, inputs.now);
+                    return Ok(false);
+                };
                 // Entries were evicted during the planning. A newer view follows.
                 if inputs.store.get_removal_count() != state.volatile.removal_count {
+                    self.group = None;
                     return Ok(false);
                 }
                 if matches!(request.purpose, Purpose::Active(_)) {
@@ -283,7 +325,7 @@ impl Reply {
                 self.queue_responses(encode_names(state, &boards), SentCounts::default());
             }
         }
-        self.request = None;
+        (self.request, self.group) = (None, None);
         Ok(true)
     }
 

@@ -19,6 +19,7 @@ use crate::{BoardId, BoardSet, Cut, DotSet, Entry, ProtocolPath, Stamp};
 const MIN_SHARING_CATCH_UP_COUNT: u64 = 2;
 
 /// The cuts and the boards of a response.
+#[derive(Clone)]
 pub struct Plan<'a> {
     pub inputs: Inputs<'a>,
     pub request: &'a CatchUp,

@@ -17,7 +17,7 @@ const SHARE_COUNT: usize = 8;
 const MAX_SHARE_LENGTH: usize = 64 << 10;
 
 /// What one response does with the repairs that no other device is known to store.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct RepairShare {
     /// Sent ahead of the steps, for the receiver to store.
     pub handed_over: DotSet,

@@ -157,8 +157,9 @@ impl Source for SnapshotSource {
         channel: &mut Channel,
     ) -> Result<Vec<Response>, StoreError> {
         if let Some((writer, parts)) = &mut self.run
-            && let Some((frame, next)) = writer.encode_frame(channel)
+            && let Some((frame, next)) = writer.encode_frame()
         {
+            channel.progress.count_sent(0, frame.as_bytes().len());
             let begun_count =
                 parts.partition_point(|part| next.as_ref().is_none_or(|next| part.board <= next.board));
             let describe_part = |part: Part| {

@@ -2,6 +2,8 @@
 //!
 //! It is a function of its two cuts, so any device that has the boards and their history can continue it.
 
+use std::sync::Arc;
+
 use super::plan::{Plan, Selection};
 use super::source::Source;
 use crate::board_set::BoardFilter;
@@ -9,8 +11,9 @@ use crate::codec::{References, SlotPosition, TransferContext, encode_dot_set};
 use crate::items::{BoardMap, Difference, coalesce_entries};
 use crate::session::channel::{Channel, Inputs};
 use crate::session::frames::{EntryWriter, SlotWriter, choose_bulk_length, read_references};
+use crate::session::hub::EncodedTransfer;
 use crate::session::sets::{Encoding, encode_heads};
-use crate::session::wire::{Response, Transfer, TransferSets};
+use crate::session::wire::{Frame, Response, Transfer, TransferSets};
 use crate::store::{StoreError, StoreReader};
 use crate::{DotSet, Entry, Stamp};
 
@@ -21,14 +24,37 @@ pub struct TransferSource {
     /// The whole entries that have not been sent, in stamp order.
     entries: Vec<Entry>,
     entry_writer: EntryWriter,
-    slot_writer: SlotWriter,
+    slot_frames: SlotFrames,
     entry_count: usize,
     has_more: bool,
 }
 
-type Started = Option<(Box<dyn Source>, Transfer)>;
+pub enum SlotFrames {
+    Own(SlotWriter),
+    /// With the index of the next frame.
+    Shared(Arc<EncodedTransfer>, usize),
+}
+
+type Started = Option<(TransferSource, Transfer)>;
 
 impl TransferSource {
+    /// Sends the whole `entries`, and then `slot_frames`.
+    pub fn new(
+        (mut entries, references): (Vec<Entry>, References),
+        slot_frames: SlotFrames,
+        header: &Transfer,
+        has_more: bool,
+    ) -> Self {
+        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+        let entry_count = header.entry_count as usize;
+        Self { entries, entry_writer: EntryWriter::new(references), slot_frames, entry_count, has_more }
+    }
+
+    /// All frames of slots, and whether the sender has more than the transfer.
+    pub fn encode_slots(mut self) -> (Vec<Frame>, bool) {
+        (std::iter::from_fn(|| Some(self.slot_frames.take_frame()?.0)).collect(), self.has_more)
+    }
+
     /// A transfer of `selection`, unless it would save too little. Then `selection` is as it was.
     pub fn start(
         plan: &Plan<'_>,
@@ -182,12 +208,11 @@ impl TransferSource {
     fn create(
         plan: &Plan<'_>,
         (header, difference): (Transfer, Difference),
-        (mut entries, references): (Vec<Entry>, References),
+        (entries, references): (Vec<Entry>, References),
         selection: Option<&Selection>,
         has_more: bool,
         channel: &Channel,
-    ) -> (Box<dyn Source>, Transfer) {
-        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+    ) -> (Self, Transfer) {
         let shown = header.sets.scope.intersection(&plan.request.scope);
         let context = TransferContext {
             boards: header.sets.scope.iter().collect(),
@@ -202,14 +227,22 @@ impl TransferSource {
             shown_entries.filter(|entry| !plan.request.from.contains(entry.dot)).cloned().collect();
         let dictionary = (collect_boards(plan, &context.dictionary_boards), &later[..]);
         let bulk_length = choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local());
-        let source = Self {
-            entries,
-            entry_writer: EntryWriter::new(references),
-            slot_writer: SlotWriter::new(&context, difference.into_iter(), dictionary, bulk_length),
-            entry_count: header.entry_count as usize,
-            has_more,
-        };
-        (Box::new(source), header)
+        let writer = SlotWriter::new(&context, difference.into_iter(), dictionary, bulk_length);
+        (Self::new((entries, references), SlotFrames::Own(writer), &header, has_more), header)
+    }
+}
+
+impl SlotFrames {
+    /// The next frame, and whether it is the last.
+    fn take_frame(&mut self) -> Option<(Frame, bool)> {
+        match self {
+            Self::Own(writer) => writer.encode_frame().map(|(frame, next)| (frame, next.is_none())),
+            Self::Shared(transfer, index) => {
+                let frame = transfer.frames.get(*index)?.clone();
+                *index += 1;
+                Some((frame, *index == transfer.frames.len()))
+            }
+        }
     }
 }
 
@@ -225,10 +258,10 @@ impl Source for TransferSource {
             return Ok(vec![Response::Entries(frame)]);
         }
         self.entry_writer = EntryWriter::default();
-        let Some((frame, next)) = self.slot_writer.encode_frame(channel) else {
+        let Some((frame, is_last)) = self.slot_frames.take_frame() else {
             return Ok(vec![Response::End { has_more: self.has_more }]);
         };
-        channel.progress.count_sent(if next.is_none() { self.entry_count } else { 0 }, 0);
+        channel.progress.count_sent(if is_last { self.entry_count } else { 0 }, frame.as_bytes().len());
         Ok(vec![Response::Slots(frame)])
     }
 }
@@ -251,6 +284,7 @@ fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transf
             && plan.request.from.is_subset(&plan.inputs.state.visible),
         entry_count: 0,
         referenced_dots: Vec::new(),
+        shared: None,
     }
 }
 

@@ -13,11 +13,21 @@ pub enum Work {
     RelayData,
 }
 
+/// Work that waits for a planner. The lowest goes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct PendingWork {
+    /// Its class.
+    pub work: Work,
+    /// The monotonic time at which the wait began, less the estimated time on the link. Long responses thus start
+    /// early, and all end at about the same time.
+    pub start_ms: i64,
+}
+
 /// What the host allows the session's next polls to do, and what they have had to postpone.
 pub struct WorkPermit {
     /// The least urgent class that is allowed.
     pub allowed: Option<Work>,
-    pub postponed: Option<Work>,
+    pub postponed: Option<PendingWork>,
 }
 
 impl Default for WorkPermit {
@@ -27,9 +37,9 @@ impl Default for WorkPermit {
 }
 
 impl WorkPermit {
-    /// Returns whether `work` is allowed, and records it otherwise.
-    pub fn request_work(&mut self, work: Work) -> bool {
-        self.postponed = Some(work).filter(|_| self.allowed < Some(work));
+    /// Returns whether `pending` is allowed, and records it otherwise.
+    pub fn request_work(&mut self, pending: PendingWork) -> bool {
+        self.postponed = Some(pending).filter(|_| self.allowed < Some(pending.work));
         self.postponed.is_none()
     }
 }

@@ -420,6 +420,17 @@ pub(super) struct Transfer {
     pub entry_count: u64,
     /// The requester's entries that the response's whole entries refer to, coded against the empty set.
     pub referenced_dots: Vec<u8>,
+    pub shared: Option<Box<SharedSets>>,
+}
+
+/// What the frames of a transfer cover if they serve several requesters.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct SharedSets {
+    /// Where they and their dictionary start. The requester has the later entries of its base whole, and subtracts them.
+    pub base: SetRef<DotSet>,
+    /// The boards of any requester, of which each keeps its own, and those of all, which are the dictionary.
+    pub scope: SetRef<BoardSet>,
+    pub common_scope: SetRef<BoardSet>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -526,7 +537,13 @@ impl Response {
                 visitor.visit_boards(&mut steps.scope);
                 steps.omitted.iter_mut().for_each(|boards| visitor.visit_boards(boards));
             }
-            Self::Transfer(transfer) => transfer.sets.visit_sets(visitor),
+            Self::Transfer(transfer) => {
+                transfer.sets.visit_sets(visitor);
+                if let Some(SharedSets { base, scope, common_scope }) = transfer.shared.as_deref_mut() {
+                    visitor.visit_cut(base);
+                    [scope, common_scope].into_iter().for_each(|boards| visitor.visit_boards(boards));
+                }
+            }
             Self::Snapshots(run) => {
                 visitor.visit_cut(&mut run.archived);
                 visitor.visit_cut(&mut run.cut);

@@ -122,6 +122,7 @@ fn list_messages() -> Vec<Message> {
             uses_dictionary: false,
             entry_count: 6,
             referenced_dots: bytes(),
+            shared: Some(Box::new(SharedSets { base: refer(1), scope: refer(2), common_scope: refer(3) })),
         })),
         respond(Response::Snapshots(SnapshotRun {
             cut: refer(1),

@@ -1,0 +1,118 @@
+//! Encodes one state transfer for all waiting requesters with about the same boards (journal/archive-capacity.md).
+//!
+//! Crew mates show the same archived cut, and each a few entries beyond it. The transfer starts at that cut, and each
+//! subtracts its own entries. That costs bytes, so it is used only while requests queue for the CPU.
+
+use std::sync::Arc;
+
+use super::plan::Plan;
+use super::transfer::{SlotFrames, TransferSource, read_entries};
+use crate::DotSet;
+use crate::codec::References;
+use crate::session::channel::{Channel, Inputs, Peer};
+use crate::session::hub::{EncodedTransfer, TransferGroup};
+use crate::session::sets::Encoding;
+use crate::session::wire::{CatchUp, Purpose, SharedSets, Transfer};
+use crate::store::StoreError;
+
+/// A requester may show one in this many entries of the transfer already, or else this many.
+const MAX_OVERLAP_DIVISOR: u64 = 8;
+const MIN_ALLOWED_OVERLAP_COUNT: u64 = 64;
+
+/// Adds `request` to the group of the waiting ones that the same transfer could answer.
+pub fn join_group(
+    inputs: &Inputs<'_>,
+    request: &CatchUp,
+    peer: &Peer,
+    channel: &Channel,
+) -> Option<Arc<TransferGroup>> {
+    let Purpose::Active(active) = &request.purpose else { return None };
+    let missing_count = inputs.state.archived.difference(&request.from).count_dots();
+    let is_shareable = missing_count >= active.min_transfer_count?.into()
+        && active.allows_dictionary
+        && active.resumption.is_none()
+        && active.crew_scope.is_empty()
+        && request.covered == request.from
+        && channel.encoding == Encoding::Compact
+        && channel.link.is_uplink();
+    // The requester has every entry whole that it does not know to be archived.
+    let base = request.from.intersection(&peer.inventory.as_ref().filter(|_| is_shareable)?.archived);
+    let base_hash = base.compute_hash();
+    Some(inputs.hub.lock_transfer_groups().join_group(
+        (base, base_hash),
+        &request.scope,
+        inputs.now.monotonic_ms,
+    ))
+}
+
+/// Whether the other members of `group` have waited long enough for `plan` to serve them too.
+pub fn is_sharing_due(plan: &Plan<'_>, group: &Arc<TransferGroup>) -> bool {
+    let waited_ms = plan.inputs.now.monotonic_ms.saturating_sub(group.start_ms);
+    waited_ms * (Arc::strong_count(group) as u64 - 1) >= plan.inputs.get_tuning().min_shared_wait_ms
+}
+
+/// Closes `group` and encodes its transfer, unless the response should be steps. If there is one, `plan` gets the
+/// share of repairs that its cut relies on.
+pub fn encode_transfer(
+    plan: &mut Plan<'_>,
+    group: &Arc<TransferGroup>,
+    channel: &Channel,
+) -> Result<Option<EncodedTransfer>, StoreError> {
+    let Inputs { state, store, hub, .. } = plan.inputs;
+    let Some([scope, common_scope]) = hub.lock_transfer_groups().close_group(group) else { return Ok(None) };
+    let request = CatchUp { scope: scope.clone().into(), ..plan.request.clone() };
+    let mut shared = Plan { request: &request, covered: state.find_covered(&scope), scope, ..plan.clone() };
+    shared.choose_target(true)?;
+    // The request's boards and cut are the dictionary.
+    let request = CatchUp { scope: common_scope.into(), from: group.base.clone().into(), ..request.clone() };
+    let shared = Plan { request: &request, base: group.base.clone(), dependencies: DotSet::new(), ..shared };
+    if shared.lost_cut.is_some() || !shared.has_boards() {
+        return Ok(None);
+    }
+    let mut selection = shared.select_entries(&state.archived, &state.applied_write_offs, true)?;
+    let min_count = shared.active.and_then(|active| active.min_transfer_count).unwrap_or(u32::MAX).max(1);
+    // Entries that were evicted during the planning are missing from the selection.
+    if selection.entries.len() < min_count as usize
+        || store.get_removal_count() != state.volatile.removal_count
+    {
+        return Ok(None);
+    }
+    let Some((source, mut header)) = TransferSource::start(&shared, &mut selection, channel)? else {
+        return Ok(None);
+    };
+    drop(selection);
+    let (base, scope, common_scope) =
+        (request.from.clone(), header.sets.scope.clone(), request.scope.clone());
+    (header.shared, header.follows_dependencies) =
+        (Some(Box::new(SharedSets { base, scope, common_scope })), false);
+    header.referenced_dots.clear();
+    plan.repairs = shared.repairs;
+    let (frames, has_more) = source.encode_slots();
+    Ok(Some(EncodedTransfer { header, frames, has_more, write_off_digest: state.compute_write_off_digest() }))
+}
+
+/// The response to the request of `plan` that sends `transfer`, if that fits it.
+pub fn send_transfer(
+    plan: &Plan<'_>,
+    transfer: &Arc<EncodedTransfer>,
+) -> Result<Option<(TransferSource, Transfer)>, StoreError> {
+    let (Inputs { state, store, .. }, Transfer { sets, entry_count, .. }) = (plan.inputs, &transfer.header);
+    let (from, whole) =
+        (&plan.request.from, sets.cut.difference(&sets.archived).difference(&plan.peer_whole));
+    let overlap = from.difference(&sets.base);
+    let is_applicable = plan.active.is_some_and(|active| {
+        active.write_off_digest == transfer.write_off_digest && active.required.is_subset(&sets.cut)
+    }) && plan.scope.is_subset(&sets.scope)
+        && sets.base.is_subset(from)
+        && from.is_subset(&sets.archived)
+        && overlap.count_dots() <= MIN_ALLOWED_OVERLAP_COUNT.max(entry_count / MAX_OVERLAP_DIVISOR)
+        && whole.is_subset(&state.whole);
+    if !is_applicable {
+        return Ok(None);
+    }
+    let mut header = transfer.header.clone();
+    (header.sets.base, header.sets.scope) = (from.set.clone().into(), plan.scope.clone().into());
+    let entries = read_entries(store, &whole.union(&plan.repairs.handed_over))?;
+    let frames = SlotFrames::Shared(transfer.clone(), 0);
+    Ok(Some((TransferSource::new((entries, References::None), frames, &header, transfer.has_more), header)))
+}
