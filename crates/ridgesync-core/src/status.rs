@@ -129,9 +129,9 @@ impl View {
         })
     }
 
-    /// [`ReplicaStatus::held_back_count`] alone.
-    pub fn count_held_back(&self, store: &dyn StoreReader) -> Result<u64, StoreError> {
-        Ok(self.find_held_back(store)?.0.count)
+    /// [`ReplicaStatus::held_back_count`], and how many of those transactions are known to be archived.
+    pub fn count_held_back(&self, store: &dyn StoreReader) -> Result<(u64, u64), StoreError> {
+        self.find_held_back(store).map(|(held_back, _)| (held_back.count, held_back.archived_count))
     }
 
     /// Refuses a write-off of `range` unless this device knows that those entries exist, and lacks them all. A
@@ -186,6 +186,7 @@ impl View {
                 return;
             }
             held_back.count += 1;
+            held_back.archived_count += u64::from(state.archived.contains(entry.dot));
             for (board, _) in entry.slices().filter(|(board, _)| state.active.contains(*board)) {
                 *held_back.counts_by_board.entry(board).or_default() += 1;
             }
@@ -225,6 +226,7 @@ impl View {
 #[derive(Default)]
 struct HeldBack {
     count: u64,
+    archived_count: u64,
     /// Each with its commit time.
     oldest_by_writer: Vec<(u64, Dot)>,
     counts_by_board: BTreeMap<BoardId, u64>,

@@ -12,7 +12,8 @@ use foldhash::HashMap;
 
 use super::authorship::DiskEvent;
 use super::contacts::{Contact, Occurrence, Schedule};
-use super::device::DeviceResult;
+use super::deadlines::Deadlines;
+use super::device::{DeviceResult, MAX_TRACED_DEVICE_COUNT};
 use super::entries::Frontier;
 use super::entry_set::EntrySet;
 use super::findings::Findings;
@@ -20,7 +21,7 @@ use super::holdings::{Holdings, HoldingsEvent};
 use super::round_trips::{ArchiveState, RoundTrips};
 use super::run::Run;
 use super::sizes::Sizes;
-use crate::report::Promise;
+use crate::report::{LateDeliveries, Promise};
 use crate::scenario::Device;
 
 /// What an exchange costs before any entry: time, round trips, and bytes for each device and chain.
@@ -45,8 +46,11 @@ pub(super) struct Knowledge {
     /// The start of the last exchange with any device.
     pub last_exchange_at: f64,
     round_trips: RoundTrips,
-    /// The last join, disk loss or news of a write-off. An answer to an earlier request may be of no use.
+    /// The last disk loss, news of a write-off, or join of a board that has become active. An answer to an earlier
+    /// request may be of no use.
     changed_at: f64,
+    /// The boards that it has joined and that have not become active since, each with the time of the join.
+    open_joins: Vec<(usize, f64)>,
     lost_disk_at: Option<f64>,
     known_archived: EntrySet,
     /// When the device had news of the latest write-off that it knows of.
@@ -62,6 +66,8 @@ pub(super) struct FinalKnowledge {
     pub is_relay: Vec<bool>,
     /// Write-offs of entries that were due at their archive.
     pub findings: Findings,
+    /// Absent for a fleet of more than [`MAX_TRACED_DEVICE_COUNT`] devices.
+    pub late: Option<LateDeliveries>,
 }
 
 pub(super) fn compute_assured_knowledge(
@@ -72,6 +78,7 @@ pub(super) fn compute_assured_knowledge(
 ) -> FinalKnowledge {
     let mut flood = AssuredFlood::new(run, sizes, schedule, devices);
     let mut backups = vec![None; devices.len()];
+    let mut deadlines = (devices.len() <= MAX_TRACED_DEVICE_COUNT).then(|| Deadlines::new(devices.len()));
     for &(at, occurrence) in &schedule.occurrences {
         flood.advance(at);
         match occurrence {
@@ -90,11 +97,28 @@ pub(super) fn compute_assured_knowledge(
             Occurrence::ContactStart(contact) if schedule.contacts[contact].is_assured => {
                 flood.start_exchange(at, contact)
             }
+            Occurrence::ContactEnd(contact) if schedule.contacts[contact].is_assured => {
+                let Some(deadlines) = &mut deadlines else { continue };
+                for &device in &schedule.contacts[contact].devices {
+                    flood.apply_events(device, at);
+                    deadlines.check_device(
+                        run,
+                        (device, at),
+                        &flood.knowledge[device].holdings,
+                        flood.is_relay[device],
+                    );
+                }
+            }
             Occurrence::ContactStart(_) | Occurrence::ContactEnd(_) => {}
         }
     }
     (0..devices.len()).for_each(|device| flood.apply_events(device, f64::INFINITY));
-    FinalKnowledge { by_device: flood.knowledge, is_relay: flood.is_relay, findings: flood.findings }
+    FinalKnowledge {
+        by_device: flood.knowledge,
+        is_relay: flood.is_relay,
+        findings: flood.findings,
+        late: deadlines.map(|deadlines| deadlines.late),
+    }
 }
 
 /// What the devices of a contact offered when an exchange started.
@@ -113,8 +137,11 @@ struct Offer {
     round_trips: RoundTrips,
     /// What each device that has room for it takes of `round_trips`.
     relayed: HashMap<usize, RoundTrips>,
-    /// Whether the contact is long enough for the answers too.
+    /// For a tablet, what the other tablets show that store all of its active boards.
+    holder_answers: HashMap<usize, EntrySet>,
+    /// Whether the contact is long enough for the answers too, and after them for `holder_answers`.
     has_answers: bool,
+    has_holder_answers: bool,
 }
 
 type TimedEvents<'a> = &'a [(f64, HoldingsEvent)];
@@ -134,6 +161,8 @@ struct AssuredFlood<'a> {
     /// Each contact's share of its link.
     rates: Vec<f64>,
     is_relay: Vec<bool>,
+    /// By device: the state of the boards of all tablets whose requests can reach it.
+    state_bytes: Vec<usize>,
     knowledge: Vec<Knowledge>,
     /// The events of each device that its `knowledge` does not reflect yet.
     device_events: Vec<TimedEvents<'a>>,
@@ -167,6 +196,7 @@ impl<'a> AssuredFlood<'a> {
             contacts: &schedule.contacts,
             rates: compute_rates(run, &schedule.contacts),
             is_relay: devices.iter().map(is_relay).collect(),
+            state_bytes: compute_state_bytes(run, sizes, &schedule.contacts),
             knowledge: vec![Knowledge::default(); devices.len()],
             device_events,
             expired: archived.clone(),
@@ -190,14 +220,15 @@ impl<'a> AssuredFlood<'a> {
         (is_declared || self.rates[index] <= MAX_UPLINK_BYTES_PER_S) && !archive && !courier
     }
 
-    /// Whether the budget of `device` holds the state of all boards, every entry that it does not know to be
-    /// archived, and `extra_bytes`. Entries count twice, since the size of a move is a guess, and a quarter of a budget
-    /// is reserved for them.
+    /// Whether the budget of `device` holds its `state_bytes`, every entry that it does not know to be archived, and
+    /// `extra_bytes`. Entries count twice, since the size of a move is a guess, and a quarter of a budget is reserved for
+    /// them.
     fn has_room(&self, device: usize, extra_bytes: usize) -> bool {
         let count_needed_bytes = || {
             let archived_bytes = self.sizes.sum_entry_bytes(&self.knowledge[device].known_archived);
             let entry_bytes = 2 * (self.committed_bytes.saturating_sub(archived_bytes) + extra_bytes);
-            self.sizes.state_bytes + entry_bytes.max(self.sizes.state_bytes / 3)
+            let state_bytes = self.state_bytes[device];
+            state_bytes + entry_bytes.max(state_bytes / 3)
         };
         self.is_relay[device]
             || self.run.scenario.devices[device].relay_budget_bytes >= Some(count_needed_bytes() as u64)
@@ -209,7 +240,12 @@ impl<'a> AssuredFlood<'a> {
             (&mut self.knowledge[device], take_events(&mut self.device_events[device], now));
         for (at, event) in events {
             match event {
-                HoldingsEvent::Joined => knowledge.changed_at = *at,
+                HoldingsEvent::Joined(board) => knowledge.open_joins.push((*board, *at)),
+                HoldingsEvent::ActiveBoardsChanged(boards) => {
+                    let activated = knowledge.open_joins.extract_if(.., |(board, _)| boards.contains(*board));
+                    knowledge.changed_at =
+                        activated.fold(knowledge.changed_at, |latest, (_, at)| latest.max(at));
+                }
                 HoldingsEvent::DiskFailed => knowledge.round_trips = RoundTrips::default(),
                 HoldingsEvent::WrittenOff(entries) => {
                     self.last_write_off_at = Some(*at);
@@ -249,6 +285,7 @@ impl<'a> AssuredFlood<'a> {
         self.expired.advance(at - self.run.retention_s);
         let mut offer = self.collect_entries(at, &contact.devices);
         self.collect_round_trips(&mut offer, &contact.devices);
+        offer.holder_answers = self.collect_holder_answers(&contact.devices);
 
         // In a group, every peer may send a device the same data.
         let bytes_per_s = self.rates[index] / (contact.devices.len() - 1) as f64;
@@ -259,8 +296,13 @@ impl<'a> AssuredFlood<'a> {
         if entries_end < contact.end {
             let answer_bytes: usize = devices().map(|device| self.count_answer_bytes(device, &offer)).sum();
             let answers_end = entries_end + answer_bytes as f64 / bytes_per_s;
-            offer.has_answers = answers_end < contact.end;
-            let end = if offer.has_answers { answers_end } else { entries_end };
+            let count_board_bytes = |&tablet: &usize| self.sizes.sum_board_bytes([tablet].into_iter());
+            let holder_bytes: usize = offer.holder_answers.keys().map(count_board_bytes).sum();
+            let holders_end = answers_end + holder_bytes as f64 / bytes_per_s;
+            (offer.has_answers, offer.has_holder_answers) =
+                (answers_end < contact.end, holders_end < contact.end);
+            let end =
+                [holders_end, answers_end].into_iter().find(|&end| end < contact.end).unwrap_or(entries_end);
             self.offers.insert(index, offer);
             self.timers.push(Reverse((end.to_bits(), index)));
         }
@@ -323,6 +365,21 @@ impl<'a> AssuredFlood<'a> {
             .collect();
     }
 
+    /// A tablet that stores all of another's active boards can answer it, whatever it has evicted and whatever the link.
+    fn collect_holder_answers(&self, devices: &[usize]) -> HashMap<usize, EntrySet> {
+        let tablets = || devices.iter().copied().filter(|&device| !self.is_archive(device));
+        let collect_answer = |tablet: usize| {
+            let holdings = &self.knowledge[tablet].holdings;
+            let shown = tablets()
+                .map(|peer| &self.knowledge[peer].holdings)
+                .filter(|peer| holdings.active_boards.is_subset(&peer.active_boards))
+                .fold(EntrySet::default(), |shown, peer| shown.union(&peer.shown));
+            (!holdings.active_boards.is_clear() && !shown.is_subset(&holdings.shown))
+                .then_some((tablet, shown))
+        };
+        tablets().filter_map(collect_answer).collect()
+    }
+
     /// What `device` must download of the entries of `offer` on the contact with `index`.
     fn count_entry_bytes(&self, index: usize, device: usize, offer: &Offer) -> usize {
         let holdings = &self.knowledge[device].holdings;
@@ -379,6 +436,7 @@ impl<'a> AssuredFlood<'a> {
                 self.learn_write_off(at, device, offer);
                 self.accept_answers(device, offer);
                 self.accept_entries(index, device, offer);
+                self.accept_holder_answer(device, offer);
             }
             let knowledge = &mut self.knowledge[device];
             for state in &offer.archive_states {
@@ -428,6 +486,16 @@ impl<'a> AssuredFlood<'a> {
         let answer = offer.round_trips.find_answer(device).filter(|_| offer.has_answers);
         if let Some(answer) = answer.filter(|answer| answer.requested_at >= knowledge.changed_at) {
             knowledge.add_answer(&answer.state, answer.requested_at);
+        }
+    }
+
+    fn accept_holder_answer(&mut self, device: usize, offer: &Offer) {
+        let knowledge = &mut self.knowledge[device];
+        if let Some(shown) = offer.holder_answers.get(&device)
+            && offer.has_holder_answers
+            && knowledge.changed_at < offer.start
+        {
+            knowledge.holdings.accept_own_transactions(self.run, shown);
         }
     }
 
@@ -481,6 +549,31 @@ fn join_times(times: &mut HashMap<usize, f64>, other: &HashMap<usize, f64>) {
     for (&archive, &at) in other {
         times.entry(archive).and_modify(|known_at| *known_at = known_at.max(at)).or_insert(at);
     }
+}
+
+/// For each device, the state of the boards of the tablets that `contacts` connect it with, other than through an archive.
+fn compute_state_bytes(run: &Run, sizes: &Sizes, contacts: &[Contact]) -> Vec<usize> {
+    let devices = &run.scenario.devices;
+    let mut neighbors = vec![Vec::new(); devices.len()];
+    for contact in contacts {
+        let members: Vec<usize> =
+            contact.devices.iter().copied().filter(|&device| !devices[device].archive).collect();
+        members.iter().for_each(|&device| neighbors[device].extend(&members));
+    }
+    let mut state_bytes = vec![None; devices.len()];
+    for first in 0..devices.len() {
+        let (mut component, mut pending) = (Vec::new(), vec![first]);
+        while let Some(device) = pending.pop() {
+            if state_bytes[device].is_none() {
+                state_bytes[device] = Some(0);
+                component.push(device);
+                pending.extend(&neighbors[device]);
+            }
+        }
+        let bytes = sizes.sum_state_bytes(component.iter().copied());
+        component.into_iter().for_each(|device| state_bytes[device] = Some(bytes));
+    }
+    state_bytes.into_iter().flatten().collect()
 }
 
 /// A shared link is divided among all contacts that overlap at any time.

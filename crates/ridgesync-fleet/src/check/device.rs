@@ -27,7 +27,7 @@ use crate::scenario::{Action, ItemSelector};
 
 /// Above this many devices, only archives have [`HoldingsEvent::Shown`], which takes memory for each pair of
 /// a transaction and a holder.
-const MAX_TRACED_DEVICE_COUNT: usize = 512;
+pub(super) const MAX_TRACED_DEVICE_COUNT: usize = 512;
 
 /// A device that was alive at the end.
 pub(super) struct FinalState {
@@ -84,7 +84,10 @@ pub(super) fn check_device(
     let mut held_back = Vec::new();
     for (position, record) in timeline.records().enumerate() {
         match &record.kind {
-            RecordKind::HeldBack { count } => held_back.push((record.at, *count)),
+            RecordKind::HeldBack { count, archived_count } => {
+                held_back.push((record.at, *count));
+                checker.measurements.add_archived_held_back(*archived_count);
+            }
             RecordKind::Traffic(traffic) => checker.measurements.add_traffic(traffic),
             RecordKind::CatchUp(catch_up) => checker.measurements.add_catch_up(run.scenario, catch_up),
             _ => checker.check_record(position, &record),
@@ -142,7 +145,7 @@ impl DeviceChecker<'_> {
             RecordKind::Commit(commit) => self.check_answer(record.at, commit),
             RecordKind::Join { board } if !self.state.requested_boards.put(*board) => {
                 self.join_times.insert(*board, record.at);
-                self.trace_event(record.at, HoldingsEvent::Joined);
+                self.trace_event(record.at, HoldingsEvent::Joined(*board));
             }
             RecordKind::Leave { board } => self.state.requested_boards.remove(*board),
             RecordKind::Identity(identity) => self.identity = *identity,

@@ -58,6 +58,7 @@ pub(super) fn check_ending(
         live_device_count: live_devices.len(),
         lost_transaction_count: transactions.difference_count(&surviving),
         open_join_count: live_devices.iter().map(|device| device.state.open_joins.len()).sum(),
+        late: knowledge.late.clone(),
         ..Ending::default()
     };
     count_undelivered(run, &live_devices, &mut ending);

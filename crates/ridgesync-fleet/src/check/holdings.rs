@@ -19,7 +19,7 @@ pub(super) enum HoldingsEvent {
     Removed(EntrySet),
     ActiveBoardsChanged(Box<FixedBitSet>),
     /// It has joined a board, which its earlier requests do not name.
-    Joined,
+    Joined(usize),
     /// An injected disk fault has ended, during which it may have evicted any archived entry.
     DiskFailed,
     /// This archive has written off these entries.
@@ -33,11 +33,13 @@ pub(super) struct Holdings {
     /// The part of `offered` that a device other than a relay had room for.
     carried: EntrySet,
     pub written: EntrySet,
-    /// What the device shows or must show, with its causal past.
+    /// What the device shows, with its causal past.
+    pub shown: EntrySet,
+    /// `shown`, and what the device must show, with its causal past.
     visible: EntrySet,
     /// What archives showed when they met the device or answered its requests. It gets only its boards' part.
     answered: EntrySet,
-    active_boards: FixedBitSet,
+    pub active_boards: FixedBitSet,
 }
 
 impl Holdings {
@@ -71,11 +73,12 @@ impl Holdings {
                 HoldingsEvent::ActiveBoardsChanged(boards) => self.active_boards.clone_from(boards),
                 HoldingsEvent::DiskFailed => self.offered = self.offered.difference(archived),
                 HoldingsEvent::WrittenOff(entries) => self.add_offered(entries),
-                HoldingsEvent::Joined => {}
+                HoldingsEvent::Joined(_) => {}
             }
         }
         if !shown.is_empty() {
-            self.visible = self.visible.union(&shown.into_iter().collect());
+            self.shown = self.shown.union(&shown.into_iter().collect());
+            self.visible = self.visible.union(&self.shown);
         }
     }
 

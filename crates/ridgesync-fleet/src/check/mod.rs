@@ -9,6 +9,7 @@ mod authorship;
 mod capacity;
 mod causality;
 mod contacts;
+mod deadlines;
 mod device;
 mod drops;
 mod ending;

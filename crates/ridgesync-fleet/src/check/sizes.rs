@@ -23,8 +23,8 @@ pub(super) struct Sizes {
     board_bytes: Vec<usize>,
     /// By device: the boards that are in its replica set at any time.
     boards_by_device: Vec<FixedBitSet>,
-    /// The state of all boards at the end.
-    pub state_bytes: usize,
+    /// By board: its state at the end.
+    state_bytes: Vec<usize>,
 }
 
 impl Sizes {
@@ -40,12 +40,13 @@ impl Sizes {
                 boards_by_device[device].grow_and_insert(board);
             }
         }
-        let mut sizes = Self { cumulative_bytes, board_bytes: Vec::new(), boards_by_device, state_bytes: 0 };
+        let mut sizes =
+            Self { cumulative_bytes, board_bytes: Vec::new(), boards_by_device, state_bytes: Vec::new() };
         for board in 0..run.scenario.boards.len() {
             let history = run.entries.by_board[board].iter().map(|&entry| sizes.get_entry_bytes(entry));
             let (history_bytes, state_bytes) = (history.sum::<usize>(), estimate_state(run, logs, board));
             sizes.board_bytes.push(state_bytes + history_bytes);
-            sizes.state_bytes += state_bytes;
+            sizes.state_bytes.push(state_bytes);
         }
         sizes
     }
@@ -66,9 +67,18 @@ impl Sizes {
 
     /// What brings all of `devices` up to date from any earlier state.
     pub fn sum_board_bytes(&self, devices: impl Iterator<Item = usize>) -> usize {
+        self.collect_boards(devices).ones().map(|board| self.board_bytes[board]).sum()
+    }
+
+    /// The state of the boards of `devices` at the end.
+    pub fn sum_state_bytes(&self, devices: impl Iterator<Item = usize>) -> usize {
+        self.collect_boards(devices).ones().map(|board| self.state_bytes[board]).sum()
+    }
+
+    fn collect_boards(&self, devices: impl Iterator<Item = usize>) -> FixedBitSet {
         let mut boards = FixedBitSet::new();
         devices.for_each(|device| boards.union_with(&self.boards_by_device[device]));
-        boards.ones().map(|board| self.board_bytes[board]).sum()
+        boards
     }
 }
 

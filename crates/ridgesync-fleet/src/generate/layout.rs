@@ -107,7 +107,7 @@ impl<'a> Layout<'a> {
         let wifi = Link { name: "wifi".into(), bytes_per_s: 2_500_000.0, rtt_ms: 5.0, ..Link::default() };
         let create_satellite_link = |incident| Link {
             name: format!("camp-{incident}"),
-            bytes_per_s: 20_000.0,
+            bytes_per_s: self.options.satellite_bytes_per_s,
             rtt_ms: 700.0,
             shared: true,
             metered: false,

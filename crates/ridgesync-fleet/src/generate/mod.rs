@@ -28,9 +28,13 @@ pub struct GenerateArguments {
     /// The file to write, compressed if its name ends in .zst [default: standard output].
     #[arg(long, short)]
     pub output: Option<PathBuf>,
-    /// Ignore every option but --seed and --relays-only, and draw a scenario of a few devices with random variations.
+    /// Ignore every option but --seed, --relays-only and --backlogs, and draw a scenario of a few devices with random
+    /// variations.
     #[arg(long)]
     pub tiny: bool,
+    /// With --tiny: draw about 1,000 transactions, and slow satellite links that often stall.
+    #[arg(long, requires = "tiny", conflicts_with = "relays_only")]
+    pub backlogs: bool,
     #[command(flatten)]
     #[allow(missing_docs)]
     pub options: GenerateOptions,
@@ -40,7 +44,7 @@ pub struct GenerateArguments {
 pub fn write_scenario(arguments: &GenerateArguments) -> Result<()> {
     let options = &arguments.options;
     let scenario = if arguments.tiny {
-        generate_tiny_scenario(options.seed, options.relays_only)
+        generate_tiny_scenario(options.seed, TinyKind::from_flags(options.relays_only, arguments.backlogs))
     } else {
         generate_scenario(options)?
     };
@@ -52,10 +56,35 @@ pub fn write_scenario(arguments: &GenerateArguments) -> Result<()> {
     Ok(())
 }
 
-/// The scenario of [`GenerateOptions::draw_tiny`], or with `relays_only` of [`GenerateOptions::draw_tiny_relayed`].
-pub fn generate_tiny_scenario(seed: u64, relays_only: bool) -> Scenario {
-    let draw_options =
-        if relays_only { GenerateOptions::draw_tiny_relayed } else { GenerateOptions::draw_tiny };
+/// A distribution of small scenarios.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TinyKind {
+    /// See [`GenerateOptions::draw_tiny`].
+    Direct,
+    /// See [`GenerateOptions::draw_tiny_relayed`].
+    RelaysOnly,
+    /// See [`GenerateOptions::draw_tiny_backlogs`].
+    Backlogs,
+}
+
+impl TinyKind {
+    /// The kind that `--relays-only` and `--backlogs` select.
+    pub fn from_flags(relays_only: bool, backlogs: bool) -> Self {
+        match (relays_only, backlogs) {
+            (true, _) => Self::RelaysOnly,
+            (_, true) => Self::Backlogs,
+            _ => Self::Direct,
+        }
+    }
+}
+
+/// The scenario of `kind` that `seed` draws.
+pub fn generate_tiny_scenario(seed: u64, kind: TinyKind) -> Scenario {
+    let draw_options = match kind {
+        TinyKind::Direct => GenerateOptions::draw_tiny,
+        TinyKind::RelaysOnly => GenerateOptions::draw_tiny_relayed,
+        TinyKind::Backlogs => GenerateOptions::draw_tiny_backlogs,
+    };
     generate_scenario(&draw_options(seed)).expect("tiny options are within their ranges")
 }
 
@@ -109,12 +138,12 @@ mod tests {
     fn tiny_scenarios_are_valid_repeatable_and_cover_every_fault() {
         let mut fault_kinds = HashSet::new();
         for seed in 0..200 {
-            let scenario = generate_tiny_scenario(seed, false);
+            let scenario = generate_tiny_scenario(seed, TinyKind::Direct);
             let mut bytes = Vec::new();
             scenario.write_lines(&mut bytes).unwrap();
             assert_eq!(
                 Scenario::parse(&bytes[..]).unwrap(),
-                generate_tiny_scenario(seed, false),
+                generate_tiny_scenario(seed, TinyKind::Direct),
                 "seed {seed}"
             );
             assert!((3..=8).contains(&scenario.devices.len()), "seed {seed}");
@@ -131,7 +160,7 @@ mod tests {
     #[test]
     fn with_relays_only_no_tablet_meets_an_archive() {
         for seed in 0..200 {
-            let scenario = generate_tiny_scenario(seed, true);
+            let scenario = generate_tiny_scenario(seed, TinyKind::RelaysOnly);
             let mut bytes = Vec::new();
             scenario.write_lines(&mut bytes).unwrap();
             assert_eq!(Scenario::parse(&bytes[..]).unwrap(), scenario, "seed {seed}");

@@ -107,6 +107,9 @@ pub struct GenerateOptions {
     /// The mean satellite window of a camp pass, in seconds.
     #[arg(long, default_value_t = 240.0)]
     pub window_s: f64,
+    /// The rate of each satellite link.
+    #[arg(long, value_name = "BYTES", default_value_t = 20_000.0)]
+    pub satellite_bytes_per_s: f64,
     /// The relay budget of every tablet [default: the engine's].
     #[arg(long)]
     pub relay_budget_bytes: Option<u64>,
@@ -248,6 +251,33 @@ impl GenerateOptions {
         }
     }
 
+    /// Random options for 3 to 8 devices and 500 to 1,500 transactions in 6 hours. The satellite links are slow and stall
+    /// about once a minute, so that responses are interrupted and continue in the same meeting.
+    pub fn draw_tiny_backlogs(seed: u64) -> Self {
+        let tiny = Self::draw_tiny(seed);
+        let random = &mut create_random(seed, Stream::Options, 1);
+        let hours = 6.0;
+        let (per_day, rate_factor) = (24.0 / hours, tiny.hours / hours);
+        Self {
+            hours,
+            archives: tiny.archives.max(1),
+            boards: Some(8),
+            boards_per_tablet: Some(random.random_range(2..=5)),
+            items_per_board: 40,
+            free_text: true,
+            transactions_per_day: random.random_range(500.0..1500.0) * per_day / tiny.tablets as f64,
+            replica_changes_per_day: tiny.replica_changes_per_day * rate_factor,
+            reassignments_per_day: tiny.reassignments_per_day * rate_factor,
+            faults_per_day: tiny.faults_per_day * rate_factor,
+            meeting_rate: random.random_range(1.0..3.0) * per_day,
+            window_s: draw_element(random, &[60.0, 240.0]),
+            satellite_bytes_per_s: draw_element(random, &[500.0, 2_000.0]),
+            satellite_outage_hours: 0.0,
+            stalls_per_hour: 90.0,
+            ..tiny
+        }
+    }
+
     pub(super) fn board_count(&self) -> usize {
         self.boards.unwrap_or(self.tablets * 5)
     }
@@ -293,6 +323,7 @@ impl GenerateOptions {
             ("busy-write-share", self.busy_write_share, 0.0, 1.0),
             ("delete-share", self.delete_share, 0.0, 1.0),
             ("meeting-rate", self.meeting_rate, 0.001, 1e4),
+            ("satellite-bytes-per-s", self.satellite_bytes_per_s, 100.0, 1e9),
             ("window-s", self.window_s, 0.1, 1e5),
             ("satellite-outage-hours", self.satellite_outage_hours, 0.0, self.hours),
             ("full-traffic-hour", self.full_traffic_hour, 0.0, self.hours),

@@ -133,12 +133,12 @@ mod tests {
     use ridgesync_core::{Dot, DotSet};
 
     use super::*;
-    use crate::generate::generate_tiny_scenario;
+    use crate::generate::{TinyKind, generate_tiny_scenario};
     use crate::history::Recorder;
 
     #[test]
     fn files_round_trip_ignore_a_cut_frame_and_refuse_another_scenario() {
-        let catalog = Arc::new(Catalog::new(&generate_tiny_scenario(1, false)));
+        let catalog = Arc::new(Catalog::new(&generate_tiny_scenario(1, TinyKind::Direct)));
         let record_segment = |device: usize| {
             let mut recorder = Recorder::new(catalog.clone(), device);
             for writer in [9 << 32 | 5, device as u64, 3 << 32] {
@@ -156,7 +156,8 @@ mod tests {
         file.as_file().set_len(file.as_file().metadata().unwrap().len() - 1).unwrap();
         assert_eq!(read_history(file.path(), &catalog).unwrap(), segments[..2]);
 
-        let error = read_history(file.path(), &Catalog::new(&generate_tiny_scenario(2, false))).unwrap_err();
+        let error = read_history(file.path(), &Catalog::new(&generate_tiny_scenario(2, TinyKind::Direct)))
+            .unwrap_err();
         assert!(format!("{error:#}").ends_with("it was recorded for another scenario"));
     }
 }

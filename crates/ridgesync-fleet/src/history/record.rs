@@ -52,6 +52,8 @@ pub(crate) enum RecordKind {
     },
     HeldBack {
         count: u64,
+        /// The part of `count` that the device knows to be archived. Only the simulator records it.
+        archived_count: Option<u64>,
     },
     Traffic(Traffic),
     CatchUp(CatchUp),

@@ -42,7 +42,7 @@ pub struct Recorder {
     catalog: Arc<Catalog>,
     device: usize,
     encoder: SegmentEncoder,
-    held_back_count: u64,
+    held_back_counts: (u64, Option<u64>),
     /// The pending items of each board that has any.
     pending_items: BTreeMap<usize, Vec<u32>>,
     /// The boards for which an earlier recorder of this device may have recorded pending items.
@@ -56,7 +56,7 @@ impl Recorder {
             catalog,
             device,
             encoder: SegmentEncoder::default(),
-            held_back_count: 0,
+            held_back_counts: (0, None),
             pending_items: BTreeMap::new(),
             inherited_boards: BTreeSet::new(),
         }
@@ -189,10 +189,10 @@ impl Recorder {
         self.push_kind(at, RecordKind::Read { boards, is_final: true });
     }
 
-    /// A sample of `held_back_count`. Only changes are stored.
-    pub fn record_held_back(&mut self, at: f64, count: u64) {
-        if std::mem::replace(&mut self.held_back_count, count) != count {
-            self.push_kind(at, RecordKind::HeldBack { count });
+    /// A sample of `held_back_count`, and of its archived part. Only changes are stored.
+    pub fn record_held_back(&mut self, at: f64, count: u64, archived_count: Option<u64>) {
+        if std::mem::replace(&mut self.held_back_counts, (count, archived_count)) != (count, archived_count) {
+            self.push_kind(at, RecordKind::HeldBack { count, archived_count });
         }
     }
 

@@ -30,6 +30,7 @@ pub(crate) struct Measurements {
     pub(super) held_back_peaks: BTreeMap<usize, u64>,
     /// The largest `held_back_count` above 0, then its device and its second.
     pub(super) max_held_back: Option<(u64, usize, u64)>,
+    pub(super) max_archived_held_back_count: Option<u64>,
 }
 
 impl Measurements {
@@ -66,6 +67,10 @@ impl Measurements {
         }
     }
 
+    pub fn add_archived_held_back(&mut self, count: Option<u64>) {
+        self.max_archived_held_back_count = self.max_archived_held_back_count.max(count);
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.delays.merge(&other.delays);
         self.joins.merge(&other.joins);
@@ -76,6 +81,7 @@ impl Measurements {
         self.catch_up_sizes.merge(&other.catch_up_sizes);
         self.incomplete_catch_up_count += other.incomplete_catch_up_count;
         self.max_held_back = self.max_held_back.max(other.max_held_back);
+        self.add_archived_held_back(other.max_archived_held_back_count);
         other.traffic_by_link.values().for_each(|traffic| self.add_traffic(traffic));
         other.held_back_peaks.iter().for_each(|(&interval, &count)| self.raise_peak(interval, count));
     }

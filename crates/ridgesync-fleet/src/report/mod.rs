@@ -75,6 +75,8 @@ pub struct Report {
     pub max_held_back_device: Option<String>,
     /// When it had, in scenario seconds.
     pub max_held_back_at_s: Option<u64>,
+    /// The most held-back transactions that a device knew to be archived. Only the simulator measures it.
+    pub max_archived_held_back_count: Option<u64>,
     /// Wire bytes other than operations, per transaction sent.
     pub metadata_bytes_per_transaction: f64,
     /// Bytes by link name.
@@ -96,7 +98,9 @@ pub struct Ending {
     pub undelivered_count: usize,
     /// The oldest undelivered transaction of a few devices.
     pub undelivered_examples: Vec<String>,
-    /// The other pairs that are not shown.
+    /// The pairs that were due at the end of a meeting, and not shown then. It is not checked above 512 devices.
+    pub late: Option<LateDeliveries>,
+    /// The other pairs that are not shown at the end.
     pub unreachable_count: usize,
     /// Acknowledged transactions that no live device shows, such as the last ones of a destroyed tablet.
     pub lost_transaction_count: usize,
@@ -110,6 +114,16 @@ pub struct Ending {
     pub differing_board_count: u64,
     /// Whether the run ended in a state in which every task must be on exactly one board.
     pub is_task_placement_checked: bool,
+}
+
+/// (transaction, holder) pairs that missed the meeting at whose end they were due. A run that reorders meetings has some
+/// without any fault of the engine.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct LateDeliveries {
+    /// The number of pairs.
+    pub count: usize,
+    /// One transaction for each of the first few meetings that had any.
+    pub examples: Vec<String>,
 }
 
 /// What a run wrote.
@@ -187,6 +201,7 @@ impl Report {
                 .max_held_back
                 .map(|(_, device, _)| scenario.devices[device].name.clone()),
             max_held_back_at_s: measurements.max_held_back.map(|(_, _, at_s)| at_s),
+            max_archived_held_back_count: measurements.max_archived_held_back_count,
             metadata_bytes_per_transaction: metadata_bytes
                 / sum_traffic(|traffic| traffic.transaction_count).max(1) as f64,
             bytes_by_link: scenario
@@ -211,6 +226,13 @@ impl Report {
             violation_count == 0 && undelivered_count == 0,
             "violation_count is {violation_count} and undelivered_count is {undelivered_count}; the first: {first}"
         );
+        Ok(())
+    }
+
+    /// Fails if a transaction was not shown at the end of the meeting in which it became due.
+    pub fn ensure_no_late_delivery(&self) -> Result<()> {
+        let LateDeliveries { count, examples } = self.ending.late.clone().unwrap_or_default();
+        ensure!(count == 0, "late.count is {count}; the first: {}", examples[0]);
         Ok(())
     }
 

@@ -22,6 +22,8 @@ impl Report {
             .map_or_else(String::new, |(name, at_s)| {
                 format!(", on {name} at {}", format_duration(at_s as f64))
             });
+        let archived_held_back = (self.max_archived_held_back_count)
+            .map_or_else(String::new, |count| format!("; at most {count} archived"));
         let [p50_bytes, p99_bytes] =
             [self.catch_up_bytes.p50, self.catch_up_bytes.p99].map(|bytes| DecimalBytes(bytes as u64));
         let bound = &self.lower_bound_delay_s;
@@ -39,6 +41,7 @@ impl Report {
                     ending.undelivered_count, ending.unreachable_count
                 ),
             ),
+            ("Late", ending.late.as_ref().map_or("not checked".into(), |late| late.count.to_string())),
             (
                 "Transactions",
                 format!(
@@ -74,7 +77,10 @@ impl Report {
                 "Pending tasks",
                 format!("{}, {} open", format_durations(&self.pending_s), self.open_pending_count),
             ),
-            ("Held back", format!("at most {}{held_back_location}", self.max_held_back_count)),
+            (
+                "Held back",
+                format!("at most {}{held_back_location}{archived_held_back}", self.max_held_back_count),
+            ),
             (
                 "Traffic",
                 format!(

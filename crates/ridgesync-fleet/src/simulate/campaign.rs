@@ -13,7 +13,8 @@ use rand_chacha::ChaCha8Rng;
 use ridgesync_core::ProtocolPath;
 
 use super::{PathCounts, SimulationOptions, count_cores, lock, record_simulation};
-use crate::generate::generate_tiny_scenario;
+use crate::generate::{TinyKind, generate_tiny_scenario};
+use crate::report::Report;
 
 /// The arguments of `fleet campaign`.
 #[derive(Debug, clap::Args)]
@@ -27,6 +28,13 @@ pub struct CampaignArguments {
     /// Let no tablet ever meet an archive, for longer than the retention period.
     #[arg(long)]
     pub relays_only: bool,
+    /// Draw about 1,000 transactions, slow satellite links that often stall, and dictionary faults.
+    #[arg(long, conflicts_with = "relays_only")]
+    pub backlogs: bool,
+    /// Also fail a seed in which a transaction misses the meeting at whose end it is due. It is off because metering can
+    /// take more than the one round trip that the checker allows. See journal/round-trip-check.md.
+    #[arg(long)]
+    pub deadlines: bool,
     /// Stop after this many seeds have failed.
     #[arg(long = "max-failures", value_name = "COUNT", default_value_t = 10)]
     pub max_failure_count: usize,
@@ -40,18 +48,23 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
     let (next_offset, failed_seeds) = (AtomicU64::new(0), Mutex::new(Vec::new()));
     let path_counts = Mutex::new(PathCounts::default());
     let progress = ProgressBar::new(arguments.seed_count);
+    let kind = TinyKind::from_flags(arguments.relays_only, arguments.backlogs);
     let run_worker = || {
         while lock(&failed_seeds).len() < arguments.max_failure_count.max(1)
             && let offset = next_offset.fetch_add(1, Ordering::Relaxed)
             && offset < arguments.seed_count
         {
             let seed = arguments.first_seed.wrapping_add(offset);
-            match check_seed(seed, arguments.relays_only) {
+            let check_deadlines = |(report, counts): (Report, PathCounts)| match arguments.deadlines {
+                true => report.ensure_no_late_delivery().map(|()| counts),
+                false => Ok(counts),
+            };
+            match check_seed(seed, kind).and_then(check_deadlines) {
                 Ok(counts) => {
                     lock(&path_counts).iter_mut().zip(counts).for_each(|(sum, count)| *sum += count)
                 }
                 Err(error) => {
-                    let commands = format_commands(seed, arguments.relays_only);
+                    let commands = format_commands(seed, kind);
                     progress.suspend(|| println!("seed {seed} fails: {error:#}\n  {commands}"));
                     lock(&failed_seeds).push(seed);
                 }
@@ -74,21 +87,23 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
 }
 
 /// Plays and checks the scenario and the options that `seed` draws.
-pub(super) fn check_seed(seed: u64, relays_only: bool) -> Result<PathCounts> {
+pub(super) fn check_seed(seed: u64, kind: TinyKind) -> Result<(Report, PathCounts)> {
     let check = || {
-        let scenario = generate_tiny_scenario(seed, relays_only);
-        let recording = record_simulation(&scenario, &draw_options(seed, relays_only), false)?;
-        recording.check(&scenario)?.ensure_success().map(|()| recording.path_counts)
+        let scenario = generate_tiny_scenario(seed, kind);
+        let recording = record_simulation(&scenario, &draw_options(seed, kind), false)?;
+        let report = recording.check(&scenario)?;
+        report.ensure_success().map(|()| (report, recording.path_counts))
     };
     catch_unwind(check).unwrap_or_else(|_| Err(anyhow!("the simulation panicked")))
 }
 
-fn draw_options(seed: u64, relays_only: bool) -> SimulationOptions {
+fn draw_options(seed: u64, kind: TinyKind) -> SimulationOptions {
     let (mut rng, defaults) = (ChaCha8Rng::seed_from_u64(seed), SimulationOptions::default());
     let mut choose = |values: &[u64]| *values.choose(&mut rng).expect("values is not empty");
-    let retentions_s: &[u64] = match relays_only {
-        true => &[6 * 3600, 24 * 3600, 72 * 3600, defaults.retention_s],
-        false => &[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s],
+    let retentions_s: &[u64] = match kind {
+        TinyKind::RelaysOnly => &[6 * 3600, 24 * 3600, 72 * 3600, defaults.retention_s],
+        TinyKind::Backlogs => &[defaults.retention_s],
+        TinyKind::Direct => &[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s],
     };
     SimulationOptions {
         seed,
@@ -96,19 +111,25 @@ fn draw_options(seed: u64, relays_only: bool) -> SimulationOptions {
         retention_s: choose(retentions_s),
         silent_cuts: rng.random(),
         random_tuning: rng.random_bool(0.75),
+        dictionary_faults: kind == TinyKind::Backlogs && rng.random(),
         thread_count: NonZero::<usize>::MIN,
         ..defaults
     }
 }
 
-fn format_commands(seed: u64, relays_only: bool) -> String {
-    let SimulationOptions { disk_faults, retention_s, silent_cuts, random_tuning, .. } =
-        draw_options(seed, relays_only);
+fn format_commands(seed: u64, kind: TinyKind) -> String {
+    let SimulationOptions { disk_faults, retention_s, silent_cuts, random_tuning, dictionary_faults, .. } =
+        draw_options(seed, kind);
     format!(
         "ridgesync fleet generate --tiny{} --seed {seed} -o tiny.jsonl && ridgesync fleet simulate tiny.jsonl \
-         --seed {seed} --disk-faults {disk_faults} --retention-s {retention_s}{}{}",
-        if relays_only { " --relays-only" } else { "" },
+         --seed {seed} --disk-faults {disk_faults} --retention-s {retention_s}{}{}{}",
+        match kind {
+            TinyKind::Direct => "",
+            TinyKind::RelaysOnly => " --relays-only",
+            TinyKind::Backlogs => " --backlogs",
+        },
         if silent_cuts { " --silent-cuts" } else { "" },
-        if random_tuning { " --random-tuning" } else { "" }
+        if random_tuning { " --random-tuning" } else { "" },
+        if dictionary_faults { " --dictionary-faults" } else { "" }
     )
 }

@@ -8,6 +8,7 @@ use ridgesync_core::{Delivery, DeviceId, Download, Hub, Session, SessionConfig, 
 
 use super::channel::{Flow, Packet, Payload};
 use super::contact::Contact;
+use super::dictionary_faults::{FAULTY_SESSION_INTERVAL, FaultyDictionaryCodec};
 use super::environment::Environment;
 use super::host::Host;
 use super::sampling_codec::SamplingCodec;
@@ -233,9 +234,18 @@ impl Connection {
             };
             self.peer = Some(peer);
             let mut session = Session::new(config, &self.hub, &host.create_context(services.view));
+            if !environment.options.no_device_reports {
+                session = session.with_device_name(&environment.scenario.devices[host.index].name);
+            }
             if host.environment.sample_interval > 0 {
                 let codec = self.codec.insert(SamplingCodec::new(host.environment.sample_interval));
                 session = session.with_codec(Arc::new(codec.clone()));
+            } else if environment.options.dictionary_faults
+                && environment
+                    .derive_seed((self.flow.contact, host.now))
+                    .is_multiple_of(FAULTY_SESSION_INTERVAL)
+            {
+                session = session.with_codec(Arc::new(FaultyDictionaryCodec::default()));
             }
             (self.session, self.reported, self.dial_at) = (Some(Box::new(session)), (0, 0), NEVER);
         }

@@ -7,6 +7,7 @@ mod channel;
 mod connection;
 mod contact;
 mod device;
+mod dictionary_faults;
 mod disk_faults;
 mod environment;
 mod fork;
@@ -69,6 +70,9 @@ pub struct SimulationOptions {
     /// Disk faults per device: a full disk, an I/O error, a power loss or a damaged log entry.
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     pub disk_faults: usize,
+    /// In one session in four, give the first decoder with a dictionary other boards than the sender's.
+    #[arg(long, conflicts_with = "sample_interval")]
+    pub dictionary_faults: bool,
     /// Let sessions notice the end of a meeting only through their timeout.
     #[arg(long)]
     pub silent_cuts: bool,
@@ -78,6 +82,9 @@ pub struct SimulationOptions {
     /// Let --seed choose small values for the engine's thresholds, with which a small fleet takes every protocol path.
     #[arg(long)]
     pub random_tuning: bool,
+    /// Let devices send no status reports. The difference in traffic is what the reports cost.
+    #[arg(long)]
+    pub no_device_reports: bool,
     /// Let the meetings of an archive overlap: what arrives after a meeting's first uploads reaches the other
     /// meetings up to this long after its end. 0 keeps the exact order. [default: 0, or 1800 above 1,000 devices]
     #[arg(long, value_name = "SECONDS", conflicts_with = "disk_faults")]

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::shared_log::SharedLog;
 use super::store::SimulatedStore;
 use super::*;
-use crate::generate::{GenerateOptions, generate_scenario};
+use crate::generate::{GenerateOptions, TinyKind, generate_scenario};
 
 const DECLARATIONS: &str = r#"{"type":"scenario","name":"test","duration_s":2000}
 {"type":"link","name":"satellite","bytes_per_s":20000,"rtt_ms":700,"shared":true}
@@ -35,13 +35,8 @@ fn a_transaction_arrives_after_the_handshake_and_one_request() {
 
 #[test]
 fn a_long_response_keeps_the_link_busy() {
-    let create_task = |index: u32| {
-        let words = (0..12u32).map(|word| xxh3_64([index, word].map(u32::to_le_bytes).as_flattened()));
-        let fields = json!({"text": words.map(|word| format!("{word:x}")).collect::<String>()});
-        let operation = json!({"op": "create", "board": "x", "item": format!("t{index}"), "fields": fields});
-        format!("{}\n", json!({"type": "transaction", "at": 2, "device": "a", "ops": [operation]}))
-    };
-    let transactions: String = (0..5000).map(create_task).collect();
+    let transactions: String =
+        (0..5000).map(|index| format!("{}\n", build_creation(index, 2.0, "a"))).collect();
     let meeting = r#"{"type":"meeting","at":9,"duration_s":600,"link":"satellite","devices":["b","a"]}"#;
     let scenario = Scenario::parse(format!("{DECLARATIONS}\n{transactions}{meeting}").as_bytes()).unwrap();
     let report = simulate_scenario(&scenario, &SimulationOptions::default()).unwrap();
@@ -63,6 +58,69 @@ fn a_meeting_resumes_after_an_outage_a_kill_and_a_pause() {
         let delay_s = measure_delay_s(&format!("{meeting}\n{interruption}"));
         assert!((310.0..316.0).contains(&delay_s), "delay_s {delay_s} after {interruption}");
     }
+}
+
+/// Plays `events` after two archives have got 3,000 transactions of about 100 bytes each on board x, by 100 s. The
+/// tablet b lacks them, and so do the couriers c and d, which have no boards.
+fn simulate_backlog(events: &[serde_json::Value]) -> Report {
+    let (declarations, _) = DECLARATIONS.rsplit_once('\n').unwrap();
+    let devices = [
+        json!({"type": "link", "name": "wifi", "bytes_per_s": 2_500_000, "rtt_ms": 5}),
+        json!({"type": "device", "name": "east", "archive": true}),
+        json!({"type": "device", "name": "west", "archive": true}),
+        json!({"type": "device", "name": "c", "courier": true}),
+        json!({"type": "device", "name": "d", "courier": true}),
+    ];
+    let lines = devices
+        .into_iter()
+        .chain((0..3000).map(|index| build_creation(index, 2.0, "a")))
+        .chain([build_meeting(10, "wifi", &["a", "east", "west"])])
+        .chain(events.iter().cloned());
+    let text = lines.fold(declarations.to_owned(), |text, line| format!("{text}\n{line}"));
+    let report =
+        simulate_scenario(&Scenario::parse(text.as_bytes()).unwrap(), &SimulationOptions::default()).unwrap();
+    report.ensure_success().unwrap();
+    report
+}
+
+/// A transaction that creates a task on board x, with 96 incompressible bytes.
+fn build_creation(index: u32, at: f64, device: &str) -> serde_json::Value {
+    let words = (0..12u32).map(|word| xxh3_64([index, word].map(u32::to_le_bytes).as_flattened()));
+    let fields = json!({"text": words.map(|word| format!("{word:x}")).collect::<String>()});
+    let operation = json!({"op": "create", "board": "x", "item": format!("t{index}"), "fields": fields});
+    json!({"type": "transaction", "at": at, "device": device, "ops": [operation]})
+}
+
+fn build_meeting(at: u32, link: &str, devices: &[&str]) -> serde_json::Value {
+    json!({"type": "meeting", "at": at, "duration_s": 200, "link": link, "devices": devices})
+}
+
+#[test]
+fn a_courier_with_two_archives_downloads_the_backlog_and_each_live_edit_once() {
+    let [single_bytes, double_bytes] = [&["east"][..], &["east", "west"]].map(|archives| {
+        let mut events = vec![build_meeting(300, "wifi", &["a", "east", "west"])];
+        events.extend(archives.iter().map(|archive| build_meeting(300, "satellite", &["c", archive])));
+        events
+            .extend((0..300).map(|index| build_creation(3000 + index, 350.0 + f64::from(index) / 4.0, "a")));
+        events.push(build_meeting(600, "wifi", &["c", "b"]));
+        let report = simulate_backlog(&events);
+        assert_eq!(report.ending.unreachable_count, 0, "the courier must bring b every transaction");
+        report.bytes_by_link["satellite"]
+    });
+    assert!(single_bytes > 3300 * 96, "single_bytes {single_bytes}");
+    assert!(double_bytes < single_bytes + 10_000, "{double_bytes} B against {single_bytes} B");
+}
+
+#[test]
+fn a_catch_up_beside_two_couriers_has_at_least_its_share_of_the_link() {
+    let catch_up = build_meeting(305, "satellite", &["b", "east"]);
+    let alone = simulate_backlog(std::slice::from_ref(&catch_up));
+    let [first, second] = ["c", "d"].map(|courier| build_meeting(300, "satellite", &[courier, "east"]));
+    let shared = simulate_backlog(&[first, second, catch_up]);
+    let relayed_bytes = shared.bytes_by_link["satellite"] - alone.bytes_by_link["satellite"];
+    assert!(relayed_bytes > 2 * 3000 * 96, "relayed_bytes {relayed_bytes}");
+    let (alone_s, shared_s) = (alone.catch_up_s.max, shared.catch_up_s.max);
+    assert!(shared_s < 3.0 * alone_s, "{shared_s} s against {alone_s} s alone");
 }
 
 fn generate_small_fleet(faults_per_day: f64) -> Scenario {
@@ -154,7 +212,7 @@ fn a_share_of_the_campaign_passes() {
     // Seed 11946 once left a stale tablet waiting for entries that were lost. In seed 20900, a full disk
     // once dropped the last copy of an entry on a joining board.
     for seed in (0..40).chain([11946, 20900]) {
-        campaign::check_seed(seed, false).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        campaign::check_seed(seed, TinyKind::Direct).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     }
 }
 
@@ -162,7 +220,11 @@ fn a_share_of_the_campaign_passes() {
 fn a_share_of_the_campaign_without_direct_meetings_passes() {
     let path_counts: Vec<PathCounts> = (0..24)
         .into_par_iter()
-        .map(|seed| campaign::check_seed(seed, true).unwrap_or_else(|error| panic!("seed {seed}: {error:#}")))
+        .map(|seed| {
+            campaign::check_seed(seed, TinyKind::RelaysOnly)
+                .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"))
+                .1
+        })
         .collect();
     for path in [ProtocolPath::FoundStale, ProtocolPath::SnapshotsCarried, ProtocolPath::RefillCarried] {
         assert!(

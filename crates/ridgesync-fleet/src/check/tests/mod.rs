@@ -9,7 +9,7 @@ mod scripted;
 use rayon::prelude::*;
 
 use self::model_engine::{Defect, check_scenario};
-use crate::generate::{GenerateOptions, generate_scenario, generate_tiny_scenario};
+use crate::generate::{GenerateOptions, TinyKind, generate_scenario, generate_tiny_scenario};
 use crate::report::{Promise, Report};
 
 /// Each defect that violates a promise, with a part of the message.
@@ -34,7 +34,7 @@ const VIOLATIONS: [(Defect, Promise, &str); 15] = [
 fn check_seeds(defect: Defect, seed_count: u64) -> Vec<Report> {
     (0..seed_count)
         .into_par_iter()
-        .map(|seed| check_scenario(&generate_tiny_scenario(seed, false), defect))
+        .map(|seed| check_scenario(&generate_tiny_scenario(seed, TinyKind::Direct), defect))
         .collect()
 }
 

@@ -96,13 +96,41 @@ fn expiry_a_small_budget_and_a_new_disk_each_cost_one_round_trip() {
 }
 
 #[test]
-fn an_answer_is_not_due_after_a_join_or_at_a_relay_without_room() {
-    let mut script = script_chain("<slow>", "cac");
-    script.recorders[TABLET].record_join(145.0, 1);
-    assert_eq!(script.count_undelivered(), 0);
+fn an_answer_is_not_due_after_a_completed_join_or_at_a_relay_without_room() {
+    for (is_completed, expected) in [(false, 1), (true, 0)] {
+        let mut script = script_chain("<slow>", "cac");
+        script.recorders[TABLET].record_join(145.0, 1);
+        if is_completed {
+            script.recorders[TABLET].record_change(146.0, &[], &[1], &[], &DotSet::new());
+        }
+        assert_eq!(script.count_undelivered(), expected, "is_completed {is_completed}");
+    }
     let mut script = script_chain("<slow>", "cac");
     script.scenario.devices[RELAY].relay_budget_bytes = Some(100);
     assert_eq!(script.count_undelivered(), 0);
+}
+
+#[test]
+fn a_delivery_after_the_meeting_in_which_it_was_due_is_late() {
+    for (shown_at, expected) in [(239.0, 0), (251.0, 1)] {
+        let mut script = script_chain("<slow>", "cacc");
+        script.show(TABLET, shown_at, &[get_dot(ARCHIVE as u32, 0)]);
+        assert_eq!(script.check().ending.late.unwrap().count, expected, "shown_at {shown_at}");
+    }
+}
+
+#[test]
+fn a_holder_of_all_of_a_tablets_boards_answers_it_on_an_uplink() {
+    for (has_all_boards, expected) in [(false, 0), (true, 1)] {
+        let events = [build_write(1, "a", &["z"]), build_meeting(100, 40, "<slow>", ["b", "c"])];
+        let mut script = Script::new(&events);
+        script.scenario.devices[ARCHIVE].archive = true;
+        script.scenario.boards[0].holders = if has_all_boards { vec![] } else { vec![TABLET] };
+        script.scenario.devices[RELAY].relay_budget_bytes = Some(0);
+        let dot = script.commit(0);
+        script.show(RELAY, 2.0, &[dot]);
+        assert_eq!(script.count_undelivered(), expected, "has_all_boards {has_all_boards}");
+    }
 }
 
 /// The tablet's write reaches the archive, which tells the relay and lets it expire. The archive loses it at 90 s, and `peers` follow.

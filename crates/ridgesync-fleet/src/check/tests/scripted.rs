@@ -103,8 +103,8 @@ fn measurements_reach_the_report_and_the_page_escapes_names() {
         recorder.record_catch_up(1.0, CatchUp { link: 0, duration_s: 0.1, bytes: 1, is_complete: true });
         recorder.record_pending(100.0, 0, ["x"].into_iter());
         recorder.record_pending(400.0, 0, ["x"].into_iter().take(usize::from(count == 0)));
-        recorder.record_held_back(6.0, count);
-        recorder.record_held_back(11.0, 0);
+        recorder.record_held_back(6.0, count, Some(count / 2));
+        recorder.record_held_back(11.0, 0, Some(0));
     }
     let report = script.check();
     let fields = serde_json::to_value(&report).unwrap();

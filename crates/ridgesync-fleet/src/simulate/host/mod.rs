@@ -209,8 +209,8 @@ impl<'a> Host<'a> {
     }
 
     pub fn record_held_back(&mut self) {
-        if let Ok(count) = self.replica.view().count_held_back(self.replica.store()) {
-            self.recorder.record_held_back(to_seconds(self.now), count);
+        if let Ok((count, archived_count)) = self.replica.view().count_held_back(self.replica.store()) {
+            self.recorder.record_held_back(to_seconds(self.now), count, Some(archived_count));
         }
     }
 
