@@ -1,6 +1,6 @@
 //! Routes each message to the component that handles it, and polls the components in order.
 
-use super::announce::{Announce, NeighborGossip, ReportExchange};
+use super::announce::{Announce, NeighborGossip, ReportExchange, receive_neighbors};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
@@ -13,7 +13,7 @@ use super::wire::{self, Message, Phase, Purpose, Request};
 use crate::delivery::Download;
 use crate::state::{JoinRequest, RefillRequest};
 use crate::store::StoreError;
-use crate::{BoardSet, Delivery, DotSet, ProtocolPath, Time};
+use crate::{Delivery, DotSet, ProtocolPath, Time};
 
 /// The peer keeps a set until this side acknowledges its removal, which it does after this many.
 const MAX_RETIRED_SET_COUNT: usize = 4;
@@ -126,13 +126,7 @@ impl Components {
                 channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer));
                 self.crew.baseline = Some(sets);
             }
-            Message::Neighbors([one_hop, two_hops]) => {
-                channel.deliveries.push(Delivery::Neighbors([
-                    BoardSet::default(),
-                    one_hop.set,
-                    two_hops.set,
-                ]));
-            }
+            Message::Neighbors(boards) => receive_neighbors(boards.map(|boards| boards.set), inputs, channel),
             Message::JoinRequest(wire::JoinRequest {
                 device,
                 version,

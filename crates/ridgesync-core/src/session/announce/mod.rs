@@ -4,7 +4,7 @@ mod neighbors;
 mod push;
 mod reports;
 
-pub(super) use self::neighbors::NeighborGossip;
+pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
 use self::push::Pushes;
 pub(super) use self::reports::ReportExchange;
 use super::channel::{Channel, Inputs, Peer};

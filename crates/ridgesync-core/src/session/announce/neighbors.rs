@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Claim, Message};
-use crate::{BoardSet, DeviceId, DotSet, Stamp, View};
+use crate::{BoardSet, Delivery, DeviceId, DotSet, ProtocolPath, Stamp, View};
 
 /// Unless they have grown, the boards of neighbors are sent only to a peer that has not been met for this long.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
@@ -28,8 +28,10 @@ pub struct NeighborGossip {
 
 impl NeighborGossip {
     pub fn poll_requests(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        if inputs.config.is_peer_archive {
+            return self.request_completion(inputs, channel);
+        }
         if !peer.is_relaying()
-            || inputs.config.is_peer_archive
             || peer.inventory.is_none()
             || self.checked_view.replace(inputs.view.clone()).is_some_and(|view| view.is_same(inputs.view))
         {
@@ -111,6 +113,31 @@ impl NeighborGossip {
         }
     }
 
+    /// Names the boards within two meetings to an archive, if this tablet downloads boards of other crews on the link.
+    /// The answer counts as three meetings away, so it is not passed on, and no later answer builds on it.
+    fn request_completion(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let state = inputs.state;
+        let learned_s = state.volatile.neighbors_learned_s;
+        if state.is_archive
+            || state.is_gateway()
+            || !inputs.is_relaying()
+            || !channel.link.is_uplink()
+            || self.neighbors_learned_s.replace(learned_s) == Some(learned_s)
+        {
+            return;
+        }
+        let members = inputs.hub.lock_scheduler().collect_crew(inputs.now.monotonic_ms).members;
+        let crew_boards =
+            members.iter().fold(state.active.clone(), |all, member| all.union(&member.peer_active));
+        let carried = state.neighborhood.get_boards(0).union(&state.neighborhood.get_boards(1));
+        let boards = [BoardSet::default(), carried.union(&state.active)];
+        if !carried.is_subset(&crew_boards)
+            && self.sent_neighbors.replace(boards.clone()).as_ref() != Some(&boards)
+        {
+            channel.send(Message::Neighbors(boards.map(Into::into)));
+        }
+    }
+
     /// Asks relays for the entries that this archive knows to be archived and lacks, unless another archive is there
     /// to supply them.
     fn send_lost_entries(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
@@ -137,5 +164,18 @@ impl NeighborGossip {
                 dots: dots.into(),
             }));
         }
+    }
+}
+
+/// A tablet adds the peer's neighbors to its own. An archive answers with the boards that complete them.
+pub fn receive_neighbors([one_hop, two_hops]: [BoardSet; 2], inputs: &Inputs<'_>, channel: &mut Channel) {
+    let Inputs { state, store, hub, now, .. } = *inputs;
+    if !state.is_archive {
+        return channel.deliveries.push(Delivery::Neighbors([BoardSet::default(), one_hop, two_hops]));
+    }
+    let added = hub.lock_reported_boards().complete_boards(&two_hops, state, store, now.wall_s);
+    if !added.is_empty() {
+        hub.count_path(ProtocolPath::NeighborhoodCompleted);
+        channel.send(Message::Neighbors([BoardSet::default(), added].map(Into::into)));
     }
 }

@@ -69,7 +69,7 @@ fn is_active_request_due(situation: &Situation<'_>) -> bool {
     let Some(Request::CatchUp(CatchUp { purpose: Purpose::Active(last), .. })) = round.get_request(ACTIVE)
     else {
         // The request also tells the peer which boards to announce.
-        let stored = situation.peer.inventory.as_ref().map(|inventory| &inventory.stored);
+        let stored = situation.peer.inventory.as_ref().map(|_| &situation.peer.known_dots);
         return situation.announced_scope != Some(&state.active)
             || !required.is_empty()
             || stored.is_none_or(|stored| !stored.is_subset(&state.visible.union(&state.whole)));

@@ -2,6 +2,7 @@
 
 mod paths;
 mod repair_claims;
+mod reported_boards;
 mod reservation;
 mod scheduler;
 mod transfer_groups;
@@ -12,6 +13,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub use self::paths::ProtocolPath;
 pub(super) use self::repair_claims::RepairClaims;
+use self::reported_boards::ReportedBoards;
 use self::reservation::PlannedBytes;
 pub(super) use self::reservation::Reservation;
 pub(super) use self::scheduler::{Crew, LinkState, Scheduler};
@@ -34,6 +36,7 @@ struct Shared {
     unarchived_index: Mutex<UnarchivedIndex>,
     repair_claims: Mutex<RepairClaims>,
     transfer_groups: Mutex<TransferGroups>,
+    reported_boards: Mutex<ReportedBoards>,
     planned_bytes: PlannedBytes,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
 }
@@ -83,6 +86,10 @@ impl Registration {
 
     pub fn lock_transfer_groups(&self) -> MutexGuard<'_, TransferGroups> {
         lock(&self.hub.0.transfer_groups)
+    }
+
+    pub fn lock_reported_boards(&self) -> MutexGuard<'_, ReportedBoards> {
+        lock(&self.hub.0.reported_boards)
     }
 
     pub fn get_planned_bytes(&self) -> &PlannedBytes {

@@ -54,6 +54,8 @@ define_paths! {
     FoundStale = "found_stale",
     /// Snapshots were requested for other devices.
     SnapshotsCarried = "snapshots_carried",
+    /// An archive named further boards for a tablet's neighborhood.
+    NeighborhoodCompleted = "neighborhood_completed",
     /// An archive sent repairs ahead of a response.
     RepairsHandedOver = "repairs_handed_over",
     /// An archive left repairs out of a response.

@@ -48,7 +48,8 @@ pub(super) enum Message {
     Inventory(Inventory),
     /// The sender has stored these sets as a baseline.
     Baseline(BaselineSets),
-    /// The boards of the tablets that are one and two meetings away from the sender.
+    /// The boards of the tablets that are one and two meetings away from the sender. An archive answers with the boards
+    /// that complete the second set, in place of that.
     Neighbors([SetRef<BoardSet>; 2]),
     JoinRequest(JoinRequest),
     RefillRequest(RefillRequest),

@@ -1,0 +1,65 @@
+//! On an archive, the boards that each device has reported, from which it completes a tablet's neighborhood.
+//!
+//! A relay can bring a tablet up to date only if it carries every one of that tablet's boards. Without this, a few boards
+//! of a crew that it has not heard of block all the others (journal/neighborhood-completion.md).
+
+use std::collections::BTreeMap;
+
+use crate::board_set::BoardFilter;
+use crate::peer_cache::CacheKey;
+use crate::state::State;
+use crate::store::StoreReader;
+use crate::{BoardSet, DeviceId};
+
+/// A device that has not reported for this long has left the fleet, or changed its boards.
+const REPORT_LIFETIME_S: u64 = 6 * 86_400;
+
+/// The stored profiles' boards, each with the hash of its profile.
+#[derive(Debug, Default)]
+pub struct ReportedBoards(BTreeMap<DeviceId, (u32, BoardSet)>);
+
+impl ReportedBoards {
+    /// The other boards of the devices that have at least half of theirs in `carried`. The devices that lack the smallest
+    /// share go first, and the result is no larger than `carried`.
+    pub fn complete_boards(
+        &mut self,
+        carried: &BoardSet,
+        state: &State,
+        store: &dyn StoreReader,
+        wall_s: u64,
+    ) -> BoardSet {
+        self.load_profiles(state, store, wall_s);
+        let (filter, mut candidates) = (BoardFilter::new(carried), Vec::new());
+        for (_, boards) in self.0.values() {
+            let (board_count, missing) =
+                (boards.len(), boards.iter().filter(|board| !filter.contains(*board)));
+            let missing_count = missing.take(board_count / 2 + 1).count();
+            if (1..=board_count / 2).contains(&missing_count) {
+                candidates.push((missing_count as f64 / board_count as f64, boards));
+            }
+        }
+        candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let (mut added, max_count) = (BoardSet::default(), carried.len());
+        for (_, boards) in candidates {
+            let extended = added.union(&boards.difference(carried));
+            if extended.len() <= max_count {
+                added = extended;
+            }
+        }
+        added
+    }
+
+    fn load_profiles(&mut self, state: &State, store: &dyn StoreReader, wall_s: u64) {
+        for (&device, stored) in &state.reports {
+            let is_recent = stored.report.contact_s.abs_diff(wall_s) < REPORT_LIFETIME_S;
+            match stored.profile.as_ref().filter(|_| is_recent) {
+                Some(profile) if self.0.get(&device).is_some_and(|(hash, _)| *hash == profile.hash) => {}
+                Some(profile) => {
+                    let boards = CacheKey::ReportedBoards(device).load_value(store).unwrap_or_default();
+                    self.0.insert(device, (profile.hash, boards));
+                }
+                None => drop(self.0.remove(&device)),
+            }
+        }
+    }
+}
