@@ -19,6 +19,8 @@ const REPAIR_PERIOD_COUNT: usize = 4;
 /// Keeps the hourly meetings from dominating a long scenario with few tablets.
 const MAX_CALLS_PER_TABLET: f64 = 3.0;
 const FINAL_MEETING_DURATION_S: f64 = 240.0;
+/// Up to this many tablets, the second round of the final phase has only short catch-ups.
+const MAX_TWO_ROUND_TABLET_COUNT: usize = 100;
 const MAX_OUTAGE_HOURS: f64 = 12.0;
 /// A refill takes two rounds, and a third allows for a relay that lacked the request.
 const ROUND_COUNT_BEFORE_WRITE_OFF: usize = 3;
@@ -178,9 +180,14 @@ impl Schedule<'_> {
 
     /// Adds hours in which every device meets headquarters several times. Returns the end of the last.
     fn add_final_phase(&mut self) -> f64 {
-        // One round collects and one distributes. Lost disks, and joins through a relay, need more.
-        let round_count =
-            if self.options.archives == 1 && self.options.faults_per_day == 0.0 { 2 } else { 4 };
+        // One round collects and one distributes. Lost disks, joins through a relay, and the repairs that tablets write
+        // between the steps of a long catch-up need more.
+        let GenerateOptions { archives, faults_per_day, tablets, .. } = *self.options;
+        let round_count = if archives == 1 && faults_per_day == 0.0 && tablets <= MAX_TWO_ROUND_TABLET_COUNT {
+            2
+        } else {
+            4
+        };
         let hour_count = if self.options.archives == 0 { 1 + REPAIR_PERIOD_COUNT } else { 1 };
         let visitors = self.layout.tablets().start..self.layout.couriers().end;
         let mut end_s = 0.0;

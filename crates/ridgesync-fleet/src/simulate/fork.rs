@@ -33,7 +33,7 @@ pub fn create_forks(scenario: &Scenario, contacts: &mut [Contact], reorder_windo
     let is_forkable = find_forkable_archives(scenario, contacts);
     let mut forks: Vec<Fork> = Vec::new();
     let (mut fork_by_channel, mut last_fork_by_peer) = (BTreeMap::new(), BTreeMap::new());
-    for Contact { interval, channel, devices, .. } in contacts {
+    for Contact { interval, link, channel, devices, .. } in contacts {
         let Some(position) = devices.iter().position(|&device| is_forkable[device]) else { continue };
         let archive = devices[position];
         let index = *fork_by_channel.entry((*channel, archive)).or_insert_with(|| {
@@ -41,7 +41,10 @@ pub fn create_forks(scenario: &Scenario, contacts: &mut [Contact], reorder_windo
             forks.len() - 1
         });
         forks[index].interval.end = forks[index].interval.end.max(interval.end);
-        forks[index].merge_at = forks[index].interval.end + reorder_window;
+        // Other links are those of visits, such as the final rounds. A later merge would reach into the next round, and
+        // make the archive write repairs that no device receives.
+        let merge_delay = if scenario.links[*link].shared { reorder_window } else { 0 };
+        forks[index].merge_at = forks[index].interval.end + merge_delay;
         let mut due = Vec::from_iter(index.checked_sub(MAX_UNMERGED_COUNT));
         for &peer in devices.iter().filter(|&&device| device != archive) {
             let is_first = forks[index].interval.start == interval.start;
