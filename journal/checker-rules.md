@@ -45,7 +45,7 @@ uncompressed, at their share of the link, and during which no disk fault is pend
 | device | takes | passes on |
 |---|---|---|
 | Any | The transactions on its active boards, with their causal past | What it wrote. What it has taken or shows, with the causal past, until an archive has it. |
-| With *room*: a budget for the state of all boards, in three quarters of it, and every unarchived entry | Also unarchived entries, requests, and the answers to its requests | Those |
+| With *room*: a budget for the state of the boards of all tablets that can reach it other than through an archive, in three quarters of it, and every unarchived entry | Also unarchived entries, requests, and the answers to its requests | Those |
 | With a budget that holds the whole run, or the default | Also archived entries, unless the link is an uplink and the device no courier | Those, until one retention period after an archive first showed them, or until a disk fault |
 | An archive | Everything | Everything, also what a shorter meeting brought it |
 
@@ -55,7 +55,11 @@ gateway each delay an archived transaction by one *round trip*, and never excuse
 1. At each meeting a tablet requests its boards. Devices with room pass the request on, over any number of hops.
 2. The first archive that it reaches answers with all that it shows then.
 3. The answer returns through devices that already had the request. It is due at the tablet, with its open joins, unless the tablet has
-   joined a board, lost its disk or had news of a write-off since the request.
+   activated a board that it joined, lost its disk or had news of a write-off since the request.
+
+A tablet that stores all of another's active boards answers it in a direct meeting, on any link and whatever it has evicted.
+
+Up to 512 devices, the same rules are applied at the end of each meeting. A pair that is due and not shown then is *late*.
 
 An archive that has lost its disk requests a refill in the same way, of all that its peers know to be archived, and each author answers. A device need not pass
 on an entry that the simulator has damaged, or that a full disk made it drop, until it is offered that entry again.
@@ -73,8 +77,8 @@ on an entry that the simulator has damaged, or that a full disk made it drop, un
 - Clients do not see which repairs a snapshot shows, so for delivery a transaction follows all those in the cut of its
   author's snapshots. Above 64 devices, only those of archives and of the boards' writers count.
 - Above 512 devices, the second flood does not credit a tablet with what it showed after a shorter meeting.
-- Delivery is judged at the end of a run, and a meeting that is too short for a transfer counts for none of it.
-- Only archives answer requests, so a fleet that reaches none is owed no archived entry through an uplink or after its expiry.
+- A late pair fails only `fleet campaign --deadlines`. A meeting that is too short for a transfer counts for none of it.
+- Only archives answer requests through relays, so without one a relay owes no archived entry through an uplink or after its expiry.
 - A written-off transaction may take effect or not. Its items and its boards' counts are checked only for equality at the end, and
   after the write-off its causal past may appear after its successors.
 - Memory is about two bits for each device and transaction, on top of the scenario. Ten times the default fleet does not fit.

@@ -123,6 +123,58 @@ fn a_catch_up_beside_two_couriers_has_at_least_its_share_of_the_link() {
     assert!(shared_s < 3.0 * alone_s, "{shared_s} s against {alone_s} s alone");
 }
 
+#[test]
+fn a_relay_of_another_crew_serves_a_stranger_that_has_reported_half_of_its_boards() {
+    // Boards x and y are the stranger's, and the relay stores x. Only the stranger's report names y to the archive.
+    let count_deliveries = |has_neighbor: bool, stranger_boards: &[&str], no_device_reports: bool| {
+        let devices = ["relay", "neighbor", "stranger"].map(|name| json!({"type": "device", "name": name}));
+        let boards =
+            [("x", "relay"), ("y", "author"), ("z", "author"), ("n", "neighbor")].map(|(name, holder)| {
+                let holders: Vec<_> = [holder]
+                    .into_iter()
+                    .chain(stranger_boards.contains(&name).then_some("stranger"))
+                    .collect();
+                json!({"type": "board", "name": name, "holders": holders})
+            });
+        let lines = [
+            json!({"type": "scenario", "name": "test", "duration_s": 2000}),
+            json!({"type": "link", "name": "wifi", "bytes_per_s": 2_500_000, "rtt_ms": 5}),
+            json!({"type": "link", "name": "satellite", "bytes_per_s": 20_000, "rtt_ms": 700, "metered": true}),
+            json!({"type": "device", "name": "hq", "archive": true}),
+            json!({"type": "device", "name": "author"}),
+        ];
+        let events = [
+            build_meeting(0, "satellite", &["stranger", "hq"]),
+            json!({"type": "transaction", "at": 250, "device": "author", "ops": [{"op": "create", "board": "y", "item": "t"}]}),
+            build_meeting(300, "satellite", &["author", "hq"]),
+            build_meeting(600, "wifi", &["relay", "neighbor"]),
+            build_meeting(900, "satellite", &["relay", "hq"]),
+            build_meeting(1200, "wifi", &["relay", "stranger"]),
+        ];
+        let events = events
+            .into_iter()
+            .enumerate()
+            .filter(|(index, _)| has_neighbor || *index != 3)
+            .map(|(_, event)| event);
+        let text: String = lines
+            .into_iter()
+            .chain(devices)
+            .chain(boards)
+            .chain(events)
+            .map(|line| format!("{line}\n"))
+            .collect();
+        let options = SimulationOptions { no_device_reports, ..SimulationOptions::default() };
+        let report = simulate_scenario(&Scenario::parse(text.as_bytes()).unwrap(), &options).unwrap();
+        report.ensure_success().unwrap();
+        // The archive is the first holder that gets the transaction.
+        report.delay_s.count - 1
+    };
+    assert_eq!(count_deliveries(true, &["x", "y"], false), 1);
+    assert_eq!(count_deliveries(true, &["x", "y"], true), 0, "without reports");
+    assert_eq!(count_deliveries(true, &["x", "y", "z"], false), 0, "with a third of the stranger's boards");
+    assert_eq!(count_deliveries(false, &["x", "y"], false), 0, "without another crew");
+}
+
 fn generate_small_fleet(faults_per_day: f64) -> Scenario {
     let options = GenerateOptions {
         tablets: 40,
