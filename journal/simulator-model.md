@@ -70,7 +70,7 @@ Every decision is still the real core's, and the checker is the same. Campaigns 
 
 The sessions that overlap on one link, such as a crew's satellite pass, use the archive itself only until it shows all that
 their tablets showed at the start, and for 30 s at most. They continue on a fork: a copy of the archive's replica and store
-that writes no repairs. The archive ingests what the fork received at a time that the scenario fixes: the reorder window
+that writes no repairs. The archive ingests what the fork received at a time that the scenario fixes: on a shared link the reorder window
 after the last session ends, or earlier when one of its tablets returns or 64 later forks have started.
 
 | Difference from the exact order | Effect on delay |

@@ -251,27 +251,30 @@ impl GenerateOptions {
         }
     }
 
-    /// Random options for 3 to 8 devices and 500 to 1,500 transactions in 6 hours. The satellite links are slow and stall
+    /// Random options for 6 to 8 devices and 700 to 1,500 transactions in 6 hours. The satellite links are slow and stall
     /// about once a minute, so that responses are interrupted and continue in the same meeting.
     pub fn draw_tiny_backlogs(seed: u64) -> Self {
         let tiny = Self::draw_tiny(seed);
         let random = &mut create_random(seed, Stream::Options, 1);
-        let hours = 6.0;
+        let (hours, tablets) = (6.0, 5);
         let (per_day, rate_factor) = (24.0 / hours, tiny.hours / hours);
         Self {
             hours,
             archives: tiny.archives.max(1),
-            boards: Some(8),
-            boards_per_tablet: Some(random.random_range(2..=5)),
+            tablets,
+            tablets_per_crew: draw_element(random, &[1, 1, 2]),
+            gateways: false,
+            boards: Some(6),
+            boards_per_tablet: Some(random.random_range(3..=5)),
             items_per_board: 40,
             free_text: true,
-            transactions_per_day: random.random_range(500.0..1500.0) * per_day / tiny.tablets as f64,
+            transactions_per_day: random.random_range(700.0..1500.0) * per_day / tablets as f64,
             replica_changes_per_day: tiny.replica_changes_per_day * rate_factor,
             reassignments_per_day: tiny.reassignments_per_day * rate_factor,
             faults_per_day: tiny.faults_per_day * rate_factor,
-            meeting_rate: random.random_range(1.0..3.0) * per_day,
-            window_s: draw_element(random, &[60.0, 240.0]),
-            satellite_bytes_per_s: draw_element(random, &[500.0, 2_000.0]),
+            meeting_rate: random.random_range(1.0..2.0) * per_day,
+            window_s: draw_element(random, &[120.0, 240.0]),
+            satellite_bytes_per_s: draw_element(random, &[1_000.0, 2_000.0]),
             satellite_outage_hours: 0.0,
             stalls_per_hour: 90.0,
             ..tiny

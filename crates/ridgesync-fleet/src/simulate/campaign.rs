@@ -110,7 +110,7 @@ fn draw_options(seed: u64, kind: TinyKind) -> SimulationOptions {
         disk_faults: choose(&[0, 0, 2, 10]) as usize,
         retention_s: choose(retentions_s),
         silent_cuts: rng.random(),
-        random_tuning: rng.random_bool(0.75),
+        random_tuning: rng.random_bool(0.75) || kind == TinyKind::Backlogs,
         dictionary_faults: kind == TinyKind::Backlogs && rng.random(),
         thread_count: NonZero::<usize>::MIN,
         ..defaults
