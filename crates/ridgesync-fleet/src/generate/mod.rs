@@ -32,7 +32,7 @@ pub struct GenerateArguments {
     /// variations.
     #[arg(long)]
     pub tiny: bool,
-    /// With --tiny: draw about 1,000 transactions, and slow satellite links that often stall.
+    /// With --tiny: draw about 2,500 transactions, and slow satellite links that often stall.
     #[arg(long, requires = "tiny", conflicts_with = "relays_only")]
     pub backlogs: bool,
     #[command(flatten)]

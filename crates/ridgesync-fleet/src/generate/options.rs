@@ -251,7 +251,7 @@ impl GenerateOptions {
         }
     }
 
-    /// Random options for 6 to 8 devices and 700 to 1,500 transactions in 6 hours. The satellite links are slow and stall
+    /// Random options for 6 to 8 devices and 2,000 to 3,000 transactions in 6 hours. The satellite links are slow and stall
     /// about once a minute, so that responses are interrupted and continue in the same meeting.
     pub fn draw_tiny_backlogs(seed: u64) -> Self {
         let tiny = Self::draw_tiny(seed);
@@ -268,13 +268,13 @@ impl GenerateOptions {
             boards_per_tablet: Some(random.random_range(3..=5)),
             items_per_board: 40,
             free_text: true,
-            transactions_per_day: random.random_range(700.0..1500.0) * per_day / tablets as f64,
+            transactions_per_day: random.random_range(2000.0..3000.0) * per_day / tablets as f64,
             replica_changes_per_day: tiny.replica_changes_per_day * rate_factor,
             reassignments_per_day: tiny.reassignments_per_day * rate_factor,
             faults_per_day: tiny.faults_per_day * rate_factor,
             meeting_rate: random.random_range(1.0..2.0) * per_day,
-            window_s: draw_element(random, &[120.0, 240.0]),
-            satellite_bytes_per_s: draw_element(random, &[1_000.0, 2_000.0]),
+            window_s: 1_200.0,
+            satellite_bytes_per_s: draw_element(random, &[500.0, 1_000.0]),
             satellite_outage_hours: 0.0,
             stalls_per_hour: 90.0,
             ..tiny

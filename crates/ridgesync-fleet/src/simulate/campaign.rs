@@ -28,7 +28,7 @@ pub struct CampaignArguments {
     /// Let no tablet ever meet an archive, for longer than the retention period.
     #[arg(long)]
     pub relays_only: bool,
-    /// Draw about 1,000 transactions, slow satellite links that often stall, and dictionary faults.
+    /// Draw about 2,500 transactions, slow satellite links that often stall, and dictionary faults.
     #[arg(long, conflicts_with = "relays_only")]
     pub backlogs: bool,
     /// Also fail a seed in which a transaction misses the meeting at whose end it is due. It is off because metering can

@@ -207,7 +207,10 @@ impl Fetch {
         self.next_listing_ms[index] = None;
         let followers = crew.list_followers(inputs);
         let deferred_boards = self.list_deferred_boards(index, inputs, channel);
-        let takes_relay_data = inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
+        // The peer can limit what this device holds back only once a request has named its active boards.
+        let has_named_boards = inputs.state.is_archive || self.announced_scope.is_some();
+        let takes_relay_data =
+            has_named_boards && inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
         let is_allowed =
             |stream| index == URGENT || takes_relay_data || (stream == NAMES && inputs.config.names);
         let mut requests = Vec::new();
