@@ -26,9 +26,8 @@ pub const OWN_ENTRIES: Stream = Stream(5);
 /// The entries that an archive has lost. They come first, since it holds back all that follow them.
 pub const REFILL: Stream = Stream(16);
 pub const UNARCHIVED: Stream = Stream(17);
-/// The boards of the tablets met in the last days, and those of the tablets that these have met.
-pub const ONE_HOP_BOARDS: Stream = Stream(18);
-pub const MULTI_HOP_BOARDS: Stream = Stream(19);
+/// The boards of the tablets that this device has met or heard of in the last days.
+pub const NEIGHBORHOOD: Stream = Stream(18);
 /// The snapshots that other devices ask for.
 pub const CARRIED_SNAPSHOTS: Stream = Stream(20);
 pub const NAMES: Stream = Stream(21);
@@ -38,7 +37,7 @@ pub const ARCHIVED: Stream = Stream(22);
 /// The urgent streams and those of relay data, in the order of their requests.
 pub const STREAMS: [&[Stream]; 2] = [
     &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
-    &[REFILL, UNARCHIVED, ONE_HOP_BOARDS, MULTI_HOP_BOARDS, CARRIED_SNAPSHOTS, NAMES, ARCHIVED],
+    &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, ARCHIVED],
 ];
 
 /// The most requests on one stream in a round, apart from those that continue a response. Steady changes of the

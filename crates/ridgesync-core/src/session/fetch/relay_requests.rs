@@ -1,9 +1,7 @@
 //! The requests for relay data: what other devices need from this one.
 
 use super::carried_snapshots::request_carried_snapshots;
-use super::needs::{
-    ARCHIVED, CARRIED_SNAPSHOTS, MULTI_HOP_BOARDS, NAMES, ONE_HOP_BOARDS, REFILL, Situation, UNARCHIVED,
-};
+use super::needs::{ARCHIVED, CARRIED_SNAPSHOTS, NAMES, NEIGHBORHOOD, REFILL, Situation, UNARCHIVED};
 use super::neighborhood::request_neighborhood;
 use super::requests::{collect_boards, request_entries, request_own_boards};
 use crate::session::channel::Inputs;
@@ -31,8 +29,8 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
             let dots = state.neighborhood.collect_refill_dots(config.peer).intersection(&inventory.archived);
             request_undelivered_entries(state, dots)
         }
-        ONE_HOP_BOARDS | MULTI_HOP_BOARDS => {
-            request_neighborhood(stream, &select_neighborhood(stream, situation)?, &DotSet::new(), situation)
+        NEIGHBORHOOD => {
+            request_neighborhood(stream, &select_neighborhood(situation)?, &DotSet::new(), situation)
         }
         CARRIED_SNAPSHOTS => {
             let requested = state.neighborhood.list_foreign_requests(config.peer);
@@ -92,35 +90,31 @@ fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) ->
     is_useful.then_some(Request::Entries(entries))
 }
 
-/// The boards of `stream`, unless its request must wait or the link has no use for them.
-fn select_neighborhood(stream: Stream, situation: &Situation<'_>) -> Option<BoardSet> {
+/// The boards of the neighborhood that are worth the link's bytes, unless their request must wait. One request has all,
+/// since each further one repeats the entries that span both scopes.
+fn select_neighborhood(situation: &Situation<'_>) -> Option<BoardSet> {
     let Situation { inputs: Inputs { state, .. }, link, .. } = *situation;
+    // The urgent responses change the coverage of these boards.
+    if situation.open_streams.first().is_some_and(|open| open.is_urgent()) {
+        return None;
+    }
     let neighborhood = &state.neighborhood;
     let history_boards = neighborhood.collect_history_boards();
-    let one_hop =
-        neighborhood.get_boards(0).union(&neighborhood.collect_requested_boards()).union(&history_boards);
-    let multi_hop = neighborhood.get_boards(1).union(&neighborhood.get_boards(2)).difference(&one_hop);
-    // The urgent responses change the coverage of these boards.
-    let urgent_boards = if state.is_gateway() {
-        state.active.clone()
-    } else {
-        state.active.union(&collect_boards(situation.crew))
-    };
-    let has_urgent_stream = situation.open_streams.first().is_some_and(|open| open.is_urgent());
+    let requested_boards = [neighborhood.collect_requested_boards(), history_boards.clone()];
+    let boards =
+        BoardSet::union_all((0..3).map(|index| neighborhood.get_boards(index)).chain(requested_boards));
     if !link.is_uplink() {
-        // Each request costs the peer a scan of its log, which on a local link outweighs the bytes.
-        return (stream == ONE_HOP_BOARDS && !has_urgent_stream)
-            .then(|| one_hop.union(&multi_hop).union(&state.active));
-    }
-    if stream == MULTI_HOP_BOARDS {
-        return Some(multi_hop.difference(&urgent_boards).difference(&state.joining));
+        return Some(boards.union(&state.active));
     }
     // The history of boards that this device has as state is worth a second download only for another crew, which
     // needs it together with that of its other boards. A gateway has all of a crew's boards as state, or none.
-    let serves_other_crews = !state.is_gateway() && !one_hop.union(&multi_hop).is_subset(&urgent_boards);
-    let boards =
-        if serves_other_crews { one_hop.union(&state.active) } else { one_hop.difference(&urgent_boards) };
-    (!has_urgent_stream).then(|| boards.union(&history_boards))
+    Some(if state.is_gateway() {
+        boards.difference(&state.active).union(&history_boards)
+    } else if boards.is_subset(&state.active.union(&collect_boards(situation.crew))) {
+        history_boards
+    } else {
+        boards.union(&state.active)
+    })
 }
 
 /// Asks a tablet for the snapshots that this gateway needs. A tablet's uplink is too scarce to fill a cache, so it
