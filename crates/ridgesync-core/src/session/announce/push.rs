@@ -13,8 +13,9 @@ use crate::{DecodeError, Dot, DotSet, Entry, ProtocolPath};
 const MAX_EARLY_UPLOAD_COUNT: u64 = 8_192;
 
 /// On an uplink, all unarchived entries of the request's cut go ahead if their bodies have at most this many bytes.
-/// The archive may have them from others, but a response can start only once it has.
-const MAX_SPECULATIVE_UPLOAD_LENGTH: usize = 1 << 20;
+/// A response can start only once the archive has them. It has most of a longer upload from other tablets, so asking
+/// for the rest is faster, although that takes a round trip.
+const MAX_SPECULATIVE_UPLOAD_LENGTH: usize = 96 << 10;
 
 /// Above this many new entries, the peer is taken to want some without a look at their boards.
 const MAX_INSPECTED_COUNT: u64 = 4_096;
