@@ -126,6 +126,7 @@ The goal was that tablets drop the slots of departed and deleted items after the
 | A fingerprint of each expired key | About 2 bytes per departure for ever, and false positives differ between devices. |
 | An operation that subtracts the slot's tallies, after which tablets remove the slot | Built (732ded9, last in 8042cbf) and withdrawn: it gives wrong results, see below. |
 | The same, once every known holder has reported a cut past the departure | Not built. A device that has joined from a peer can write before any archive has heard of it, and reports are lossy, so it only makes the fault rarer. A late copy can arrive through any board, so the gate must span all boards of the task. One silent device stops expiry until it is revoked, which fails `season/hidden_slots`. |
+| A horizon per board, below which a late arrival is pending until an archive's repair | Not built. A late move has a fresh stamp, so each move would carry the horizon that its author knew. An arrival that merged with its slot before the removal must turn pending too, or holders differ. The sender must also know which slots a receiver has dropped. That changes the slice, the slot and the transfer codec together. |
 | A delete key with the greatest stamp | Not built. It also beats a late create of the same birth, whose values are then lost unreported. |
 | **Keep every slot, and overwrite deleted values with tombstones in a repair** | Chosen. It needs no operation, slot flag or codec path of its own. |
 

@@ -37,6 +37,8 @@ The same register solves finding 43. Hiding a losing copy (10607bf) broke `corre
 3. One round repaired one item per id, and a step had four rounds. So of twenty boards with a stranded edit of their own `1`, sixteen showed the old value.
 4. Finding 44 was the view that a node publishes at its start. It was the migrated state, which the first flush then repaired.
 5. A task could move into the slot that its twin had left, and the two merged. The mover now applies the same test for different creates.
+6. A move to such a slot was a delete and a create, which lost a concurrent edit, and two of those merged on their destination. It now moves a *successor*, whose birth
+   names the source board, and the deleted slot passes later edits on to it.
 
 The model judges tasks without a birth on every device now, and has a workload with two twins.
 
@@ -44,3 +46,5 @@ The model judges tasks without a birth on every device now, and has a workload w
 
 Two items without a birth that concurrent moves take to one board share a slot, and merge. Separate slots need the create stamp in the key, which the edits of 0.3.0
 do not carry, and routing by the slot's own stamp depends on the order of arrival. The merge is now reported as a conflict.
+
+A successor and a concurrent ordinary move of the old task both stay. Making the delete final would destroy an unrelated item that a device on 0.3.0 moves into that slot.

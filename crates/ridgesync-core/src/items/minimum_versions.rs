@@ -155,7 +155,8 @@ impl<'a> SlotData<'a> {
         self.encode_repair(Content { fields: fields.collect(), ..Content::default() })
     }
 
-    fn encode_repair<'b>(&self, mut content: Content<'b>) -> Vec<u8>
+    /// The encoded repair that merges `content` into this slot, and changes no location.
+    pub(super) fn encode_repair<'b>(&self, mut content: Content<'b>) -> Vec<u8>
     where
         'a: 'b,
     {

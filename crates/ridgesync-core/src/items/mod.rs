@@ -26,6 +26,7 @@ mod repair_time;
 mod slice;
 mod slot;
 mod slot_list;
+mod succession;
 mod tallies;
 mod task_index;
 mod transaction;

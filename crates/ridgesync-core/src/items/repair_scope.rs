@@ -12,7 +12,7 @@ use crate::{BoardId, Stamp};
 
 /// A repair carries no further value once it has this many bytes of text, so that it fits an entry. The others stay
 /// stranded, so the next repair carries them.
-const MAX_CARRIED_LENGTH: usize = 4 << 20;
+pub(super) const MAX_CARRIED_LENGTH: usize = 4 << 20;
 
 /// The slots of one task that a device stores.
 pub(super) struct RepairScope<'a> {

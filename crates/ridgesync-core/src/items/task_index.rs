@@ -10,6 +10,7 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
+use super::succession::encode_late_edits;
 use super::unjoined_copies::UnjoinedCopies;
 use super::{Birth, BoardMap, BoardState, ItemKey, Slot, parse_slice};
 use crate::BoardId;
@@ -47,14 +48,14 @@ type ChangedSlot<'a> = (u64, BoardId, &'a Slot);
 pub struct Inconsistencies {
     /// A slot of each task that a board would show differently after a repair.
     pub slots: Vec<(BoardId, Slot)>,
-    /// Encoded operations that add or void minimum versions, at most one per board and key.
-    pub minimums: Vec<(BoardId, Vec<u8>)>,
+    /// Encoded operations on one slot each, which add or void minimum versions, or pass edits on to a successor.
+    pub operations: Vec<(BoardId, Vec<u8>)>,
 }
 
 impl Inconsistencies {
     /// Whether the boards can be shown.
     pub fn is_empty(&self) -> bool {
-        self.slots.is_empty() && self.minimums.is_empty()
+        self.slots.is_empty() && self.operations.is_empty()
     }
 }
 
@@ -78,7 +79,9 @@ impl TaskIndex {
         let mut changed = Vec::new();
         self.insert_changed_slots(&earlier, boards, |slot| changed.push(slot));
         changed.sort_unstable_by_key(|(hash, ..)| *hash);
-        let mut inconsistencies = Inconsistencies::default();
+        let late_edits = (changed.iter().filter(|(.., slot)| slot.key().birth == Birth::Unknown))
+            .filter_map(|&(_, board, slot)| Some((board, encode_late_edits(&boards[&board], board, slot)?)));
+        let mut inconsistencies = Inconsistencies { slots: Vec::new(), operations: late_edits.collect() };
         for changes in changed.chunk_by_mut(|left, right| left.0 == right.0) {
             changes.sort_unstable_by_key(|(_, board, slot)| (slot.key(), !slot.is_due(), *board));
             for changes in changes.chunk_by(|left, right| left.2.key() == right.2.key()) {
@@ -86,7 +89,10 @@ impl TaskIndex {
             }
         }
         inconsistencies.slots.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
-        inconsistencies.minimums.sort_by(|left, right| read_key(&left.1).cmp(&read_key(&right.1)));
+        // A slice has one operation per key. Late edits come first, and change the slot, so that it is checked again.
+        let operations = &mut inconsistencies.operations;
+        operations.sort_by(|left, right| (read_key(&left.1), left.0).cmp(&(read_key(&right.1), right.0)));
+        operations.dedup_by(|left, right| (read_key(&left.1), left.0) == (read_key(&right.1), right.0));
         inconsistencies
     }
 
@@ -160,7 +166,7 @@ impl TaskIndex {
         }
         if inconsistencies.slots.len() == slot_count {
             let copies = UnjoinedCopies::new(scope.slots());
-            inconsistencies.minimums.extend(copies.build_operations(self.stores_every_board));
+            inconsistencies.operations.extend(copies.build_operations(self.stores_every_board));
         }
     }
 

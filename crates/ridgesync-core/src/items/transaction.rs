@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
+use super::succession::FIRST_SUCCESSOR_GENERATION;
 use super::value::to_str;
 use super::{
     Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, SliceOperation, Slot, Value,
@@ -227,27 +228,29 @@ impl<'a> Transaction<'a> {
                         .get_slot(board, key)
                         .is_some_and(|other| is_other_item((source, slot), (board, other)))
             };
+            let delete = Effect::Delete { is_supply: draft.kind() == ItemKind::Supply };
             match item.board {
+                None => add_effect(source, key, delete),
                 Some(board) if board == source => {
                     draft.to_update()?.into_iter().for_each(|effect| add_effect(board, key, effect));
-                    return Ok(());
                 }
-                Some(board) if !is_taken(board) => {
+                Some(board) => {
+                    let mut moved_key = key;
+                    if is_taken(board) {
+                        // A missing value would be sent to the old key.
+                        if draft.is_pending() {
+                            return Err(OperationError::ItemExists { board, item: item.id.into() });
+                        }
+                        add_effect(source, key, delete);
+                        moved_key = slot.parse().get_successor_key(source);
+                    }
                     let [departure, arrival] =
                         draft.to_move(board, time.map_or(self.stamp, |time| time.stamp));
-                    add_effect(source, key, departure);
-                    add_effect(board, key, arrival);
-                    return Ok(());
+                    add_effect(source, moved_key, departure);
+                    add_effect(board, moved_key, arrival);
                 }
-                Some(board) if draft.is_pending() => {
-                    return Err(OperationError::ItemExists { board, item: item.id.into() });
-                }
-                // Two items of unknown birth cannot share the destination's slot, so this one is created anew there.
-                Some(_) | None => {}
             }
-            add_effect(source, key, Effect::Delete { is_supply: draft.kind() == ItemKind::Supply });
-        }
-        if let Some(board) = item.board {
+        } else if let Some(board) = item.board {
             add_effect(board, self.choose_key(board, item.id, draft.kind()), draft.to_create()?);
         }
         Ok(())
@@ -284,7 +287,9 @@ impl<'a> Transaction<'a> {
             ItemKind::Supply => Birth::Supply { generation: 0 },
         };
         let slots = self.boards.get(&board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes()));
-        let earlier = slots.map(|slot| slot.key().birth).filter(|birth| birth.with_generation(0) == first);
+        let earlier = slots.map(|slot| slot.key().birth).filter(|birth| {
+            birth.with_generation(0) == first && birth.generation() < FIRST_SUCCESSOR_GENERATION
+        });
         let generation = earlier.last().map_or(0, |birth| birth.generation().wrapping_add(1));
         ItemKey { id: id.as_bytes(), birth: first.with_generation(generation) }
     }

@@ -48,7 +48,7 @@ impl<S: Store> Replica<S> {
             if !inconsistencies.is_empty() {
                 self.downloads.record_repair();
             }
-            let Inconsistencies { slots, minimums } = inconsistencies;
+            let Inconsistencies { slots, operations } = inconsistencies;
             let mut length = 0;
             let fits_entry = |operation: &(_, Vec<u8>), _: &_| {
                 length += operation.1.len();
@@ -58,7 +58,7 @@ impl<S: Store> Replica<S> {
                 }
                 !is_full
             };
-            for operations in minimums.chunk_by(fits_entry) {
+            for operations in operations.chunk_by(fits_entry) {
                 self.append_repair(collect_slices(operations), operations.len())?;
             }
             self.write_repairs(&slots)?;

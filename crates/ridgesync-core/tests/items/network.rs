@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Inconsistencies, Item, ItemKey, Operation, OperationError, SliceOperation,
-    TaskIndex, Value, build_repair, build_slices, coalesce_entries, collect_slices, parse_slice,
-    validate_slice,
+    BoardMap, BoardState, Inconsistencies, Item, ItemKey, Operation, OperationError, TaskIndex, Value,
+    build_repair, build_slices, coalesce_entries, collect_slices, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -207,23 +206,12 @@ impl Network {
 
     fn repair_inconsistent_tasks(&mut self, device: usize) {
         let Device { boards, task_index, is_released: false, .. } = &mut self.devices[device] else { return };
-        let Inconsistencies { slots, minimums } = task_index.update(boards);
+        let Inconsistencies { slots, operations } = task_index.update(boards);
         let repair = build_repair(boards, task_index, slots.iter().map(|(board, slot)| (*board, slot.key())));
-        // The two lists have different keys.
-        let operations = repair.iter().chain(&minimums);
-        let mut operations: Vec<_> = operations
-            .flat_map(|(board, slice)| parse_slice(slice).map(|operation| (*board, operation)))
-            .collect();
-        operations.sort_by_key(|(_, operation)| operation.key());
-        let encode = |(board, operation): &(BoardId, SliceOperation<'_>)| {
-            let mut bytes = Vec::new();
-            operation.write(&mut bytes);
-            (*board, bytes)
-        };
-        let slices = collect_slices(&operations.iter().map(encode).collect::<Vec<_>>());
         self.repair_depth += 1;
         assert!(self.repair_depth <= 16, "repairs do not end: {:?}", self.devices[device].boards);
-        self.append_repair(device, slices);
+        self.append_repair(device, collect_slices(&operations));
+        self.append_repair(device, repair);
         self.repair_depth -= 1;
     }
 

@@ -99,6 +99,23 @@ fn a_task_does_not_merge_with_the_slot_that_its_twin_has_left() {
 }
 
 #[test]
+fn an_edit_follows_a_concurrent_move_to_a_board_whose_slot_belongs_to_another_task() {
+    let mut network = create_twins([1, 2], &[W, X]);
+    network.commit(1, &[set_field(W, "t", "a", Some(3))]);
+    network.commit(0, &[move_task(W, "t", X)]);
+    network.deliver(1, network.log.len() - 1);
+    assert_eq!(read_task(&network, 1, X), json!({"a": 3}));
+    network.deliver_until_converged();
+    assert_eq!(
+        [Z, X, W].map(|board| read_task(&network, 0, board)),
+        [json!({"a": 1}), json!({"a": 3}), json!(null)]
+    );
+    network.commit(0, &[delete_item(X, "t"), create_task(W, "t", &[])]);
+    network.commit(0, &[delete_item(W, "t"), create_task(W, "t", &[("b", 1)])]);
+    assert_eq!(read_task(&network, 0, W), json!({"b": 1}));
+}
+
+#[test]
 fn two_tasks_that_concurrent_moves_merge_are_reported_until_the_result_moves() {
     let destination = BoardId(5);
     let mut network = create_twins([1, 2], &[Z, W, destination]);
