@@ -27,8 +27,8 @@ pub struct Tuning {
     pub max_undivided_repair_count: usize,
     /// While the planned responses of relay data of all sessions hold this much memory, no further one is planned.
     pub max_planned_bytes: usize,
-    /// Requests for the same boards share one state transfer, which is a few percent longer, if the first one's wait for
-    /// a planner times the number of the others is at least this.
+    /// Requests for about the same boards share one state transfer, which is longer than each one's own, once the first
+    /// has waited this long. With 0, a single request takes that path too.
     pub min_shared_wait_ms: u64,
 }
 

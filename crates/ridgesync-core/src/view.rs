@@ -52,6 +52,20 @@ pub enum TransactionState {
     Archived,
 }
 
+/// Identifies a [`View`] without keeping its state in memory.
+#[derive(Clone, Debug)]
+pub(crate) struct ViewId(std::sync::Weak<State>);
+
+impl ViewId {
+    pub fn new(view: &View) -> Self {
+        Self(Arc::downgrade(&view.0))
+    }
+
+    pub fn is_same(&self, view: &View) -> bool {
+        self.0.as_ptr() == Arc::as_ptr(&view.0)
+    }
+}
+
 impl View {
     /// The active boards that clients see.
     pub fn boards(&self) -> &BoardMap {

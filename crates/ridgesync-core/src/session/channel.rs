@@ -8,6 +8,7 @@ use super::codec::{EntryCodec, FrameDecoder, FrameEncoder};
 use super::config::{Progress, SessionConfig};
 use super::hub::Registration;
 use super::link::Link;
+use super::serve::WorkPermit;
 use super::sets::{Baseline, Encoding, Sets};
 use super::wire::{Hello, Inventory, Message};
 use crate::codec::{References, StreamContext};
@@ -91,6 +92,7 @@ pub(super) struct Channel {
     /// The trimmed entries of the current round, which can arrive again whole.
     pub trimmed_dots: HashSet<Dot>,
     pub progress: Progress,
+    pub permit: WorkPermit,
     /// The earliest time at which something that waits can continue.
     pub wake_ms: u64,
 }
@@ -111,6 +113,7 @@ impl Channel {
             sent_dots: DotSet::new(),
             trimmed_dots: HashSet::default(),
             progress: Progress::default(),
+            permit: WorkPermit::default(),
             wake_ms: 0,
         }
     }

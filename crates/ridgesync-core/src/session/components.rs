@@ -175,7 +175,7 @@ impl Components {
             Message::Synced => self.is_peer_synced = true,
             Message::Request(stream, request) => {
                 observe_request(stream, &request, inputs, peer, channel);
-                self.serve.receive_request(stream, *request)?;
+                self.serve.receive_request((stream, *request), inputs, peer, channel)?;
             }
             Message::Cancel(stream) => self.serve.cancel_stream(stream, channel),
             Message::Response(stream, response) => {

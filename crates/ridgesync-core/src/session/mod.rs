@@ -187,13 +187,19 @@ impl Session {
 
     /// Lets later calls plan and encode responses only up to the class `work`. At first they may do all.
     pub fn set_allowed_work(&mut self, work: Option<Work>) {
-        self.components.serve.permit = WorkPermit { allowed: work, postponed: None };
+        self.components.channel.permit = WorkPermit { allowed: work, postponed: None };
     }
 
     /// The work that the last call has left undone because of [`Session::set_allowed_work`]. The host calls
     /// [`Session::poll_keep_alive`] until it allows that.
     pub fn get_postponed_work(&self) -> Option<PendingWork> {
-        self.components.serve.permit.postponed
+        self.components.channel.permit.postponed
+    }
+
+    /// The response that the entries in the present deliveries precede, once the peer has asked for it. A host that is
+    /// overloaded ingests them in this order, so that requests with the same boards are ready at the same time.
+    pub fn get_requested_work(&self) -> Option<PendingWork> {
+        self.components.serve.get_requested_work()
     }
 
     /// The replica forgets damaged entries, and the next poll plans without them.

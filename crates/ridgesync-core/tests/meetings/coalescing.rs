@@ -135,6 +135,9 @@ fn catch_up_mates(seed: u64, wait_ms: u64) -> Network {
     MATES.into_iter().for_each(|device| network.dial_archive(device));
     network.links.iter_mut().for_each(|link| link.allow_listener_work(None));
     network.run_for(wait_ms);
+    // The waiting sessions have got the repairs of the uploads archived.
+    let archive = network.fleet.replicas[ARCHIVE].view();
+    assert!(wait_ms == 0 || archive.visible_cut() == archive.archived_cut(), "seed {seed}");
     network.links.iter_mut().for_each(|link| link.allow_listener_work(Some(Work::RelayData)));
     network.complete_meetings();
     network

@@ -4,7 +4,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgesync_core::{Delivery, Download, Progress, SessionError, Work};
+use ridgesync_core::{Delivery, Download, PendingWork, Progress, SessionError, Work};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -35,6 +35,9 @@ const MAX_QUEUED_DURATION: Duration = Duration::from_secs(20);
 
 /// From this much waiting input on, decoding overlaps with writing. Only a fast link piles it up.
 const MIN_OVERLAP_LENGTH: usize = 64 << 10;
+
+/// A session that waits for the writer decodes this many more bytes at most.
+const MAX_QUEUED_UPLOAD_LENGTH: u64 = 64 << 10;
 
 /// After this long, the overlap pauses so that the session can send more than acknowledgements.
 const MAX_OVERLAP_DURATION: Duration = Duration::from_millis(200);
@@ -176,6 +179,10 @@ impl<'a> Driver<'a> {
             let shared_engine = parking_lot::Mutex::new(&mut engine);
             let wait_for_permit = async {
                 let permit = host.work_queue.acquire_permit(postponed_work, self.handle.id);
+                // The peer waits for no announcement.
+                if postponed_work.is_some_and(|pending| pending.work == Work::Announcement) {
+                    return permit.await;
+                }
                 let send_keep_alive = || shared_engine.lock().send_keep_alive();
                 wait_with_keep_alives(send_keep_alive, self.queued_since.unwrap_or(idle_start), permit).await
             };
@@ -204,6 +211,14 @@ impl<'a> Driver<'a> {
         };
         let (mut engine, mut outcome) = self.call_session(engine, true).await?;
         let has_delivered = !outcome.deliveries.is_empty();
+        let mut upload_permit = None;
+        let has_entries =
+            |delivery: &Delivery| matches!(delivery, Delivery::Entries(_) | Delivery::NeededEntries(_));
+        if outcome.deliveries.iter().any(has_entries) && !self.handle.peer.is_archive {
+            let permit;
+            (engine, permit) = self.wait_for_upload_permit(engine, &mut outcome).await?;
+            upload_permit = Some(permit);
+        }
         // A busy writer takes seconds, and the link would be idle meanwhile.
         if outcome.has_urgent_frames && has_delivered && outcome.deliveries.iter().all(Delivery::is_advisory)
         {
@@ -225,7 +240,35 @@ impl<'a> Driver<'a> {
                     .await?;
             }
         }
+        drop(upload_permit);
         Ok((engine, outcome, has_delivered))
+    }
+
+    /// Waits until the writer has room for the deliveries of `outcome`. Meanwhile it adds those of further input, whose
+    /// request decides the position in the queue.
+    async fn wait_for_upload_permit(
+        &mut self,
+        mut engine: Engine,
+        outcome: &mut CallOutcome,
+    ) -> Result<(Engine, Permit), String> {
+        let (host, start, start_count) = (self.host, Instant::now(), self.byte_count);
+        let arrival = PendingWork { work: Work::CatchUp, start_ms: host.clock.now().monotonic_ms as i64 };
+        loop {
+            let work = engine.get_requested_work().unwrap_or(arrival);
+            let permit = host.upload_queue.acquire_permit(Some(work), self.handle.id);
+            let takes_input = outcome.result.is_ok()
+                && self.input.end_reason.is_none()
+                && self.byte_count - start_count < MAX_QUEUED_UPLOAD_LENGTH;
+            tokio::select! {
+                biased;
+                permit = wait_with_keep_alives(|| engine.send_keep_alive(), start, permit) => return Ok((engine, permit)),
+                () = self.input.wait_for_bytes(), if takes_input => {}
+            }
+            let mut deliveries = std::mem::take(&mut outcome.deliveries);
+            (engine, *outcome) = self.call_session(engine, false).await?;
+            deliveries.append(&mut outcome.deliveries);
+            outcome.deliveries = deliveries;
+        }
     }
 
     async fn call_session(

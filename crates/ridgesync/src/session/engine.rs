@@ -67,6 +67,11 @@ impl Engine {
         get_backlog_limit(self.session.as_ref().is_none_or(|session| session.progress().is_uplink))
     }
 
+    /// See [`Session::get_requested_work`].
+    pub(super) fn get_requested_work(&self) -> Option<PendingWork> {
+        self.session.as_ref()?.get_requested_work()
+    }
+
     /// Records that the session has waited for its link, or for news, for `duration`.
     pub(super) fn record_idle_time(&mut self, duration: Duration) {
         self.work_start += duration;

@@ -35,6 +35,10 @@ const MAX_TABLET_PLANNER_COUNT: usize = 3;
 /// Planning a 48-hour catch-up takes about 100 MB, so this bounds an archive's memory on any machine.
 const MAX_ARCHIVE_PLANNER_COUNT: usize = 8;
 
+/// The writer applies all uploads that it has before it answers any. This many take it under a second, so the planners
+/// work on the first ones while it applies the others.
+const MAX_UPLOAD_COUNT: usize = 96;
+
 /// What the sessions of one node share.
 pub(crate) struct SessionHost {
     pub writer: Writer,
@@ -52,6 +56,8 @@ pub(crate) struct SessionHost {
     hub_version: watch::Sender<u64>,
     compute_pool: ComputePool,
     work_queue: WorkQueue,
+    /// Limits the uploads that the writer has at once.
+    upload_queue: WorkQueue,
 }
 
 impl SessionHost {
@@ -82,6 +88,7 @@ impl SessionHost {
             hub_version: watch::Sender::new(0),
             compute_pool: ComputePool::start(planner_count + 1)?,
             work_queue: WorkQueue::new(planner_count),
+            upload_queue: WorkQueue::new(MAX_UPLOAD_COUNT),
         })
     }
 

@@ -32,7 +32,7 @@ pub(super) struct Input {
 
 impl Input {
     /// Waits until there are bytes, or the stream has ended. Cancel-safe.
-    async fn wait_for_bytes(&mut self) {
+    pub(super) async fn wait_for_bytes(&mut self) {
         let read = self.reads.recv().await;
         self.append(read.expect("the pump runs as long as the session"));
     }

@@ -9,11 +9,13 @@ use self::push::Pushes;
 pub(super) use self::reports::ReportExchange;
 use super::channel::{Channel, Inputs, Peer};
 use super::link::IDLE_KEEP_ALIVE_INTERVAL_MS;
+use super::serve::{PendingWork, Work};
 use super::sets::{Encoding, WireSet};
 use super::wire::{Inventory, Message, Push};
-use crate::state::State;
+use crate::state::Age;
 use crate::store::StoreError;
-use crate::{DecodeError, Delivery, DotSet, View};
+use crate::view::ViewId;
+use crate::{DecodeError, Delivery, DotSet};
 
 /// The least time since the last inventory, by [`Urgency`], on a local link and on an uplink. The last is below the
 /// keep-alive interval of an idle uplink, so that one message serves for both.
@@ -34,12 +36,35 @@ enum Urgency {
     Background,
 }
 
+/// The parts of a state that announcements compare. A whole view would keep each board's old slots in memory.
+struct CheckedState {
+    view: ViewId,
+    whole: DotSet,
+    archived: DotSet,
+    step_count: u64,
+    update_count: u64,
+    age: Option<Age>,
+}
+
+impl CheckedState {
+    fn new(Inputs { view, state, .. }: &Inputs<'_>) -> Self {
+        Self {
+            view: ViewId::new(view),
+            whole: state.whole.clone(),
+            archived: state.archived.to_dots(),
+            step_count: state.volatile.step_count,
+            update_count: state.volatile.update_count,
+            age: state.ages.last().map(|(age, _)| *age),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Announce {
     sent_inventory: Option<Inventory>,
     last_inventory_ms: u64,
     /// The state up to which changes have been pushed, or have made an inventory due.
-    checked_view: Option<View>,
+    checked_state: Option<CheckedState>,
     due: Option<Urgency>,
     /// The step count at the last inventory, plus the steps from the peer since, which are no news to it.
     known_step_count: u64,
@@ -76,9 +101,14 @@ impl Announce {
         if is_serving_urgent || (!inputs.config.is_live && channel.progress.is_complete) {
             return Ok(());
         }
-        if let Some(previous) = self.checked_view.take_if(|view| !view.is_same(inputs.view)) {
-            self.checked_view = Some(inputs.view.clone());
-            let urgency = self.announce_changes(&previous.0, inputs, peer, channel)?;
+        let work = PendingWork { work: Work::Announcement, start_ms: self.last_inventory_ms as i64 };
+        if self.checked_state.as_ref().is_some_and(|checked| !checked.view.is_same(inputs.view)) {
+            if !channel.permit.request_work(work) {
+                return Ok(());
+            }
+            let previous =
+                self.checked_state.replace(CheckedState::new(inputs)).expect("it was compared above");
+            let urgency = self.announce_changes(&previous, inputs, peer, channel)?;
             self.due = self.due.into_iter().chain(urgency).min();
         }
         let intervals_ms = if channel.link.is_uplink() { UPLINK_INTERVALS_MS } else { LOCAL_INTERVALS_MS };
@@ -93,6 +123,7 @@ impl Announce {
         };
         if interval_ms
             .is_some_and(|interval_ms| !channel.wait_until(self.last_inventory_ms + interval_ms, inputs.now))
+            && channel.permit.request_work(work)
         {
             let has_news = self.due.take().is_some();
             self.last_inventory_ms = inputs.now.monotonic_ms;
@@ -109,9 +140,9 @@ impl Announce {
         channel: &mut Channel,
     ) -> Result<(), StoreError> {
         let state = inputs.state;
-        if self.checked_view.is_none() {
-            (self.checked_view, self.last_inventory_ms) =
-                (Some(inputs.view.clone()), inputs.now.monotonic_ms);
+        if self.checked_state.is_none() {
+            (self.checked_state, self.last_inventory_ms) =
+                (Some(CheckedState::new(inputs)), inputs.now.monotonic_ms);
         }
         let step_count = state.volatile.step_count;
         let mut inventory = Inventory {
@@ -183,7 +214,7 @@ impl Announce {
     /// Pushes the entries that are new since `previous`, if they are few. Returns how soon to announce the rest.
     fn announce_changes(
         &mut self,
-        previous: &State,
+        previous: &CheckedState,
         inputs: &Inputs<'_>,
         peer: &Peer,
         channel: &mut Channel,
@@ -194,19 +225,17 @@ impl Announce {
         // A step on other boards leaves the visible cut as it was, and can be what the peer waits for.
         let is_ahead =
             || !state.visible.is_subset(&peer.visible.union(&peer.known_dots.difference(&state.archived)));
-        let steps = (state.volatile.step_count != previous.volatile.step_count
+        let steps = (state.volatile.step_count != previous.step_count
             && state.volatile.step_count != self.known_step_count)
             .then(|| if is_ahead() { Urgency::Boards } else { Urgency::Relay });
         // An archive's updates are names. A tablet's are snapshots and state transfers too.
         let update_urgency = if state.is_archive { Urgency::Relay } else { Urgency::Boards };
-        let updates =
-            (state.volatile.update_count != previous.volatile.update_count).then_some(update_urgency);
-        let has_archived = state.archived != previous.archived
+        let updates = (state.volatile.update_count != previous.update_count).then_some(update_urgency);
+        let has_archived = *state.archived != previous.archived
             && !state.archived.is_subset(&self.collect_peer_archived(peer));
-        let knowledge = (has_archived
-            || state.ages.last().map(|(age, _)| age) != previous.ages.last().map(|(age, _)| age))
-        .then_some(Urgency::Background)
-        .filter(|_| !inputs.config.is_peer_archive || has_archived);
+        let knowledge = (has_archived || state.ages.last().map(|(age, _)| *age) != previous.age)
+            .then_some(Urgency::Background)
+            .filter(|_| !inputs.config.is_peer_archive || has_archived);
         // The author of an entry waits to see it archived.
         let confirmation = (has_archived
             && !state

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Claim, Message};
-use crate::{BoardSet, Delivery, DeviceId, DotSet, ProtocolPath, Stamp, View};
+use crate::view::ViewId;
+use crate::{BoardSet, Delivery, DeviceId, DotSet, ProtocolPath, Stamp};
 
 /// Unless they have grown, the boards of neighbors are sent only to a peer that has not been met for this long.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
@@ -14,7 +15,7 @@ const REFILL_INTERVAL_MS: u64 = 60_000;
 
 #[derive(Default)]
 pub struct NeighborGossip {
-    checked_view: Option<View>,
+    checked_view: Option<ViewId>,
     /// When the neighborhood had last grown, as of the last look at it.
     neighbors_learned_s: Option<u64>,
     sent_neighbors: Option<[BoardSet; 2]>,
@@ -33,7 +34,10 @@ impl NeighborGossip {
         }
         if !peer.is_relaying()
             || peer.inventory.is_none()
-            || self.checked_view.replace(inputs.view.clone()).is_some_and(|view| view.is_same(inputs.view))
+            || self
+                .checked_view
+                .replace(ViewId::new(inputs.view))
+                .is_some_and(|view| view.is_same(inputs.view))
         {
             return;
         }

@@ -7,7 +7,7 @@ use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::frames::{EntryReader, EntryWriter, is_large};
 use crate::session::wire::{Message, Push};
 use crate::store::StoreError;
-use crate::{DecodeError, Dot, DotSet, Entry, ProtocolPath};
+use crate::{DecodeError, Dot, DotSet, Entry, EntryRef, ProtocolPath};
 
 /// Up to this many unforwarded entries go to an archive before it has answered, which saves a round trip.
 const MAX_EARLY_UPLOAD_COUNT: u64 = 8_192;
@@ -99,21 +99,24 @@ impl Pushes {
             && (!channel.link.is_uplink() || peer.hello.as_ref().is_some_and(|hello| hello.is_courier));
         let filter =
             if config.is_peer_archive { BoardFilter::All } else { BoardFilter::new(&peer.subscribed_boards) };
-        let mut wanted = Vec::new();
+        let (mut wanted, max_count) = (Vec::new(), inputs.get_tuning().max_push_count);
+        // None of more than `max_count` entries is pushed, so only their urgency matters.
+        let mut add_wanted = |entry: EntryRef<'_>, urgency| {
+            let body = if wanted.len() < max_count { entry.body } else { &[] };
+            wanted.push((EntryRef { body, ..entry }.to_entry(), urgency));
+        };
         store.scan_dots(&unknown, &mut |entry| {
             if filter.is_touched_by(entry) || config.is_peer_archive {
-                wanted.push((entry.to_entry(), Urgency::Boards));
+                add_wanted(entry, Urgency::Boards);
             } else if takes_history || (peer.is_relaying() && !state.archived.contains(entry.dot)) {
-                wanted.push((entry.to_entry(), Urgency::Relay));
+                add_wanted(entry, Urgency::Relay);
             } else {
                 urgency = urgency.or(Some(Urgency::Background));
             }
         })?;
         wanted.sort_unstable_by_key(|(entry, _)| (entry.stamp, entry.dot));
         // The archive behind a link on standby asks for what it has not got from the other archive.
-        let is_pushing = !peer.is_unsubscribed
-            && !inputs.is_standby()
-            && wanted.len() <= inputs.get_tuning().max_push_count;
+        let is_pushing = !peer.is_unsubscribed && !inputs.is_standby() && wanted.len() <= max_count;
         let mut pushed: Vec<Entry> = Vec::new();
         for (entry, entry_urgency) in wanted {
             // Without its causal past, an entry would wait at the peer even after every copy of that is lost.

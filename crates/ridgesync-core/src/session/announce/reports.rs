@@ -13,7 +13,8 @@ use crate::session::config::SessionError;
 use crate::session::sets::WireSet;
 use crate::session::wire::{self, Message};
 use crate::state::{MAX_PATH_LENGTH, Profile, Report, State};
-use crate::{BoardSet, DecodeError, Delivery, DeviceId, View};
+use crate::view::ViewId;
+use crate::{BoardSet, DecodeError, Delivery, DeviceId};
 
 /// The least time between two rounds of reports to a collector, and to any other peer. A report whose age has no new
 /// entries always waits for the longer one.
@@ -35,7 +36,7 @@ const MAX_TEXT_LENGTH: usize = 256;
 pub struct ReportExchange {
     /// Without a name, this device sends no report of its own.
     pub device_name: Option<Arc<str>>,
-    checked_view: Option<View>,
+    checked_view: Option<ViewId>,
     next_round_ms: u64,
     /// The last report of each device that has been sent.
     sent: BTreeMap<DeviceId, Report>,
@@ -85,7 +86,7 @@ impl ReportExchange {
             return;
         }
         let is_collector = config.is_peer_archive || peer.is_gateway || peer.active.is_empty();
-        self.checked_view = Some(inputs.view.clone());
+        self.checked_view = Some(ViewId::new(inputs.view));
         self.next_round_ms =
             now.monotonic_ms + if is_collector { COLLECTOR_INTERVAL_MS } else { IDLE_INTERVAL_S * 1000 };
         self.send_own_report(inputs, channel);

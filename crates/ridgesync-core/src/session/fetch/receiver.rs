@@ -142,7 +142,7 @@ impl OpenStream {
                 receiver.receive_whole_entries(&frame, channel)?
             }
             (Response::Entries(frame), Request::Entries(_), _)
-            | (Response::Entries(frame), _, Receiver::Transfer(_)) => {
+            | (Response::Entries(frame), Request::CatchUp(_), Receiver::None | Receiver::Transfer(_)) => {
                 let entries = self.whole_entries.decode_frame(&frame, channel)?;
                 channel.deliver_entries(entries, stream.is_urgent());
             }

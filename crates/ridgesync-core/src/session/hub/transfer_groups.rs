@@ -27,6 +27,8 @@ pub struct TransferGroup {
     pub base: DotSet,
     /// When the first member began to wait.
     pub start_ms: u64,
+    /// Each member whose own entries are not applied yet holds one reference.
+    pub uploads: Arc<()>,
     /// `Some(None)` if a member has found that the response is no state transfer.
     result: Mutex<Option<Option<Arc<EncodedTransfer>>>>,
 }
@@ -61,7 +63,12 @@ impl TransferGroups {
                 return group;
             }
         }
-        let group = Arc::new(TransferGroup { base, start_ms: now_ms, result: Mutex::default() });
+        let group = Arc::new(TransferGroup {
+            base,
+            start_ms: now_ms,
+            uploads: Arc::default(),
+            result: Mutex::default(),
+        });
         self.0.push(OpenGroup {
             group: Arc::downgrade(&group),
             base_hash,

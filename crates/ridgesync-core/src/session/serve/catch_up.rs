@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::plan::Plan;
-use super::shared_transfer::{encode_transfer, is_sharing_due, send_transfer};
+use super::shared_transfer::{awaits_uploads, encode_transfer, is_sharing_due, send_transfer};
 use super::source::Source;
 use super::steps::StepSource;
 use super::transfer::TransferSource;
@@ -24,7 +24,7 @@ pub struct CatchUpReply {
     pub cut: DotSet,
 }
 
-/// `None` while another session plans the transfer of `group`.
+/// `None` while the transfer of `group` waits for uploads, or another session plans it.
 pub fn plan_catch_up(
     inputs: Inputs<'_>,
     (request, group): (&CatchUp, Option<&Arc<TransferGroup>>),
@@ -42,10 +42,13 @@ pub fn plan_catch_up(
         opening.push(Response::Transfer(header));
         Ok(Some(CatchUpReply { opening, source: Box::new(source), cut }))
     };
-    let mut plan = Plan::new(inputs, request, peer)?;
     // Only a member that encodes the group's transfer keeps the lock.
     let encoded = shared.as_ref().and_then(|(_, result)| (**result).clone().flatten());
-    let shared = shared.filter(|(group, result)| result.is_none() && is_sharing_due(&plan, group));
+    let shared = shared.filter(|(group, result)| result.is_none() && is_sharing_due(&inputs, group));
+    if shared.as_ref().is_some_and(|(group, _)| awaits_uploads(&inputs, group)) {
+        return Ok(None);
+    }
+    let mut plan = Plan::new(inputs, request, peer)?;
     if let Some(started) = encoded.map(|transfer| send_transfer(&plan, &transfer)).transpose()?.flatten() {
         return create_reply(started, Vec::new(), ProtocolPath::TransferShared);
     } else if let Some(started) = TransferSource::resume(&plan, channel)? {

@@ -13,20 +13,22 @@ mod transfer;
 mod work;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use self::backlog::Backlog;
 use self::catch_up::plan_catch_up;
 use self::entries::{EntrySource, select_latest_entries};
-use self::shared_transfer::join_group;
+use self::repairs::claim_early_share;
+use self::shared_transfer::Membership;
 use self::snapshots::SnapshotSource;
 use self::source::Source;
+use self::transfer::read_entries;
 pub(super) use self::work::WorkPermit;
 pub use self::work::{PendingWork, Work};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::split_response;
 use super::config::SessionError;
-use super::hub::{Reservation, TransferGroup};
+use super::frames::encode_bulk_entries;
+use super::hub::Reservation;
 use super::link::ACK_INTERVAL_BYTES;
 use super::names::encode_names;
 use super::wire::{Message, Purpose, Request, Response, Stream};
@@ -39,7 +41,7 @@ const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
 const MEMORY_CHECK_INTERVAL_MS: u64 = 1_500;
 
 /// A request whose response another session is encoding checks this often.
-const SHARED_TRANSFER_INTERVAL_MS: u64 = 200;
+const SHARED_TRANSFER_INTERVAL_MS: u64 = 300;
 
 /// The time on an uplink of 1,000 entries, and of a board's snapshot. They only order the waiting requests.
 const ASSUMED_LINK_MS: (u64, u64) = (700, 50);
@@ -50,7 +52,6 @@ const MAX_HEAD_START_MS: u64 = 20_000;
 #[derive(Default)]
 pub(super) struct Serve {
     replies: BTreeMap<Stream, Reply>,
-    pub permit: WorkPermit,
     /// Whether a response has brought the peer's active boards all that this device had.
     is_peer_current: bool,
 }
@@ -59,10 +60,12 @@ pub(super) struct Serve {
 struct Reply {
     /// Until it is planned.
     request: Option<Request>,
-    /// See [`PendingWork::start_ms`]. It is set once the request needs only a planner.
-    start_ms: Option<i64>,
-    /// From then until it is planned, the requests that the same state transfer could answer.
-    group: Option<Arc<TransferGroup>>,
+    /// See [`PendingWork::start_ms`].
+    start_ms: i64,
+    /// Until it is planned, among the requests that the same state transfer could answer.
+    membership: Option<Membership>,
+    /// Whether it has been offered a share of an archive's repairs while it waits.
+    has_early_share: bool,
     /// Until it has produced `End`.
     source: Option<Box<dyn Source>>,
     /// The memory of `source`. It is kept until the last frame is written, also if that was encoded ahead, so that the
@@ -110,8 +113,25 @@ impl Serve {
             .is_some_and(|(stream, reply)| stream.is_urgent() && !reply.queue.is_empty())
     }
 
-    pub fn receive_request(&mut self, stream: Stream, request: Request) -> Result<(), SessionError> {
-        match self.replies.insert(stream, Reply { request: Some(request), ..Reply::default() }) {
+    /// The first request, unless it is planned.
+    pub fn get_requested_work(&self) -> Option<PendingWork> {
+        let (_, reply) = self.replies.first_key_value().filter(|(_, reply)| reply.request.is_some())?;
+        Some(PendingWork { work: Work::CatchUp, start_ms: reply.start_ms })
+    }
+
+    pub fn receive_request(
+        &mut self,
+        (stream, request): (Stream, Request),
+        inputs: &Inputs<'_>,
+        peer: &Peer,
+        channel: &Channel,
+    ) -> Result<(), SessionError> {
+        let reply = Reply::new(request, inputs, peer, channel);
+        // The earlier streams are sent first, so they must start as early as this one should.
+        for (_, earlier) in self.replies.range_mut(..stream).filter(|_| stream.is_urgent()) {
+            earlier.start_ms = earlier.start_ms.min(reply.start_ms);
+        }
+        match self.replies.insert(stream, reply) {
             Some(_) => {
                 Err(SessionError::Unexpected { message: "a request", circumstance: "on an open stream" })
             }
@@ -136,7 +156,6 @@ impl Serve {
         channel: &mut Channel,
     ) -> Result<Option<DotSet>, SessionError> {
         let start_length = channel.output.len();
-        self.permit.postponed = None;
         while channel.output.len() - start_length < ACK_INTERVAL_BYTES as usize
             && let Some(mut first) = self.replies.first_entry()
         {
@@ -145,14 +164,13 @@ impl Serve {
             if is_held || reply.is_plan_blocked(stream, inputs, holds, channel) {
                 break;
             }
-            if reply.start_ms.is_none() {
-                reply.start_waiting(inputs, peer, channel);
-            }
-            if reply.queue.is_empty()
-                && !(self.permit.request_work(reply.classify_work(stream, inputs, self.is_peer_current))
-                    && reply.plan(stream, inputs, peer, channel)?)
-            {
-                break;
+            if reply.queue.is_empty() {
+                if !channel.permit.request_work(reply.classify_work(stream, inputs, self.is_peer_current)) {
+                    reply.send_early_share(stream, inputs, channel)?;
+                    break;
+                } else if !reply.plan(stream, inputs, peer, channel)? {
+                    break;
+                }
             }
             while reply.queue.is_empty() {
                 reply.produce(inputs, peer, channel)?;
@@ -197,7 +215,7 @@ impl Serve {
             && !reply.is_queue_full
             && channel.link.is_uplink()
             && (stream.is_urgent() || inputs.state.is_archive)
-            && self.permit.request_work(reply.classify_work(stream, inputs, self.is_peer_current));
+            && channel.permit.request_work(reply.classify_work(stream, inputs, self.is_peer_current));
         if is_due {
             reply.produce(inputs, peer, channel)?;
             reply.is_queue_full = reply.queued_length >= ENCODE_AHEAD_LENGTHS.1;
@@ -207,20 +225,44 @@ impl Serve {
 }
 
 impl Reply {
-    fn start_waiting(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &Channel) {
-        let state = inputs.state;
-        let link_ms = match &self.request {
-            Some(Request::CatchUp(request)) => {
-                self.group = join_group(inputs, request, peer, channel);
+    fn new(request: Request, inputs: &Inputs<'_>, peer: &Peer, channel: &Channel) -> Self {
+        let (state, mut membership) = (inputs.state, None);
+        let link_ms = match &request {
+            Request::CatchUp(request) => {
+                membership = Membership::join_group(inputs, request, peer, channel);
                 let share = (request.scope.len() as f64 / state.active.len().max(1) as f64).min(1.0);
                 let entry_count = state.archived.difference(&request.from).count_dots() as f64 * share;
                 entry_count as u64 * ASSUMED_LINK_MS.0 / 1_000
             }
-            Some(Request::Snapshots(request)) => request.boards.len() as u64 * ASSUMED_LINK_MS.1,
+            Request::Snapshots(request) => request.boards.len() as u64 * ASSUMED_LINK_MS.1,
             _ => 0,
         };
-        let start_ms = self.group.as_ref().map_or(inputs.now.monotonic_ms, |group| group.start_ms);
-        self.start_ms = Some(start_ms as i64 - link_ms.min(MAX_HEAD_START_MS) as i64);
+        let since_ms = membership.as_ref().map_or(inputs.now.monotonic_ms, |member| member.group.start_ms);
+        let start_ms = since_ms as i64 - link_ms.min(MAX_HEAD_START_MS) as i64;
+        Self { request: Some(request), start_ms, membership, ..Self::default() }
+    }
+
+    /// Uses the idle link of a long catch-up that waits for a planner to get an archive's repairs archived. Without
+    /// them, each tablet would write and upload the same repairs.
+    fn send_early_share(
+        &mut self,
+        stream: Stream,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), SessionError> {
+        if inputs.state.is_archive
+            && self.membership.is_some()
+            && !std::mem::replace(&mut self.has_early_share, true)
+        {
+            let entries = read_entries(inputs.store, &claim_early_share(inputs)?)?;
+            let mut entries = &entries[..];
+            while !entries.is_empty() {
+                let (entry_count, frame) = encode_bulk_entries(entries, usize::MAX, channel);
+                channel.send(Message::Response(stream, Response::Entries(frame)));
+                entries = &entries[entry_count..];
+            }
+        }
+        Ok(())
     }
 
     fn classify_work(&self, stream: Stream, inputs: &Inputs<'_>, is_peer_current: bool) -> PendingWork {
@@ -228,17 +270,20 @@ impl Reply {
             _ if inputs.config.is_peer_archive => Work::Continuation,
             _ if !stream.is_urgent() => Work::RelayData,
             None => Work::Continuation,
-            Some(Request::CatchUp(request)) if is_peer_current && request.purpose != Purpose::Gaps => {
-                Work::Update
-            }
+            Some(Request::CatchUp(request)) if is_peer_current => match &request.purpose {
+                // Snapshots that have been sent wait for these.
+                Purpose::Gaps => Work::Continuation,
+                Purpose::Active(active) if !active.required.is_empty() => Work::Continuation,
+                _ => Work::Update,
+            },
             Some(_) => Work::CatchUp,
         };
-        PendingWork { work, start_ms: self.start_ms.unwrap_or_default() }
+        PendingWork { work, start_ms: self.start_ms }
     }
 
     /// Whether the request waits for the peer's entries, or for memory.
     fn is_plan_blocked(
-        &self,
+        &mut self,
         stream: Stream,
         inputs: &Inputs<'_>,
         holds: Holds,
@@ -250,6 +295,7 @@ impl Reply {
         if holds.awaits_upload && !request.from.is_subset(&inputs.state.visible) {
             return true;
         }
+        self.membership.iter_mut().for_each(Membership::mark_uploaded);
         let lacks_memory = !stream.is_urgent()
             && inputs.hub.get_planned_bytes().get_total() >= inputs.get_tuning().max_planned_bytes;
         if lacks_memory {
@@ -271,7 +317,12 @@ impl Reply {
         let state = inputs.state;
         match request {
             Request::CatchUp(request) => {
-                let Some(planned) = plan_catch_up(*inputs, (request, self.group.as_ref()), peer, channel)?
+                let Some(planned) = plan_catch_up(
+                    *inputs,
+                    (request, self.membership.as_ref().map(|member| &member.group)),
+                    peer,
+                    channel,
+                )?
                 else {
                     channel.link.report_postponement(inputs.now.monotonic_ms);
                     channel.wait_until(inputs.now.monotonic_ms + SHARED_TRANSFER_INTERVAL_MS, inputs.now);
@@ -279,7 +330,7 @@ impl Reply {
                 };
                 // Entries were evicted during the planning. A newer view follows.
                 if inputs.store.get_removal_count() != state.volatile.removal_count {
-                    self.group = None;
+                    self.membership = None;
                     return Ok(false);
                 }
                 if matches!(request.purpose, Purpose::Active(_)) {
@@ -325,7 +376,7 @@ impl Reply {
                 self.queue_responses(encode_names(state, &boards), SentCounts::default());
             }
         }
-        (self.request, self.group) = (None, None);
+        (self.request, self.membership) = (None, None);
         Ok(true)
     }
 

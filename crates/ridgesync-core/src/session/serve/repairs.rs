@@ -13,6 +13,9 @@ use crate::{Dot, DotSet, EntryRef, ProtocolPath};
 /// A session's least share of a backlog: about 6 kB, and three times what the average upload causes.
 const SHARE_COUNT: usize = 8;
 
+/// The share of a session that waits for a planner. Many do, and its receipt should return soon.
+const EARLY_SHARE_COUNT: usize = 2;
+
 /// The most uncompressed bytes of repairs that precede the steps of a long response.
 const MAX_SHARE_LENGTH: usize = 64 << 10;
 
@@ -64,6 +67,19 @@ impl RepairShare {
         }
         Ok(Self { handed_over, deferred })
     }
+}
+
+/// The first repairs that no other session is handing over.
+pub fn claim_early_share(Inputs { state, store, hub, now, .. }: &Inputs<'_>) -> Result<DotSet, StoreError> {
+    let repairs = list_latest_repairs(state, *store, hub)?;
+    let mut claims = hub.lock_repair_claims();
+    let (claimed, _) = claims.collect_claimed(hub.id, now.monotonic_ms);
+    let share = limit_share(
+        *store,
+        repairs.into_iter().filter(|dot| !claimed.contains(*dot)).take(EARLY_SHARE_COUNT),
+    )?;
+    claims.claim_share(hub.id, share.clone(), now.monotonic_ms);
+    Ok(share)
 }
 
 /// The longest prefix of `dots` within `MAX_SHARE_LENGTH`, or else the first, so that a backlog always drains.

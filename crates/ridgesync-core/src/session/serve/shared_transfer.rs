@@ -19,36 +19,61 @@ use crate::store::StoreError;
 const MAX_OVERLAP_DIVISOR: u64 = 8;
 const MIN_ALLOWED_OVERLAP_COUNT: u64 = 64;
 
-/// Adds `request` to the group of the waiting ones that the same transfer could answer.
-pub fn join_group(
-    inputs: &Inputs<'_>,
-    request: &CatchUp,
-    peer: &Peer,
-    channel: &Channel,
-) -> Option<Arc<TransferGroup>> {
-    let Purpose::Active(active) = &request.purpose else { return None };
-    let missing_count = inputs.state.archived.difference(&request.from).count_dots();
-    let is_shareable = missing_count >= active.min_transfer_count?.into()
+/// A group that shares a transfer waits this long after its start for the uploads of all members.
+const MAX_UPLOAD_WAIT_MS: u64 = 20_000;
+
+/// A request's part in a group.
+pub struct Membership {
+    pub group: Arc<TransferGroup>,
+    upload: Option<Arc<()>>,
+}
+
+impl Membership {
+    /// Adds `request` to the group of the waiting ones that the same transfer could answer.
+    pub fn join_group(
+        inputs: &Inputs<'_>,
+        request: &CatchUp,
+        peer: &Peer,
+        channel: &Channel,
+    ) -> Option<Self> {
+        let Purpose::Active(active) = &request.purpose else { return None };
+        let missing_count = inputs.state.archived.difference(&request.from).count_dots();
+        let is_shareable = missing_count >= active.min_transfer_count?.into()
         && active.allows_dictionary
         && active.resumption.is_none()
         && active.crew_scope.is_empty()
         && request.covered == request.from
+        // The others would wait for an upload that is still to come.
+        && request.from.difference(&inputs.state.whole).is_subset(&channel.received_dots.union(&inputs.state.visible))
         && channel.encoding == Encoding::Compact
         && channel.link.is_uplink();
-    // The requester has every entry whole that it does not know to be archived.
-    let base = request.from.intersection(&peer.inventory.as_ref().filter(|_| is_shareable)?.archived);
-    let base_hash = base.compute_hash();
-    Some(inputs.hub.lock_transfer_groups().join_group(
-        (base, base_hash),
-        &request.scope,
-        inputs.now.monotonic_ms,
-    ))
+        // The requester has every entry whole that it does not know to be archived.
+        let base = request.from.intersection(&peer.inventory.as_ref().filter(|_| is_shareable)?.archived);
+        let base_hash = base.compute_hash();
+        let group = inputs.hub.lock_transfer_groups().join_group(
+            (base, base_hash),
+            &request.scope,
+            inputs.now.monotonic_ms,
+        );
+        Some(Self { upload: Some(group.uploads.clone()), group })
+    }
+
+    /// Notes that this device shows the requester's entries.
+    pub fn mark_uploaded(&mut self) {
+        self.upload = None;
+    }
 }
 
-/// Whether the other members of `group` have waited long enough for `plan` to serve them too.
-pub fn is_sharing_due(plan: &Plan<'_>, group: &Arc<TransferGroup>) -> bool {
-    let waited_ms = plan.inputs.now.monotonic_ms.saturating_sub(group.start_ms);
-    waited_ms * (Arc::strong_count(group) as u64 - 1) >= plan.inputs.get_tuning().min_shared_wait_ms
+/// Whether several members of `group` have waited so long that the CPU must be scarce.
+pub fn is_sharing_due(inputs: &Inputs<'_>, group: &Arc<TransferGroup>) -> bool {
+    let min_wait_ms = inputs.get_tuning().min_shared_wait_ms;
+    inputs.now.monotonic_ms >= group.start_ms + min_wait_ms
+        && (Arc::strong_count(group) > 1 || min_wait_ms == 0)
+}
+
+/// Whether the transfer of `group` should wait until it can include the entries of further members.
+pub fn awaits_uploads(inputs: &Inputs<'_>, group: &TransferGroup) -> bool {
+    Arc::strong_count(&group.uploads) > 1 && inputs.now.monotonic_ms < group.start_ms + MAX_UPLOAD_WAIT_MS
 }
 
 /// Closes `group` and encodes its transfer, unless the response should be steps. If there is one, `plan` gets the

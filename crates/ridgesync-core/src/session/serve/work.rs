@@ -1,12 +1,14 @@
 //! The classes in which a host schedules the planning and encoding of its sessions' responses.
 
-/// Work that can take 100 ms or more. A lower value is more urgent.
+/// Work whose cost grows with the data. A lower value is more urgent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Work {
-    /// The next frames of an urgent response, or any response to an archive.
+    /// The next frames of an urgent response, the rest of a join, or any response to an archive.
     Continuation,
     /// A response that the peer needs to become current or to join boards.
     CatchUp,
+    /// Telling the peer what has changed.
+    Announcement,
     /// A response on the boards of a peer that has been current in this session.
     Update,
     /// A response of relay data.
@@ -39,7 +41,10 @@ impl Default for WorkPermit {
 impl WorkPermit {
     /// Returns whether `pending` is allowed, and records it otherwise.
     pub fn request_work(&mut self, pending: PendingWork) -> bool {
-        self.postponed = Some(pending).filter(|_| self.allowed < Some(pending.work));
-        self.postponed.is_none()
+        let is_allowed = self.allowed >= Some(pending.work);
+        if !is_allowed {
+            self.postponed = self.postponed.into_iter().chain([pending]).min();
+        }
+        is_allowed
     }
 }
