@@ -2,10 +2,13 @@
 
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::{Store, StoreReader, Table};
-use ridgesync_core::{Delivery, DotRange, MemoryStore, Notice, SignedNotice, TransactionState};
+use ridgesync_core::{
+    Delivery, DotRange, MemoryStore, Notice, ProtocolPath, SessionConfig, SignedNotice, TransactionState,
+};
 use serde_json::json;
 
 use crate::fleet::Fleet;
+use crate::links::{Network, SATELLITE_ROUND_TRIP_MS};
 
 #[test]
 fn an_offline_edit_survives_compaction() {
@@ -240,4 +243,32 @@ fn a_full_tablet_drops_its_baselines_and_still_meets_a_peer_that_names_one() {
     fleet.add(1, "X");
     fleet.run_meeting(1, 0, true);
     assert_eq!([0, 1].map(|device| fleet.get_count(device, 'X')), [Some(2); 2]);
+}
+
+#[test]
+fn a_new_gateway_serves_a_tablet_that_is_staler_than_its_snapshots_without_snapshots() {
+    let (archive, author, stale) = (0, 1, 2);
+    let mut fleet = Fleet::new(&["*", "AB", "AB"]);
+    fleet.create_large_item(author, 'A', "note", 1, 20_000);
+    fleet.meet_all();
+    for _ in 0..2 {
+        fleet.pass_day();
+        fleet.add(author, "AB");
+        fleet.run_meeting(author, archive, false);
+    }
+    // The tablet from which the gateway learns the boards has joined them by snapshots too.
+    let (gateway, current) = (fleet.add_device(""), fleet.add_device("AB"));
+    fleet.run_meeting(current, archive, false);
+    let mut network = Network { relay: true, ..Network::new(fleet, archive) };
+    network.configure = |config| SessionConfig { is_metered: true, ..config };
+    network.meet_archive(gateway);
+    network.connect([current, gateway], SATELLITE_ROUND_TRIP_MS);
+    network.complete_meetings();
+    network.meet_archive(gateway);
+
+    network.connect([stale, gateway], SATELLITE_ROUND_TRIP_MS);
+    let byte_count = network.complete_meetings()[0].byte_count;
+    assert_eq!(['A', 'B'].map(|board| network.fleet.get_count(stale, board)), [Some(2); 2]);
+    assert_eq!(network.hubs[stale].get_path_count(ProtocolPath::FoundStale), 0);
+    assert!(byte_count < 2_000, "the meeting takes {byte_count} bytes");
 }

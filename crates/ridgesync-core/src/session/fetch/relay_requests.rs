@@ -93,7 +93,7 @@ fn request_archived_entries(situation: &Situation<'_>, inventory: &Inventory) ->
 /// The boards of the neighborhood that are worth the link's bytes, unless their request must wait. One request has all,
 /// since each further one repeats the entries that span both scopes.
 fn select_neighborhood(situation: &Situation<'_>) -> Option<BoardSet> {
-    let Situation { inputs: Inputs { state, .. }, link, .. } = *situation;
+    let Situation { inputs: Inputs { state, config, .. }, link, .. } = *situation;
     // The urgent responses change the coverage of these boards.
     if situation.open_streams.first().is_some_and(|open| open.is_urgent()) {
         return None;
@@ -103,11 +103,12 @@ fn select_neighborhood(situation: &Situation<'_>) -> Option<BoardSet> {
     let requested_boards = [neighborhood.collect_requested_boards(), history_boards.clone()];
     let boards =
         BoardSet::union_all((0..3).map(|index| neighborhood.get_boards(index)).chain(requested_boards));
-    if !link.is_uplink() {
+    // A gateway that lacks the history before one board's snapshot must send a staler tablet snapshots of all its boards.
+    if !link.is_uplink() || (state.is_gateway() && config.is_peer_archive) {
         return Some(boards.union(&state.active));
     }
     // The history of boards that this device has as state is worth a second download only for another crew, which
-    // needs it together with that of its other boards. A gateway has all of a crew's boards as state, or none.
+    // needs it together with that of its other boards. A tablet's uplink is too scarce to fill a gateway's cache.
     Some(if state.is_gateway() {
         boards.difference(&state.active).union(&history_boards)
     } else if boards.is_subset(&state.active.union(&collect_boards(situation.crew))) {
