@@ -3,14 +3,18 @@
 set -euo pipefail
 
 usage() {
-  echo "usage: [SEED=1001] [TABLETS=4000] [RIDGESYNC=target/release/ridgesync] $0 GROUP..." >&2
-  echo "GROUP is catch-up, yrs, crew, gateway, failover, archive-load, simulation, or season-DAYS such as season-120" >&2
+  echo "usage: [SEED=1001] [TABLETS=4000] [PREPARED_DIR=DIR] [RIDGESYNC=target/release/ridgesync] $0 GROUP..." >&2
+  echo "GROUP is catch-up, yrs, crew, gateway, failover, archive-load, simulation, fleet-size, or season-DAYS such as season-120" >&2
+  echo "PREPARED_DIR keeps a season's data directories for later runs" >&2
   exit 2
 }
 
 seed=${SEED:-1001}
 ridgesync=${RIDGESYNC:-target/release/ridgesync}
 fleet=(--seed "$seed" ${TABLETS:+--tablets "$TABLETS"})
+temporary_directory=$(mktemp -d)
+trap 'rm -rf "$temporary_directory"' EXIT
+prepared_directory=${PREPARED_DIR:-$temporary_directory}
 workloads=(reference text open hot uneven)
 
 run_command() {
@@ -22,18 +26,29 @@ run_benchmark() {
   run_command "$ridgesync" fleet benchmark "${fleet[@]}" "$@"
 }
 
-# The first incident writes for the whole season, and the others for its last three days. Every tablet restarts 1.5
-# times a day throughout, and the measured ones have run for up to nine days.
-measure_season() {
+# The first incident writes for the whole season, and the others for its last three days. Its tablets are measured.
+list_season_options() {
   local hours=$(($1 * 24))
-  local season=(
-    --hours "$hours" --from-hour $((hours - 48)) --to-hour "$hours" --full-traffic-hour $((hours - 72))
-    --restarts-per-day 1.5 --replica-changes-per-day 0 --meeting-rate 0.001
-    --tablet "tablet-00000,tablet-00026,tablet-00052,tablet-00078,tablet-00104,tablet-00130,tablet-00156,tablet-00182"
-  )
-  run_benchmark "${season[@]}" --running-days 9 catch-up gateway join tablet tablet-meetings crew --crew-round-trip-ms 700
-  run_benchmark "${season[@]}" --first-contact gateway
-  run_benchmark "${season[@]}" archive-load --sessions "${SESSIONS:-2000}"
+  echo --hours "$hours" --from-hour $((hours - 48)) --to-hour "$hours" --full-traffic-hour $((hours - 72)) \
+    --replica-changes-per-day 0 --meeting-rate 0.001 --tablet tablet-00000,tablet-00052,tablet-00104 --crew-round-trip-ms 700
+}
+
+# Every tablet restarts 1.5 times a day throughout, and the measured ones have run for up to eight days.
+measure_season() {
+  local season
+  read -ra season < <(list_season_options "$1")
+  season+=(--restarts-per-day 1.5 --running-days 8 --prepared-dir "$prepared_directory/season-$1")
+  run_benchmark "${season[@]}" catch-up gateway crew
+  run_benchmark "${season[@]}" --unshaped join new-tablet tablet tablet-meetings
+}
+
+# Day 3 of the season without restarts, and the same in ten times the fleet.
+measure_fleet_size() {
+  local season
+  read -ra season < <(list_season_options 3)
+  for copy_count in 0 9; do
+    run_benchmark "${season[@]}" --fleet-copies "$copy_count" --unshaped catch-up crew
+  done
 }
 
 simulate_fleet() {
@@ -62,6 +77,7 @@ for group in "$@"; do
     simulate_fleet --tablets "${TABLETS:-4000}" --gateways --archives 2
     simulate_fleet --tablets 400 --locality 0 --stalls-per-hour 20
     simulate_fleet --workload uneven --tablets 1000 --hours 72 ;;
+  fleet-size) measure_fleet_size ;;
   season-*) measure_season "${group#season-}" ;;
   *) usage ;;
   esac

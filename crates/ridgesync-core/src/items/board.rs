@@ -211,13 +211,17 @@ impl BoardState {
         if self.slots.last().is_some_and(|last| last.key() >= slot.key()) {
             return Err(DecodeError::Malformed("slots are not ascending by key"));
         }
+        self.push_last_slot(slot);
+        Ok(())
+    }
+
+    fn push_last_slot(&mut self, slot: Slot) {
         if slot.is_due() {
             self.due_ids.insert(to_str(slot.id_bytes()).into());
         }
         self.conflict_count += usize::from(slot.may_have_conflict());
         self.pending_count += usize::from(slot.is_pending());
         self.slots.push(slot);
-        Ok(())
     }
 
     /// The slots whose id is in `start..end`; without `end`, up to the last.
@@ -264,6 +268,16 @@ impl BoardState {
         let mut state = Self::default();
         while !reader.is_empty() {
             state.push_slot(Slot::from_bytes(reader.read_prefixed()?)?)?;
+        }
+        Ok(state)
+    }
+
+    /// Like [`BoardState::from_bytes`] for a value whose checksum the store has verified. It parses no slot.
+    pub(crate) fn from_saved_bytes(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let mut reader = Reader::new(bytes);
+        let mut state = Self::default();
+        while !reader.is_empty() {
+            state.push_last_slot(Slot::from_saved_bytes(reader.read_prefixed()?));
         }
         Ok(state)
     }

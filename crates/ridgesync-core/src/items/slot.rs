@@ -87,6 +87,11 @@ impl Slot {
         Ok(Self(bytes.into()))
     }
 
+    /// Copies `bytes` without a check. They must be what [`Slot::as_bytes`] gave, or a later method panics.
+    pub(super) fn from_saved_bytes(bytes: &[u8]) -> Self {
+        Self(bytes.into())
+    }
+
     /// The encoding.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0

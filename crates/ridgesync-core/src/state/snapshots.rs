@@ -285,6 +285,6 @@ pub(crate) mod board_bytes {
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BoardState, D::Error> {
-        BoardState::from_bytes(<&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+        BoardState::from_saved_bytes(<&[u8]>::deserialize(deserializer)?).map_err(serde::de::Error::custom)
     }
 }
