@@ -1,6 +1,9 @@
 """A backlog that is large enough to be coalesced, and catch-ups on it that are interrupted."""
 
 import itertools
+import os
+import signal
+import time
 from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -16,6 +19,7 @@ from proxy import NO_BYTE_LIMIT, Proxy
 WRITER_COUNT = 270
 TRANSACTIONS_PER_WRITER = 20
 COMMITS_PER_READ = 5
+CREW_SIZE = 4
 WINDOW_BYTES = 30_000
 THROTTLED_BYTES_PER_S = 300_000
 # The most consecutive windows that may show nothing new. A coalesced response takes about ten.
@@ -41,9 +45,16 @@ class Backlog:
     """`authors` write the backlog. `readers` are offline meanwhile, and edit the same items."""
 
     def __init__(
-        self, archive: Node, authors: list[Client], readers: list[Client], others: list[Node]
+        self,
+        archive: Node,
+        authors: list[Client],
+        readers: list[Client],
+        others: list[Node],
+        forward_uploads: Callable[[], None] = lambda: None,
     ) -> None:
+        # A gateway can stand in for the archive. Then `forward_uploads` is its meeting with one.
         self.archive = archive
+        self.forward_uploads = forward_uploads
         # The other archives and the gateways.
         self.others = others
         # The peer of the readers' next window.
@@ -69,14 +80,18 @@ class Backlog:
                 )
             )
         for author in self.authors * 2:
-            author.node.sync(self.archive)
+            self.upload_transactions(author)
+
+    def upload_transactions(self, author: Client) -> None:
+        author.node.sync(self.archive)
+        self.forward_uploads()
 
     def run_writers(self, author: Client, padding_length: int, length_factor: int) -> None:
         for index in range(WRITER_COUNT // len(self.authors)):
             author.node.restart()
             commit_transactions(author, length_factor * TRANSACTIONS_PER_WRITER, padding_length)
             if index % 8 == 0:
-                author.node.sync(self.archive)
+                self.upload_transactions(author)
 
     def catch_up_separately(self, min_step_count: int = 2) -> None:
         resumed, after_archive_kill, killed, overtaken = self.readers
@@ -130,6 +145,50 @@ class Backlog:
         crew[0].node.restart()
         self.catch_up_in_windows(crew, partial(change_source, crew[0]))
 
+    def catch_up_in_turn(self) -> None:
+        """The last reader stays behind."""
+        for reader in self.readers[:-1]:
+            self.catch_up_in_windows([reader], self.advance_archive)
+
+    def catch_up_at_once(self) -> None:
+        """Crews with conflicting edits queue at a slow archive, which then shares a transfer."""
+        crews = [self.readers[start : start + CREW_SIZE] for start in range(0, len(self.readers), CREW_SIZE)]
+        for crew in crews:
+            for reader, mate in itertools.pairwise(crew):
+                reader.node.sync(mate.node)
+        self.archive.stop()
+        self.archive.start("taskset", "--cpu-list", str(min(os.sched_getaffinity(0))))
+        process = self.archive.process
+        assert process
+
+        def run_reader(reader: Client) -> None:
+            byte_limit = reader.generator.choice([NO_BYTE_LIMIT, NO_BYTE_LIMIT, 60_000, 120_000])
+            meeting = executor.submit(reader.node.meet, self.archive, False, 0.11, byte_limit)
+            is_writing = reader.generator.random() < 0.5
+            while not wait([meeting], timeout=0.5).done:
+                if is_writing:
+                    commit_transactions(reader, COMMITS_PER_READ)
+            meeting.result()
+            reader.read_boards()
+
+        with ThreadPoolExecutor(2 * len(self.readers)) as executor:
+            futures = [executor.submit(run_reader, reader) for reader in self.readers]
+            try:
+                while wait(futures, timeout=0.05).not_done and not self.count_shared_transfers():
+                    process.send_signal(signal.SIGSTOP)
+                    time.sleep(0.2)
+                    process.send_signal(signal.SIGCONT)
+            finally:
+                process.send_signal(signal.SIGCONT)
+        for future in futures:
+            future.result()
+        self.counts["shared transfers"] += self.count_shared_transfers()
+        self.archive.restart()
+        self.catch_up_in_windows(self.readers, self.advance_archive)
+
+    def count_shared_transfers(self) -> int:
+        return int(self.archive.get_status()["totals"]["path_counts"]["transfer_shared"])
+
     def catch_up_with_joins(self) -> None:
         """Each reader joins, leaves, writes and meets the others while its uncut catch-up is arriving."""
         proxy = Proxy(lambda: self.archive.listen_address, 0.11, THROTTLED_BYTES_PER_S)
@@ -150,7 +209,7 @@ class Backlog:
 
     def advance_archive(self) -> None:
         commit_transactions(self.authors[0], 10)
-        self.authors[0].node.sync(self.archive)
+        self.upload_transactions(self.authors[0])
 
     def catch_up_in_windows(self, readers: list[Client], between: Callable[[], None]) -> None:
         """Short meetings until they complete, and then a crash. Edits and `between` follow the cut ones."""

@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import hashlib
 import itertools
 import random
 import subprocess
@@ -11,6 +12,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 from backlog import Backlog
 from client import Client
@@ -20,7 +22,7 @@ from history import Checker, History, Items, decode_ledger
 from proxy import NO_BYTE_LIMIT, Proxy
 
 TABLET_COUNT = 6
-MAX_FINAL_ROUND_COUNT = 8
+MAX_ROUND_TRIP_COUNT = 4
 LIVE_CONVERGENCE_TIMEOUT_S = 150
 COMMON_FAULTS = ("restart", "restart", "pause", "clock", "compact", "compact")
 
@@ -43,6 +45,15 @@ class Profile:
     # Multiplies the backlog's number of transactions. Each state transfer needs 4,096 that remain.
     length_factor: int = 1
     node_options: tuple[str, ...] = ()
+    # Those after the first six create no board.
+    tablet_count: int = TABLET_COUNT
+    # The smaller default holds the state of all boards, but not their history.
+    relay_budgets: tuple[str, ...] = ("600000", "268435456")
+    # The bound of docs/guarantees.md where a relay lacks the history that a tablet needs.
+    max_round_trip_count: int = MAX_ROUND_TRIP_COUNT
+    max_final_round_count: int = 8
+    # The simulated time between the final rounds. A relay evicts only once a minute.
+    final_round_duration_s: int = 0
 
 
 DIRECT_PROFILES = {
@@ -67,10 +78,17 @@ DIRECT_PROFILES = {
     "changing-peers": Profile(
         2, relays=("gateway",), catch_up=Backlog.catch_up_at_changing_peers, tasks_per_board=50
     ),
+    "shared-transfers": Profile(catch_up=Backlog.catch_up_at_once, tasks_per_board=50, tablet_count=18),
     "catch-up-joins": Profile(
         catch_up=Backlog.catch_up_with_joins, tasks_per_board=50, node_options=("--no-coalescing",)
     ),
 }
+
+
+def format_task_id(board_number: int, index: int) -> str:
+    """Every second id is random, since an upload names only such tasks by a hash."""
+    name = f"task-{board_number}-{index}"
+    return f"{name}-{hashlib.sha256(name.encode()).hexdigest()[:12]}" if index % 2 else name
 
 
 class Campaign:
@@ -84,10 +102,11 @@ class Campaign:
         self.archives = [self.add_node(f"archive{index}") for index in range(profile.archive_count)]
         self.history.archives = self.archives
         self.history.has_births = not fleet.is_upgrade_pending()
-        self.tablets = [self.add_node(f"tablet{index}") for index in range(TABLET_COUNT)]
-        self.boards = [tablet.create_board() for tablet in self.tablets]
+        self.tablets = [self.add_node(f"tablet{index}") for index in range(profile.tablet_count)]
+        self.boards = [tablet.create_board() for tablet in self.tablets[:TABLET_COUNT]]
         self.relays = [self.add_node(name) for name in profile.relays]
         self.proxies: list[Proxy] = []
+        self.upgrade_queue: list[Client] = []
         self.clients = {
             node.name: Client(node, self.history, self.boards, self.generator.getrandbits(32))
             for node in fleet.nodes
@@ -114,8 +133,8 @@ class Campaign:
         return self.fleet.add_node(name, *options, is_archive=name.startswith("archive"), parent=parent)
 
     def populate_boards(self) -> None:
-        for number, (tablet, board) in enumerate(zip(self.tablets, self.boards, strict=True)):
-            tasks = [f"task-{number}-{index}" for index in range(self.profile.tasks_per_board)]
+        for number, (tablet, board) in enumerate(zip(self.tablets, self.boards, strict=False)):
+            tasks = [format_task_id(number, index) for index in range(self.profile.tasks_per_board)]
             self.history.initial_boards.update(dict.fromkeys(tasks, board))
             ledger = {"op": "create", "board": board, "item": "ledger", "counters": {"0": 0}}
             tablet.commit(ledger, *({"op": "create", "board": board, "item": task} for task in tasks))
@@ -138,9 +157,12 @@ class Campaign:
             client.replica_set.update(absent if client in authors else absent[1:])
             client.node.join_boards(*client.replica_set)
         self.run_meeting_round()
-        backlog = Backlog(self.archives[0], authors, readers, self.archives[1:] + self.relays)
+        backlog = self.create_backlog(authors, readers)
         backlog.write_transactions(self.profile.padding_length, self.profile.length_factor)
         return backlog
+
+    def create_backlog(self, authors: list[Client], readers: list[Client]) -> Backlog:
+        return Backlog(self.archives[0], authors, readers, self.archives[1:] + self.relays)
 
     def connect_mesh(self) -> None:
         """Two camps on fast links. Most tablets also dial an archive over a slow link."""
@@ -180,14 +202,39 @@ class Campaign:
         if self.tablets[-1] in (node, peer) and generator.random() < 0.8:
             return
         byte_limit = generator.choice([NO_BYTE_LIMIT, int(1_500 * 2 ** generator.uniform(0, 6))])
+        releases = {node.binary, peer.binary}
         try:
             result = node.meet(peer, generator.random() < 0.6, generator.choice([0, 0, 0, 0.11]), byte_limit)
             self.counts["complete meetings" if result["complete"] else "cut meetings"] += 1
         except ApiError as error:
-            if error.code != "peer_unreachable":
-                raise
+            self.check_meeting_error(error, releases | {node.binary, peer.binary})
+
+    def check_meeting_error(self, error: ApiError, releases: set[Path]) -> None:
+        """`releases` has the binaries of both devices, before and after the meeting."""
+        if error.code != "peer_unreachable" and not (error.code == "peer_rejected" and len(releases) > 1):
+            raise error
+
+    def upgrade_client(self, client: Client) -> None:
+        self.injector.upgrade_node(client, self.fleet.binary)
+        client.records_tasks = True
+
+    def list_late_nodes(self) -> list[Node]:
+        """The nodes that keep the previous release when the others are upgraded."""
+        return []
+
+    def upgrade_under_load(self, binary: Path) -> None:
+        """Upgrades one node after another, between the other faults."""
+        self.fleet.binary = binary
+        late_nodes = self.list_late_nodes()
+        self.upgrade_queue = [client for client in self.clients.values() if client.node not in late_nodes]
+        self.generator.shuffle(self.upgrade_queue)
+        while self.upgrade_queue:
+            Campaign.run_load(self, 2)
 
     def inject_random_fault(self) -> None:
+        if self.upgrade_queue and self.generator.random() < 0.5:
+            self.upgrade_client(self.upgrade_queue.pop())
+            return
         self.injector.inject_fault(
             self.generator.choice(COMMON_FAULTS + self.profile.disk_faults), self.victims
         )
@@ -266,30 +313,33 @@ class Campaign:
                 # Without an archive, a holder that did not write a conflict repairs it after three days.
                 for node in self.tablets:
                     node.set_clock((400 + 4 * round_index) * DAY_S)
+            elif self.profile.final_round_duration_s:
+                for node in self.fleet.nodes:
+                    node.advance_clock(self.profile.final_round_duration_s)
             failures = [] if self.profile.is_live else self.run_meeting_round()
             boards, problems = self.compare_devices()
             if not failures + problems and boards == previous:
                 break
             previous = boards
-            has_time = (
-                time.monotonic() < deadline if self.profile.is_live else round_index < MAX_FINAL_ROUND_COUNT
-            )
+            has_rounds = round_index < self.profile.max_final_round_count
+            has_time = time.monotonic() < deadline if self.profile.is_live else has_rounds
             require(has_time, f"convergent: after {round_index} rounds: {(failures + problems)[:6]}")
         return boards
 
     def run(self, duration_s: float) -> Counter[str]:
-        """With `fleet.upgrade_binary`, the nodes change to it after the backlog or an additional load."""
+        """The nodes change to `fleet.upgrade_binary` after the backlog, or during an additional load."""
         self.populate_boards()
         if self.profile.is_live:
             self.connect_mesh()
         try:
             backlog = self.write_backlog() if self.profile.catch_up else None
-            if upgrade_binary := self.fleet.upgrade_binary:
-                if not backlog:
-                    self.run_load(duration_s)
-                self.fleet.upgrade_nodes(upgrade_binary)
+            if self.fleet.upgrade_binary and backlog:
+                self.fleet.upgrade_nodes(self.fleet.upgrade_binary)
                 for client in self.clients.values():
                     client.records_tasks = True
+            elif self.fleet.upgrade_binary:
+                self.run_load(duration_s)
+                self.upgrade_under_load(self.fleet.upgrade_binary)
             if backlog and self.profile.catch_up:
                 self.profile.catch_up(backlog)
                 self.counts += backlog.counts

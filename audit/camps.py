@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
+from backlog import Backlog
 from campaign import LIVE_CONVERGENCE_TIMEOUT_S, Campaign, Profile
 from client import Client
 from faults import DAY_S
@@ -21,12 +22,8 @@ OFFLINE_DAYS = range(2, 11)
 # In a campaign with write-offs: the days of the archive's backup, of the loss, and of the first write-off.
 BACKUP_DAY, LOSS_DAY, WRITE_OFF_DAY = 3, 6, 9
 RELAYS = ("gateway0", "gateway1", "courier")
-# The smaller budget holds the state of all boards, but not their history.
-RELAY_BUDGETS = ("600000", "268435456")
 # One round trip takes the news of a lost disk to the authors, and the next returns their entries.
 REFILL_ROUND_TRIP_COUNT = 2
-# The bound of docs/guarantees.md where a relay lacks the history that a tablet needs.
-MAX_ROUND_TRIP_COUNT = 4
 ROUND_TRIP_DURATION_S = 60
 
 CAMP_PROFILES = {
@@ -35,6 +32,20 @@ CAMP_PROFILES = {
     "gateways-archive-loss": Profile(1, ("restore", "empty"), ("archive0",), RELAYS),
     "gateways-write-off": Profile(1, relays=RELAYS, has_write_offs=True),
     "gateways-live": Profile(2, ("restore", "empty"), ("archive0",), RELAYS[:2], is_live=True),
+    # Snapshots and refills can exceed these budgets, and then take further round trips.
+    "gateways-small-budget": Profile(
+        1,
+        ("restore", "empty"),
+        ("archive0",),
+        RELAYS,
+        relay_budgets=("250000",),
+        max_round_trip_count=16,
+        max_final_round_count=24,
+        final_round_duration_s=ROUND_TRIP_DURATION_S,
+    ),
+    "gateways-backlog": Profile(
+        1, ("restore", "empty"), RELAYS, RELAYS, catch_up=Backlog.catch_up_in_turn, tasks_per_board=50
+    ),
 }
 
 
@@ -66,7 +77,7 @@ class CampCampaign(Campaign):
             client.records_ages = seed % 3 != 0
 
     def choose_options(self, name: str) -> list[str]:
-        budgets = RELAY_BUDGETS if name in RELAYS else ("0", "4000", "60000", "268435456")
+        budgets = self.profile.relay_budgets if name in RELAYS else ("0", "4000", "60000", "268435456")
         return ["--relay-budget", self.generator.choice(budgets)]
 
     def is_link_up(self, node: Node, peer: Node) -> bool:
@@ -74,6 +85,13 @@ class CampCampaign(Campaign):
 
     def list_links(self) -> list[tuple[Node, Node]]:
         return self.crew_links + self.camp_links + self.courier_links + self.uplinks + self.archive_links
+
+    def create_backlog(self, authors: list[Client], readers: list[Client]) -> Backlog:
+        """The backlog reaches the archive through `gateway0`, where the readers also catch up."""
+        return Backlog(self.relays[0], authors, readers, [], partial(self.relays[0].sync, self.archives[0]))
+
+    def list_late_nodes(self) -> list[Node]:
+        return self.absentees
 
     def connect_mesh(self) -> None:
         def get_target(node: Node, peer: Node) -> tuple[str, int] | None:
@@ -91,7 +109,7 @@ class CampCampaign(Campaign):
     def run_meeting(self, node: Node, peer: Node, proxy: Proxy) -> bool:
         """Returns whether the meeting completed."""
         with contextlib.closing(proxy):
-            is_metered = (node, peer) in self.metered_links and not self.fleet.is_upgrade_pending()
+            is_metered = (node, peer) in self.metered_links and self.clients[node.name].records_tasks
             result = node.dial_metered(proxy.address) if is_metered else node.dial_address(proxy.address)
         self.history.append("meet", node.name, peer=peer.name, day=self.day, result=result)
         return bool(result["complete"])
@@ -117,11 +135,11 @@ class CampCampaign(Campaign):
             if generator.random() < 0.5:
                 threading.Timer(delay_s + 0.5, proxy.cut_connections).start()
             self.counts["stalls"] += 1
+        releases = {node.binary, peer.binary}
         try:
             self.counts["complete meetings" if self.run_meeting(node, peer, proxy) else "cut meetings"] += 1
         except ApiError as error:
-            if error.code != "peer_unreachable":
-                raise
+            self.check_meeting_error(error, releases | {node.binary, peer.binary})
 
     def run_meeting_round(self) -> list[str]:
         """One round trip of both chains. Returns the failures."""
@@ -139,13 +157,15 @@ class CampCampaign(Campaign):
         self.day += 1
         for node in self.fleet.nodes:
             node.advance_clock(DAY_S)
+            if self.day == OFFLINE_DAYS.stop and node.binary != self.fleet.binary:
+                self.upgrade_client(self.clients[node.name])
         if self.is_connected and self.day == OFFLINE_DAYS.start:
             for link, proxy in zip(self.list_links(), self.proxies, strict=True):
                 if not self.is_link_up(*link):
                     proxy.cut_connections()
 
     def run_load(self, duration_s: float) -> None:
-        """With an upgrade, the previous release gets the first days, and the absentees return after it."""
+        """With an upgrade, the previous release gets the first days, and the absentees until they return."""
         is_previous_release = self.fleet.is_upgrade_pending()
         while self.day < (DAY_COUNT // 3 if is_previous_release else DAY_COUNT):
             self.start_next_day()
@@ -174,7 +194,8 @@ class CampCampaign(Campaign):
         archive = self.clients[self.archives[-1].name]
         expected = {board: decode_ledger(items) for board, items in archive.read_boards().items()}
         loss_count = self.injector.archive_loss_count
-        max_count = MAX_ROUND_TRIP_COUNT + REFILL_ROUND_TRIP_COUNT * (loss_count > self.checked_loss_count)
+        is_refilling = loss_count > self.checked_loss_count
+        max_count = self.profile.max_round_trip_count + REFILL_ROUND_TRIP_COUNT * is_refilling
         # The entries of absentees are missing from a refill until they return.
         if loss_count and self.day in OFFLINE_DAYS and len(self.archives) == 1:
             return
@@ -194,7 +215,7 @@ class CampCampaign(Campaign):
                     node.advance_clock(ROUND_TRIP_DURATION_S)
                 failures = self.run_meeting_round()
                 require(not failures, f"round trip: day {self.day}: {failures}")
-            if not self.profile.is_live and max_count == MAX_ROUND_TRIP_COUNT:
+            if not self.profile.is_live and not is_refilling:
                 self.counts[f"deliveries in {count} round trips"] += 1
 
         def commit_transaction(client: Client) -> None:

@@ -46,7 +46,7 @@ class Client:
             self.commit_transaction(self.generate_operations(boards))
 
     def read_boards(self) -> dict[str, Items]:
-        stop_count = self.node.stop_count
+        stop_count, records_tasks = self.node.stop_count, self.records_tasks
         details: dict[str, Any] = {}
         if self.records_ages and not self.node.is_archive:
             details["ages"] = self.list_ages()
@@ -65,7 +65,7 @@ class Client:
             )
             shown = {board: decode_ledger(items) for board, items in boards.items()}
         events = self.list_events(response["cursor"])
-        if self.records_tasks and all(boards.values()):
+        if records_tasks and all(boards.values()):
             details["copies"] = collect_copies(response["boards"])
         self.history.append("read", self.node.name, shown=shown, events=events, **details)
         self.cursor = response["cursor"], stop_count

@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from collections import Counter
 from collections.abc import Callable
@@ -51,6 +52,22 @@ class FaultInjector:
     def restart_node(self, client: Client) -> None:
         client.node.stop(self.generator.choice([signal.SIGKILL] * 3 + [signal.SIGTERM]))
         client.node.start()
+
+    def upgrade_node(self, client: Client, binary: Path) -> None:
+        """Kills the node. Half of the time, the new release is killed too, around its migration."""
+        node = client.node
+        self.history.append("upgrade", node.name)
+        node.stop()
+        node.binary = binary
+        if self.generator.random() < 0.5:
+            with (
+                node.log_path.open("ab") as log,
+                subprocess.Popen(node.build_command(), stdout=subprocess.DEVNULL, stderr=log) as process,
+            ):
+                time.sleep(self.generator.uniform(0, 0.15))
+                process.kill()
+        node.start()
+        self.counts["upgrades"] += 1
 
     def pause_node(self, client: Client) -> None:
         assert client.node.process

@@ -44,7 +44,7 @@ def parse_arguments() -> argparse.Namespace:
         if path and not path.is_file():
             parser.error(f"{option} {path} is not a file")
     slow_names = SLOW_CASES | {name for name, profile in PROFILES.items() if profile.catch_up}
-    slow_names |= set(CAMP_PROFILES) - {"gateways"}
+    slow_names |= set(CAMP_PROFILES) - {"gateways", "gateways-archive-loss"}
     names = [*PROFILES, *CASES]
     if arguments.upgrades == "only":
         if not arguments.previous_binary:

@@ -118,7 +118,7 @@ class TaskChecker:
             for copy in copies
             if copy.missing_fields is None or not self.may_withhold(task, copy.board, shown)
         ]
-        # Without a birth, a device cannot tell one task's copies from two tasks, so it lists the older as pending.
+        # Without a birth, a device cannot tell two copies from two tasks, so it lists the older as pending.
         if len(copies if self.has_births else certain_copies) > 1:
             return f"one copy: {task} is shown as {copies}"
         location = self.locations[task]

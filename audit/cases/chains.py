@@ -4,7 +4,8 @@ import itertools
 from collections.abc import Callable
 from contextlib import closing
 
-from camps import MAX_ROUND_TRIP_COUNT, ROUND_TRIP_DURATION_S
+from campaign import MAX_ROUND_TRIP_COUNT
+from camps import ROUND_TRIP_DURATION_S
 from faults import DAY_S
 from fleet import Fleet, Node, require
 from proxy import Proxy
