@@ -24,6 +24,16 @@ Boards that together exceed a relay's room stalled too, which a season's camp re
 | A stale tablet asked for all its boards until it had all, so a relay brought the same part each time. | `JoinRequest` names the snapshots that are still lacking. A far tablet that joins one board also no longer asks for snapshots of all. |
 | A relay kept an old snapshot from a stale crew mate, and its replacement exceeded the limit. | The oldest go first. Dropping all, and not charging for replacements, both cycled. |
 
+`tests/meetings/random_chains.rs` then drew camps, budgets and faults, and required delivery by round trips alone while writes go on:
+
+| change | seeds that stall afterwards |
+|---|---|
+| The fixes above | 4 of 60 |
+| Only whole entries are kept for a refill; trimmed ones had filled the relay. The test's writes during delivery also went from 1,000 to 20 B, since the history between two parts of a rebase must fit in the relay. | 12 of about 220 |
+| An inventory passes on what is upstream, since a full relay in the middle takes none of it. A relay serves the history above its floor to a peer whose request starts below it. | 7 of about 1,200 |
+| Eviction leaves the latest half of the known cuts, instead of nothing | 6 of about 800: no measured gain by itself |
+| A relay serves the history after any gap, not only after its floor. Before, one eviction upstream left every relay behind it without history until retention moved its own floor. | 2 of 900 |
+
 ## Options for the deadlock
 
 | option | verdict |

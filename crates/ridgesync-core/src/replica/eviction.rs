@@ -109,7 +109,7 @@ impl<S: Store> Replica<S> {
         if state.count_relay_bytes() > self.config.relay_budget_bytes
             || state.volatile.undelivered_bytes > state.get_relay_reserve_bytes()
         {
-            let refill = state.neighborhood.collect_refill_dots(state.device).intersection(&state.whole);
+            let refill = state.collect_carried_refill_dots();
             self.state.volatile.undelivered_bytes =
                 self.sum_foreign_bytes(&state.collect_unarchived_relay_dots().union(&refill))?;
         }
@@ -127,8 +127,10 @@ impl<S: Store> Replica<S> {
 
     /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
     pub(super) fn free_relay_budget(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
-        let retention_checkpoints = self.state.retention_checkpoints.iter().map(|(_, cut)| cut.clone());
-        for cut in retention_checkpoints.chain([self.state.find_evictable()]).collect::<Vec<_>>() {
+        if self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes {
+            return Ok(());
+        }
+        for cut in self.state.list_eviction_cuts() {
             if self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes {
                 break;
             }

@@ -108,7 +108,8 @@ impl<S: Store> Replica<S> {
         if foreign_bytes > self.state.count_free_relay_bytes() {
             self.free_relay_budget(foreign_bytes)?;
             let (state, dots) = (&self.state, entries.iter().map(|entry| entry.dot).collect::<DotSet>());
-            let delivered = state.select_foreign_dots(&state.archived).union(&state.upstream_dots);
+            let refill = state.neighborhood.collect_refill_dots(state.device);
+            let delivered = state.archived.difference(&refill).union(&state.upstream_dots);
             if foreign_bytes > state.count_free_relay_bytes() && !dots.is_subset(&delivered) {
                 self.forget_relay_data(&state.collect_displaceable_dots())?;
             }

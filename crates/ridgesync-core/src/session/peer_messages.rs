@@ -40,8 +40,8 @@ pub(super) fn receive_inventory(
     });
 }
 
-/// While the relay budget is nearly full, tells the replica which unarchived entries a peer stores that is fewer
-/// meetings from an archive.
+/// While the relay budget is nearly full, tells the replica which unarchived entries are stored by a peer that is fewer
+/// meetings from an archive, or beyond it.
 fn record_upstream_entries(inventory: &Inventory, inputs: &Inputs<'_>, channel: &mut Channel) {
     let Inputs { state, config, .. } = inputs;
     // A tablet that has heard of no archive reports 0.
@@ -52,7 +52,8 @@ fn record_upstream_entries(inventory: &Inventory, inputs: &Inputs<'_>, channel: 
     }
     let dots = if state.count_spare_relay_bytes() == 0 {
         // The author's copy of an entry is no second one.
-        inventory.stored.difference(&inventory.archived).filter_devices(|device| device != config.peer)
+        let stored = inventory.stored.filter_devices(|device| device != config.peer);
+        stored.union(&inventory.upstream).difference(&inventory.archived)
     } else {
         DotSet::new()
     };

@@ -7,16 +7,22 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::State;
-use crate::{BoardId, BoardSet, DotSet, EntryRef};
+use crate::{BoardId, BoardSet, Cut, DotSet, EntryRef};
 
 /// Snapshots are in memory, so a tablet carries at most this many bytes of them, whatever its relay budget.
 const MAX_CARRIED_BYTES: u64 = 32 << 20;
 
 impl State {
-    /// The members of `dots` that this device has neither committed nor pinned, and that no archive asks for.
+    /// The members of `dots` that this device has neither committed nor pinned, and does not carry to an archive that has
+    /// lost them.
     pub fn select_foreign_dots(&self, dots: &DotSet) -> DotSet {
-        let kept = self.pinned_dots.union(&self.neighborhood.collect_refill_dots(self.device));
+        let kept = self.pinned_dots.union(&self.collect_carried_refill_dots());
         dots.filter_devices(|device| device != self.device).difference(&kept)
+    }
+
+    /// The entries that an archive asks for and the log holds whole. A trimmed one is of no use to an archive.
+    pub fn collect_carried_refill_dots(&self) -> DotSet {
+        self.neighborhood.collect_refill_dots(self.device).intersection(&self.whole)
     }
 
     /// What `entry` adds to `foreign_bytes`.
@@ -49,6 +55,22 @@ impl State {
     /// The unarchived entries that the log holds and the boards do not show.
     pub fn collect_unarchived_relay_dots(&self) -> DotSet {
         self.whole.difference(&self.visible).difference(&self.archived)
+    }
+
+    /// The cuts up to which history is evicted, roughly ascending. After the last retention checkpoint, each leaves half
+    /// of the known cuts that the one before left, so that what has just arrived can still be passed on.
+    pub fn list_eviction_cuts(&self) -> Vec<Cut> {
+        let evictable = self.find_evictable();
+        let mut cuts = vec![self.relay_floor.meet(&evictable)];
+        cuts.extend(self.retention_checkpoints.iter().map(|(_, cut)| cut.clone()));
+        let start = cuts[0].join(&cuts[cuts.len() - 1]);
+        let later: Vec<&Cut> =
+            self.known_cuts.iter().map(|known| &known.cut).filter(|cut| !cut.is_subset(&start)).collect();
+        let kept_counts = std::iter::successors(Some(later.len() / 2), |count| Some(count / 2));
+        let halves = kept_counts.take_while(|count| *count > 0).map(|count| later[later.len() - count - 1]);
+        cuts.extend(halves.map(|cut| cut.meet(&evictable)));
+        cuts.push(evictable);
+        cuts
     }
 
     /// Whether trimming the cut `cut` may remove anything.

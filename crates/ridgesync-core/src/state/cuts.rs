@@ -84,6 +84,21 @@ impl State {
         cuts.fold(from.clone(), |joined, cut| joined.join(cut))
     }
 
+    /// The archived cut at the start of the latest run of known cuts that is within `covered` or `known`, and adds to
+    /// `known`.
+    pub fn find_cut_after_gap(&self, covered: &DotSet, known: &DotSet) -> Option<Cut> {
+        let later = self.list_cuts().filter(|cut| !cut.is_subset(&self.relay_floor));
+        let cuts: Vec<&Cut> = std::iter::once(&self.relay_floor).chain(later).collect();
+        let missing = self.archived.difference(known).difference(&self.relay_floor);
+        let runs =
+            cuts.windows(2).rev().map(|pair| (pair[0], missing.intersection(pair[1]).difference(pair[0])));
+        let (start, _) = runs
+            .skip_while(|(_, added)| added.is_empty() || !added.is_subset(covered))
+            .take_while(|(_, added)| added.is_subset(covered))
+            .last()?;
+        Some(start.join(&self.relay_floor).meet(&self.archived))
+    }
+
     /// The cut between `from` and `reachable` that has every archived entry, and of the unarchived ones
     /// only the causal past of `required`. The rest stays relay data.
     pub fn select_needed_cut(

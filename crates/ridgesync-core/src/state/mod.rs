@@ -69,7 +69,8 @@ pub(crate) struct State {
     /// An archive's own entries of which this device took the first copy. Like its own, it never evicts
     /// them, so every entry outlives the loss of an archive's disk.
     pub pinned_dots: DotSet,
-    /// The unarchived entries of the last peer that was nearer to an archive. Empty unless the budget was nearly full.
+    /// The unarchived entries that the last peer nearer to an archive stored, or knew to be stored further on. Empty
+    /// unless the budget was nearly full.
     pub upstream_dots: DotSet,
 
     pub active: BoardSet,

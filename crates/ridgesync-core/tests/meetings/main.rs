@@ -10,12 +10,15 @@ mod links;
 mod long_steps;
 mod malformed;
 mod names;
+mod random_chains;
 mod relaying;
 mod repairs;
 mod restores;
 mod satellite;
 mod scoped;
 mod season;
+#[path = "../support/seeds.rs"]
+mod seeds;
 mod uplinks;
 mod uploads;
 mod vectors;

@@ -149,6 +149,7 @@ impl Announce {
             archived: state.archived.clone().into(),
             visible: state.visible.clone().into(),
             stored: state.archived.union(&state.whole).into(),
+            upstream: state.upstream_dots.clone().into(),
             directory: (!state.is_archive || inputs.config.is_peer_archive)
                 .then(|| state.directory.clone().into()),
             name_count: state.directory.len() as u32,

@@ -81,7 +81,7 @@ impl<'a> Plan<'a> {
 
     /// Sets `target` to the largest cut that this device covers and the requester needs.
     pub fn choose_target(&mut self, is_uplink: bool) -> Result<(), StoreError> {
-        let Inputs { state, store, hub, .. } = self.inputs;
+        let Inputs { state, hub, .. } = self.inputs;
         // An archive has all history, but past the retention period snapshots are smaller.
         let prefers_snapshots =
             state.is_archive && !self.scope.is_empty() && !state.expired.is_subset(&self.base);
@@ -103,31 +103,42 @@ impl<'a> Plan<'a> {
         let adds_nothing =
             self.active.is_none() && self.covered.intersection(&state.archived).is_subset(&known);
         if !prefers_snapshots && !adds_nothing {
-            let base = Cut::find_within(self.base.clone());
-            let joined = state.join_known_cuts(&base, &self.covered.union(&known));
-            let walkable = if self.active.is_some() {
-                state.whole.clone()
-            } else {
-                state.whole.intersection(&state.archived)
-            };
-            let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
-            let reachable = Cut::find_within(reachable.difference(&self.repairs.deferred));
-            let mut required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
-            let candidates = reachable.difference(&base).difference(&state.archived);
-            if self.active.is_some() && !candidates.is_empty() {
-                let sets = (&candidates, &*state.archived);
-                required = required.union(&hub.lock_unarchived_index().select_dots(
-                    store,
-                    sets,
-                    &self.request.scope,
-                )?);
+            self.target = self.find_target(&known)?;
+            // The history after a gap still serves the tablets and the snapshots that are beyond the gap.
+            if self.active.is_none()
+                && self.target.is_subset(&known)
+                && let Some(cut) = state.find_cut_after_gap(&self.covered, &known)
+            {
+                self.base = self.base.union(&cut);
+                self.target = self.find_target(&known)?;
             }
-            self.target = state.select_needed_cut(store, &base, &reachable, &required)?.to_dots();
         }
         let reached = if self.active.is_some() { &self.target } else { &self.request.from };
         self.lost_cut =
             Some(self.find_lost_cut()).filter(|cut| !self.scope.is_empty() && !cut.is_subset(reached));
         Ok(())
+    }
+
+    /// The cut that the response can reach from `base`, if the requester has the slices of `known`.
+    fn find_target(&self, known: &DotSet) -> Result<DotSet, StoreError> {
+        let Inputs { state, store, hub, .. } = self.inputs;
+        let base = Cut::find_within(self.base.clone());
+        let joined = state.join_known_cuts(&base, &self.covered.union(known));
+        let walkable = if self.active.is_some() {
+            state.whole.clone()
+        } else {
+            state.whole.intersection(&state.archived)
+        };
+        let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
+        let reachable = Cut::find_within(reachable.difference(&self.repairs.deferred));
+        let mut required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
+        let candidates = reachable.difference(&base).difference(&state.archived);
+        if self.active.is_some() && !candidates.is_empty() {
+            let sets = (&candidates, &*state.archived);
+            required =
+                required.union(&hub.lock_unarchived_index().select_dots(store, sets, &self.request.scope)?);
+        }
+        Ok(state.select_needed_cut(store, &base, &reachable, &required)?.to_dots())
     }
 
     /// Whether the response spans so many archived entries that it can take seconds on an uplink.

@@ -161,6 +161,8 @@ pub(super) struct Inventory {
     pub visible: SetRef<DotSet>,
     /// `archived`, and the other entries that the sender holds whole.
     pub stored: SetRef<DotSet>,
+    /// If the sender's relay budget is nearly full, the unarchived entries that are stored nearer to an archive.
+    pub upstream: SetRef<DotSet>,
     /// The boards whose names the sender has. An archive sends a tablet only their number.
     pub directory: Option<SetRef<BoardSet>>,
     pub name_count: u32,
@@ -474,6 +476,7 @@ impl Message {
                 visitor.visit_cut(&mut inventory.archived);
                 visitor.visit_cut(&mut inventory.visible);
                 visitor.visit_dots(&mut inventory.stored);
+                visitor.visit_dots(&mut inventory.upstream);
                 inventory.directory.iter_mut().for_each(|boards| visitor.visit_boards(boards));
             }
             Self::Baseline(sets) | Self::Claim(_, Some(Claim { baseline: Some(sets), .. })) => {

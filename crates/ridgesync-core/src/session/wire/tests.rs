@@ -44,6 +44,7 @@ fn list_messages() -> Vec<Message> {
             archived: refer(1),
             visible: refer(2),
             stored: refer(3),
+            upstream: refer(6),
             directory: Some(refer(4)),
             name_count: 5,
             age,
