@@ -49,6 +49,9 @@ const ASSUMED_LINK_MS: (u64, u64) = (700, 50);
 /// No request overtakes one that has waited this much longer.
 const MAX_HEAD_START_MS: u64 = 20_000;
 
+/// A shorter write is not worth a TLS record of its own.
+const MIN_WRITE_LENGTH: usize = 512;
+
 #[derive(Default)]
 pub(super) struct Serve {
     replies: BTreeMap<Stream, Reply>,
@@ -162,6 +165,10 @@ impl Serve {
             let (stream, reply) = (*first.key(), first.get_mut());
             let is_held = !stream.is_urgent() && (holds.is_awaiting_urgent || !channel.link.is_window_open());
             if is_held || reply.is_plan_blocked(stream, inputs, holds, channel) {
+                break;
+            }
+            // The link starts on what has been written, since the next frame can take long to encode.
+            if reply.queue.is_empty() && channel.output.len() - start_length >= MIN_WRITE_LENGTH {
                 break;
             }
             if reply.queue.is_empty() {

@@ -2,7 +2,7 @@
 //!
 //! It is a function of its two cuts, so any device that has the boards and their history can continue it.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use super::plan::{Plan, Selection};
 use super::source::Source;
@@ -30,7 +30,8 @@ pub struct TransferSource {
 }
 
 pub enum SlotFrames {
-    Own(SlotWriter),
+    /// Building its dictionary takes about as long as the link needs for the whole entries, so that follows them.
+    Own(LazyLock<SlotWriter, Box<dyn FnOnce() -> SlotWriter + Send>>),
     /// With the index of the next frame.
     Shared(Arc<EncodedTransfer>, usize),
 }
@@ -225,9 +226,10 @@ impl TransferSource {
             .flat_map(|selection| selection.entries.iter().chain(&selection.unsent));
         let later: Vec<Entry> =
             shown_entries.filter(|entry| !plan.request.from.contains(entry.dot)).cloned().collect();
-        let dictionary = (collect_boards(plan, &context.dictionary_boards), &later[..]);
+        let boards = collect_boards(plan, &context.dictionary_boards);
         let bulk_length = choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local());
-        let writer = SlotWriter::new(&context, difference.into_iter(), dictionary, bulk_length);
+        let create_writer = move || SlotWriter::new(&context, difference.into_iter(), (boards, &later), bulk_length);
+        let writer = LazyLock::new(Box::new(create_writer) as _);
         (Self::new((entries, references), SlotFrames::Own(writer), &header, has_more), header)
     }
 }
