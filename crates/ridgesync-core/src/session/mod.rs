@@ -238,6 +238,11 @@ impl Session {
         Progress { is_uplink: channel.link.is_uplink(), ..channel.progress }
     }
 
+    /// Whether a response that the peer's boards need is open.
+    pub fn is_serving_urgent(&self) -> bool {
+        self.components.serve.is_serving_urgent()
+    }
+
     /// Whether encoded frames that the peer's boards need are waiting for the link.
     pub fn has_urgent_frames(&self) -> bool {
         self.components.serve.has_urgent_frames()

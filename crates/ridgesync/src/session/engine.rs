@@ -109,7 +109,8 @@ impl Engine {
             let has_room = output_length < MAX_CALL_OUTPUT_LENGTH
                 && self.output.get_backlog() < get_backlog_limit(session.progress().is_uplink);
             let mut is_finished = false;
-            result = if has_room && !is_drained && deliveries.is_empty() {
+            // Advisory deliveries wait for the end of this call, and the link must not.
+            result = if has_room && !is_drained && (deliveries.is_empty() || session.is_serving_urgent()) {
                 session.poll_transmit(&context).map(|frame| {
                     let Some(frame) = frame else { return true };
                     output_length += frame.len();
