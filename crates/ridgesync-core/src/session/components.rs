@@ -1,5 +1,7 @@
 //! Routes each message to the component that handles it, and polls the components in order.
 
+use std::collections::VecDeque;
+
 use super::announce::{Announce, NeighborGossip, ReportExchange, receive_neighbors};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
@@ -9,11 +11,11 @@ use super::opening::Opening;
 use super::peer_messages::{deliver_peer_boards, observe_request, receive_inventory, record_stored_entries};
 use super::serve::{Holds, Serve};
 use super::sets::{Baseline, Encoding, WireSet};
-use super::wire::{self, Message, Phase, Purpose, Request};
+use super::wire::{self, Message, Phase, Purpose, Request, Stream};
 use crate::delivery::Download;
 use crate::state::{JoinRequest, RefillRequest};
 use crate::store::StoreError;
-use crate::{Delivery, DotSet, ProtocolPath, Time};
+use crate::{Delivery, DotSet, ProtocolPath, Time, View};
 
 /// The peer keeps a set until this side acknowledges its removal, which it does after this many.
 const MAX_RETIRED_SET_COUNT: usize = 4;
@@ -28,6 +30,8 @@ pub(super) struct Components {
     opening: Opening,
     crew: CrewRole,
     fetch: Fetch,
+    /// The requests that wait for the end of an upload, and the view from which they were made.
+    unsent_requests: Option<(View, VecDeque<(Stream, Request)>)>,
     pub serve: Serve,
     announce: Announce,
     gossip: NeighborGossip,
@@ -51,6 +55,7 @@ impl Components {
             opening,
             crew: CrewRole::default(),
             fetch: Fetch::default(),
+            unsent_requests: None,
             serve: Serve::default(),
             announce: Announce::default(),
             gossip: NeighborGossip::default(),
@@ -91,7 +96,7 @@ impl Components {
                 self.opening.receive_rejection(mismatch.as_ref(), channel)?;
                 channel.has_base_mismatch |= mismatch.is_some();
                 (self.fetch, self.announce, self.gossip, channel.sent_dots) = Default::default();
-                self.is_unsubscribed = false;
+                (self.is_unsubscribed, self.unsent_requests) = (false, None);
             }
             // The dialer has sent it before it learned of the rejection.
             _ if !self.opening.has_sets => {}
@@ -230,18 +235,12 @@ impl Components {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
         if self.opening.has_sets {
-            let requests = if may_fetch {
-                self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel)
-            } else {
-                Vec::new()
-            };
-            for (stream, request) in requests {
-                if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &request {
-                    // The request must follow in any case, since its stream counts as open.
-                    let result = self.announce.prepare_request(from, inputs, channel);
-                    channel.deliveries.extend(result.err().map(report_damage).transpose()?);
-                }
-                channel.send(Message::Request(stream, Box::new(request)));
+            if may_fetch && self.unsent_requests.is_none() {
+                let requests = self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel);
+                self.unsent_requests = Some((inputs.view.clone(), requests.into()));
+            }
+            if !self.send_requests(inputs)? {
+                return Ok(());
             }
             self.poll_announcements(inputs)?;
             self.poll_responses(inputs)?;
@@ -249,6 +248,30 @@ impl Components {
         }
         self.report_progress(inputs);
         Ok(())
+    }
+
+    /// Returns false after a part of the upload that precedes them, so that the link carries it while the next is encoded.
+    fn send_requests(&mut self, inputs: &Inputs<'_>) -> Result<bool, StoreError> {
+        let (Some((view, requests)), channel) = (&mut self.unsent_requests, &mut self.channel) else {
+            return Ok(true);
+        };
+        let inputs = &Inputs { view, state: &view.0, ..*inputs };
+        while let Some((stream, request)) = requests.pop_front() {
+            if let Request::CatchUp(wire::CatchUp { from, purpose: Purpose::Active(_), .. }) = &request {
+                match self.announce.prepare_request(from, inputs, channel) {
+                    Ok(true) => {}
+                    Ok(false) => {
+                        requests.push_front((stream, request));
+                        return Ok(false);
+                    }
+                    // The request must follow in any case, since its stream counts as open.
+                    Err(error) => channel.deliveries.push(report_damage(error)?),
+                }
+            }
+            channel.send(Message::Request(stream, Box::new(request)));
+        }
+        self.unsent_requests = None;
+        Ok(true)
     }
 
     fn poll_announcements(&mut self, inputs: &Inputs<'_>) -> Result<(), StoreError> {

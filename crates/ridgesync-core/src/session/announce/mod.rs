@@ -72,17 +72,21 @@ pub(super) struct Announce {
 }
 
 impl Announce {
-    /// Sends what the peer needs before it plans a response on the active boards from the cut `from`.
+    /// Sends what the peer needs before it plans a response on the active boards from the cut `from`. Returns false
+    /// if it has sent only a part of an upload, and must be called again.
     pub fn prepare_request(
         &mut self,
         from: &DotSet,
         inputs: &Inputs<'_>,
         channel: &mut Channel,
-    ) -> Result<(), StoreError> {
-        if self.sent_inventory.is_none() && inputs.config.is_peer_archive {
-            self.pushes.upload_early(from, inputs, channel)?;
+    ) -> Result<bool, StoreError> {
+        if self.sent_inventory.is_none()
+            && inputs.config.is_peer_archive
+            && !self.pushes.upload_early(from, inputs, channel)?
+        {
+            return Ok(false);
         }
-        self.send_inventory(false, inputs, channel)
+        self.send_inventory(false, inputs, channel).map(|()| true)
     }
 
     /// Tells the peer what has changed since the last call. While `is_serving_urgent`, the response may have the same

@@ -17,11 +17,24 @@ const MAX_EARLY_UPLOAD_COUNT: u64 = 8_192;
 /// for the rest is faster, although that takes a round trip.
 const MAX_SPECULATIVE_UPLOAD_LENGTH: usize = 96 << 10;
 
+/// The link carries each part of an upload while the next is encoded. The parts grow by this factor, since an archive
+/// flushes and repairs once for each TLS record.
+const UPLOAD_GROWTH_FACTOR: usize = 8;
+
 /// Above this many new entries, the peer is taken to want some without a look at their boards.
 const MAX_INSPECTED_COUNT: u64 = 4_096;
 
+/// The rest of the entries that precede the first request to an archive.
+struct Upload {
+    entries: Vec<Entry>,
+    writer: EntryWriter,
+    has_slot_hashes: bool,
+    sent_length: usize,
+}
+
 #[derive(Default)]
 pub struct Pushes {
+    upload: Option<Upload>,
     writer: EntryWriter,
     /// From the first frame of the peer's encoder on.
     reader: Option<EntryReader>,
@@ -32,47 +45,24 @@ pub struct Pushes {
 }
 
 impl Pushes {
-    /// Sends an archive the entries of the cut `from` that it probably lacks.
+    /// Sends an archive a part of the entries of the cut `from` that it probably lacks. Returns whether none remain.
     pub fn upload_early(
         &mut self,
         from: &DotSet,
         inputs: &Inputs<'_>,
         channel: &mut Channel,
-    ) -> Result<(), StoreError> {
-        let Inputs { state, store, config, .. } = *inputs;
-        let read_entries = |dots: &DotSet| {
-            let mut entries = Vec::new();
-            if dots.count_dots() <= MAX_EARLY_UPLOAD_COUNT {
-                store.scan_dots(dots, &mut |entry| {
-                    entries.extend(entry.is_whole().then(|| entry.to_entry()))
-                })?;
-            }
-            Ok::<_, StoreError>(entries)
-        };
-        let (unarchived, unforwarded) = (from.difference(&state.archived), state.collect_unforwarded());
-        // A response that was interrupted has followed an upload.
-        let is_resumed = state.transfer.is_some()
-            || !state.find_covered(&state.active).difference(&state.whole).is_subset(from);
-        let (unarchived, mut entries) =
-            (unarchived.filter_devices(|device| device != config.peer), Vec::new());
-        if channel.link.is_uplink() && !is_resumed {
-            entries = read_entries(&unarchived.union(&unforwarded))?;
+    ) -> Result<bool, StoreError> {
+        let mut upload = self.upload.take().map_or_else(|| Upload::new(from, inputs, channel), Ok)?;
+        let target_length = UPLOAD_GROWTH_FACTOR * upload.sent_length;
+        while !upload.entries.is_empty() && upload.sent_length <= target_length {
+            let (entry_count, frame) = upload.writer.encode_frame(&upload.entries, true, channel);
+            upload.entries.drain(..entry_count);
+            upload.sent_length += frame.as_bytes().len();
+            let (ends_encoder, has_slot_hashes) = (upload.entries.is_empty(), upload.has_slot_hashes);
+            send_push(Push { frame, ends_encoder, has_slot_hashes }, channel);
         }
-        if entries.is_empty()
-            || entries.iter().map(|entry| entry.body.len()).sum::<usize>() > MAX_SPECULATIVE_UPLOAD_LENGTH
-        {
-            entries = read_entries(&unforwarded)?;
-        }
-        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
-        entries.truncate(entries.iter().take_while(|entry| !is_large(entry)).count());
-        // The archive then shows the causal past of the entries, and so has the slots that they change.
-        let has_slot_hashes = !channel.has_base_mismatch
-            && unarchived.is_subset(&entries.iter().map(|entry| entry.dot).collect());
-        if has_slot_hashes {
-            self.writer = EntryWriter::new(References::SlotHashes(state.boards.clone()));
-        }
-        self.send_entries(&entries, (true, has_slot_hashes), channel);
-        Ok(())
+        self.upload = Some(upload).filter(|upload| !upload.entries.is_empty());
+        Ok(self.upload.is_none())
     }
 
     /// Pushes those of the `new` entries that the peer wants and lacks, if they are few and it knows of their causal
@@ -132,7 +122,11 @@ impl Pushes {
                 urgency = urgency.into_iter().chain([entry_urgency]).min();
             }
         }
-        self.send_entries(&pushed, (false, false), channel);
+        while !pushed.is_empty() {
+            let (entry_count, frame) = self.writer.encode_frame(&pushed, true, channel);
+            pushed.drain(..entry_count);
+            send_push(Push { frame, ends_encoder: false, has_slot_hashes: false }, channel);
+        }
         Ok(urgency)
     }
 
@@ -174,26 +168,46 @@ impl Pushes {
         })?;
         Ok(is_held_back)
     }
+}
 
-    /// With `ends_encoder`, both sides free their models afterwards.
-    fn send_entries(
-        &mut self,
-        mut entries: &[Entry],
-        (ends_encoder, has_slot_hashes): (bool, bool),
-        channel: &mut Channel,
-    ) {
-        while !entries.is_empty() {
-            let (entry_count, frame) = self.writer.encode_frame(entries, true, channel);
-            entries = &entries[entry_count..];
-            channel.is_output_timed = true;
-            channel.send(Message::Push(Push {
-                frame,
-                ends_encoder: ends_encoder && entries.is_empty(),
-                has_slot_hashes,
-            }));
+impl Upload {
+    fn new(from: &DotSet, inputs: &Inputs<'_>, channel: &Channel) -> Result<Self, StoreError> {
+        let Inputs { state, store, config, .. } = *inputs;
+        let read_entries = |dots: &DotSet| {
+            let mut entries = Vec::new();
+            if dots.count_dots() <= MAX_EARLY_UPLOAD_COUNT {
+                store.scan_dots(dots, &mut |entry| {
+                    entries.extend(entry.is_whole().then(|| entry.to_entry()))
+                })?;
+            }
+            Ok::<_, StoreError>(entries)
+        };
+        let (unarchived, unforwarded) = (from.difference(&state.archived), state.collect_unforwarded());
+        // A response that was interrupted has followed an upload.
+        let is_resumed = state.transfer.is_some()
+            || !state.find_covered(&state.active).difference(&state.whole).is_subset(from);
+        let (unarchived, mut entries) =
+            (unarchived.filter_devices(|device| device != config.peer), Vec::new());
+        if channel.link.is_uplink() && !is_resumed {
+            entries = read_entries(&unarchived.union(&unforwarded))?;
         }
-        if ends_encoder {
-            self.writer = EntryWriter::default();
+        if entries.is_empty()
+            || entries.iter().map(|entry| entry.body.len()).sum::<usize>() > MAX_SPECULATIVE_UPLOAD_LENGTH
+        {
+            entries = read_entries(&unforwarded)?;
         }
+        entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
+        entries.truncate(entries.iter().take_while(|entry| !is_large(entry)).count());
+        // The archive then shows the causal past of the entries, and so has the slots that they change.
+        let has_slot_hashes = !channel.has_base_mismatch
+            && unarchived.is_subset(&entries.iter().map(|entry| entry.dot).collect());
+        let references =
+            if has_slot_hashes { References::SlotHashes(state.boards.clone()) } else { References::None };
+        Ok(Self { entries, writer: EntryWriter::new(references), has_slot_hashes, sent_length: 0 })
     }
+}
+
+fn send_push(push: Push, channel: &mut Channel) {
+    channel.is_output_timed = true;
+    channel.send(Message::Push(push));
 }

@@ -228,7 +228,8 @@ impl TransferSource {
             shown_entries.filter(|entry| !plan.request.from.contains(entry.dot)).cloned().collect();
         let boards = collect_boards(plan, &context.dictionary_boards);
         let bulk_length = choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local());
-        let create_writer = move || SlotWriter::new(&context, difference.into_iter(), (boards, &later), bulk_length);
+        let create_writer =
+            move || SlotWriter::new(&context, difference.into_iter(), (boards, &later), bulk_length);
         let writer = LazyLock::new(Box::new(create_writer) as _);
         (Self::new((entries, references), SlotFrames::Own(writer), &header, has_more), header)
     }
