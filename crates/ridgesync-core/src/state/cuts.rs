@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::apply::MAX_BOARD_HEAD_COUNT;
 use crate::causality::close_cut;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, Cut, DotRange, DotSet, Stamp};
@@ -111,6 +112,19 @@ impl State {
         let seeds = required.intersection(reachable);
         let prefixes = seeds.ranges().map(|range| DotRange { first: 1, ..range });
         close_cut(store, &from.join(&reachable.meet(&self.archived)), &prefixes.collect())
+    }
+
+    /// The vector `heads` without the dots that this device's dependencies follow, if it is long enough to repay reading
+    /// their entries. A requester that never commits keeps the heads of each snapshot, and no recent entry names those.
+    pub fn remove_shown_heads(&self, heads: &DotSet, store: &dyn StoreReader) -> Result<DotSet, StoreError> {
+        if heads.count_ranges() <= MAX_BOARD_HEAD_COUNT {
+            return Ok(heads.clone());
+        }
+        let mut shown = Vec::new();
+        store.scan_dots(&DotSet::from_iter(heads.last_dots()).intersection(&self.visible), &mut |entry| {
+            shown.extend(self.volatile.active_filter.is_touched_by(entry).then_some(entry.dot));
+        })?;
+        Ok(heads.difference(&DotSet::from_prefixes(shown)))
     }
 
     /// Replaces dots of the vector `heads` by fewer dots of `cut` that follow them, where a summary

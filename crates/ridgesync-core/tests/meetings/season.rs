@@ -87,17 +87,38 @@ fn count_next_dependencies(fleet: &mut Fleet, device: usize, boards: &str) -> us
     dependency_count
 }
 
+/// An author and an archive. Each of `boards` has 40 exact heads, since no entry depends directly on the previous one on
+/// its board.
+fn create_aged_fleet(boards: &str) -> Fleet {
+    let mut fleet = Fleet::new(&[boards, "*"]);
+    for board in boards.chars().cycle().take(40 * boards.len()) {
+        fleet.restart(0);
+        fleet.add(0, &board.to_string());
+    }
+    fleet.run_meeting(0, 1, false);
+    fleet
+}
+
+#[test]
+fn a_catch_up_removes_the_heads_that_single_joins_have_left() {
+    const BOARDS: &str = "ABCDEFGH";
+    let (author, archive) = (0, 1);
+    let mut fleet = create_aged_fleet(BOARDS);
+    let joiner = fleet.add_device("");
+    for board in BOARDS.chars() {
+        fleet.change_replica_set(joiner, &board.to_string(), "");
+        fleet.run_meeting(joiner, archive, false);
+    }
+    fleet.add(author, "A");
+    [author, joiner].into_iter().for_each(|tablet| _ = fleet.run_meeting(tablet, archive, false));
+    assert_eq!(count_next_dependencies(&mut fleet, joiner, "A"), 1);
+}
+
 #[test]
 fn the_entry_after_a_join_of_many_boards_has_the_dependencies_of_their_holder() {
     const BOARDS: &str = "ABCDEFGH";
     let (author, archive) = (0, 1);
-    let mut fleet = Fleet::new(&[BOARDS, "*"]);
-    // Each board has 40 exact heads, since no entry depends directly on the previous one on its board.
-    for board in BOARDS.chars().cycle().take(320) {
-        fleet.restart(author);
-        fleet.add(author, &board.to_string());
-    }
-    fleet.run_meeting(author, archive, false);
+    let mut fleet = create_aged_fleet(BOARDS);
     for holder in [author, archive] {
         let joiner = fleet.add_device(BOARDS);
         fleet.run_meeting(joiner, holder, false);

@@ -232,7 +232,9 @@ impl<'a> Plan<'a> {
         let (heads, stamp) = state.summarize_heads(candidates, cut);
         let heads = selection.history.reduce_heads(&heads, &self.base);
         // Trimmed entries have no dependencies to reduce by, but this device's own follow all that it shows.
-        let own_heads = state.dependencies.union(&self.dependencies);
+        // After a failed read the requester keeps its heads, which costs only bytes.
+        let unshown = state.remove_shown_heads(&self.dependencies, self.inputs.store);
+        let own_heads = state.dependencies.union(unshown.as_ref().unwrap_or(&self.dependencies));
         if own_heads.count_ranges() < heads.count_ranges()
             && self.scope.is_subset(&state.active)
             && own_heads.is_subset(cut)
