@@ -31,6 +31,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [set-tables](set-tables.md) | Naming cuts and sets of boards on the wire | |
 | [metered-delivery](metered-delivery.md) | What crosses a metered link | |
 | [relay-budget](relay-budget.md) | What gives way when a relay is full | |
+| [neighborhood-completion](neighborhood-completion.md) | An archive adds the boards that let a relay serve crews that it has not heard of | |
 | [neighborhoods](neighborhoods.md) | Which boards a tablet carries for others | Link boards by IP address and the stages **superseded** by gateways and session-streams |
 | [archive-planning](archive-planning.md) | Recent history in memory, for 500 catch-ups at once | |
 | [lossy-links](lossy-links.md) | Congestion control, and the window of relay data | |
