@@ -5,6 +5,7 @@ use ridgesync_core::local::run_meeting_over;
 use serde_json::json;
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 #[test]
 fn a_relay_delivers_boards_that_it_does_not_store() {
@@ -158,6 +159,23 @@ fn a_tablet_takes_no_large_backlog_that_it_cannot_show() {
         fleet.run_meeting(behind, archive, false);
         assert_eq!(fleet.get_count(behind, 'a'), Some(backlog_count));
     }
+}
+
+#[test]
+fn a_tablet_takes_no_large_backlog_while_another_session_has_the_urgent_turn() {
+    let (archive, ahead, behind, author, silent) = (0, 1, 2, 3, 4);
+    let mut fleet = Fleet::new(&["*", "a", "ab", "ab", "c"]);
+    (0..3_001).for_each(|_| _ = fleet.add(author, "ab"));
+    fleet.run_meeting(author, archive, false);
+    fleet.run_meeting(ahead, archive, false);
+    let mut network = Network { relay: true, ..Network::new(fleet, archive) };
+    network.connect([behind, silent], 1);
+    network.run_for(20);
+    network.links[0].is_stalled = true;
+    network.connect([ahead, behind], 1);
+    network.run_for(20_000);
+    assert!(network.links[1].get_dialer_progress().is_complete);
+    assert_eq!(network.fleet.get_status(behind).held_back_count, 0);
 }
 
 #[test]

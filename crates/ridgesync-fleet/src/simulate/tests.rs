@@ -269,6 +269,12 @@ fn a_share_of_the_campaign_passes() {
 }
 
 #[test]
+fn a_pushed_entry_whose_causal_past_the_budget_refused_shows_in_the_same_meeting() {
+    let (report, _) = campaign::check_seed(214, TinyKind::Direct).unwrap();
+    report.ensure_no_late_delivery().unwrap();
+}
+
+#[test]
 fn a_share_of_the_campaign_without_direct_meetings_passes() {
     let path_counts: Vec<PathCounts> = (0..24)
         .into_par_iter()
