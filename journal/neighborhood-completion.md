@@ -61,8 +61,8 @@ The last two rows have a shorter final phase, and the lead's changes to full rel
 
 - **One request.** A transaction has 2.2 slices, so two scopes repeat many headers, and send a move between them by value: 2.77 million entries became 2.24 million. [Release 0.3](neighborhoods.md)
   reverted this for its CPU time. Stream 19 is gone.
-- **Hold-back.** A session whose urgent turn was taken asked for its neighborhood before it had named its boards, so the peer could not apply `backlog_limit`. That is from reading the
-  code: completion alone removed the meeting with the peak. Relay requests now wait for the first `CatchUp`. The drop above 4,500 still runs only once a minute.
+- **Hold-back.** A session whose urgent turn was taken asked for its neighborhood before it had named its boards, so the peer could not apply `backlog_limit`. A directed test confirms
+  that, but completion alone removed the meeting with the peak. Relay requests now wait for the first `CatchUp`. The drop above 4,500 still runs only once a minute.
 - **Uploads.** A tablet sent all unarchived entries of its cut before the archive had answered, up to 1 MiB. Of uploads above 56 kB the archive lacked about 330 entries, a tenth, and the slowest
   catch-up spent 4 of its 14 s on 81 kB. The limit is now 96 KiB of bodies, about 20 kB on the link. It was not simulated by itself.
 

@@ -75,3 +75,40 @@ ridgesync fleet generate --seed 1 --tablets 4 --tablets-per-crew 2 --boards 4 --
     --meeting-rate 0.1 --replica-changes-per-day 0 --relays-only --final-rounds 1 --gateways --couriers 1 -o chain.jsonl
 ridgesync fleet simulate chain.jsonl --retention-s 86400
 ```
+
+## Closing the review's four gaps
+
+| # | Gap | Change | Result |
+|---|---|---|---|
+| 16 | The bound is tested only at the end | The flood's rules are applied at the end of each meeting, up to 512 devices. A pair that is due and not shown is *late*. | Late seeds, below |
+| 17 | Only archives answer | In a direct meeting, a tablet that stores all of another's active boards answers it, on any link and after any eviction. That exchange ends later by its boards' bytes. Answers of holders through relays are still not required: the engine asks for those after four days. | No seed ends with an undelivered pair |
+| 18 | A join voids the answer | Only a joined board that has become active does. After that no engine can advance without the new board's history. | No failure |
+| 19 | A relay owes nothing unless every board fits | Only the boards of the tablets that can reach it other than through an archive must fit. | No failure |
+
+The quarter of a budget that rule 15 reserves stays. Without it, seed 59 of `--relays-only` ended with 534 undelivered pairs at `5197110`.
+
+Lateness fails only `fleet campaign --deadlines`, because the engine documents up to three more round trips. It found one fault, in seed 214: a tablet with a full budget refused pushed
+entries, and asked for nothing when a later push on its own board depended on them. The request compared its state with the peer's last inventory, and now does with all that the peer is known to have.
+
+| Late at `2dca297` | Situation |
+|---|---|
+| 146, of 400 | The courier knew the tablet, the history had expired, and it carried no snapshots. |
+| `--relays-only` 13 and 93, of 200 | A wiped archive, behind relays with a budget of 120 kB. |
+| `--relays-only` 20 | A restored archive. Its gateway had had a full disk, and did not take the entries again from their author. |
+| `--relays-only` 67 | Tablets without a relay budget meet each other. |
+
+These situations are read from the scenarios; only 146 was traced. Nobody else has reviewed changes 16 to 19.
+
+## Paths that no campaign reached
+
+| Path | Why not | What reaches it |
+|---|---|---|
+| `stream_cancelled` | A small fleet's history ends before a link is measured. | `--backlogs`: 2,500 transactions on links of 500 or 1,000 B/s |
+| `transfer_resumed` | A transfer of a few kB is one TLS record. Short windows, and 1,000 transactions, gave 0 in 130 seeds. | The same, with a stall each minute in windows of 20 minutes: 5 in 12 seeds |
+| `dictionary_failed` | Correct devices have equal boards. | `--dictionary-faults` gives a real decoder other boards |
+
+## Settling with forks
+
+With `--reorder-window-s`, 1 of 401 devices settled. A tablet that meets a conflict between two steps of a long catch-up writes a repair, also in the second final round: 218 did among 200 tablets.
+The archive answered those with repairs of its own, the last when the forks were merged at the scenario's end, and a device settles only after the archive's last write. Forks on unshared links now merge when they end,
+and fleets of more than 100 tablets get four final rounds.
