@@ -221,6 +221,24 @@ impl<S: Store> Replica<S> {
         }
     }
 
+    /// Discards the staged mutations.
+    pub fn roll_back(&mut self) {
+        self.store.roll_back();
+        // A commit that reported a failure may still be on the disk, so its dots are never used again.
+        let has_committed = |writer: &mut WriterId| {
+            self.state.whole.get_prefix_length(*writer) != self.flushed.0.whole.get_prefix_length(*writer)
+        };
+        self.failed_writer = self.failed_writer.max(self.writer.take_if(has_committed));
+        self.state = State::clone(&self.flushed.0);
+        self.publish_state();
+        self.journal_record.clear();
+        self.changes.clear();
+        self.frontier = Frontier::default();
+        self.unchecked_boards = self.state.active.clone();
+        self.has_unchecked_changes = true;
+        self.searched_boards.clear();
+    }
+
     /// Runs `mutation`, and rolls back to the last flush if it fails.
     fn run_staged<T>(
         &mut self,
@@ -228,20 +246,7 @@ impl<S: Store> Replica<S> {
     ) -> Result<T, StoreError> {
         let result = self.forget_damaged_entries().and_then(|()| mutation(self));
         if let Err(error) = &result {
-            self.store.roll_back();
-            // A commit that reported a failure may still be on the disk, so its dots are never used again.
-            let has_committed = |writer: &mut WriterId| {
-                self.state.whole.get_prefix_length(*writer) != self.flushed.0.whole.get_prefix_length(*writer)
-            };
-            self.failed_writer = self.failed_writer.max(self.writer.take_if(has_committed));
-            self.state = State::clone(&self.flushed.0);
-            self.publish_state();
-            self.journal_record.clear();
-            self.changes.clear();
-            self.frontier = Frontier::default();
-            self.unchecked_boards = self.state.active.clone();
-            self.has_unchecked_changes = true;
-            self.searched_boards.clear();
+            self.roll_back();
             if let StoreError::DamagedEntries(range) = error {
                 self.damaged.push(*range);
             }

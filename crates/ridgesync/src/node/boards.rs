@@ -19,7 +19,7 @@ impl Node {
         closed: Option<bool>,
         request_id: Option<String>,
     ) -> Result<Dot> {
-        let write = self.writer().write(move |context| {
+        let write = self.writer().write_once(request_id.clone(), move |context| {
             let update = BoardUpdate { name: name.as_deref(), closed };
             context.replica.update_board(board, update, request_id.as_deref(), context.now)
         });
@@ -43,7 +43,9 @@ impl Node {
     /// Commits a transaction that removes the conflicts `ids` from the list of each device that it reaches.
     pub async fn accept_conflicts(&self, ids: Vec<ConflictId>, request_id: Option<String>) -> Result<Dot> {
         self.writer()
-            .write(move |context| context.replica.accept_conflicts(&ids, request_id.as_deref(), context.now))
+            .write_once(request_id.clone(), move |context| {
+                context.replica.accept_conflicts(&ids, request_id.as_deref(), context.now)
+            })
             .await
     }
 }

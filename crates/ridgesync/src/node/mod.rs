@@ -187,7 +187,7 @@ impl Node {
         request_id: Option<String>,
     ) -> Result<BoardId> {
         let name = name.into();
-        let write = self.writer().write(move |mut context| {
+        let write = self.writer().write_once(request_id.clone(), move |mut context| {
             let board = context.replica.create_board_once(&name, request_id.as_deref())?;
             // After a repeated request, the flushed view has the board, with its membership already mirrored.
             if context.replica.view().get_board_info(board).name.is_none() {
@@ -227,7 +227,7 @@ impl Node {
         // The last reference stays with the caller, so that the writer thread does not spend its time freeing them.
         let operations = Arc::new(operations);
         let shared = operations.clone();
-        let write = self.writer().write(move |context| {
+        let write = self.writer().write_once(request_id.clone(), move |context| {
             context.replica.commit_if(&shared, &preconditions, request_id.as_deref(), context.now)
         });
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
@@ -235,12 +235,16 @@ impl Node {
 
     /// Returns the outcome of the write with `request_id`, or `None` if it has not taken effect so far.
     pub async fn find_request(&self, request_id: String) -> Result<Option<RequestOutcome>> {
-        self.writer().write(move |context| context.replica.find_request(&request_id)).await
+        self.writer()
+            .write_once(Some(request_id.clone()), move |context| context.replica.find_request(&request_id))
+            .await
     }
 
     /// Returns what became of the write with `request_id`. If it has not taken effect, it never will.
     pub async fn resolve_request(&self, request_id: String) -> Result<RequestOutcome> {
-        self.writer().write(move |context| context.replica.resolve_request(&request_id)).await
+        self.writer()
+            .write_once(Some(request_id.clone()), move |context| context.replica.resolve_request(&request_id))
+            .await
     }
 
     /// Runs one meeting with the device at `address`, which is `HOST:PORT`. With `relay` off, it downloads

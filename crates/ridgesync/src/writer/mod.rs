@@ -73,7 +73,18 @@ impl Writer {
         &self,
         write: impl FnMut(WriteContext<'_>) -> Result<T, ReplicaError> + Send + 'static,
     ) -> Result<T> {
-        self.call(|reply| Request::Local(Box::new(LocalWriteFn { write, result: None, reply }))).await
+        self.write_once(None, write).await
+    }
+
+    /// Like [`Writer::write`], for a `write` that only returns the outcome of `request_id` if that has one. That
+    /// result is durable already, so it is returned even if the flush fails.
+    pub(crate) async fn write_once<T: Send + 'static>(
+        &self,
+        request_id: Option<String>,
+        write: impl FnMut(WriteContext<'_>) -> Result<T, ReplicaError> + Send + 'static,
+    ) -> Result<T> {
+        self.call(|reply| Request::Local(Box::new(LocalWriteFn { write, request_id, result: None, reply })))
+            .await
     }
 
     /// Returns once `deliveries` are applied as far as possible, durable and published.

@@ -52,12 +52,16 @@ pub(super) trait LocalWrite: Send {
     /// Stages the write and keeps its result. Runs again if the flush fails and the cause is removed.
     fn stage(&mut self, context: WriteContext<'_>) -> Result<(), StoreError>;
 
+    /// If the store has an outcome for it, [`LocalWrite::stage`] returns that and stages nothing.
+    fn get_request_id(&self) -> Option<&str>;
+
     /// Sends the kept result if the flush succeeded, and otherwise its error.
     fn reply(self: Box<Self>, flush_result: Result<(), StoreError>);
 }
 
 pub(super) struct LocalWriteFn<T, F> {
     pub write: F,
+    pub request_id: Option<String>,
     pub result: Option<Result<T, ReplicaError>>,
     pub reply: Reply<T>,
 }
@@ -72,6 +76,10 @@ where
             Err(ReplicaError::Store(error)) => Err(error.clone()),
             _ => Ok(()),
         }
+    }
+
+    fn get_request_id(&self) -> Option<&str> {
+        self.request_id.as_deref()
     }
 
     fn reply(self: Box<Self>, flush_result: Result<(), StoreError>) {

@@ -5,6 +5,7 @@ use std::fs;
 use std::io::Write;
 use std::process::Command;
 
+use ridgesync::core::RequestOutcome;
 use ridgesync::{Node, NodeConfig};
 
 use crate::support::*;
@@ -66,7 +67,8 @@ async fn a_full_disk_drops_relay_data_first_and_recovers() {
     let mut filler = fs::File::create(mount_point.join("filler")).unwrap();
     while filler.write_all(&[1; 4096]).is_ok() {}
 
-    let mut count = 0;
+    let first = node.commit(build_increment(board, 0), Some("first".into())).await.unwrap();
+    let mut count = 1;
     let error = loop {
         match node.commit(build_increment(board, 50_000), None).await {
             Ok(_) => count += 1,
@@ -77,6 +79,17 @@ async fn a_full_disk_drops_relay_data_first_and_recovers() {
     assert_eq!((error.code(), status.replica.relay_bytes, status.disk.is_full), ("storage_full", 0, true));
     assert!(count > 100, "only {count} commits fitted in the space of the relay data");
     assert_eq!(read_count(&node, board), Some(count));
+
+    // A repeated request keeps its result when it shares a flush with a write that does not fit.
+    while filler.write_all(&[1; 4096]).is_ok() {}
+    for _ in 0..20 {
+        let commit_large = || node.commit(build_increment(board, 200_000), None);
+        let repeated = node.commit(build_increment(board, 0), Some("first".into()));
+        let (earlier, later, repeated, resolved) =
+            tokio::join!(commit_large(), commit_large(), repeated, node.resolve_request("first".into()));
+        count += i64::from(earlier.is_ok()) + i64::from(later.is_ok());
+        assert_eq!((repeated.unwrap(), resolved.unwrap()), (first, RequestOutcome::Committed { id: first }));
+    }
 
     // A meeting whose data cannot be stored is not complete, and the peer is not told otherwise.
     while filler.write_all(&[1; 4096]).is_ok() {}

@@ -188,8 +188,18 @@ impl EventLoop {
                 break;
             }
         }
-        writes.into_iter().for_each(|write| write.reply(result.clone()));
+        for mut write in writes {
+            let result = result.clone().or_else(|error| self.repeat_known_request(&mut *write).ok_or(error));
+            write.reply(result);
+        }
         Ok(())
+    }
+
+    /// After a roll-back, gives `write` the outcome of its request, if an earlier flush has stored one.
+    fn repeat_known_request(&mut self, write: &mut dyn LocalWrite) -> Option<()> {
+        let (now, replica) = (self.clock.now(), self.replica());
+        replica.find_request(write.get_request_id()?).ok()??;
+        write.stage(WriteContext { replica, now, needs_advance: &mut false }).ok()
     }
 
     fn commit_local_writes(&mut self, writes: &mut [Box<dyn LocalWrite>]) -> Result<(), StoreError> {
@@ -308,7 +318,7 @@ impl EventLoop {
     /// Publishing wakes every session, so a flush that changed nothing publishes nothing.
     fn flush(&mut self) -> Result<(), StoreError> {
         let now = self.clock.now();
-        restore_own_entries(self.replica(), now)?;
+        restore_own_entries(self.replica(), now).inspect_err(|_| self.replica().roll_back())?;
         let changes = self.replica().flush()?;
         let commit_count = self.store().get_commit_count();
         let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
