@@ -9,7 +9,8 @@ use crate::session::wire::SetCode;
 /// The sets that each direction keeps between two messages.
 const SET_COUNT: usize = 4;
 
-/// The nearest set is searched among this many whose sizes are closest.
+/// The nearest set is searched among this many whose sizes are closest, and the largest. Each of the closest can lack
+/// days of writers that the largest has.
 const CANDIDATE_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
@@ -77,7 +78,9 @@ impl<Set: WireSet> SetTable<Set> {
         let mut rows: Vec<_> = self.list_rows().collect();
         rows.sort_by_key(|(_, row)| row.size.abs_diff(size));
         rows.dedup_by(|(_, left), (_, right)| left.size == right.size && left.set == right.set);
-        let candidates = rows.into_iter().take(CANDIDATE_COUNT).map(|(id, row)| (id, row.set.clone()));
+        let largest = rows.iter().skip(CANDIDATE_COUNT).max_by_key(|(_, row)| row.size);
+        let candidates =
+            rows.iter().take(CANDIDATE_COUNT).chain(largest).map(|(id, row)| (*id, row.set.clone()));
         let nearest =
             candidates.chain([(0, Set::default())]).min_by_key(|(_, other)| set.estimate_cost(other));
         nearest.expect("the empty set is a candidate")
@@ -143,5 +146,23 @@ impl<Set: WireSet> SetTable<Set> {
     fn list_rows(&self) -> impl Iterator<Item = (u32, &Row<Set>)> {
         let sent = self.sent.rows.iter().rev().map(|row| (2 * row.number + 1, row));
         sent.chain(self.received.rows.iter().rev().map(|row| (2 * row.number + 2, row)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DeviceId, Dot, DotSet, WriterId};
+
+    /// A cut of one device with `run_count` runs of one entry each.
+    fn create_cut(run_count: u32) -> DotSet {
+        DotSet::from_prefixes((0..run_count).map(|run| Dot::new(WriterId::new(DeviceId(1), run), 1)))
+    }
+
+    #[test]
+    fn a_set_is_coded_against_its_superset_if_the_sets_of_closer_sizes_lack_writers() {
+        let mut table = SetTable::new(&[&create_cut(1_000)]);
+        (100..103).for_each(|run_count| _ = table.push_sent(create_cut(run_count)));
+        assert_eq!(table.find_nearest(&create_cut(400)).1, create_cut(1_000));
     }
 }
