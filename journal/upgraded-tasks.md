@@ -35,10 +35,15 @@ The same register solves finding 43. Hiding a losing copy (10607bf) broke `corre
 2. Seed 4294969987 lost an edit for good, also on a device that stored every board. A repair of 0.3.0 in which a delete won had left the key of the delete's board settled, so
    a later move never led back to an edit there. 0.3.0 made that slot due, and 0.4 did not. It does again, for items without a birth.
 3. One round repaired one item per id, and a step had four rounds. So of twenty boards with a stranded edit of their own `1`, sixteen showed the old value.
-4. Finding 44 was the view that a node publishes at its start. It was the migrated state, which the first flush then repaired.
+4. Finding 44 was the view that a node publishes at its start. It was the migrated state, which the first flush then repaired. That flush now comes first. If it fails on
+   a full disk, reads get its boards from memory (finding 49).
 5. A task could move into the slot that its twin had left, and the two merged. The mover now applies the same test for different creates.
 6. A move to such a slot was a delete and a create, which lost a concurrent edit, and two of those merged on their destination. It now moves a *successor*, whose birth
    names the source board, and the deleted slot passes later edits on to it.
+7. At first a successor and a concurrent ordinary move both stayed, silently (audit finding 48). The successor's delete is now repeated above that move. A final delete in the
+   slot would also have destroyed an unrelated item that a device on 0.3.0 moves there.
+8. *The mark of a merge can be an ordinary tombstone.* Whether a device sets it depends on the order. A repair listed it, and the task stayed pending for good on the devices
+   without it (`two-archives` from 0.3.0, seed 32). No operation lists it now, and the model has a workload with reused ids across the upgrade.
 
 The model judges tasks without a birth on every device now, and has a workload with two twins.
 
@@ -47,4 +52,4 @@ The model judges tasks without a birth on every device now, and has a workload w
 Two items without a birth that concurrent moves take to one board share a slot, and merge. Separate slots need the create stamp in the key, which the edits of 0.3.0
 do not carry, and routing by the slot's own stamp depends on the order of arrival. The merge is now reported as a conflict.
 
-A successor and a concurrent ordinary move of the old task both stay. Making the delete final would destroy an unrelated item that a device on 0.3.0 moves into that slot.
+Two concurrent moves that each need a successor, from two different boards, leave two tasks: nothing joins two births.

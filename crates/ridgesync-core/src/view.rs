@@ -79,7 +79,7 @@ impl View {
 
     /// The items of `board`, or the reason why it cannot be read.
     pub fn get_board(&self, board: BoardId) -> Result<&BoardState, ReplicaError> {
-        self.0.get_board(board)
+        self.boards().get(&board).map_or_else(|| self.0.get_board(board), Ok)
     }
 
     /// Every board that this device knows of, ascending by id.

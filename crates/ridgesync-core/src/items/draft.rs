@@ -51,6 +51,7 @@ impl<'a> Draft<'a> {
 
     pub fn from_slot(id: &'a str, stamp: Stamp, slot: &'a Slot) -> Self {
         let mut data = slot.parse();
+        data.remove_merge_mark();
         // A move is later than the minimum version of the location.
         data.content.absent.retain(|absent| Target::parse(absent.name) != Some(Target::Location));
         let mut draft = Self { incarnation: data.incarnation, content: data.content, ..Self::new(id, stamp) };

@@ -47,7 +47,7 @@ impl<'a> SlotData<'a> {
                 has_changed || has_stranded_value || self.has_unrepaired_key(board, locations)
             }
         };
-        self.remove_inactive_minimums();
+        self.remove_inactive_markers(board);
         self.update_due_flag(board, is_stated, has_location_changed, has_new_value);
     }
 
@@ -76,7 +76,7 @@ impl<'a> SlotData<'a> {
             self.settle_locations(board, locations.iter().copied().filter(|key| key.is_settled));
             has_location_changed |= self.has_unrepaired_key(board, locations);
         }
-        self.remove_inactive_minimums();
+        self.remove_inactive_markers(board);
         self.update_due_flag(board, is_base && !is_due, has_location_changed, has_new_value);
     }
 

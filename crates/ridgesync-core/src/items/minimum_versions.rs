@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 
 use super::{
-    AbsentField, Address, Birth, Content, Effect, Register, SliceOperation, SlotData, StampedField, ValueRef,
+    AbsentField, Address, Birth, Content, Effect, Location, Register, SliceOperation, SlotData, StampedField,
+    ValueRef,
 };
 use crate::{BoardId, Stamp};
 
@@ -79,8 +80,12 @@ pub(super) fn is_version_marker(name: &[u8]) -> bool {
 
 impl<'a> SlotData<'a> {
     /// Removes the minimum versions that are reached or void. Both are final, so the result does not depend on the order.
+    /// Also removes the mark of a merge once the task has left `board`.
     #[inline]
-    pub(super) fn remove_inactive_minimums(&mut self) {
+    pub(super) fn remove_inactive_markers(&mut self, board: BoardId) {
+        if self.has_merged_items() && !self.is_located(board) {
+            self.remove_merge_mark();
+        }
         if self.list_minimums().next().is_some() {
             let mut absent = self.content.absent.clone();
             absent.retain(|field| Minimum::parse(field).is_none_or(|minimum| self.is_below(minimum)));
@@ -156,13 +161,25 @@ impl<'a> SlotData<'a> {
     }
 
     /// The encoded repair that merges `content` into this slot, and changes no location.
-    pub(super) fn encode_repair<'b>(&self, mut content: Content<'b>) -> Vec<u8>
+    pub(super) fn encode_repair<'b>(&self, content: Content<'b>) -> Vec<u8>
+    where
+        'a: 'b,
+    {
+        self.encode_repair_with_keys(content, SmallVec::new())
+    }
+
+    /// The encoded repair that merges `content` and `locations` into this slot.
+    pub(super) fn encode_repair_with_keys<'b>(
+        &self,
+        mut content: Content<'b>,
+        locations: SmallVec<[Location; 2]>,
+    ) -> Vec<u8>
     where
         'a: 'b,
     {
         content.created = self.content.created;
         let (item, birth, incarnation, mut bytes) = (self.id, self.birth, self.incarnation, Vec::new());
-        let effect = Effect::Repair { content, locations: SmallVec::new() };
+        let effect = Effect::Repair { content, locations };
         SliceOperation { item, birth, incarnation, stated_count: None, time: None, effect }.write(&mut bytes);
         bytes
     }

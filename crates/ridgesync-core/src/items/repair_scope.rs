@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use super::minimum_versions::Target;
+use super::minimum_versions::{MERGED_FIELD, Target};
 use super::{
     BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData, ValueRef,
 };
@@ -185,9 +185,11 @@ impl<'a> RepairScope<'a> {
     }
 }
 
-/// The registers of `slot`, which is on `board`, without the minimum versions, which concern only that copy.
+/// The registers of `slot`, which is on `board`, without those that concern only that copy.
 fn list_fields<'a>(board: BoardId, slot: &SlotData<'a>) -> impl Iterator<Item = Register<'a>> {
-    slot.content.registers(board).filter(|field| Target::parse(field.name).is_none())
+    slot.content
+        .registers(board)
+        .filter(|field| Target::parse(field.name).is_none() && field.name != MERGED_FIELD)
 }
 
 /// The other boards that the open keys of `slot`, which is on `board`, name.

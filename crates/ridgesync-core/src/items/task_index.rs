@@ -10,7 +10,7 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
-use super::succession::encode_late_edits;
+use super::succession::build_succession_repair;
 use super::unjoined_copies::UnjoinedCopies;
 use super::{Birth, BoardMap, BoardState, ItemKey, Slot, parse_slice};
 use crate::BoardId;
@@ -79,9 +79,9 @@ impl TaskIndex {
         let mut changed = Vec::new();
         self.insert_changed_slots(&earlier, boards, |slot| changed.push(slot));
         changed.sort_unstable_by_key(|(hash, ..)| *hash);
-        let late_edits = (changed.iter().filter(|(.., slot)| slot.key().birth == Birth::Unknown))
-            .filter_map(|&(_, board, slot)| Some((board, encode_late_edits(&boards[&board], board, slot)?)));
-        let mut inconsistencies = Inconsistencies { slots: Vec::new(), operations: late_edits.collect() };
+        let successions = (changed.iter().filter(|(.., slot)| slot.key().birth == Birth::Unknown))
+            .filter_map(|&(_, board, slot)| build_succession_repair(boards, board, slot));
+        let mut inconsistencies = Inconsistencies { slots: Vec::new(), operations: successions.collect() };
         for changes in changed.chunk_by_mut(|left, right| left.0 == right.0) {
             changes.sort_unstable_by_key(|(_, board, slot)| (slot.key(), !slot.is_due(), *board));
             for changes in changes.chunk_by(|left, right| left.2.key() == right.2.key()) {
@@ -89,7 +89,7 @@ impl TaskIndex {
             }
         }
         inconsistencies.slots.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
-        // A slice has one operation per key. Late edits come first, and change the slot, so that it is checked again.
+        // A slice has one operation per key. Those of successions come first, and change the slot, so that it is checked again.
         let operations = &mut inconsistencies.operations;
         operations.sort_by(|left, right| (read_key(&left.1), left.0).cmp(&(read_key(&right.1), right.0)));
         operations.dedup_by(|left, right| (read_key(&left.1), left.0) == (read_key(&right.1), right.0));

@@ -85,11 +85,18 @@ impl SlotData<'_> {
         }
     }
 
-    /// Whether two items merged in this slot, and the result has not moved since.
+    /// Whether two items merged in this slot, and the result has not left it since.
     #[inline]
     pub(super) fn has_merged_items(&self) -> bool {
-        self.birth == Birth::Unknown
-            && self.content.fields.iter().any(|field| field.name == MERGED_FIELD && field.arrival == Stamp(0))
+        self.birth == Birth::Unknown && self.content.fields.iter().any(|field| field.name == MERGED_FIELD)
+    }
+
+    /// Removes the mark of a merge. Whether a device sets it depends on the order of application, so no operation may list it.
+    #[inline]
+    pub(super) fn remove_merge_mark(&mut self) {
+        if self.has_merged_items() {
+            self.content.fields.retain(|field| field.name != MERGED_FIELD);
+        }
     }
 
     /// Whether this copy of a task without a birth, and the slot `other` with its id, cannot come from one create.

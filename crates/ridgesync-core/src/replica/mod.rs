@@ -110,6 +110,8 @@ pub struct Replica<S> {
     has_unchecked_changes: bool,
     /// Set by [`Replica::fork`]. The original writes the repairs.
     is_fork: bool,
+    /// What clients read while a full disk prevents the conversion of an earlier release's store.
+    unconverted_boards: Option<BoardMap>,
     downloads: Downloads,
     /// The update count at which the cached boards and snapshots were last measured.
     measured_update_count: Option<u64>,
@@ -125,15 +127,27 @@ impl<S: Store> Replica<S> {
         let state = persistence::load_state(&config, &store)?;
         debug_assert_eq!(state.check_invariants(&state), Ok(()), "after recovery");
         let mut replica = Self::from_state(config, store, state);
-        // An earlier release left conflicts unrepaired, so the first view would show them. A full disk must not prevent reads.
-        if replica.state.volatile.needs_first_save_point
-            && !replica.state.boards.is_empty()
-            && let Err(error) = replica.flush()
-            && error != StoreError::Full
-        {
-            return Err(error);
+        if replica.state.volatile.needs_first_save_point && !replica.state.boards.is_empty() {
+            replica.convert_store()?;
         }
         Ok(replica)
+    }
+
+    /// Repairs what an earlier release left inconsistent, before the first view shows it. If the disk is full, reads get
+    /// the repaired boards from memory. Nothing can change them until a flush has succeeded.
+    fn convert_store(&mut self) -> Result<(), StoreError> {
+        let mut repaired_boards = None;
+        let result = self.run_staged(Self::repair_inconsistent_tasks).and_then(|()| {
+            self.state.update_client_boards();
+            repaired_boards = Some(self.state.volatile.client_boards.clone());
+            self.flush()
+        });
+        if result.as_ref().is_err_and(|error| *error == StoreError::Full) {
+            self.unconverted_boards = repaired_boards;
+            self.publish_state();
+            return Ok(());
+        }
+        result.map(drop)
     }
 
     fn from_state(config: ReplicaConfig, store: S, mut state: State) -> Self {
@@ -162,6 +176,7 @@ impl<S: Store> Replica<S> {
             task_index,
             has_unchecked_changes: true,
             is_fork: false,
+            unconverted_boards: None,
             downloads: Downloads::default(),
             measured_update_count: None,
             cache_cutoff_s: 0,
@@ -190,6 +205,14 @@ impl<S: Store> Replica<S> {
     /// Makes the staged mutations durable, and returns the steps that users may now see.
     pub fn flush(&mut self) -> Result<Vec<Change>, StoreError> {
         self.run_staged(|replica| {
+            // A repeated request stages nothing, so its answer does not wait for the space that the conversion needs.
+            if replica.unconverted_boards.is_some()
+                && replica.state.volatile.needs_first_save_point
+                && replica.journal_record.is_empty()
+                && replica.state.counters == replica.flushed.0.counters
+            {
+                return replica.store.commit();
+            }
             replica.has_unchecked_changes = true;
             replica.repair_inconsistent_tasks()?;
             replica.apply_board_updates()?;
@@ -257,6 +280,10 @@ impl<S: Store> Replica<S> {
     fn publish_state(&mut self) {
         self.state.volatile.removal_count = self.store.get_removal_count();
         self.state.update_client_boards();
+        self.unconverted_boards.take_if(|_| !self.state.volatile.needs_first_save_point);
+        if let Some(boards) = &self.unconverted_boards {
+            self.state.volatile.client_boards = boards.clone();
+        }
         self.flushed = View(Arc::new(self.state.clone()));
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
     BoardMap, BoardState, Inconsistencies, Item, ItemKey, Operation, OperationError, TaskIndex, Value,
-    build_repair, build_slices, coalesce_entries, collect_slices, validate_slice,
+    build_repair, build_slices, coalesce_entries, collect_slices, parse_slice, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -71,6 +71,16 @@ impl Network {
     pub fn try_commit(&mut self, device: usize, operations: &[Operation]) -> Result<Stamp, OperationError> {
         let stamp = self.next_stamp(device);
         let slices = build_slices(&self.devices[device].boards, operations, stamp)?;
+        // Release 0.3 has no successors, which take a second operation on the source.
+        let mut keys = slices
+            .iter()
+            .flat_map(|(board, slice)| parse_slice(slice).map(|operation| (*board, operation.birth)));
+        let successor =
+            keys.find(|(_, birth)| self.devices[device].is_released && birth.generation() >= 1 << 31);
+        drop(keys);
+        if let Some((board, _)) = successor {
+            return Err(OperationError::ItemExists { board, item: operations[0].target().1.into() });
+        }
         self.append_entry(
             device,
             if self.devices[device].is_released { downgrade_slices(slices) } else { slices },

@@ -30,6 +30,9 @@ enum Workload {
     /// Like the former, with two tasks that release 0.3 created with one id, stamp and content. One moves among the odd
     /// boards and one among the even. The archive is never lost.
     TwinsAcrossUpgrade,
+    /// Also creates the id on any board, under both releases. Items without a birth can merge, so only the outcome is
+    /// judged: all devices are equal, and no task is pending. The archive is never lost.
+    ReusedAcrossUpgrade,
     /// An archive expires deleted tasks at any age. The archive is never lost.
     ConcurrentWithExpiry,
     /// A create can be concurrent with the expiry of a task that has its birth.
@@ -120,12 +123,13 @@ impl Execution {
         let has_expiry =
             matches!(workload, Workload::ConcurrentWithExpiry | Workload::ConcurrentWithCreatesAndExpiry);
         let has_twins = workload == Workload::TwinsAcrossUpgrade;
-        let keeps_archive = has_expiry || has_twins;
+        let has_namesakes = has_twins || workload == Workload::ReusedAcrossUpgrade;
+        let keeps_archive = has_expiry || has_namesakes;
         let archive = (transport == Transport::CoalescedSteps || keeps_archive).then_some(replica_sets.len());
         replica_sets.extend(archive.map(|_| boards));
         let mut network = Network::new(&replica_sets);
         network.devices.iter_mut().for_each(|device| {
-            device.is_released = has_twins || workload == Workload::ConcurrentAcrossUpgrade
+            device.is_released = has_namesakes || workload == Workload::ConcurrentAcrossUpgrade
         });
         archive.into_iter().for_each(|archive| network.make_archive(archive));
         let mut execution = Self { network, workload, records: Vec::new(), rng, reads: BTreeMap::new() };
@@ -185,7 +189,9 @@ impl Execution {
             (8, None)
                 if matches!(
                     self.workload,
-                    Workload::ConcurrentWithCreates | Workload::ConcurrentWithCreatesAndExpiry
+                    Workload::ConcurrentWithCreates
+                        | Workload::ConcurrentWithCreatesAndExpiry
+                        | Workload::ReusedAcrossUpgrade
                 ) =>
             {
                 create_task(board, ID, &[(name, rng.random_range(0..999))])
@@ -365,7 +371,8 @@ impl Execution {
     }
 
     fn list_tasks(&self) -> BTreeSet<(Birth, u64)> {
-        self.records.iter().map(|record| (record.birth, record.twin)).collect()
+        let records = self.records.iter().filter(|_| self.workload != Workload::ReusedAcrossUpgrade);
+        records.map(|record| (record.birth, record.twin)).collect()
     }
 
     fn list_records(&self, task: (Birth, u64)) -> impl Iterator<Item = &Record> + Clone {
@@ -380,6 +387,9 @@ impl Execution {
             let mut snapshot = BoardState::default();
             snapshot.apply_difference(board, &state.to_difference(board));
             check(snapshot == *state, Failure::Nondeterministic)?;
+            check(state.pending_tasks().next().is_none(), Failure::NeedlessPending).inspect_err(|_| {
+                self.print_history(&[(board, state.clone())].into_iter().collect(), 0..self.network.log.len())
+            })?;
             check(
                 boards.entry(board).or_insert(snapshot).items(board).eq(state.items(board)),
                 Failure::Nondeterministic,
@@ -407,6 +417,7 @@ fn assert_no_failures(seed_count: u64) {
         Workload::ConcurrentWithCreates,
         Workload::ConcurrentAcrossUpgrade,
         Workload::TwinsAcrossUpgrade,
+        Workload::ReusedAcrossUpgrade,
         Workload::ConcurrentWithExpiry,
         Workload::ConcurrentWithCreatesAndExpiry,
     ];
@@ -437,7 +448,7 @@ fn devices_show_one_copy_with_every_edit() {
 }
 
 #[test]
-#[ignore = "4,620,000 executions, or 15.4 times RIDGESYNC_SEED_COUNT"]
+#[ignore = "5,280,000 executions, or 17.6 times RIDGESYNC_SEED_COUNT"]
 fn devices_show_one_copy_with_every_edit_on_many_seeds() {
     assert_no_failures(std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap()));
 }

@@ -116,6 +116,25 @@ fn an_edit_follows_a_concurrent_move_to_a_board_whose_slot_belongs_to_another_ta
 }
 
 #[test]
+fn such_a_move_beats_a_concurrent_one_and_keeps_its_edits() {
+    let other_board = BoardId(5);
+    for is_later in [false, true] {
+        let mut network = create_twins([1, 2], &[W, other_board]);
+        let mut commits = [
+            (0, vec![move_task(W, "t", X)]),
+            (1, vec![move_task(W, "t", other_board), set_field(other_board, "t", "b", Some(3))]),
+        ];
+        commits.rotate_left(usize::from(is_later));
+        commits.iter().for_each(|(device, operations)| _ = network.commit(*device, operations));
+        network.deliver_until_converged();
+        let actual = [X, other_board].map(|board| read_task(&network, 0, board));
+        assert_eq!(actual, [json!({"a": 2, "b": 3}), json!(null)], "is_later {is_later}");
+        let conflicts = network.devices[0].boards[&other_board].list_conflicts(other_board);
+        assert!(matches!(conflicts[..], [Conflict::SupersededMove { to, .. }] if to == other_board));
+    }
+}
+
+#[test]
 fn two_tasks_that_concurrent_moves_merge_are_reported_until_the_result_moves() {
     let destination = BoardId(5);
     let mut network = create_twins([1, 2], &[Z, W, destination]);
