@@ -1,5 +1,6 @@
 //! The process's allocator: the system's, which keeps a node small, or mimalloc, which makes a large simulation
-//! (journal/simulator.md), import, export or gateway (journal/gateway-cpu.md) faster.
+//! (journal/simulator.md), import, export, gateway (journal/gateway-cpu.md) or archive
+//! (journal/archive-capacity.md) faster.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -26,7 +27,7 @@ pub fn enable_mimalloc() {
 /// at once, and its threads would queue for the single arena that keeps a tablet small. Never returns.
 pub async fn select_allocator_by_role(node: &Node) {
     loop {
-        if node.info().is_archive || node.view().has_own_boards() {
+        if node.view().has_own_boards() {
             IS_MIMALLOC_ENABLED.store(false, Ordering::Relaxed);
         } else if !node.list_sessions().is_empty() {
             enable_mimalloc();

@@ -190,7 +190,7 @@ pub(crate) fn split_bodies(headers: Vec<(Dot, Stamp, usize)>, mut bodies: Bytes)
         .collect()
 }
 
-fn write_body<'a>(
+pub(crate) fn write_body<'a>(
     body: &mut Vec<u8>,
     dependencies: Option<&[Dot]>,
     slices: impl IntoIterator<Item = (BoardId, &'a [u8])>,

@@ -9,6 +9,9 @@ use super::{
 };
 use crate::{BoardId, Entry, Stamp};
 
+/// A board's slots are prefetched if it has at most this many for each operation.
+const MAX_PREFETCH_FACTOR: usize = 4;
+
 /// An operation with the stamp of its entry, or with `None` if that entry is later than the run.
 type StampedOperation<'a> = (Option<Stamp>, SliceOperation<'a>);
 
@@ -51,6 +54,11 @@ pub fn coalesce_entries<'a>(
     difference
 }
 
+/// Reads the start of each slot. The cache misses of this loop overlap, unlike those of a loop that parses them.
+pub(crate) fn prefetch_slots(state: &BoardState) {
+    std::hint::black_box(state.slots().fold(0, |sum, slot| sum ^ slot.as_bytes()[0]));
+}
+
 fn coalesce_board(
     board: BoardId,
     state: &BoardState,
@@ -58,6 +66,9 @@ fn coalesce_board(
     latest: Stamp,
     output: &mut Vec<u8>,
 ) {
+    if operations.len() * MAX_PREFETCH_FACTOR >= state.slot_count() {
+        prefetch_slots(state);
+    }
     let mut operations: Vec<_> = operations.iter().collect();
     operations.sort_by_key(|(_, operation)| operation.key());
     for operations in operations.chunk_by(|left, right| left.1.key() == right.1.key()) {

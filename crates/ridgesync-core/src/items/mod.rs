@@ -35,6 +35,7 @@ mod value;
 
 pub use board::{BoardMap, BoardState, apply_entry};
 pub use coalesce::coalesce_entries;
+pub(crate) use coalesce::prefetch_slots;
 pub use content::{AbsentField, Content, Register};
 pub use difference::{Difference, SlotDifference};
 pub use encoding::{Address, Field, Location, StampedField};

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
 use foldhash::HashSet;
 
 use crate::board_set::BoardFilter;
 use crate::causality::{Edge, WriterIndices, push_edges, reduce_heads};
+use crate::entry::{split_bodies, write_body};
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
 use crate::varint::{Reader, write_prefixed};
@@ -23,7 +23,7 @@ const RESERVE_DIVISOR: usize = 8;
 
 const NO_LIMITS: (usize, usize) = (usize::MAX, usize::MAX);
 
-/// Bodies are aligned to this length, so that 32-bit offsets cover 32 GiB for each writer.
+/// The operations of each slice are aligned to this length, so that 32-bit offsets cover 32 GiB for each writer.
 const WORD_LENGTH: usize = 8;
 
 /// Cloning costs one reference count per writer.
@@ -42,24 +42,15 @@ struct Run {
     stamps: Vec<(u32, Stamp)>,
     edges: Vec<Edge>,
     slices: Vec<Slice>,
-    bodies: Bodies,
-}
-
-/// The length-prefixed bodies of trimmed entries. Selected entries share this memory.
-#[derive(Clone, Debug, Default)]
-struct Bodies(Arc<Vec<u8>>);
-
-impl AsRef<[u8]> for Bodies {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
+    /// The length-prefixed operations of `slices`.
+    operations: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug)]
 struct Slice {
     board: BoardId,
     sequence: u32,
-    /// The start of its entry in `Run::bodies`, in units of `WORD_LENGTH`.
+    /// Its start in `Run::operations`, in units of `WORD_LENGTH`.
     word_offset: u32,
 }
 
@@ -93,26 +84,31 @@ impl History {
     }
 
     /// The entries of `dots` that have slices on the boards of `filter`, trimmed to those, ascending by dot.
-    /// An entry is copied only if it has a slice here outside `filter`.
+    /// They share one buffer, which the later passes over them find in the CPU's cache.
     pub fn select_entries(&self, dots: &DotSet, filter: &BoardFilter) -> Vec<Entry> {
-        let (mut entries, mut hits, mut located, mut buffer) =
+        let (mut headers, mut bodies, mut hits, mut located) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for (range, run) in self.list_runs(dots) {
+            hits.clear();
             hits.extend(run.list_slices(range).filter(|slice| filter.contains(slice.board)).copied());
-            hits.dedup_by_key(|slice| slice.sequence);
             // This pass has the cache misses. It does little else, so that they overlap.
-            located.extend(hits.drain(..).map(|slice| run.get_entry(range.writer, slice)));
-            let mut bodies = None;
-            entries.extend(located.drain(..).map(|entry| {
-                if entry.slices().all(|(board, _)| filter.contains(board)) {
-                    let bodies = bodies.get_or_insert_with(|| Bytes::from_owner(run.bodies.clone()));
-                    Entry { dot: entry.dot, stamp: entry.stamp, body: bodies.slice_ref(entry.body) }
-                } else {
-                    entry.trim_into(&mut buffer, |board| filter.contains(board)).to_entry()
-                }
-            }));
+            located.clear();
+            located.extend(hits.iter().map(|slice| (*slice, run.get_operations(*slice))));
+            for slices in located.chunk_by(|(left, _), (right, _)| left.sequence == right.sequence) {
+                let (start, sequence) = (bodies.len(), slices[0].0.sequence);
+                write_body(
+                    &mut bodies,
+                    None,
+                    slices.iter().map(|(slice, operations)| (slice.board, *operations)),
+                );
+                headers.push((
+                    Dot::new(range.writer, sequence),
+                    run.get_stamp(sequence),
+                    bodies.len() - start,
+                ));
+            }
         }
-        entries
+        split_bodies(headers, bodies.into())
     }
 
     /// Adds to `boards` those outside `filter` that entries of `dots` touch, until it has more than `max_count`.
@@ -147,7 +143,7 @@ impl History {
         reduce_heads(heads, base, &self.indices, edges)
     }
 
-    /// Frees all but the stamps, unless another history or a selected entry shares them.
+    /// Frees all but the stamps, unless another history shares them.
     pub fn shrink_to_stamps(&mut self) {
         for run in self.runs.iter_mut().flatten().filter_map(Arc::get_mut) {
             *run = Run { stamps: std::mem::take(&mut run.stamps), ..Run::default() };
@@ -181,7 +177,6 @@ impl History {
     ) -> Result<(), StoreError> {
         let (indices, runs) = (Arc::make_mut(&mut self.indices), &mut self.runs);
         let (mut run, mut author, mut is_left_out) = (Run::default(), WriterId::default(), false);
-        let mut buffer = Vec::new();
         let result = store.scan_dots(dots, &mut |entry| {
             if scope.is_some_and(|scope| !scope.is_touched_by(entry)) {
                 return;
@@ -192,7 +187,7 @@ impl History {
                 (author, is_left_out) = (entry.dot.writer, false);
             }
             if !is_left_out {
-                run.push(entry, indices, &mut buffer, |board| is_kept(entry.dot, board));
+                run.push(entry, indices, |board| is_kept(entry.dot, board));
                 if run.count_bytes() > max_bytes.min(max_run_bytes) {
                     (run, is_left_out) = (Run::default(), true);
                 }
@@ -210,22 +205,15 @@ impl Run {
         &mut self,
         entry: EntryRef<'_>,
         indices: &mut WriterIndices,
-        buffer: &mut Vec<u8>,
         mut is_kept: impl FnMut(BoardId) -> bool,
     ) {
         let sequence = entry.dot.sequence;
         self.stamps.push((sequence, entry.stamp));
         push_edges(&mut self.edges, entry, indices);
-        let (slice_count, word_offset) = (self.slices.len(), count_words(&self.bodies));
-        let trimmed = entry.trim_into(buffer, |board| {
-            let is_kept = is_kept(board);
-            self.slices.extend(is_kept.then_some(Slice { board, sequence, word_offset }));
-            is_kept
-        });
-        if self.slices.len() > slice_count {
-            let bodies = Arc::make_mut(&mut self.bodies.0);
-            write_prefixed(bodies, trimmed.body);
-            bodies.resize(bodies.len().next_multiple_of(WORD_LENGTH), 0);
+        for (board, operations) in entry.slices().filter(|(board, _)| is_kept(*board)) {
+            self.slices.push(Slice { board, sequence, word_offset: count_words(&self.operations) });
+            write_prefixed(&mut self.operations, operations);
+            self.operations.resize(self.operations.len().next_multiple_of(WORD_LENGTH), 0);
         }
     }
 
@@ -238,12 +226,12 @@ impl Run {
         let target = Arc::make_mut(target.get_or_insert_default());
         target.range =
             Some(DotRange { writer, first: target.range.map_or(first, |range| range.first), last });
-        let word_count = count_words(&target.bodies);
+        let word_count = count_words(&target.operations);
         self.slices.iter_mut().for_each(|slice| slice.word_offset += word_count);
         append_exact(&mut target.stamps, &mut self.stamps);
         append_exact(&mut target.edges, &mut self.edges);
         append_exact(&mut target.slices, &mut self.slices);
-        append_exact(Arc::make_mut(&mut target.bodies.0), Arc::make_mut(&mut self.bodies.0));
+        append_exact(&mut target.operations, &mut self.operations);
     }
 
     fn select_stamps(&self, range: DotRange) -> &[(u32, Stamp)] {
@@ -262,10 +250,9 @@ impl Run {
     }
 
     #[inline]
-    fn get_entry(&self, writer: WriterId, slice: Slice) -> EntryRef<'_> {
-        let mut reader = Reader::new(&self.bodies.0[slice.word_offset as usize * WORD_LENGTH..]);
-        let body = reader.read_prefixed().expect("push has written a body at word_offset");
-        EntryRef { dot: Dot::new(writer, slice.sequence), stamp: self.get_stamp(slice.sequence), body }
+    fn get_operations(&self, slice: Slice) -> &[u8] {
+        let mut reader = Reader::new(&self.operations[slice.word_offset as usize * WORD_LENGTH..]);
+        reader.read_prefixed().expect("push has written operations at word_offset")
     }
 
     #[inline]
@@ -273,7 +260,7 @@ impl Run {
         size_of_val(&self.stamps[..])
             + size_of_val(&self.edges[..])
             + size_of_val(&self.slices[..])
-            + self.bodies.0.len()
+            + self.operations.len()
     }
 }
 
@@ -288,8 +275,8 @@ fn select_range<T>(mut rows: &[T], range: DotRange, get_sequence: impl Fn(&T) ->
     rows
 }
 
-fn count_words(bodies: &Bodies) -> u32 {
-    u32::try_from(bodies.0.len() / WORD_LENGTH).expect("a run in memory is under 32 GiB")
+fn count_words(bytes: &[u8]) -> u32 {
+    u32::try_from(bytes.len() / WORD_LENGTH).expect("a run in memory is under 32 GiB")
 }
 
 fn append_exact<T>(target: &mut Vec<T>, source: &mut Vec<T>) {
@@ -389,21 +376,6 @@ mod tests {
             ));
         }
         entries
-    }
-
-    #[test]
-    fn only_entries_with_slices_outside_the_filter_are_copied() -> Result<(), StoreError> {
-        let entries = create_entries(&[(0, 1, 0b0010), (0, 1, 0b0110), (0, 1, 0b0011)]);
-        let dots = entries.iter().map(|entry| entry.dot).collect();
-        let (mut store, mut history) = (MemoryStore::new(), History::default());
-        entries.chunks(1).try_for_each(|entry| store.put_entries(entry))?;
-        history.read_missing(&store, &dots, |_, _| true)?;
-        let filter = BoardFilter::new(&[BoardId(1), BoardId(2)].into_iter().collect());
-        let [first, second] = [(); 2].map(|()| history.select_entries(&dots, &filter));
-        let is_shared =
-            first.iter().zip(&second).map(|(left, right)| left.body.as_ptr() == right.body.as_ptr());
-        assert_eq!(is_shared.collect::<Vec<_>>(), [true, true, false]);
-        Ok(())
     }
 
     proptest! {

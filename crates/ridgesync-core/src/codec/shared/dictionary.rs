@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::items::{
     Birth, BoardMap, Effect, ItemKey, SliceOperation, Slot, StampedField, Tallies, ValueRef, parse_slice,
+    prefetch_slots,
 };
 use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
@@ -27,8 +28,8 @@ pub struct Dictionary {
     boards: BoardMap,
     /// The slices after `from`. Empty on the receiver.
     later: HashMap<BoardId, LaterBoard>,
-    /// By the hash of the item key, the board of its first later move out.
-    first_departures: HashMap<u64, BoardId>,
+    /// By the hash of the item key, the rank of the entry and the board of its first later move out.
+    first_departures: HashMap<u64, (usize, BoardId)>,
     /// The hashes of the keys of the tasks that a later slice moves to one of the boards.
     arrivals: HashSet<u64>,
 }
@@ -124,6 +125,9 @@ impl<'a> Base<'a> {
 /// A search for the destination half of a move reads at most this many operations, so that it is not quadratic.
 const MAX_SEARCHED_OPERATION_COUNT: usize = 16;
 
+/// A board's tables start with room for this many slices at most, since a busy board's name the same slots.
+const MAX_RESERVED_COUNT: usize = 1_024;
+
 /// The name under which a create stamp is recorded. No valid name is equal to it.
 const CREATED: &[u8] = b"\xff";
 
@@ -134,14 +138,23 @@ impl Dictionary {
         let (mut first_departures, mut arrivals) = (HashMap::default(), HashSet::default());
         let mut entries: Vec<&Entry> = later_entries.into_iter().flatten().collect();
         entries.sort_by_key(|entry| entry.stamp);
-        for entry in entries {
-            for (board, slice) in entry.as_ref().slices() {
-                let later = later.entry(board).or_default();
+        // Board by board, the tables that are filled stay in the CPU's cache.
+        let mut slices = Vec::with_capacity(2 * entries.len());
+        for (index, entry) in entries.iter().enumerate() {
+            slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, index, slice)));
+        }
+        slices.sort_unstable_by_key(|&(board, index, _)| (board, index));
+        for slices in slices.chunk_by(|left, right| left.0 == right.0) {
+            let later = later.entry(slices[0].0).or_default();
+            later.slots.reserve(slices.len().min(MAX_RESERVED_COUNT));
+            later.writes.reserve(2 * slices.len().min(MAX_RESERVED_COUNT));
+            for &(board, index, slice) in slices {
                 for operation in parse_slice(slice) {
                     let key_hash = hash_key(operation.key());
-                    later.record_operation(entry, &operation, key_hash);
+                    later.record_operation(entries[index], &operation, key_hash);
                     if matches!(operation.effect, Effect::MoveOut { .. }) {
-                        first_departures.entry(key_hash).or_insert(board);
+                        let first = first_departures.entry(key_hash).or_insert((index, board));
+                        *first = (index, board).min(*first);
                     } else if matches!(operation.effect, Effect::MoveIn { .. }) {
                         arrivals.insert(key_hash);
                     }
@@ -153,7 +166,7 @@ impl Dictionary {
 
     /// On the sender, the board that the task `key` has left first after `from`.
     pub fn find_first_departure(&self, key: ItemKey<'_>) -> Option<BoardId> {
-        self.first_departures.get(&hash_key(key)).copied()
+        self.first_departures.get(&hash_key(key)).map(|(_, board)| *board)
     }
 
     /// On the sender, whether the task of `slot` on `board` arrives on a board after `from`, while no later slice names
@@ -168,9 +181,15 @@ impl Dictionary {
     /// and with whether its fields are certain to be the receiver's.
     pub fn get_slots(&self, board: BoardId) -> impl Iterator<Item = (&Slot, Tallies, bool)> {
         let later_board = self.later.get(&board);
-        self.boards.get(&board).into_iter().flat_map(|state| state.slots()).filter_map(move |slot| {
-            undo_later_slices(slot, later_board).map(|(tallies, is_unchanged)| (slot, tallies, is_unchanged))
-        })
+        self.boards
+            .get(&board)
+            .inspect(|state| prefetch_slots(state))
+            .into_iter()
+            .flat_map(|state| state.slots())
+            .filter_map(move |slot| {
+                undo_later_slices(slot, later_board)
+                    .map(|(tallies, is_unchanged)| (slot, tallies, is_unchanged))
+            })
     }
 
     /// What this side knows of the receiver's content of the item `key` on `board`.
