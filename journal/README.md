@@ -15,6 +15,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [writers-and-vectors](writers-and-vectors.md) | Stamps in seconds, heads of a board, a baseline per peer | Naming a cut **superseded** by set-tables |
 | [writer-table](writer-table.md) | Cuts whose cost follows the devices, not the restarts | |
 | [restart-cost](restart-cost.md) | A cut named by each device's count, and the floor for restarts | Registers **superseded** by set-tables, memory by writer-table |
+| [aged-boards](aged-boards.md) | Returning tasks, heads and gateways after 120 days of history | |
 | [clocks](clocks.md) | A wrong clock does not shift the fleet's times | |
 | [write-offs](write-offs.md) | Declaring a lost transaction empty, and its return | |
 | [hold-back](hold-back.md) | The sender withholds a backlog that the receiver could only hold back | |

@@ -25,4 +25,4 @@ and joins again. It takes a new board from the tablet on the local link where it
 
 - A gateway that met only another gateway never replaced the old snapshot that it had taken from a tablet. Both now use the same requests as a joiner.
 - A gateway has no history from before it joined a board. A tablet that is further behind gets snapshots: on day 30 one took 942 kB, against
-  235 kB from the archive. That is cheap on the camp's Wi-Fi, and a miss on a slow link.
+  235 kB from the archive. That diagnosis was wrong, and a gateway now downloads that history (aged-boards.md).
