@@ -18,6 +18,9 @@ conversion of a SQLite error reads `errno` itself. A stale `errno` can make real
 rebuild. An overwritten one can make a failed read look like damage, so damage must be found twice: by a second open at the start, and by
 an integrity check or a repetition in a running node.
 
+An overwritten one also hid a quota: under load the regression case `disk_quota` refused 41 of 200 commits with `ENOENT`, in every run that lasted over 2 s.
+So after an I/O error without a known cause, the store appends 64 KiB to its reserve to see whether the disk is full.
+
 Options for a read that keeps failing:
 
 | option | result |

@@ -1,15 +1,18 @@
 //! Disk space that is set aside, because deleting rows also writes to the write-ahead log.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
+use super::error::is_space_error;
 use crate::files::open_private_file;
 
 const MIN_LENGTH: u64 = 512 << 10;
 const MAX_LENGTH: u64 = 64 << 20;
 /// A checkpoint can grow the database by this much, or by the length of a longer write-ahead log.
 const CHECKPOINT_LENGTH: u64 = 6 << 20;
+/// More than SQLite writes at once.
+const PROBE_LENGTH: usize = 64 << 10;
 
 /// A file of allocated, unused blocks.
 pub(super) struct Reserve {
@@ -56,6 +59,13 @@ impl Reserve {
             self.length = length;
         }
         Ok(())
+    }
+
+    /// Whether the disk or a quota refuses [`PROBE_LENGTH`] more bytes.
+    pub(super) fn is_disk_full(&mut self) -> bool {
+        let result = self.file.seek(SeekFrom::End(0)).and_then(|_| self.file.write_all(&[0; PROBE_LENGTH]));
+        drop(self.file.set_len(self.length));
+        result.is_err_and(|error| is_space_error(&error))
     }
 
     /// Gives up the part that only an open database needs, which keeps stopped directories small.

@@ -144,7 +144,12 @@ impl StoreWriter {
             DatabaseTransaction::Open => Ok(()),
             DatabaseTransaction::Idle => execute(&self.connection, "BEGIN IMMEDIATE"),
         };
-        let result = begun.and_then(|()| write(&self.connection, &mut self.staged)).map_err(StoreError::from);
+        let result =
+            begun.and_then(|()| write(&self.connection, &mut self.staged)).map_err(|error| match error.0 {
+                // SQLite's rollback can overwrite the `errno` that names a quota.
+                StoreError::Io(_) if self.reserve.is_disk_full() => StoreError::Full,
+                error => error,
+            });
         self.transaction =
             result.clone().map_or_else(DatabaseTransaction::Failed, |()| DatabaseTransaction::Open);
         result
