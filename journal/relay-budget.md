@@ -29,10 +29,15 @@ Boards that together exceed a relay's room stalled too, which a season's camp re
 | change | seeds that stall afterwards |
 |---|---|
 | The fixes above | 4 of 60 |
-| Only whole entries are kept for a refill; trimmed ones had filled the relay. The test's writes during delivery also went from 1,000 to 20 B, since the history between two parts of a rebase must fit in the relay. | 12 of about 220 |
+| Only whole entries are kept for a refill; trimmed ones had filled the relay. I also cut the test's writes during delivery from 1,000 to 20 B, taking the rest for a lack of capacity. | 12 of about 220 |
 | An inventory passes on what is upstream, since a full relay in the middle takes none of it. A relay serves the history above its floor to a peer whose request starts below it. | 7 of about 1,200 |
 | Eviction leaves the latest half of the known cuts, instead of nothing | 6 of about 800: no measured gain by itself |
 | A relay serves the history after any gap, not only after its floor. Before, one eviction upstream left every relay behind it without history until retention moved its own floor. | 2 of 900 |
+| A stale tablet whose snapshots do not match asks for all again, at a later cut. Replacing only the older ones had left the others behind in turn. Outdated snapshots give way to new ones. | 1 of 200 with 1,000 B |
+| A stale crew mate's snapshot does not replace a later one, and a sender gives the latest the room. | None of 300 with 1,000 B |
+
+**Calling it capacity was wrong.** The audit starved a tablet with 9 kB of boards behind relays of 250 kB (finding 46), and the causes were the last two rows. The test has its
+1,000 B again.
 
 ## Options for the deadlock
 

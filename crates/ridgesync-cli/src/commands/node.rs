@@ -47,7 +47,7 @@ pub struct NodeArguments {
     /// Download each transaction of a large catch-up, so that the change stream lists every id; costs bytes
     #[arg(long, env = "RIDGESYNC_NO_COALESCING", value_parser = FalseyValueParser::new())]
     no_coalescing: bool,
-    /// The most that this device stores for other devices' boards, in bytes or as in 64MiB [default: 256MiB]
+    /// What this device keeps for other devices' boards, in bytes or as in 64MiB [default: 256MiB]
     #[arg(long, value_name = "BYTES", env = "RIDGESYNC_RELAY_BUDGET")]
     relay_budget: Option<bytesize::ByteSize>,
     /// After this many bytes a day on uplinks, download only what this device's own boards need; as in 20MB

@@ -204,7 +204,11 @@ impl<S: Store> Replica<S> {
     ) -> Result<(), StoreError> {
         let state = &self.state;
         let (is_accepted, can_rebase) = (state.accepts_origin(&origin), state.needs_rebase());
-        pieces.retain(|(board, _)| is_accepted && (can_rebase || !state.active.contains(*board)));
+        let newer =
+            state.find_newer_snapshots(&pieces.iter().map(|(board, _)| *board).collect(), &origin.cut);
+        pieces.retain(|(board, _)| {
+            is_accepted && (can_rebase || !state.active.contains(*board)) && !newer.contains(*board)
+        });
         if !pieces.is_empty() && !state.snapshots.origins.contains_key(&pieces[0].1.origin_id) {
             self.record(Event::OriginLearned(origin))?;
         }

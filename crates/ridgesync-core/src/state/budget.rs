@@ -96,11 +96,6 @@ impl State {
         if self.is_gateway() { max_bytes } else { max_bytes.min(MAX_CARRIED_BYTES) }
     }
 
-    /// The part of that which is not used.
-    pub fn count_free_snapshot_bytes(&self) -> u64 {
-        self.get_max_cached_bytes().saturating_sub(self.volatile.cached_bytes)
-    }
-
     /// The boards that this device keeps only for others, as active boards or as snapshots.
     pub fn collect_cached_boards(&self) -> BoardSet {
         let staged = self.snapshots.get_staged_boards();
@@ -139,15 +134,19 @@ impl State {
         pieces.chain(self.boards.get(&board)).map(|slots| slots.count_bytes()).sum()
     }
 
-    /// The bytes that a gateway has for the snapshots of `boards`. Boards that a device waits for displace the others.
-    pub fn count_claimable_snapshot_bytes(&self, boards: &BoardSet) -> u64 {
+    /// The bytes for snapshots of `boards` from a peer that shows `peer_visible`. Those that a device waits for displace
+    /// the boards that none waits for, and outdated snapshots unless the peer is as far behind.
+    pub fn count_claimable_snapshot_bytes(&self, boards: &BoardSet, peer_visible: &DotSet) -> u64 {
         let requested = self.neighborhood.collect_requested_boards();
-        if !boards.is_subset(&requested) {
-            return self.count_free_snapshot_bytes() + self.snapshots.count_staged_bytes(boards);
+        let mut kept = self.collect_cached_boards().difference(boards);
+        if boards.is_subset(&requested) {
+            kept = kept.intersection(&requested);
+            if self.find_recent_cut().is_subset(peer_visible) {
+                kept = kept.difference(&self.find_outdated_snapshots(&kept));
+            }
         }
-        let used_bytes =
-            requested.difference(boards).iter().map(|board| self.count_cached_bytes(board)).sum();
-        self.get_max_cached_bytes().saturating_sub(used_bytes)
+        self.get_max_cached_bytes()
+            .saturating_sub(kept.iter().map(|board| self.count_cached_bytes(board)).sum())
     }
 
     /// Archived entries outside the neighborhood leave this much of the budget to more urgent relay data.

@@ -41,6 +41,10 @@ struct OpenLag {
 impl State {
     /// Updates `lag` at the end of a meeting. `previous_s` is the time of the one before with the same peer.
     pub(super) fn update_lag(&mut self, previous_s: Option<u64>, wall_s: u64) {
+        // Replacing only the older snapshots would leave the others behind in turn, so all are asked for again.
+        if self.has_mismatched_snapshots() {
+            self.stale_until = self.stale_until.join(&self.archived);
+        }
         let news = (self.archived.count_dots(), self.get_latest_news_s());
         let since_s = self.get_current_age().map_or(wall_s, |age| age.time_s.min(wall_s));
         let (shown_count, lag) = (self.find_evictable().count_dots(), &mut self.lag);

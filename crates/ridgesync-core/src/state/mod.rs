@@ -13,6 +13,7 @@ mod neighborhood;
 mod prepared_boards;
 mod reports;
 mod slice_batch;
+mod snapshot_needs;
 mod snapshots;
 mod stored;
 mod transfer;

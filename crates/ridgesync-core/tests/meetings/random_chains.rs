@@ -77,16 +77,16 @@ impl Execution {
         self.network.fleet.pass_time(3_600);
     }
 
-    /// Commits `count` transactions that each add 1 on a board and write `length` bytes to a field.
-    fn write_transactions(&mut self, count: usize, length: usize) {
+    /// Commits `count` transactions that each add 1 on a board and overwrite a long field.
+    fn write_transactions(&mut self, count: usize) {
         let device = *[&self.tablets[..], &[DISPATCHER]].concat().choose(&mut self.random).unwrap();
         for _ in 0..count {
             let (fleet, index) = (&mut self.network.fleet, self.random.random_range(0..BOARDS.len()));
             let name = BOARDS.as_bytes()[index].into();
             if fleet.get_count(device, name).is_some() {
                 let (board, field) =
-                    (fleet.boards[&name], format!("{length}-{}", self.random.random_range(0..FIELD_COUNT)));
-                let text = self.counts[index].to_string().repeat(length)[..length].to_owned();
+                    (fleet.boards[&name], self.random.random_range(0..FIELD_COUNT).to_string());
+                let text = self.counts[index].to_string().repeat(FIELD_LENGTH)[..FIELD_LENGTH].to_owned();
                 let operations = json!([
                     {"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 1},
                     {"op": "set", "board": board, "item": "supply", "fields": {field: text}},
@@ -115,7 +115,7 @@ impl Execution {
             6..9 => fleet.pass_day(),
             9..11 => fleet.change_replica_set(tablet, &board, ""),
             11 => fleet.change_replica_set(tablet, "", &board),
-            12..22 => self.write_transactions(15, FIELD_LENGTH),
+            12..22 => self.write_transactions(15),
             22..26 => self.run_round_trip(),
             _ => {
                 let link = *self.links.choose(&mut self.random).unwrap();
@@ -141,8 +141,7 @@ impl Execution {
     fn require_delivery(&mut self, write_count: usize) {
         let counts = self.counts.clone();
         for _ in 0..MAX_ROUND_TRIP_COUNT {
-            // Snapshots that arrive in parts need the history in between, which must fit in the relays.
-            self.write_transactions(write_count, 20);
+            self.write_transactions(write_count);
             self.run_round_trip();
             if self.list_lagging_devices(&counts).is_empty() {
                 return;

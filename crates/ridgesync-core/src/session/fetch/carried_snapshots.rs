@@ -4,7 +4,6 @@ use super::needs::{CARRIED_SNAPSHOTS, Situation};
 use super::requests::request_snapshots;
 use crate::session::channel::Inputs;
 use crate::session::wire::Request;
-use crate::state::State;
 use crate::{BoardSet, DotSet};
 
 /// Asks for the snapshots of the nearest open join requests that lack any, or have only outdated ones. `requested` has
@@ -20,7 +19,7 @@ pub fn request_carried_snapshots(situation: &Situation<'_>, requested: &[BoardSe
     }
     let carried = candidates.intersection(snapshots.get_complete_boards());
     let replaceable = carried.difference(situation.refreshed_boards);
-    let outdated = find_outdated_boards(state, &replaceable);
+    let outdated = state.find_outdated_snapshots(&replaceable);
     let stranded = find_stranded_boards(situation, &carried).intersection(&replaceable);
     let missing = candidates.difference(&carried).union(&outdated).union(&stranded);
     let boards =
@@ -29,29 +28,8 @@ pub fn request_carried_snapshots(situation: &Situation<'_>, requested: &[BoardSe
     let held_cut =
         snapshots.list_staged_cuts(&held_boards).fold(DotSet::new(), |union, cut| union.union(cut));
     let held_cut = held_cut.intersection(&state.archived);
-    let byte_limit = state.count_free_snapshot_bytes() + snapshots.count_staged_bytes(&held_boards);
+    let byte_limit = state.count_claimable_snapshot_bytes(&boards, &situation.peer.visible);
     request_snapshots(state, &boards, (held_boards, held_cut), byte_limit)
-}
-
-/// A snapshot is of use only while the history after it can be had, and the entries that its heads name.
-fn find_outdated_boards(state: &State, carried: &BoardSet) -> BoardSet {
-    let recent_cut = state
-        .retention_checkpoints
-        .iter()
-        .nth_back(1)
-        .map_or(state.relay_floor.clone(), |(_, cut)| cut.join(&state.relay_floor));
-    let available = state.archived.union(&state.whole);
-    let lacks_heads =
-        |board: &_| state.snapshots.staged[board].iter().any(|piece| !piece.heads.is_subset(&available));
-    BoardSet::union_all(state.snapshots.group_by_cut(carried).map(|(cut, boards)| {
-        if !recent_cut.is_subset(cut) {
-            boards
-        } else if cut.is_subset(&available) {
-            BoardSet::default()
-        } else {
-            boards.iter().filter(lacks_heads).collect()
-        }
-    }))
 }
 
 /// Those of `carried` whose snapshots the peer has left with a gap below its own cut. It has them only as state.
@@ -60,9 +38,5 @@ fn find_stranded_boards(situation: &Situation<'_>, carried: &BoardSet) -> BoardS
     if carried.is_empty() || situation.open_streams.first().is_some_and(|open| *open < CARRIED_SNAPSHOTS) {
         return BoardSet::default();
     }
-    let goal = situation.peer.visible.intersection(&state.archived).difference(&state.whole);
-    let groups = state.snapshots.group_by_cut(carried);
-    BoardSet::union_all(
-        groups.map(|(cut, boards)| state.coverage.find_uncovered_boards(&boards, &goal.difference(cut))),
-    )
+    state.find_uncovered_snapshots(carried, &situation.peer.visible.intersection(&state.archived))
 }

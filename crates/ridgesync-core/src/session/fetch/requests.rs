@@ -155,7 +155,7 @@ fn request_needed_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let needed =
         if situation.has_active_response() { state.list_needed_snapshots() } else { state.joining.clone() };
     let boards = needed.difference(&round.snapshot_boards).difference(situation.deferred_boards);
-    request_own_snapshots(state, boards.difference(state.snapshots.get_complete_boards()))
+    request_own_snapshots(situation, boards.difference(state.snapshots.get_complete_boards()))
 }
 
 /// Asks again where a staged snapshot is still blocked: its holder may have been lost with its entries.
@@ -172,19 +172,26 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let blocked: BoardSet = state.find_blocked_snapshots().iter().filter(is_replaceable).collect();
     let boards = blocked.union(&find_boards_without_custody(state));
     request_own_snapshots(
-        state,
+        situation,
         boards.difference(situation.refreshed_boards).difference(situation.deferred_boards),
     )
 }
 
-fn request_own_snapshots(state: &State, boards: BoardSet) -> Option<Request> {
+fn request_own_snapshots(situation: &Situation<'_>, boards: BoardSet) -> Option<Request> {
+    let state = situation.inputs.state;
+    if boards.is_empty() {
+        return None;
+    }
     // A gateway asks first for the boards that a device waits for.
     let requested = boards.intersection(&state.neighborhood.collect_requested_boards());
     let boards = if state.is_gateway() && !requested.is_empty() { requested } else { boards };
     // After a write-off a snapshot at the same cut differs from the board.
     let held_cut = if state.shows_written_off() { DotSet::new() } else { state.visible.to_dots() };
-    let byte_limit =
-        if state.is_gateway() { state.count_claimable_snapshot_bytes(&boards) } else { u64::MAX };
+    let byte_limit = if state.is_gateway() {
+        state.count_claimable_snapshot_bytes(&boards, &situation.peer.visible)
+    } else {
+        u64::MAX
+    };
     request_snapshots(state, &boards, (boards.intersection(&state.active), held_cut), byte_limit)
 }
 

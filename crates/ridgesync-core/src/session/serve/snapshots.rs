@@ -1,6 +1,6 @@
 //! Sends snapshots: state transfers from the empty cut.
 
-use std::cmp::max_by_key;
+use std::cmp::{Reverse, max_by_key};
 use std::collections::{BTreeMap, VecDeque};
 
 use super::source::Source;
@@ -54,7 +54,7 @@ impl SnapshotSource {
         };
         let stored = state.active.union(&state.snapshots.collect_kept_boards());
         let served = if state.is_archive { stored.union(&request.held_boards) } else { stored };
-        let (mut boards, mut free_bytes, mut has_more) = (Vec::new(), request.byte_limit, false);
+        let mut boards = Vec::new();
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
@@ -70,20 +70,22 @@ impl SnapshotSource {
                 pieces.retain(|piece| piece.end.as_ref().is_none_or(|end| end > resume_id));
                 pieces.iter_mut().take(1).for_each(|piece| piece.start.clone_from(resume_id));
             }
-            if pieces.is_empty() || (is_held && !pieces.iter().any(&mut is_newer)) {
-                continue;
+            if !pieces.is_empty() && (!is_held || pieces.iter().any(&mut is_newer)) {
+                boards.push((board, pieces));
             }
-            let length = pieces.iter().map(|piece| piece.slots.count_bytes()).sum();
-            match free_bytes.checked_sub(length) {
-                Some(remaining_bytes) => free_bytes = remaining_bytes,
-                None => {
-                    has_more = true;
-                    continue;
-                }
-            }
-            boards.push((board, pieces));
         }
-        boards.sort_by_key(|(_, pieces)| pieces[0].origin_id);
+        // The latest snapshots get the room, or a stale holder's would keep them out of a small relay.
+        let mut entry_counts = BTreeMap::new();
+        boards.sort_by_cached_key(|(_, pieces)| {
+            let id = pieces[0].origin_id;
+            (Reverse(*entry_counts.entry(id).or_insert_with(|| origins[&id].cut.count_dots())), id)
+        });
+        let (board_count, mut free_bytes) = (boards.len(), request.byte_limit);
+        boards.retain(|(_, pieces)| {
+            let length = pieces.iter().map(|piece| piece.slots.count_bytes()).sum();
+            free_bytes.checked_sub(length).inspect(|remaining_bytes| free_bytes = *remaining_bytes).is_some()
+        });
+        let has_more = boards.len() < board_count;
         for (id, origin) in &mut origins {
             let pieces = boards.iter().flat_map(|(_, pieces)| pieces).filter(|piece| piece.origin_id == *id);
             let heads = DotSet::from_prefixes(pieces.flat_map(|piece| piece.heads.last_dots()));

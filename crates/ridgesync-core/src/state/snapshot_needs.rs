@@ -1,0 +1,143 @@
+//! Which snapshots a device needs, and which of the staged ones are of use.
+
+use super::{Piece, State};
+use crate::{BoardId, BoardSet, Cut, DotSet};
+
+impl State {
+    /// Whether the active boards must be replaced by snapshots.
+    pub fn needs_rebase(&self) -> bool {
+        (self.shows_written_off() && !self.is_archive) || !self.stale_until.is_subset(&self.visible)
+    }
+
+    /// The boards of which this device needs snapshots for itself.
+    pub fn list_needed_snapshots(&self) -> BoardSet {
+        if self.needs_rebase() { self.joining.union(&self.active) } else { self.joining.clone() }
+    }
+
+    /// Those of them that relays should carry. A stale device leaves out the snapshots that reach `stale_until` while
+    /// any does not, so that a relay with room for a part brings the next part.
+    pub fn find_lacking_snapshots(&self) -> BoardSet {
+        let needed = self.list_needed_snapshots();
+        if !self.needs_rebase() {
+            return needed;
+        }
+        let usable = self.snapshots.get_complete_boards().difference(&self.find_stale_snapshots());
+        needed.difference(&if self.active.is_subset(&usable) {
+            usable.difference(&self.active)
+        } else {
+            usable
+        })
+    }
+
+    /// The active boards whose staged snapshot the log cannot bring to `stale_until`.
+    pub fn find_stale_snapshots(&self) -> BoardSet {
+        self.find_uncovered_snapshots(&self.active, &self.stale_until)
+    }
+
+    /// Those of `boards` whose complete staged snapshot lacks any of `dots` that the log does not cover.
+    pub fn find_uncovered_snapshots(&self, boards: &BoardSet, dots: &DotSet) -> BoardSet {
+        let (groups, dots) = (self.snapshots.group_by_cut(boards), dots.difference(&self.whole));
+        BoardSet::union_all(
+            groups.map(|(cut, boards)| self.coverage.find_uncovered_boards(&boards, &dots.difference(cut))),
+        )
+    }
+
+    /// The cut from which on history can still be had from relays.
+    pub fn find_recent_cut(&self) -> Cut {
+        let checkpoint = self.retention_checkpoints.iter().nth_back(1);
+        checkpoint.map_or(self.relay_floor.clone(), |(_, cut)| cut.join(&self.relay_floor))
+    }
+
+    /// Those of `boards` whose complete staged snapshot is of no use to another device: the history after it, or an
+    /// entry that its heads name, cannot be had.
+    pub fn find_outdated_snapshots(&self, boards: &BoardSet) -> BoardSet {
+        let (recent_cut, available) = (self.find_recent_cut(), self.archived.union(&self.whole));
+        let lacks_heads =
+            |board: &_| self.snapshots.staged[board].iter().any(|piece| !piece.heads.is_subset(&available));
+        BoardSet::union_all(self.snapshots.group_by_cut(boards).map(|(cut, boards)| {
+            if !recent_cut.is_subset(cut) {
+                boards
+            } else if cut.is_subset(&available) {
+                BoardSet::default()
+            } else {
+                boards.iter().filter(lacks_heads).collect()
+            }
+        }))
+    }
+
+    /// Those of `boards` whose complete staged snapshot is of more use than one at `cut`: it has more archived entries,
+    /// and no other that the log lacks. A stale holder's snapshot adds that holder's own entries to any other. A tablet
+    /// that joins a board can show an older snapshot sooner.
+    pub fn find_newer_snapshots(&self, boards: &BoardSet, cut: &DotSet) -> BoardSet {
+        let boards = if self.is_gateway() { boards.clone() } else { boards.difference(&self.joining) };
+        let count_archived = |cut: &DotSet| cut.intersection(&self.archived).count_dots();
+        let is_newer = |staged: &DotSet| {
+            count_archived(staged) > count_archived(cut)
+                && staged.difference(&self.archived).is_subset(&self.whole)
+        };
+        let groups = self.snapshots.group_by_cut(&boards).filter(|(staged, _)| is_newer(staged));
+        BoardSet::union_all(groups.map(|(_, boards)| boards))
+    }
+
+    /// Whether every active board has a recent snapshot, but the log cannot bring them all to one cut.
+    pub fn has_mismatched_snapshots(&self) -> bool {
+        self.needs_rebase()
+            && self.active.is_subset(self.snapshots.get_complete_boards())
+            && self.find_stale_snapshots().is_empty()
+            && self.find_replayable(&self.active, &self.find_rebase_cut()).len() < self.active.len()
+    }
+
+    /// The dots that must become visible before the snapshots of joining boards can be activated.
+    pub fn find_required_dots(&self) -> DotSet {
+        // The heads of a snapshot are within its cut.
+        let groups = self.snapshots.group_by_cut(&self.joining);
+        let boards = BoardSet::union_all(
+            groups.filter(|(cut, _)| !cut.is_subset(&self.visible)).map(|(_, boards)| boards),
+        );
+        let pieces = boards.iter().flat_map(|board| &self.snapshots.staged[&board]);
+        let heads = pieces.flat_map(|piece| piece.heads.last_dots());
+        DotSet::from_prefixes(heads.filter(|dot| !self.visible.contains(*dot)))
+    }
+
+    /// The visible cut joined with the cuts of the staged snapshots of the active boards.
+    pub fn find_rebase_cut(&self) -> Cut {
+        self.snapshots
+            .list_staged_cuts(&self.active)
+            .fold(self.visible.clone(), |joined, cut| joined.join(cut))
+    }
+
+    /// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.
+    pub fn find_blocked_snapshots(&self) -> BoardSet {
+        let staged = self.list_needed_snapshots().intersection(self.snapshots.get_complete_boards());
+        let find_blocked = |boards: BoardSet, cut: Cut| {
+            boards.difference(
+                &self.find_replayable(&boards, &cut).into_iter().map(|(board, _)| board).collect(),
+            )
+        };
+        if staged.is_empty() {
+            return staged;
+        }
+        find_blocked(staged.intersection(&self.joining), self.visible.clone())
+            .union(&find_blocked(staged.intersection(&self.active), self.find_rebase_cut()))
+            .union(&self.find_stale_snapshots().intersection(&staged))
+    }
+
+    /// For each of `boards` that has one, a complete snapshot that the log can bring to `cut`.
+    pub fn find_replayable(&self, boards: &BoardSet, cut: &Cut) -> Vec<(BoardId, &[Piece])> {
+        let candidates = boards.intersection(&self.snapshots.collect_kept_boards());
+        let mut replayable = Vec::new();
+        for (class, covered) in self.coverage.partition(&candidates, &self.whole) {
+            let mut results: foldhash::HashMap<u64, bool> = foldhash::HashMap::default();
+            let mut is_replayable = |piece: &Piece| {
+                let is_covered = || cut.difference(self.snapshots.get_cut(piece)).is_subset(&covered);
+                *results.entry(piece.origin_id).or_insert_with(is_covered) && piece.heads.is_subset(cut)
+            };
+            for board in class.iter() {
+                let snapshot =
+                    self.snapshots.list_complete(board).find(|pieces| pieces.iter().all(&mut is_replayable));
+                replayable.extend(snapshot.map(|pieces| (board, pieces)));
+            }
+        }
+        replayable
+    }
+}
