@@ -8,6 +8,7 @@
 
 mod entries;
 mod history;
+mod lossy;
 mod table;
 mod transfers;
 
@@ -35,7 +36,7 @@ struct Arguments {
     from_hour: f64,
     #[arg(long, default_value_t = 72.0)]
     to_hour: f64,
-    /// Also measure a resumed transfer, joins and entry streams.
+    /// Also measure lossy and resumed transfers, joins and entry streams.
     #[arg(long)]
     all: bool,
 }

@@ -10,6 +10,7 @@ use ridgesync_core::items::{BoardMap, BoardState, Difference, SlotData, SlotDiff
 use ridgesync_core::varint::Reader;
 use ridgesync_core::{BoardId, Entry};
 
+use crate::lossy::Loss;
 use crate::table::Table;
 
 const FRAME_LENGTH: usize = 8192;
@@ -27,7 +28,7 @@ struct Transfer<'a> {
 pub fn measure_catch_up(
     boards: [&BoardMap; 2],
     entries: &[Entry],
-    resumes: bool,
+    measures_variants: bool,
     table: &mut Table,
 ) -> Result<f64> {
     let ([receiver_boards, sender_boards], scope) = (boards, Vec::from_iter(boards[0].keys().copied()));
@@ -37,7 +38,13 @@ pub fn measure_catch_up(
         Transfer { context, receiver_boards, sender_boards, later_entries: entries, difference };
     let frames = transfer.measure("difference", table)?;
     count_new_elements(receiver_boards, &transfer.difference, table)?;
-    if resumes {
+    if measures_variants {
+        for loss in Loss::ALL {
+            let difference = loss.apply_to(&transfer.difference, receiver_boards)?;
+            let lossy = Transfer { context: transfer.context.clone(), difference, ..transfer };
+            let saved_length = frames.concat().len() as f64 - lossy.encode_frames().concat().len() as f64;
+            table.add_cell(format!("  less with Loss::{loss:?}"), saved_length);
+        }
         let mut encoder = transfer.create_encoder();
         let sent_length: usize =
             (0..frames.len() / 2).filter_map(|_| Some(encoder.encode_frame(FRAME_LENGTH)?.len())).sum();
