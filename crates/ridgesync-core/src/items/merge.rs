@@ -33,6 +33,7 @@ impl<'a> SlotData<'a> {
             Effect::Repair { content, locations } => {
                 let previous = self.location().filter(|key| key.board == Some(board));
                 let has_changed = self.merge_repaired_locations(board, locations, previous);
+                self.end_repaired_compression(board, content, locations);
                 let winner = self.location();
                 let is_covered = (self.locations.iter())
                     .filter(|key| Some(**key) == winner || key.is_open_elsewhere(board))
@@ -48,6 +49,7 @@ impl<'a> SlotData<'a> {
             }
         };
         self.remove_inactive_markers(board);
+        self.end_shown_compression(board);
         self.update_due_flag(board, is_stated, has_location_changed, has_new_value);
     }
 
@@ -56,6 +58,9 @@ impl<'a> SlotData<'a> {
         let SlotData { is_due, tallies, incarnation, content, locations, counters, .. } = &difference.change;
         let is_base = self.tallies.slice_count == difference.base_count;
         self.tallies.merge(*tallies);
+        if difference.change.is_compressed {
+            self.start_compression(board, &difference.change, is_base);
+        }
         if tallies.task_balance > 0 {
             self.mark_merge(board, *incarnation, content);
         }
@@ -77,6 +82,7 @@ impl<'a> SlotData<'a> {
             has_location_changed |= self.has_unrepaired_key(board, locations);
         }
         self.remove_inactive_markers(board);
+        self.end_shown_compression(board);
         self.update_due_flag(board, is_base && !is_due, has_location_changed, has_new_value);
     }
 
@@ -109,7 +115,9 @@ impl<'a> SlotData<'a> {
             || has_location_changed
             || (has_new_value && (self.has_departed(board) || self.may_be_unlinked()));
         // A slot that names no other board has nobody to inform.
-        self.is_due = (is_due && !is_stated && self.names_other_board(board)) || self.has_overruled_move();
+        self.is_due = (is_due && !is_stated && self.names_other_board(board))
+            || self.has_overruled_move()
+            || self.may_hide_arrival(board);
     }
 
     /// Whether the task is deleted, and no key may lead a later move back to its values. A repair of a release before 0.4

@@ -48,8 +48,12 @@ impl<'a> RepairScope<'a> {
         scope
     }
 
-    /// Whether the boards show the task twice, although it is deleted, or without a value that one of them knows of.
+    /// Whether the boards show the task twice, although it is deleted, or without a value that one of them knows of; or
+    /// may hide a copy that other holders show.
     pub fn is_inconsistent(&self) -> bool {
+        if self.slots.iter().any(|(board, slot)| slot.may_hide_arrival(*board)) {
+            return true;
+        }
         let Some(winner) = self.find_winner() else { return false };
         let mut located = self.slots.iter().filter(|(board, slot)| slot.is_located(*board));
         located.any(|(board, slot)| {

@@ -15,6 +15,7 @@ use crate::varint::{Reader, write_prefixed, write_signed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};
 
 const IS_SHOWN: u8 = 1;
+/// In a slot without counters, which is then not shown, it stands for [`SlotData::is_compressed`].
 const IS_SUPPLY: u8 = 2;
 const IS_DUE: u8 = 4;
 const MAY_HAVE_CONFLICT: u8 = 8;
@@ -43,6 +44,8 @@ pub struct SlotData<'a> {
     pub incarnation: Stamp,
     /// Whether other boards may lack what this slot knows. It can depend on the order of application.
     pub is_due: bool,
+    /// Whether it has a key or field stamps from a later slot of its task, which no slice on its board has.
+    pub is_compressed: bool,
     /// Sums over the applied slices.
     pub tallies: Tallies,
     /// The part that moves and repairs copy to other boards.
@@ -253,7 +256,7 @@ impl<'a> SlotData<'a> {
                 if self.content.absent.is_empty() { IS_SHOWN } else { IS_PENDING },
             ) | get_flag(self.birth != Birth::Unknown, HAS_BIRTH)
                 | get_flag(has_extension, HAS_EXTENSION)
-                | get_flag(!self.counters.is_empty(), IS_SUPPLY)
+                | get_flag(!self.counters.is_empty() || self.is_compressed, IS_SUPPLY)
                 | get_flag(self.is_due, IS_DUE)
                 | get_flag(may_have_conflict, MAY_HAVE_CONFLICT),
         );
@@ -291,6 +294,7 @@ impl<'a> SlotData<'a> {
         read_list_into(reader, created, &mut self.content.fields)?;
         read_list_into(reader, created, &mut self.locations)?;
         read_list_into(reader, created, &mut self.counters)?;
+        self.is_compressed = flags & IS_SUPPLY != 0 && self.counters.is_empty();
         self.content.absent.clear();
         if flags & HAS_EXTENSION != 0 {
             self.content.read_addresses(Location::find_winning_address(&self.locations), reader)?;

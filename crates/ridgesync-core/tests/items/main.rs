@@ -4,6 +4,7 @@ mod conflicts;
 mod expiry;
 mod formats;
 mod network;
+mod path_compression;
 mod released_rules;
 mod repair_model;
 mod transactions;

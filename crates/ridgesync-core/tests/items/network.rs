@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
     BoardMap, BoardState, Inconsistencies, Item, ItemKey, Operation, OperationError, TaskIndex, Value,
-    build_repair, build_slices, coalesce_entries, collect_slices, parse_slice, validate_slice,
+    build_repair, build_slices, coalesce_entries, collect_slices, compress_paths, parse_slice,
+    validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -141,7 +142,7 @@ impl Network {
         let entries: Vec<Entry> = archive.applied.difference(&device.applied).map(to_entry).collect();
         for (index, step) in entries.chunks(step_length).enumerate() {
             let later_entries = entries.iter().skip((index + 1) * step_length);
-            for (board, bytes) in coalesce_entries(step, later_entries, &archive.boards) {
+            for (board, bytes) in compress_paths(&coalesce_entries(step, later_entries, &archive.boards)) {
                 device
                     .boards
                     .get_mut(&board)

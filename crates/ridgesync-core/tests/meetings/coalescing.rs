@@ -179,3 +179,36 @@ fn mates_that_need_not_wait_get_their_own_transfers() {
     let counts = [ProtocolPath::TransferShared, ProtocolPath::TransferStarted];
     assert_eq!(counts.map(|path| network.hubs[ARCHIVE].get_path_count(path)), [0, 3]);
 }
+
+#[test]
+fn compressed_records_keep_the_dictionary_valid_after_their_later_boards_are_left() {
+    const TABLET: usize = 3;
+    for seed in 0..12 {
+        let mut fleet = Fleet::new(&["ABCDEF", "ABCDEF", "BCEF", "ABCDE", "A", "A", "*"]);
+        fleet.random = rand::SeedableRng::seed_from_u64(seed);
+        let config = ReplicaConfig::new(DeviceId(TABLET as u32), false, seed);
+        let config = ReplicaConfig { min_coalesced_count: Some(40), ..config };
+        fleet.replicas[TABLET] = Replica::open(config, fleet.replicas[TABLET].store().clone()).unwrap();
+        let mut compressed_count = 0;
+        for left_boards in ["", "", "E", "D", "C", ""] {
+            fleet.change_replica_set(TABLET, "", left_boards);
+            for index in 0..3_000 {
+                commit_random_operation(&mut fleet, if index % 50 == 0 { TABLET } else { index % 3 }, 40);
+                if index >= 2_994 || fleet.random.random_bool(0.1) {
+                    fleet.run_meeting(index % 3, ARCHIVE, false);
+                }
+            }
+            let mut network = Network::new(fleet, ARCHIVE);
+            network.dial_archive(TABLET);
+            network.complete_meetings();
+            assert_eq!(network.hubs[TABLET].get_path_count(ProtocolPath::DictionaryFailed), 0, "seed {seed}");
+            fleet = network.fleet;
+            fleet.run_meeting(TABLET, ARCHIVE, false);
+            assert_current(&fleet, TABLET);
+            let view = fleet.replicas[TABLET].view();
+            let slots = view.boards().values().flat_map(|state| state.slots());
+            compressed_count += slots.filter(|slot| slot.parse().is_compressed).count();
+        }
+        assert!(compressed_count > 0, "seed {seed}");
+    }
+}

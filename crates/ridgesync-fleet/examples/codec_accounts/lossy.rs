@@ -1,12 +1,12 @@
 //! Differences that say less about departed tasks. No receiver may apply them: their lengths only bound what other
 //! item rules could save (journal/forwarding-records.md).
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use anyhow::Result;
-use ridgesync_core::items::{BoardMap, BoardState, Difference, ItemKey, Location, SlotDifference};
+use ridgesync_core::BoardId;
+use ridgesync_core::items::{BoardMap, BoardState, Difference, SlotDifference};
 use ridgesync_core::varint::Reader;
-use ridgesync_core::{BoardId, Stamp};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A shorter id is not replaced by its hash.
@@ -21,12 +21,10 @@ pub enum Loss {
     Id,
     /// The names and stamps of its fields.
     Fields,
-    /// Its own key and stamps for those of the task's last slot in the scope.
-    Path,
 }
 
 impl Loss {
-    pub const ALL: [Self; 4] = [Self::Slot, Self::Id, Self::Fields, Self::Path];
+    pub const ALL: [Self; 3] = [Self::Slot, Self::Id, Self::Fields];
 
     /// The lossy form of `difference`, for a receiver with `boards`.
     pub fn apply_to(self, difference: &Difference, boards: &BoardMap) -> Result<Difference> {
@@ -35,42 +33,25 @@ impl Loss {
             |(_, slot): &(_, SlotDifference<'_>)| format!("{:012x}aaaa", xxh3_64(slot.change.id) >> 16);
         let hashed_ids: Vec<_> = read_slots(difference)?.iter().map(hash_id).collect();
         let slots = read_slots(difference)?;
-        let known_keys: HashSet<_> =
+        let mut kept_keys: HashSet<_> =
             boards.values().flat_map(BoardState::slots).map(|slot| slot.key()).collect();
-        let mut last_slots: HashMap<ItemKey<'_>, (Stamp, bool, usize)> = HashMap::new();
-        for (index, (board, slot)) in slots.iter().enumerate() {
-            if let Some(key) = slot.change.location() {
-                let rank = (key.stamp, !slot.change.has_departed(*board), index);
-                last_slots
-                    .entry(slot.change.key())
-                    .and_modify(|last| *last = rank.max(*last))
-                    .or_insert(rank);
-            }
-        }
+        let staying = slots.iter().filter(|(board, slot)| !slot.change.has_departed(*board));
+        kept_keys.extend(
+            staying.filter(|(_, slot)| !slot.change.locations.is_empty()).map(|(_, slot)| slot.change.key()),
+        );
         let mut result = Vec::new();
-        for (index, (board, slot)) in slots.iter().enumerate() {
-            let (mut slot, key) = (slot.clone(), slot.change.key());
+        for ((board, mut slot), hashed_id) in slots.into_iter().zip(&hashed_ids) {
             let change = &mut slot.change;
-            if change.has_departed(*board) {
-                let (_, ends_in_scope, last_index) = last_slots[&key];
-                let has_passed_through = !ends_in_scope && !known_keys.contains(&key);
-                let (last_board, SlotDifference { change: last, .. }) = &slots[last_index];
-                match (self, last.location().and_then(Location::to_address)) {
-                    (Self::Slot, _) if has_passed_through => continue,
-                    (Self::Id, _) if has_passed_through && key.id.len() >= MIN_HASHED_ID_LENGTH => {
-                        change.id = hashed_ids[index].as_bytes();
-                    }
-                    (Self::Fields, _) => change.content.absent.clear(),
-                    (Self::Path, Some(address)) if last_index != index && !change.is_due && !last.is_due => {
-                        change.locations = [Location::new(Some(address.board), address.stamp)][..].into();
-                        change.content.absent = last.content.without_values(*last_board).absent;
-                        change.content.absent.iter_mut().for_each(|field| field.address = address);
-                        change.content.fields.clear();
-                    }
-                    _ => {}
+            let has_passed_through = change.has_departed(board) && !kept_keys.contains(&change.key());
+            match self {
+                Self::Slot if has_passed_through => continue,
+                Self::Id if has_passed_through && change.id.len() >= MIN_HASHED_ID_LENGTH => {
+                    change.id = hashed_id.as_bytes()
                 }
+                Self::Fields if change.has_departed(board) => change.content.absent.clear(),
+                _ => {}
             }
-            result.push((*board, slot));
+            result.push((board, slot));
         }
         Ok(write_slots(result))
     }

@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use ridgesync_core::codec::{
     ColumnBits, DifferenceDecoder, DifferenceEncoder, SlotPosition, TransferContext,
 };
-use ridgesync_core::items::{BoardMap, BoardState, Difference, SlotData, SlotDifference, coalesce_entries};
+use ridgesync_core::items::{
+    BoardMap, BoardState, Difference, SlotData, SlotDifference, coalesce_entries, compress_paths,
+};
 use ridgesync_core::varint::Reader;
 use ridgesync_core::{BoardId, Entry};
 
@@ -32,7 +34,8 @@ pub fn measure_catch_up(
     table: &mut Table,
 ) -> Result<f64> {
     let ([receiver_boards, sender_boards], scope) = (boards, Vec::from_iter(boards[0].keys().copied()));
-    let difference = table.add_time("coalesce", || coalesce_entries(entries, [], sender_boards));
+    let difference =
+        table.add_time("coalesce", || compress_paths(&coalesce_entries(entries, [], sender_boards)));
     let context = TransferContext { boards: scope.clone(), dictionary_boards: scope, ..Default::default() };
     let mut transfer =
         Transfer { context, receiver_boards, sender_boards, later_entries: entries, difference };

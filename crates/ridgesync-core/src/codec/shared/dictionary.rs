@@ -16,9 +16,10 @@ use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::slots::SlotClass;
 use crate::items::{
-    Birth, BoardMap, Effect, ItemKey, SliceOperation, Slot, StampedField, Tallies, ValueRef, parse_slice,
-    prefetch_slots,
+    Birth, BoardMap, Effect, ItemKey, Location, SliceOperation, Slot, SlotData, StampedField, Tallies,
+    ValueRef, parse_slice, prefetch_slots,
 };
 use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
@@ -170,11 +171,22 @@ impl Dictionary {
     }
 
     /// On the sender, whether the task of `slot` on `board` arrives on a board after `from`, while no later slice names
-    /// that slot. The receiver then has the same fields and the same winning key.
+    /// that slot. The receiver then has the same fields, or later ones if its slot is compressed.
     pub fn is_earlier_record(&self, board: BoardId, slot: &Slot) -> bool {
         let key_hash = hash_key(slot.key());
         self.arrivals.contains(&key_hash)
             && self.later.get(&board).is_none_or(|later| !later.slots.contains_key(&key_hash))
+    }
+
+    /// On the sender, whether the board of `winner` shows the task of `change`, with the same field stamps. No compressed
+    /// slot is then ahead of `change`, so a stamp that it shares with an earlier record is that of the receiver's record.
+    pub fn has_latest_fields(&self, change: &SlotData<'_>, winner: Location) -> bool {
+        let slot = winner.board.and_then(|board| self.boards.get(&board)?.get_slot_by_key(change.key()));
+        slot.filter(|slot| slot.is_located() && !slot.is_due()).is_some_and(|slot| {
+            let (slot, board) = (slot.parse(), BoardId::default());
+            let stamps = slot.content.registers(board).map(|field| (field.name, field.stamp));
+            stamps.eq(change.content.registers(board).map(|field| (field.name, field.stamp)))
+        })
     }
 
     /// The receiver's slots on `board`, ascending by id. Each is this side's copy, with the receiver's tallies,
@@ -195,7 +207,15 @@ impl Dictionary {
     /// What this side knows of the receiver's content of the item `key` on `board`.
     pub fn get_base(&self, board: BoardId, key: ItemKey<'_>) -> Base<'_> {
         let slot = self.boards.get(&board).and_then(|state| state.get_slot_by_key(key));
-        slot.map(|slot| self.parse_base(board, slot)).unwrap_or_default()
+        let Some(slot) = slot else { return Base::default() };
+        let (base, receiver_slot) =
+            (self.parse_base(board, slot), undo_later_slices(slot, self.later.get(&board)));
+        // Either side may have compressed the slot of a task that has left.
+        match receiver_slot.is_some_and(|(tallies, _)| SlotClass::from_tallies(tallies) == SlotClass::Hidden)
+        {
+            true => Base { created: base.created, ..Base::default() },
+            false => base,
+        }
     }
 
     /// Like [`Dictionary::get_base`], for a `slot` that [`Dictionary::get_slots`] has returned.
@@ -220,12 +240,15 @@ impl Dictionary {
         let created = Some(data.content.created)
             .filter(|&created| created.0 != 0 && !find_write(CREATED, created).is_carried);
         let has_all_names = created.is_some() || data.incarnation.0 == 0;
-        let mut base = Base { created, has_all_names, ..Base::default() };
+        let mut base =
+            Base { created, has_all_names: has_all_names && !data.is_compressed, ..Base::default() };
         for register in data.content.registers(board) {
             let (name, stamp) = (register.name, register.stamp);
             let LaterWrite { is_carried, is_listed_first } = find_write(name, stamp);
             let find_moved = || moved?.fields.iter().find(|field| (field.name, field.stamp) == (name, stamp));
-            let (share, value) = if register.value.is_some() && !is_carried {
+            let (share, value) = if data.is_compressed && register.value.is_none() {
+                (Share::Nothing, None)
+            } else if register.value.is_some() && !is_carried {
                 (Share::StampAndValue, register.value)
             } else if is_listed_first && departure.is_some() {
                 (Share::StampAndValue, find_moved().map(|field| field.value))

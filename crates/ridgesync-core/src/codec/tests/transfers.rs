@@ -13,7 +13,7 @@ use crate::codec::{
 };
 use crate::items::{
     Birth, BoardMap, Difference, Location, Operation, SlotData, SlotDifference, StampedField, Value,
-    ValueRef, apply_entry, build_slices, coalesce_entries,
+    ValueRef, apply_entry, build_slices, coalesce_entries, compress_paths,
 };
 use crate::varint::Reader;
 use crate::{BoardId, DecodeError, Dot, DotSet, Entry, Stamp};
@@ -44,7 +44,7 @@ impl Transfer {
                 .map(|dots| history.select_entries(&dots).cloned().collect::<Vec<_>>());
         let (receiver_boards, sender_boards) =
             (history.build_coalesced_boards(&dictionary_cut), history.build_boards(&sender_cut));
-        let mut difference = coalesce_entries(&sent, &unsent, &sender_boards);
+        let mut difference = compress_paths(&coalesce_entries(&sent, &unsent, &sender_boards));
         let mut context = TransferContext { boards: history.boards.clone(), ..Default::default() };
         for &board in &history.boards {
             match history.rng.random_range(0..8) {
@@ -160,7 +160,7 @@ fn the_wire_format_is_unchanged() {
     transfer.assert_round_trip(2048);
     assert_eq!(
         xxhash_rust::xxh3::xxh3_64(&transfer.encode_frames(2048).concat()),
-        17_439_320_332_313_703_037
+        18_200_223_788_333_911_567
     );
 }
 

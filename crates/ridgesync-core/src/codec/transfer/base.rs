@@ -28,8 +28,8 @@ pub struct BaseSlot {
 pub struct ForwardingRecord {
     pub board: BoardId,
     pub slot: Slot,
-    /// The stamp of its winning key. The task's other writes and moves are mostly later.
-    pub departure: Stamp,
+    /// The stamp of its winning key.
+    departure: Stamp,
 }
 
 impl ForwardingRecord {

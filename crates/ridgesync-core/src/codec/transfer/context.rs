@@ -74,6 +74,8 @@ pub struct SlotContext<'a> {
     pub arrival: Stamp,
     /// The create stamp in the slot, or 0.
     pub created: Stamp,
+    /// See [`SlotData::is_compressed`](crate::items::SlotData::is_compressed). It is coded after the location keys.
+    pub is_compressed: bool,
 }
 
 impl SlotContext<'_> {

@@ -88,8 +88,8 @@ struct NameModel {
     /// By the name of the earlier write.
     is_earlier: [BitModel; NAME_CLASS_COUNT],
     is_key: BitModel,
-    /// By whether the slot inherits, and by whether the previous write was, if there is one.
-    is_local: [[BitModel; 3]; 2],
+    /// By whether the slot inherits, whether it is compressed, and whether the previous write was, if there is one.
+    is_local: [[[BitModel; 3]; 2]; 2],
 }
 
 impl FieldModel {
@@ -113,11 +113,14 @@ impl FieldModel {
         self.fields.clear();
         let mut base = base.filter(|_| outcome != Outcome::Updated);
         if let Some(winner) = winner {
-            self.code_earlier_fields(coder, &sources, (item, winner, outcome), state);
+            self.code_earlier_fields(coder, &sources, (slot, item, winner, outcome), state);
             let is_foreign = item.base.as_ref().is_some_and(|(board, _)| *board != slot.board_id);
             base = base.filter(|base| {
                 let is_listed = |name| find_register(&sources, name).is_some();
-                let is_possible = C::IS_ENCODER && base.has_all_names && base.names().all(is_listed);
+                let is_possible = C::IS_ENCODER
+                    && base.has_all_names
+                    && base.names().all(is_listed)
+                    && (!item.has_only_record() || state.base.dictionary.has_latest_fields(source, winner));
                 let source_index = if item.has_only_record() { 3 } else { usize::from(is_foreign) };
                 self.is_inheriting[source_index][outcome as usize].code(coder, is_possible)
             });
@@ -154,7 +157,7 @@ impl FieldModel {
             self.code_explicit_stamps(
                 coder,
                 (&explicit, &names),
-                (slot, item, winner, is_inheriting && !follows_record),
+                (slot, item, winner, [is_inheriting, follows_record]),
                 &mut state.stamps,
             )?;
         }
@@ -214,12 +217,13 @@ impl FieldModel {
         &mut self,
         coder: &mut C,
         sources: &[Register<'_>],
-        (item, winner, outcome): (&ItemHistory, Location, Outcome),
+        (slot, item, winner, outcome): (&SlotContext<'_>, &ItemHistory, Location, Outcome),
         SharedState { items, values, .. }: &SharedState,
     ) {
         // A slot on an earlier board may be later in time.
-        let registers = (items.get_registers(&item.registers).iter())
-            .filter(|register| outcome == Outcome::Located || register.stamp <= winner.stamp);
+        let registers = (items.get_registers(&item.registers).iter()).filter(|register| {
+            outcome == Outcome::Located || slot.is_compressed || register.stamp <= winner.stamp
+        });
         let is_listed =
             |register: &KnownRegister| find_register(sources, values.get_name(register.name)).is_some();
         if registers.clone().next().is_some()
@@ -236,16 +240,21 @@ impl FieldModel {
         &mut self,
         coder: &mut C,
         (sources, names): (&[&Register<'_>], &[NameSymbol]),
-        (slot, item, winner, is_inheriting): (&SlotContext<'_>, &ItemHistory, Option<Location>, bool),
+        (slot, item, winner, [is_inheriting, follows_record]): (
+            &SlotContext<'_>,
+            &ItemHistory,
+            Option<Location>,
+            [bool; 2],
+        ),
         stamps: &mut StampModel,
     ) -> Result<(), DecodeError> {
         coder.set_column(Column::FieldStamps);
         let inherited_count = self.fields.len();
         let key_stamp = winner.map_or(Stamp(0), |winner| winner.stamp);
         let is_located = winner.is_some_and(|winner| winner.board == Some(slot.board_id));
-        let created = if is_inheriting || item.has_only_record() { Stamp(0) } else { slot.created };
+        let created = if is_inheriting { Stamp(0) } else { slot.created };
         let previous_key = item.key_stamps.into_iter().flatten().filter(|&stamp| stamp < key_stamp).max();
-        let lower = previous_key.unwrap_or(item.get_departure()).max(slot.created);
+        let lower = previous_key.unwrap_or(Stamp(0)).max(slot.created);
         let is_written_here = slot.created.0 == 0 || slot.is_created_here() || slot.arrival.0 != 0;
         let pace_class = stamps.get_pace_class().saturating_sub(2).min(2);
         let (mut earlier, mut locality) = (SmallVec::<[(usize, Stamp); MAX_EARLIER_COUNT]>::new(), 0);
@@ -271,7 +280,8 @@ impl FieldModel {
             {
                 key_stamp
             } else {
-                let is_local = &mut model.is_local[usize::from(is_inheriting)][locality];
+                let is_local = &mut model.is_local[usize::from(is_inheriting && !follows_record)]
+                    [usize::from(slot.is_compressed)][locality];
                 let (role, bounds) = match winner {
                     None => (StampRole::Write, Bounds::default()),
                     Some(_)
@@ -280,7 +290,10 @@ impl FieldModel {
                     {
                         (StampRole::Write, Bounds { lower: key_stamp, upper: None })
                     }
-                    Some(_) if is_located => {
+                    Some(_) if slot.is_compressed && is_local.code(coder, source > key_stamp) => {
+                        (StampRole::LaterWrite, Bounds { lower: key_stamp, upper: None })
+                    }
+                    Some(_) if is_located || slot.is_compressed => {
                         (StampRole::ForeignWrite, Bounds { lower, upper: Some(key_stamp) })
                     }
                     Some(_) if is_written_here => {
@@ -288,7 +301,7 @@ impl FieldModel {
                     }
                     Some(_) => (StampRole::MixedWrite, Bounds { lower, upper: Some(key_stamp) }),
                 };
-                locality = 1 + usize::from(role == StampRole::Write);
+                locality = 1 + usize::from(matches!(role, StampRole::Write | StampRole::LaterWrite));
                 self.write_count += usize::from(role != StampRole::ForeignWrite);
                 let stamp = stamps.code(coder, source, role, bounds)?;
                 if earlier.len() < MAX_EARLIER_COUNT {
@@ -350,6 +363,7 @@ impl FieldModel {
         let predict_address = |stamp: Stamp, has_value: bool| match has_value {
             true if outcome == Outcome::Located && stamp <= key.stamp && key.stamp != slot.created => key,
             true => Address { stamp: Stamp(0), board: slot.board_id },
+            false if slot.is_compressed && stamp > key.stamp => Address { stamp: Stamp(0), ..key },
             false => key,
         };
         let is_regular = sources.iter().all(|source| {

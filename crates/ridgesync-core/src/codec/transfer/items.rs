@@ -77,12 +77,6 @@ impl ItemHistory {
     pub fn has_only_record(&self) -> bool {
         self.base.is_none() && self.record.is_some()
     }
-
-    /// A stamp that the item's new keys and fields probably exceed, or 0.
-    #[inline]
-    pub fn get_departure(&self) -> Stamp {
-        self.record.as_ref().map_or(Stamp(0), |record| record.departure)
-    }
 }
 
 struct Item {

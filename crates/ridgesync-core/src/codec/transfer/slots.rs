@@ -28,10 +28,14 @@ pub struct SlotModel {
     /// Whether the incarnation is 0, and else whether it is the create stamp.
     is_incarnation_known: [BitModel; 2],
     locations: LocationModel,
+    /// By whether the winning key names no other board, one outside the scope or one in it, and by whether an earlier slot
+    /// has had its stamp.
+    is_compressed: [[[BitModel; 2]; LINK_COUNT]; 3],
     fields: FieldModel,
     counters: CounterModel,
-    /// By whether the slot has a create stamp, by the pace of the item, and by the slices that the slot shows traces of.
-    slice_counts: [[[[UnaryModel<4>; 6]; 3]; 2]; OUTCOME_COUNT],
+    /// By whether the slot has a create stamp, by the pace of the item, and by the slices that the slot shows traces of. The
+    /// last class is for compressed slots.
+    slice_counts: [[[[UnaryModel<4>; 7]; 3]; 2]; OUTCOME_COUNT],
     has_errors: [[BitModel; 2]; CLASS_COUNT],
     errors: [SignedModel; 3],
     /// By whether the slot has a create stamp, and whether it has a settled key.
@@ -69,7 +73,16 @@ impl SlotModel {
         let tallies = head.base.as_ref().map(|(_, tallies)| *tallies);
         let class = tallies.map_or(CLASS_COUNT - 1, |tallies| SlotClass::from_tallies(tallies) as usize);
         let SlotHead { change_class, arrival, .. } = head;
-        let mut slot = SlotContext { key, board, board_id, class, change_class, arrival, created: Stamp(0) };
+        let mut slot = SlotContext {
+            key,
+            board,
+            board_id,
+            class,
+            change_class,
+            arrival,
+            created: Stamp(0),
+            is_compressed: false,
+        };
         let mut item =
             head.item.map(|item| std::mem::take(state.items.get_history(item))).unwrap_or_default();
         let foreign_board = head.foreign_base.as_ref().map(|(board, _)| *board);
@@ -82,7 +95,7 @@ impl SlotModel {
 
         let has_created = &mut self.has_created[class][classify_link(&slot, &item)][change_class];
         let has_created = head.created.is_none() && has_created.code(coder, change.content.created.0 != 0);
-        let record = item.record.as_ref().map(|record| (record.board, record.slot.clone()));
+        let record = item.record.as_deref().map(|record| (record.board, record.slot.clone()));
         let (dictionary, base_slot) = (state.base.dictionary.clone(), item.base.clone().or(record));
         let parse_base = || base_slot.as_ref().map(|(board, base)| dictionary.parse_base(*board, base));
         let mut base = if has_created { parse_base() } else { None };
@@ -94,7 +107,15 @@ impl SlotModel {
             None => Stamp(0),
         };
         let incarnation = self.code_incarnation(coder, change.incarnation, slot.created);
+        let link = classify_link(&slot, &item);
         let mut keys = self.locations.code(coder, &change.locations, (&slot, &mut item), state)?;
+        let destination = keys.first().and_then(|key| key.board).filter(|&to| to != board_id);
+        let destination_class =
+            destination.map_or(0, |to| 1 + usize::from(state.boards.scope().binary_search(&to).is_ok()));
+        let has_known_key =
+            item.key_stamps.zip(keys.first()).is_some_and(|([_, latest], key)| latest == key.stamp);
+        let is_compressed = &mut self.is_compressed[destination_class][link][usize::from(has_known_key)];
+        slot.is_compressed = is_compressed.code(coder, change.is_compressed);
         if !has_created && !keys.is_empty() {
             base = parse_base();
         }
@@ -118,7 +139,7 @@ impl SlotModel {
             let data = &mut result.change;
             keys.sort_unstable_by_key(|key| key.board);
             (data.id, data.birth, data.incarnation, data.locations) = (key.id, key.birth, incarnation, keys);
-            data.content.created = slot.created;
+            (data.content.created, data.is_compressed) = (slot.created, slot.is_compressed);
             self.fields
                 .list_registers(base.as_ref(), &state.values)
                 .for_each(|register| data.content.push(register));
@@ -183,7 +204,8 @@ impl SlotModel {
         let has_settled_key = usize::from(keys.iter().any(|key| key.is_settled));
         let trace_count = self.fields.write_count + keys.len().saturating_sub(1) * 2;
         let pace_class = slot.change_class.max(pace_class).saturating_sub(2).div_ceil(2);
-        let counts = &mut self.slice_counts[outcome as usize][has_created][pace_class][trace_count.min(5)];
+        let trace_class = if slot.is_compressed { 6 } else { trace_count.min(5) };
+        let counts = &mut self.slice_counts[outcome as usize][has_created][pace_class][trace_class];
         let slice_count = match outcome {
             Outcome::Updated if trace_count == 0 => counts.code(coder, source.change.tallies.slice_count),
             _ => counts.code(coder, source.change.tallies.slice_count.wrapping_sub(1)).wrapping_add(1),

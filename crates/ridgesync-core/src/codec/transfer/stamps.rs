@@ -28,6 +28,8 @@ pub enum StampRole {
     Write,
     /// A write that a move has carried from another board.
     ForeignWrite,
+    /// A write on the board where the task of a compressed slot has ended.
+    LaterWrite,
     /// A write on either.
     MixedWrite,
 }
@@ -138,7 +140,7 @@ impl StampModel {
 
         let (histogram_index, list_index) = match role {
             StampRole::Arrival => (1, 1),
-            StampRole::ForeignWrite => (2, 1),
+            StampRole::ForeignWrite | StampRole::LaterWrite => (2, 1),
             StampRole::MixedWrite => (2, 0),
             StampRole::ForeignCreate => (3, 1),
             StampRole::Create | StampRole::Departure | StampRole::LosingKey | StampRole::Write => (0, 0),

@@ -8,7 +8,7 @@ use super::plan::{Plan, Selection};
 use super::source::Source;
 use crate::board_set::BoardFilter;
 use crate::codec::{References, SlotPosition, TransferContext, encode_dot_set};
-use crate::items::{BoardMap, Difference, coalesce_entries};
+use crate::items::{BoardMap, Difference, coalesce_entries, compress_paths};
 use crate::session::channel::{Channel, Inputs};
 use crate::session::frames::{EntryWriter, SlotWriter, choose_bulk_length, read_references};
 use crate::session::hub::EncodedTransfer;
@@ -317,7 +317,8 @@ fn compute_difference(
         selection.entries.iter().partition(|entry| archived.contains(entry.dot));
     let (entry_count, length) = (coalesced.len(), coalesced.iter().map(|entry| entry.body.len()).sum());
     let boards = collect_boards(plan, &plan.scope.iter().collect::<Vec<_>>());
-    (coalesce_entries(coalesced, later.into_iter().chain(&selection.unsent), &boards), entry_count, length)
+    let difference = coalesce_entries(coalesced, later.into_iter().chain(&selection.unsent), &boards);
+    (compress_paths(&difference), entry_count, length)
 }
 
 /// An archive knows a board that it has not heard of to be empty.
