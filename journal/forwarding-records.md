@@ -68,3 +68,31 @@ refer to the stamps of hidden slots.
 | Reference | 128.1, 165.4, 99.5 | 126.5, 163.2, 98.9 |
 | Reference on day 120, one tablet | 146.3 | 145.8 |
 
+The last slot's stamps are inherited by the others, so the gain is the earlier departures' stamps and destinations, and the overwritten field stamps. Naming the slots costs a little more.
+
+### With conflicts it gains nothing
+
+Those figures are from `prepare-catch-up`, whose fleet is always connected. I had assumed that they carry over. In simulated fleets with busy boards, whose crews are offline for a day, they do not: half of the slots
+have a settled or superseded key, a quarter are due, and only 1% are compressed.
+
+| one run each, exact records and compressed | repair entries | pending tasks | satellite MB a day |
+|---|---|---|---|
+| `--workload hot --uuid-ids --tablets 40 --transactions-per-day 150 --hours 72 --seed 7` | 4,329; 4,337 | 4,481; 4,488 | 3.70; 3.70 |
+| `--workload uneven --tablets 60 --transactions-per-day 150 --hours 96 --seed 11` | 6,277; 6,264 | 9,360; 9,384 | 1.35; 1.34 |
+| `--workload hot --uuid-ids --hot-share 0.5 --tablets 16 --tablets-per-crew 1 --transactions-per-day 300 --meeting-rate 0.5 --hours 144 --seed 9` | 1,356; 1,361 | 2,120; 2,131 | 2.62; 2.62 |
+
+Most catch-ups of these small fleets are steps, not transfers. Four transfers of the last one, of 108 to 178 kB, show where the headroom of such a fleet is:
+
+| change to the difference, with compression | gain | what it would cost |
+|---|--:|---|
+| None | 0.0% | |
+| No settled keys in a slot that the receiver lacks | 1.7 to 2.7% | A receiver with concurrent slices keeps open keys, and so may repair more often. |
+| No settled keys at all | 4.3 to 4.6% | Location maps grow with a task's age. |
+| No settled or superseded keys | 10 to 11% | The report of moves that lost |
+
+None of the three is built.
+
+### Checks
+
+The item model passes 330,000 executions with compression in each transfer, also with the last slot outside the receiver's boards. The campaigns pass 300 seeds, and 200 with `--relays-only`, in which the dictionary fails 13 times with
+and without compression.
