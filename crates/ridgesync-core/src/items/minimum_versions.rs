@@ -78,6 +78,12 @@ pub(super) fn is_version_marker(name: &[u8]) -> bool {
         || [MINIMUM_PREFIX, UNRELATED_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
 }
 
+/// Whether a merge can remove the register `name`. Every other register of a slot only grows.
+#[inline]
+pub(crate) fn is_removable_marker(name: &[u8]) -> bool {
+    name.starts_with(MINIMUM_PREFIX) || name == MERGED_FIELD
+}
+
 impl<'a> SlotData<'a> {
     /// Removes the minimum versions that are reached or void. Both are final, so the result does not depend on the order.
     /// Also removes the mark of a merge once the task has left `board`.

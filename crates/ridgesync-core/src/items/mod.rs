@@ -42,6 +42,7 @@ pub use difference::{Difference, SlotDifference};
 pub use encoding::{Address, Field, Location, StampedField};
 pub use item::{Conflict, ConflictId, Item, PendingTask};
 pub use key::{Birth, ItemKey};
+pub(crate) use minimum_versions::is_removable_marker;
 pub use operation::{Operation, OperationError};
 pub(crate) use orphans::{build_orphan_repair, find_orphans};
 pub use overlap::Overlap;

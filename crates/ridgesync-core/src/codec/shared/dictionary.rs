@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::slots::SlotClass;
 use crate::items::{
     Birth, BoardMap, Effect, ItemKey, Location, SliceOperation, Slot, SlotData, StampedField, Tallies,
-    ValueRef, parse_slice, prefetch_slots,
+    ValueRef, is_removable_marker, parse_slice, prefetch_slots,
 };
 use crate::varint::Reader;
 use crate::{BoardId, Entry, Stamp};
@@ -242,7 +242,8 @@ impl Dictionary {
         let has_all_names = created.is_some() || data.incarnation.0 == 0;
         let mut base =
             Base { created, has_all_names: has_all_names && !data.is_compressed, ..Base::default() };
-        for register in data.content.registers(board) {
+        // The receiver may have a marker that the sender has removed since.
+        for register in data.content.registers(board).filter(|field| !is_removable_marker(field.name)) {
             let (name, stamp) = (register.name, register.stamp);
             let LaterWrite { is_carried, is_listed_first } = find_write(name, stamp);
             let find_moved = || moved?.fields.iter().find(|field| (field.name, field.stamp) == (name, stamp));

@@ -10,7 +10,7 @@ use crate::codec::entropy::numbers::{BitModel, get_half_octave};
 use crate::codec::entropy::range_coder::Coder;
 use crate::codec::models::shapes::SignatureModel;
 use crate::codec::models::values::ValueModel;
-use crate::items::{StampedField, ValueRef};
+use crate::items::{StampedField, ValueRef, is_removable_marker};
 use crate::{BoardId, DecodeError};
 
 /// Priming stops when the value models have grown to this many bytes.
@@ -67,7 +67,9 @@ pub fn code_priming<C: Coder>(
             result[board_index].resize(index, None);
             result[board_index].push(Some(is_unchanged));
             if is_unchanged {
-                for field in slot.parse().content.fields {
+                for field in
+                    slot.parse().content.fields.iter().filter(|field| !is_removable_marker(field.name))
+                {
                     let name = values.observe_name(field.name);
                     values.observe_value(name, field.value);
                 }

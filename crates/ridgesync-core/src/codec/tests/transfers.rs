@@ -12,8 +12,9 @@ use crate::codec::{
     TransferContext, decode_bulk_piece, encode_bulk_piece,
 };
 use crate::items::{
-    Birth, BoardMap, Difference, Location, Operation, SlotData, SlotDifference, StampedField, Value,
-    ValueRef, apply_entry, build_slices, coalesce_entries, compress_paths,
+    AbsentField, Address, Birth, BoardMap, Content, Difference, Effect, Location, Operation, SliceOperation,
+    SlotData, SlotDifference, StampedField, Value, ValueRef, apply_entry, build_slices, coalesce_entries,
+    compress_paths,
 };
 use crate::varint::Reader;
 use crate::{BoardId, DecodeError, Dot, DotSet, Entry, Stamp};
@@ -329,4 +330,44 @@ fn a_returning_task_is_named_by_its_forwarding_record_on_another_board() {
     // The index among the records has 9 bits, and the stamp of the move about 13. An id alone has 119.
     let bit_count = transfer.assert_round_trip(8192) * 8 / TASK_COUNT;
     assert!(bit_count < 28, "a task takes {bit_count} bits");
+}
+
+#[test]
+fn a_task_does_not_inherit_a_minimum_version_that_the_sender_has_removed() {
+    let [first, second, source] = [1, 2, 3].map(BoardId);
+    let [created, minimum, moved] = [0, 1, 2].map(|time_s| Stamp::from_seconds(1_800_000_000 + time_s));
+    let mut boards = BoardMap::new();
+    let append_entry = |boards: &mut BoardMap, stamp, slices: Vec<(BoardId, Vec<u8>)>| {
+        let entry =
+            Entry::new(Dot::default(), stamp, None, slices.iter().map(|(board, slice)| (*board, &slice[..])));
+        apply_entry(boards, &entry);
+        entry
+    };
+    let (fields, counters) = ([("is_done".to_owned(), Value::Bool(false))].into(), Default::default());
+    let slices = build_slices(
+        &boards,
+        &[Operation::Create { board: first, item: "t".into(), fields, counters }],
+        created,
+    );
+    append_entry(&mut boards, created, slices.unwrap());
+
+    let address = Address { stamp: Stamp(0), board: source };
+    let mut content = Content { created, ..Content::default() };
+    content.absent.push(AbsentField { name: b"\0minimum:0000000000000003", stamp: minimum, address });
+    let (birth, mut slice) = (Birth::Task { board: first, generation: 0 }, Vec::new());
+    let effect = Effect::Repair { content, locations: Default::default() };
+    SliceOperation { item: b"t", birth, incarnation: Stamp(0), stated_count: None, time: None, effect }
+        .write(&mut slice);
+    append_entry(&mut boards, minimum, vec![(first, slice)]);
+    assert_eq!(boards[&first].pending_tasks().count(), 1);
+
+    let receiver_boards = boards.clone();
+    let slices =
+        build_slices(&boards, &[Operation::Move { board: first, item: "t".into(), to: second }], moved);
+    let later_entries = vec![append_entry(&mut boards, moved, slices.unwrap())];
+    let scope = vec![first, second];
+    let context = TransferContext { boards: scope.clone(), dictionary_boards: scope, ..Default::default() };
+    let difference = coalesce_entries(&later_entries, [], &boards);
+    Transfer { context, receiver_boards, sender_boards: boards, later_entries, difference }
+        .assert_round_trip(8192);
 }
