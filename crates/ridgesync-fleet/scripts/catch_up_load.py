@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Lets prepared tablets catch up at once over the kernel's TCP, on many machines (docs/tools.md).
 
-`start`, `reassign` and `measure` run on each machine of tablets. `hashes` runs everywhere once all have settled, and
-`report` merges their output. Any release since 0.3.0 can be measured.
+`start`, `reassign` and `measure` run on each machine of tablets. `hashes` runs everywhere once all have
+settled, and `report` merges their output. Any release since 0.3.0 can be measured.
 """
 
 import argparse
@@ -78,7 +78,7 @@ def start_tablets(arguments: argparse.Namespace) -> None:
 
 
 def reassign_crews(arguments: argparse.Namespace) -> None:
-    """Gives one crew in `interval` the boards of the crew at the other end of the list, instead of its own."""
+    """Gives one crew in `interval` the boards of the crew at the other end of the list."""
     directories, crew_size = arguments.data_directories, arguments.crew_size
     lists = [call_api(path, "GET", "boards?replicated_only=true")["boards"] for path in directories]
     boards = [{board["id"] for board in board_list} for board_list in lists]
@@ -94,7 +94,7 @@ def has_joined_boards(data_directory: Path) -> bool:
 
 
 def measure_catch_up(directory: Path, archives: list[str], start_s: float, timeout_s: float) -> Json:
-    """Adds `archives` as live peers, and waits until the node is current with one of them and joins no board."""
+    """Adds `archives` as live peers, and waits until the node is current and joins no board."""
     call_api(directory, "PATCH", "peers", {"add": [{"address": address} for address in archives]})
     open_bytes: dict[str, int] = {}
     closed_bytes, current_after_s = 0, None
