@@ -184,6 +184,8 @@ class Backlog:
             future.result()
         self.counts["shared transfers"] += self.count_shared_transfers()
         self.archive.restart()
+        # The edits of all readers between two windows would exceed a short one.
+        self.window_bytes = NO_BYTE_LIMIT
         self.catch_up_in_windows(self.readers, self.advance_archive)
 
     def count_shared_transfers(self) -> int:

@@ -5,7 +5,6 @@ import dataclasses
 import hashlib
 import itertools
 import random
-import subprocess
 import threading
 import time
 from collections import Counter
@@ -125,11 +124,8 @@ class Campaign:
 
     def add_node(self, name: str) -> Node:
         options = self.choose_options(name)
-        parent = None
-        if "fill" in self.profile.disk_faults and name in self.profile.victims:
-            parent = self.fleet.directory / f"{name}.disk"
-            parent.mkdir()
-            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", str(parent)], check=True)
+        has_own_disk = "fill" in self.profile.disk_faults and name in self.profile.victims
+        parent = self.fleet.mount_disk(name) if has_own_disk else None
         return self.fleet.add_node(name, *options, is_archive=name.startswith("archive"), parent=parent)
 
     def populate_boards(self) -> None:

@@ -18,6 +18,13 @@ from history import History
 DAY_S = 86_400
 
 
+def write_filler(path: Path) -> None:
+    """Takes all free space of the file system."""
+    with path.open("wb", buffering=0) as output, contextlib.suppress(OSError):
+        for _ in range(os.statvfs(path).f_bavail):
+            output.write(bytes(4_096))
+
+
 class FaultInjector:
     def __init__(self, fleet: Fleet, history: History, clients: list[Client], seed: int) -> None:
         self.fleet = fleet
@@ -142,7 +149,5 @@ class FaultInjector:
         filler = client.node.directory.parent / "filler"
         if filler.exists():
             filler.unlink()
-            return
-        with filler.open("wb", buffering=0) as output, contextlib.suppress(OSError):
-            for _ in range(os.statvfs(filler).f_bavail):
-                output.write(bytes(4_096))
+        else:
+            write_filler(filler)

@@ -231,6 +231,13 @@ class Fleet:
         node.start()
         return node
 
+    def mount_disk(self, name: str) -> Path:
+        """A file system of 64 MiB for the node `name`. It needs a private mount namespace."""
+        parent = self.directory / f"{name}.disk"
+        parent.mkdir()
+        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", str(parent)], check=True)
+        return parent
+
     def upgrade_nodes(self, binary: Path) -> None:
         """Kills all nodes, and starts `binary` on their directories."""
         self.binary = binary

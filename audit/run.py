@@ -20,7 +20,11 @@ from fleet import Fleet
 PROFILES = CAMP_PROFILES | DIRECT_PROFILES
 # A private mount namespace, in which an unprivileged user may mount a small file system.
 UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
-REQUIRED_TOOLS = {"disk-full": UNSHARE, "sync-before-acknowledgement": ["strace", "-Dz", "-o", "/dev/null"]}
+REQUIRED_TOOLS = {
+    "disk-full": UNSHARE,
+    "repeated-request-on-full-disk": UNSHARE,
+    "sync-before-acknowledgement": ["strace", "-Dz", "-o", "/dev/null"],
+}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -88,8 +92,8 @@ def run_worker(arguments: argparse.Namespace) -> int:
 
 
 def start_worker(arguments: argparse.Namespace, name: str, seed: int) -> Counter[str]:
-    prefix = UNSHARE if name == "disk-full" else []
     tool = REQUIRED_TOOLS.get(name)
+    prefix = UNSHARE if tool == UNSHARE else []
     if tool and not (shutil.which(tool[0]) and subprocess.run([*tool, "true"], check=False).returncode == 0):
         print(f"skip {name}: `{' '.join(tool)}` cannot run here")
         return Counter(skipped=1)

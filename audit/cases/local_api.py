@@ -2,9 +2,10 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from fleet import Fleet, require
+from faults import write_filler
+from fleet import ApiError, Fleet, require
 
-from .support import build_add, build_supply, register_case, share_board
+from .support import KIB, build_add, build_create, build_supply, generate_text, register_case, share_board
 
 
 @register_case
@@ -48,3 +49,29 @@ def check_overdrawn_supply(fleet: Fleet) -> None:
             conflicts = node.call("GET", "/v1/conflicts")["conflicts"]
             actual = [(conflict["type"], conflict["value"]) for conflict in conflicts]
             require(actual == expected, f"conflicts: {node.name} lists {actual}, expected {expected}")
+
+
+@register_case
+def check_repeated_request_on_full_disk(fleet: Fleet) -> None:
+    """A committed request gets its first result, also in a group commit with writes that do not fit."""
+    disk = fleet.mount_disk("tablet")
+    tablet = fleet.add_node("tablet", parent=disk)
+    board = tablet.create_board()
+    expected = tablet.commit(build_supply(board), request_id="first")
+    text = generate_text(250 * KIB, 0)
+
+    def commit_large_item(index: int) -> bool:
+        try:
+            tablet.commit(build_create(board, f"large-{index}", text=text))
+        except ApiError as error:
+            require(error.code == "storage_full", f"a write on a full disk failed with {error}")
+            return False
+        return True
+
+    write_filler(disk / "filler")
+    with ThreadPoolExecutor(4) as executor:
+        writes = [executor.submit(commit_large_item, index) for index in range(300)]
+        while not writes[-1].done():
+            actual = tablet.commit(build_supply(board), request_id="first")
+            require(actual == expected, f"request_id: returned {actual}, expected {expected}")
+    require(not all(write.result() for write in writes), "set-up: every write fit on the full disk")
