@@ -26,23 +26,29 @@ RELAYS = ("gateway0", "gateway1", "courier")
 REFILL_ROUND_TRIP_COUNT = 2
 ROUND_TRIP_DURATION_S = 60
 
+
+def create_small_budget_profile(*victims: str) -> Profile:
+    """Snapshots and refills can exceed the relays' budgets, and then take further round trips."""
+    return Profile(
+        1,
+        ("restore", "empty"),
+        victims,
+        RELAYS,
+        relay_budgets=("250000",),
+        max_round_trip_count=16,
+        max_final_round_count=24,
+        final_round_duration_s=ROUND_TRIP_DURATION_S,
+    )
+
+
 CAMP_PROFILES = {
     "gateways": Profile(1, ("restore", "empty"), RELAYS, RELAYS),
     "gateways-tablet-loss": Profile(2, ("restore", "empty"), ("tablet0", "tablet3", "tablet5"), RELAYS),
     "gateways-archive-loss": Profile(1, ("restore", "empty"), ("archive0",), RELAYS),
     "gateways-write-off": Profile(1, relays=RELAYS, has_write_offs=True),
     "gateways-live": Profile(2, ("restore", "empty"), ("archive0",), RELAYS[:2], is_live=True),
-    # Snapshots and refills can exceed these budgets, and then take further round trips.
-    "gateways-small-budget": Profile(
-        1,
-        ("restore", "empty"),
-        ("archive0",),
-        RELAYS,
-        relay_budgets=("250000",),
-        max_round_trip_count=16,
-        max_final_round_count=24,
-        final_round_duration_s=ROUND_TRIP_DURATION_S,
-    ),
+    "gateways-small-budget": create_small_budget_profile("archive0"),
+    "gateways-small-budget-tablet-loss": create_small_budget_profile("tablet0", "tablet3", "tablet5"),
     "gateways-backlog": Profile(
         1, ("restore", "empty"), RELAYS, RELAYS, catch_up=Backlog.catch_up_in_turn, tasks_per_board=50
     ),

@@ -24,6 +24,7 @@ REQUIRED_TOOLS = {
     "disk-full": UNSHARE,
     "repeated-request-on-full-disk": UNSHARE,
     "sync-before-acknowledgement": ["strace", "-Dz", "-o", "/dev/null"],
+    "upgrade-on-full-disk": UNSHARE,
 }
 
 

@@ -39,4 +39,10 @@ SLOW_CASES = {
     "silent-link",
 }
 # These start on `--previous-binary`.
-UPGRADE_CASES = {"previous-protocol", "upgrade-during-transfers", "upgraded-tasks"}
+UPGRADE_CASES = {
+    "previous-protocol",
+    "upgrade-during-transfers",
+    "upgrade-on-full-disk",
+    "upgraded-task-with-reused-id",
+    "upgraded-tasks",
+}

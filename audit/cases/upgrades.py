@@ -1,5 +1,8 @@
 """A fleet in which only some devices have a new protocol version."""
 
+from contextlib import suppress
+
+from faults import write_filler
 from fleet import ApiError, Fleet, Node, Violation, require
 
 from .support import (
@@ -107,3 +110,68 @@ def check_upgraded_tasks(fleet: Fleet) -> None:
         node.sync(archive)
     for board in twin_boards:
         require("twin" in reader.read_items(board), f"one copy: the task on {board} is not shown")
+
+
+@register_case
+def check_upgrade_on_full_disk(fleet: Fleet) -> None:
+    """The first start cannot store its repairs. It still shows the stranded edit, and knows its requests."""
+    disk = fleet.mount_disk("holder")
+    mover, editor, courier = map(fleet.add_node, ("mover", "editor", "courier"))
+    holder = fleet.add_node("holder", parent=disk)
+    source, destination = (share_board(mover, editor, holder) for _ in range(2))
+    creation = build_create(source, "moved")
+    transaction_id = holder.commit(creation, request_id="first")
+    for node in (mover, editor):
+        node.sync(holder)
+    mover.commit(build_move(source, "moved", destination))
+    editor.commit(build_set(source, "moved", status="done"))
+    for node, peer in ((holder, editor), (courier, mover), (holder, courier)):
+        node.sync(peer)
+    require(not holder.read_items(destination)["moved"]["fields"], "set-up: the edit is not stranded")
+    write_filler(disk / "filler")
+    with suppress(ApiError):
+        for index in range(1_000):
+            holder.commit(build_create(source, f"large-{index}", text=generate_text(100 * KIB, index)))
+    holder.stop()
+    write_filler(disk / "second-filler")
+    assert fleet.upgrade_binary
+    holder.binary = fleet.upgrade_binary
+    holder.start()
+
+    def require_edit(situation: str) -> None:
+        fields = holder.read_items(destination)["moved"]["fields"]
+        require(fields == {"status": "done"}, f"overwritten: the task has {fields} {situation}")
+        actual = holder.commit(creation, request_id="first")
+        require(actual == transaction_id, f"request_id: returned {actual} {situation}")
+
+    require_edit("on the full disk")
+    (disk / "filler").unlink()
+    holder.commit(build_create(source, "later"))
+    require_edit("after space was freed")
+    holder.restart()
+    require_edit("after a restart")
+
+
+@register_case
+def check_upgraded_task_with_reused_id(fleet: Fleet) -> None:
+    """Of three concurrent moves of one task, two go to boards that once had another item with its id."""
+    archive = fleet.add_node("archive", is_archive=True)
+    movers = [fleet.add_node(f"mover{index}") for index in range(3)]
+    source, *destinations = (share_board(archive, *movers) for _ in range(4))
+    for board in destinations[:2]:
+        archive.commit(build_create(board, "1", title="deleted"))
+        archive.commit({"op": "delete", "board": board, "item": "1"})
+    archive.commit(build_create(source, "1", title="moved"))
+    for node in movers:
+        node.sync(archive)
+    assert fleet.upgrade_binary
+    fleet.upgrade_nodes(fleet.upgrade_binary)
+    for node, board in zip(movers, destinations, strict=True):
+        node.commit(build_move(source, "1", board), build_set(board, "1", **{node.name: True}))
+    for node in movers * 3:
+        node.sync(archive)
+    expected = [{"title": "moved", **{node.name: True for node in movers}}]
+    for node in fleet.nodes:
+        boards = [node.read_items(board) for board in (source, *destinations)]
+        actual = [item["fields"] for items in boards for name, item in items.items() if name != "task"]
+        require(actual == expected, f"one copy: {node.name} shows {actual}, expected {expected}")
