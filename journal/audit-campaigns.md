@@ -24,6 +24,7 @@ stops, pauses, clock jumps and compactions.
 | `changing-peers` | Each window is at another archive or a gateway, after a crash of either side. |
 | `crew-windows`, `crew-coalescing` | The same four share a fast network, so one downloads for all: in such windows, or in one meeting whose state transfer it passes on. |
 | `long-refills` | After such a catch-up on over 10 MB of entries, one of two archives is restored or emptied. |
+| `shared-transfers` | Four crews of four, with conflicting edits, dial an archive that has one core and keeps being paused, so that it shares one transfer. Some write meanwhile, and some are cut. |
 | `catch-up-joins` | The four catch up with `--no-coalescing` on throttled links, and meanwhile join, leave, write and meet each other. |
 
 In the following campaigns **no tablet ever meets an archive**. Two camps of three tablets have a gateway each. One gateway has a
@@ -36,10 +37,13 @@ Links also stall in one direction, and some relays have a budget of 600 kB.
 | `gateways-tablet-loss`, `gateways-archive-loss` | Three tablets, or the only archive, are restored or emptied. |
 | `gateways-write-off` | An author is emptied and the archive restored. The archive then writes off all that it lists as missing. |
 | `gateways-live` | Only `--peer` and `--metered-peer` sessions, with two archives and no courier. One archive is restored or emptied. |
+| `gateways-small-budget`, `gateways-small-budget-tablet-loss` | Every relay has 250 kB, about five round trips' writes. The archive, or three tablets, are restored or emptied. A delivery may take 16 round trips. |
+| `gateways-backlog` | First 5,400 transactions of 270 writers pass through a gateway, where three tablets catch up in windows. The later joins are on boards with that many writers. |
 
-Of these, the quick mode runs `gateways`. It omits the campaigns with a backlog, and the slowest cases.
-With `--previous-binary`, each campaign first runs on that release. All nodes are then killed, and continue on
-`--binary` with the same directories and the same record. The upgrade cases need that option, and a release with
+Of these, the quick mode runs `gateways` and `gateways-archive-loss`. It omits the campaigns with a backlog, and the slowest cases.
+With `--previous-binary`, each campaign first runs on that release. One node after another is then killed while the clients write, and continues on
+`--binary` with the same directory and the same record. Half are killed again around their migration, and the absent tablets are upgraded a week later.
+After a backlog all are upgraded at once. The upgrade cases need that option, and a release with
 another protocol version. `--upgrades only` runs just the campaigns and those cases, and `--upgrades omit` leaves the cases out.
 
 Each transaction adds its own bit to a counter on every board that it touches, so each read reveals exactly
@@ -76,7 +80,7 @@ Each module of `audit/cases/` covers one group of promises. `--help` lists the c
 | `limits` | Each stated limit holds, and an item that merges beyond it stops no sync. |
 | `links` | A meeting outlasts a stall of 70 s, and ends on a link that stays silent. |
 | `live_sessions` | Joins and edits pass a long download on a shared slow link, and a paused leader. |
-| `local_api` | Concurrent requests with one `request_id` apply once. New boards and overdrawn supplies are reported. |
+| `local_api` | Concurrent requests with one `request_id` apply once, and a full disk does not refuse a repeated one. New boards and overdrawn supplies are reported. |
 | `mirror` | A torn, damaged or trimmed mirror still restores every unarchived transaction. |
 | `notices` | A write-off unblocks the fleet. A revocation ends sessions and keeps earlier transactions. |
 | `recovery` | States, cursors and error codes are true after a rebuild or restore. Crashes during a save point and evictions during a refill lose nothing. |
@@ -84,5 +88,5 @@ Each module of `audit/cases/` covers one group of promises. `--help` lists the c
 | `repairs` | Conflicts are repaired when an archive is lost with shares handed over, after a cut replication, and by a holder alone. Shares do not stall a catch-up. |
 | `sessions` | One peer has at most 16 sessions, and closing the HTTP request of a meeting ends it on both sides. |
 | `summaries` | A cut summary gives the right cut with a cloned tablet, and with a restored or empty archive. |
-| `upgrades` | Two releases refuse each other with a message that names the cause, and lose nothing. Partial transfers complete after an upgrade. |
+| `upgrades` | Two releases refuse each other with a message that names the cause, and lose nothing. Partial transfers complete after an upgrade. The first read has every stranded edit, also on a full disk, and a task with a reused id stays one task. |
 | `windows` | Large transactions, joins and rebases complete in windows of 200 kB. |

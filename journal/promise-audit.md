@@ -277,11 +277,11 @@ Not checked here: the bytes that a departed task leaves, how long tasks stay pen
 | 38 | A task of 0.3.0 shows twice, or without an applied edit, if its conflict passes through a board that the tablet does not store (15 of 18 upgrade runs). | It has no birth, so only location keys link its slots. | Fixed: the outdated copy is pending ([upgraded-tasks.md](upgraded-tasks.md)). |
 | 39 | A complete Wi-Fi meeting brought half of an archive's repairs. | Fast and closing sessions counted when repairs were divided. | Fixed |
 | 40 | A staged transfer starts over at an archive that lags behind the other one (46 windows). | That archive lacks entries that the tablet knows to be archived, so it does not wait for them. | **Open**; it costs only bytes |
-| 41 | An emptied archive did not refill through a gateway whose budget of 600 kB was full. Four more round trips and a day changed nothing. One run, by the maintainer of expiry. | Probably the gateway is full of entries that the archive holds back, so it has no room for the missing ones. | **Open** |
-| 42 | A courier at 661 kB of a budget of 600 kB did not serve a stale tablet in 8 round trips. It did after all nodes restarted. | Not traced | **Open** |
+| 41 | An emptied archive did not refill through a gateway whose budget of 600 kB was full. Four more round trips and a day changed nothing. One run, by the maintainer of expiry. | Entries that the archive had again were not evicted ([relay-budget.md](relay-budget.md)). | Fixed in 5197110, but see 50 |
+| 42 | A courier at 661 kB of a budget of 600 kB did not serve a stale tablet in 8 round trips. It did after all nodes restarted. | It asked for no history until its next eviction. | Fixed in 5197110 |
 | 43 | A tablet keeps showing a losing copy after it has applied a move of another copy to a board that it does not store. | It waits for the repair. Hiding the copy at once was built, and breaks the regression case `permanent_duplicate`. | Fixed: that copy is pending ([upgraded-tasks.md](upgraded-tasks.md)). |
 | 44 | A tablet that was restored from a backup of 0.3.0 showed a task without an applied edit in one read, although it stored every board involved. The next read was right. | The node published the migrated state before its first flush had repaired it. One of 46 upgrade runs. | Fixed; `upgraded-tasks` |
-| 45 | Two tablets behind a courier still reported `needs_snapshots` after 8 round trips, although their boards equalled the archive's. | Not traced; `gateways-tablet-loss`, seed 2 | **Open** |
+| 45 | Two tablets behind a courier still reported `needs_snapshots` after 8 round trips, although their boards equalled the archive's. | As for 42; `gateways-tablet-loss`, seed 2 | Fixed in 5197110 |
 
 Wrong guesses of the audit itself: it reported a delete that beat a later move, which the rules allow once the delete has expired, and a written-off
 transaction whose state went back, which is that of its reissue.
@@ -325,7 +325,65 @@ counterparts in `codec/tests/transfers.rs`. The exceptions:
 | be0b56e | Four `gateways*` campaigns, `--seed-count 2`, and `chains` | 11 | 1 (45) | 9,451 | 13,056 |
 
 The second failure of 836bb18 was a board whose age lay 1.65 s before a restore of the archive, and which lacked what the restore had removed. An archive rounds an age down by up to
-2 s, and the check allowed for 1 s. It now allows 2 s, which matters only across a disk loss. Nobody else has reviewed that change, nor the two replaced cases.
+2 s, and the check allowed for 1 s. It now allows 2 s, which matters only across a disk loss. The [second audit](#review-of-changed-tests-and-checkers) reviewed that change and the two replaced cases.
 
 Of 70 deliveries under load on 10607bf, 63 took at most one round trip, 6 took two and 1 took three. The other slow checks last ran just after the new sessions landed, and passed.
-The quick mode has only `gateways`. `gateways-archive-loss` can meet finding 41, and belongs there once that is fixed.
+
+## Second audit of release 0.4.0
+
+Another model that wrote none of the engine listed the promises of the requirements, issues 11 to 13 and the manual again, and read the engine's changes since a9ed2ea.
+These promises had no check on real nodes:
+
+| promise | source | new check |
+|---|---|---|
+| Delivery also where snapshots or a refill exceed a relay's room, while writes go on | issue 11, item 1; guarantees | `gateways-small-budget`, `gateways-small-budget-tablet-loss`. Their limits of 16 and 24 round trips were set before the first run. |
+| A transfer that several tablets share keeps every promise, although each subtracts its own entries | issue 13 | `shared-transfers`. Its first three runs had 47 shared transfers. |
+| A gateway serves a long catch-up, and a join on boards with hundreds of writers stays causal | issues 12 and 13 | `gateways-backlog` |
+| An upload that names tasks by hashes arrives whole, also at a restored or emptied archive | codec | Every second task now has a random id. Before, only one id of a stream was hashed. |
+| Upgrades *under load*, weeks apart, and with a crash in the migration | issues 11 and 15 | Nodes are upgraded one by one while the clients write. Before, the clients paused and all nodes changed at once. |
+| A repeated `request_id` returns the first result, whatever the disk | api | `repeated-request-on-full-disk` |
+| Tasks of 0.3.0 keep the rules for moves on a full disk, and with a reused id | issue 11, item 2 | `upgrade-on-full-disk`, `upgraded-task-with-reused-id` |
+
+The three cases fail on the commits before their fixes. My first `shared-transfers` never ended: 16 readers wrote 120 kB between two windows of 30 kB. That was the scenario's fault, and its later meetings are uncut.
+
+### Findings
+
+| | finding | cause | state |
+|--:|---|---|---|
+| 46 | Behind two relays of 250 kB, a stale tablet with 9 kB of boards stayed stale for 16 round trips while writes went on. One round trip without writes, after a restart, cured it. `gateways-small-budget`, seed 502, at fdcdd52 | Not traced. It got snapshots again and again, probably without the history between their cuts. | **Open** |
+| 47 | A repeated `request_id` of a saved transaction was refused with `storage_full`, which tells the client that nothing was saved. 0.3.0 does the same. `disk-full` from 0.3.0, seed 501 | Each write of a group commit got the result of its flush. | Fixed in 89a4053 |
+| 48 | After two concurrent moves, a task of 0.3.0 stayed on two boards of an archive, with no conflict listed. The manual stated that as a limit. | One destination had held another item with that id, so that move gave the task a birth. | Fixed in c5a950d, but see 51 |
+| 49 | After an upgrade on a full disk, moved tasks showed without their stranded edits. | The flush of finding 44 failed, and the migrated state was published. | Fixed in c5a950d |
+| 50 | An emptied archive never refilled through relays of 250 kB, also after all nodes restarted. `gateways-small-budget`, seed 513, at fdcdd52 | Probably trimmed entries, which a relay kept for the refill. | Fixed in de206ad: the kept directories refill in 5 round trips. |
+| 51 | As 48, if both moves give the task a birth, from two different boards. | Nothing joins two births. | **Open** |
+
+### Review of changed tests and checkers
+
+Changes before a9ed2ea that nobody else had reviewed:
+
+| test | change | verdict |
+|---|---|---|
+| `holder-repairs-without-archive` | One reader for each destination | As strict. One reader of both would repair the conflict itself, and so pass without the holder. |
+| `coalesced-steps` | Twice the transactions | As strict. It still requires four state transfers, on more data. |
+| The audit's ages | 2 s instead of 1 s | Accepted. The time is cut to whole seconds, and `find_age` subtracts one more. The wider window only adds later reads of the archive, which show less only after a disk loss. |
+| `carried-join-requests` | 128 instead of 32 | Stricter: more requests must be served, and the farther ones still must not be. |
+| The standby link's bytes | 1,000 instead of 300 | **Weaker**, and accepted. The link carries 657 B, and a second download of the 20 edits would take about 2,000 B or more. A second download of up to three would pass. |
+| The courier's bytes | 140 to 200 kB instead of 170 to 300 kB | As strict. The range is narrower, and excludes the 70 kB of a metered link. It does not show that every entry arrived; `tests/node/couriers.rs` now does. |
+| The takeover time | Two more round trips | **Weaker** by 1.4 s, because the engine was made slower by that much. The limit of 6.4 s is still "a few silent seconds", and below the target of 10 s. |
+
+Changes since a9ed2ea. No test was deleted; one moved to `tests/items/upgrades.rs`, and `run_seeds` to `tests/support`.
+
+| test or checker | change | verdict |
+|---|---|---|
+| `tests/meetings/random_chains.rs` | Writes during delivery have 20 B instead of 1,000 B, changed after failures | **Weaker**. At de206ad, 3 of 600 new seeds stall with 20 B and 4 with 1,000 B. |
+| `audit/tasks.py` | The exceptions for findings 38 and 43 are gone. A losing copy may be pending if a board of its moves is not stored. | Stricter: such a copy was accepted as an item. A task of 0.3.0 may still be listed twice, once as pending, as the manual says. |
+| `merged-item-above-frame-limit` | Requires the repair | Stricter |
+| `tests/items/repair_model.rs` | Judges tasks without a birth on every device, and losing copies; two more workloads | Stricter. Its exemptions concern only what it did not judge before. With reused ids across an upgrade it checks only equality, so it passes finding 51. |
+| `tests/items/network.rs` | 16 nested repairs instead of 4 | **Weaker** as a bound, and accepted: it follows the engine's `MAX_ROUND_COUNT`, and still catches repairs that do not end. |
+| `a_tablet_beyond_a_courier_gets_history_…` | Two round trips instead of three | Stricter |
+| The fleet checker: a meeting whose first device is down | Now counts for the others | Stricter |
+| The fleet checker's rules 16 to 19 | Holders answer; only a completed join voids an answer; only reachable tablets' boards must fit; lateness is measured at each meeting | Stricter in all four. But a late delivery fails only `--deadlines`, which CI does not pass and 5 of 600 seeds fail, so issue 12's one round trip is measured and not enforced. A relay without room for all its tablets' boards still owes nothing. |
+| `fleet generate`'s final phase | Four rounds instead of two above 100 tablets | **Weaker**: settling and final delivery get twice the meetings, so "settled" is not comparable with earlier runs. The campaigns' small fleets are unchanged. |
+| The simulator's forks | Merge at once on links that are not shared | Closer to a real archive; no check changes. |
+| `.ci/run` | Runs every regression case but `links/distinct_source_ips`, and fails on any unreached path | Stricter. That case never ran in CI. Its replacement asserts that a catch-up passes relay data, but not that it takes equally long. |
+| Mutants, frozen frames, the codec's hash | Follow the code | No change in strictness |

@@ -119,10 +119,10 @@ def check_upgrade_on_full_disk(fleet: Fleet) -> None:
     mover, editor, courier = map(fleet.add_node, ("mover", "editor", "courier"))
     holder = fleet.add_node("holder", parent=disk)
     source, destination = (share_board(mover, editor, holder) for _ in range(2))
-    creation = build_create(source, "moved")
+    creation = build_create(source, "own")
     transaction_id = holder.commit(creation, request_id="first")
-    for node in (mover, editor):
-        node.sync(holder)
+    mover.commit(build_create(source, "moved"))
+    editor.sync(mover)
     mover.commit(build_move(source, "moved", destination))
     editor.commit(build_set(source, "moved", status="done"))
     for node, peer in ((holder, editor), (courier, mover), (holder, courier)):
