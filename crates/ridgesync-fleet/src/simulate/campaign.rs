@@ -10,9 +10,8 @@ use indicatif::ProgressBar;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::ProtocolPath;
 
-use super::{PathCounts, SimulationOptions, count_cores, lock, record_simulation};
+use super::{PathCounts, SimulationOptions, count_cores, format_path_counts, lock, record_simulation};
 use crate::generate::{TinyKind, generate_tiny_scenario};
 use crate::report::Report;
 
@@ -77,9 +76,7 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
     let pools = (0..arguments.thread_count.get()).map(create_pool).collect::<Result<Vec<_>, _>>()?;
     std::thread::scope(|scope| pools.iter().for_each(|pool| drop(scope.spawn(|| pool.install(run_worker)))));
     progress.finish_and_clear();
-    for (path, count) in ProtocolPath::ALL.iter().zip(*lock(&path_counts)) {
-        println!("{:<24}{count:>10}", path.label());
-    }
+    print!("{}", format_path_counts(&lock(&path_counts)));
     let failed_seeds = lock(&failed_seeds);
     ensure!(failed_seeds.is_empty(), "of {} seeds, these fail: {failed_seeds:?}", progress.position());
     println!("{} seeds pass", progress.position());

@@ -113,6 +113,7 @@ pub fn run_simulation(arguments: &SimulateArguments) -> Result<()> {
     let scenario = Scenario::read(&arguments.scenario)?;
     eprintln!("{scenario}");
     let recording = record_simulation(&scenario, &arguments.options, true)?;
+    eprint!("Protocol paths:\n{}", format_path_counts(&recording.path_counts));
     eprintln!("Checking the history");
     arguments.report.publish(&check_history(&scenario, &recording.catalog, &recording.segments)?)?;
     recording.ensure_no_errors()
@@ -133,6 +134,12 @@ struct Recording {
 }
 
 type PathCounts = [u64; ProtocolPath::ALL.len()];
+
+/// One line for each path, with its label and its count.
+fn format_path_counts(counts: &PathCounts) -> String {
+    let format_line = |(path, count): (&ProtocolPath, &u64)| format!("{:<24}{count:>10}\n", path.label());
+    ProtocolPath::ALL.iter().zip(counts).map(format_line).collect()
+}
 
 impl Recording {
     fn check(&self, scenario: &Scenario) -> Result<Report> {
