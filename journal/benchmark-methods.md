@@ -6,8 +6,9 @@ As of release 0.4.0. [Test tools](../docs/tools.md) has the commands.
 
 `measure_targets.sh season-120` measures day 120. All 4,000 tablets restart 1.5 times a day, which makes 720,000 writers. The 200 tablets of the first
 incident write for the whole season, and the others for its last three days, so the measured tablets' boards have 120 days of history while the
-archive holds 2.7 instead of 36 million transactions. The archive does its periodic work every 16 hours of the season, and the measured tablets
-restart and meet it as often for their last nine days. They carry no relay data.
+archive holds 2.7 instead of 36 million transactions. The measured tablets restart and meet the archive every 16 hours of their last eight days, and the
+archive starts its periodic work a retention period earlier. The tablets carry no relay data, and do not commit during those days: other writers of their
+devices stand in for them.
 
 ## Yrs
 
