@@ -10,7 +10,7 @@ use self::table::SetTable;
 use super::config::SessionError;
 use super::wire::{Message, SetCode, SetRef, SetVisitor, write_frame};
 use crate::dot_set::WriterTable;
-use crate::{BoardSet, DecodeError, DeviceId, DotSet};
+use crate::{BoardSet, DecodeError, DeviceId, Dot, DotRange, DotSet};
 
 /// The parts of a long set each have this fraction of the ranges at which it is divided.
 const PART_COUNT_DIVISOR: usize = 8;
@@ -120,8 +120,15 @@ impl SetVisitor for Exporter<'_> {
     fn visit_dots(&mut self, dots: &mut SetRef<DotSet>) {
         dots.id = self.sets.dots.find_id(dots).unwrap_or_else(|| {
             let (reference_id, mut reference) = self.sets.dots.find_nearest(dots);
-            let added = dots.difference(&reference);
-            if added.count_ranges() > self.sets.max_range_count {
+            let is_long = |added: &DotSet| added.count_ranges() > self.sets.max_range_count;
+            // A part has no reference, and names each writer. Continuing a known one takes a sixth of those bytes.
+            let is_continued = |range: &DotRange| {
+                range.first > 1 && reference.contains(Dot::new(range.writer, range.first - 1))
+            };
+            let added = Some(dots.difference(&reference)).filter(is_long);
+            if let Some(added) =
+                added.map(|added| added.difference(&added.filter_ranges(is_continued))).filter(is_long)
+            {
                 self.write_parts(&added);
                 reference = reference.union(&added);
             }
@@ -173,5 +180,31 @@ impl SetVisitor for Importer<'_> {
 
     fn visit_boards(&mut self, boards: &mut SetRef<BoardSet>) {
         self.fill(boards, self.sets.boards.get_set(boards.id));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WriterId;
+    use crate::session::wire::Inventory;
+
+    #[test]
+    fn a_cut_that_only_continues_known_writers_takes_no_parts() {
+        const DEVICE_COUNT: u32 = 2_000;
+        let create_cut = |sequence| {
+            let create_writer =
+                |device: u32| WriterId::new(DeviceId(device), device.wrapping_mul(0x9e37_79b9));
+            DotSet::from_prefixes((0..DEVICE_COUNT).map(|device| Dot::new(create_writer(device), sequence)))
+        };
+        let send_cut = |cut: DotSet| {
+            let mut sets = Sets::new(&Baseline { cut, ..Baseline::default() }, Encoding::Compact, 1_000);
+            let (inventory, mut output) =
+                (Inventory { archived: create_cut(30).into(), ..Inventory::default() }, Vec::new());
+            sets.write_message(Message::Inventory(inventory), &mut output, 0);
+            (sets.has_sent_parts, output.len() / DEVICE_COUNT as usize)
+        };
+        assert_eq!(send_cut(create_cut(10)), (false, 0));
+        assert_eq!(send_cut(DotSet::new()), (true, 4));
     }
 }
