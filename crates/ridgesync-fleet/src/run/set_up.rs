@@ -38,7 +38,13 @@ pub(super) fn create_fleet(
     let (plan, host_count) = (Plan::new(&scenario), hosts.len());
     let devices = scenario.devices.iter().zip(scenario.list_initial_boards());
     let is_relay: Vec<_> = devices.map(|(device, boards)| !device.archive && boards.is_empty()).collect();
-    let shards = Shards::new(&scenario.devices, &is_relay, hosts, options.shard_index.unwrap_or(0))?;
+    let shards = Shards::new(
+        &scenario.devices,
+        &is_relay,
+        hosts,
+        options.shard_index.unwrap_or(0),
+        arguments.real_time,
+    )?;
     let run_description = (scenario.to_string(), plan.sessions.len(), host_count, options.start_time);
     let fingerprint = xxh3_64(format!("{run_description:?}").as_bytes());
     let failures = Arc::new(Failures::default());

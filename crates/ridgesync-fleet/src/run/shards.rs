@@ -12,6 +12,9 @@ use crate::scenario::Device;
 /// Archives get shards of their own when there are at least this many shards for each.
 const MIN_SHARDS_PER_DEDICATED_ARCHIVE: usize = 2;
 
+/// The number of tablets in a crew of a generated scenario, by default.
+const CREW_LENGTH: usize = 5;
+
 /// Where each device runs. Without hosts, all run here on free loopback ports.
 #[derive(Debug)]
 pub(super) struct Shards {
@@ -24,11 +27,15 @@ pub(super) struct Shards {
 impl Shards {
     /// Neighbors in `devices` share a shard, because crews are declared together and meet most often. Gateways
     /// and couriers, which `is_relay` marks, are the busiest devices, so they go to the shards in turn.
+    ///
+    /// Unless `is_real_time`, so do the crews. A run advances at the pace of the largest camp, whose tablets would
+    /// otherwise overload a few shards while the others wait.
     pub fn new(
         devices: &[Device],
         is_relay: &[bool],
         hosts: Vec<SocketAddr>,
         own_index: usize,
+        is_real_time: bool,
     ) -> Result<Self> {
         let shard_count = hosts.len().max(1);
         ensure!(
@@ -50,7 +57,12 @@ impl Shards {
                 dedicated_count + take_index(&mut relay_indexes) % shared_count
             } else {
                 let other_count = devices.len() - dedicated_count - relay_count;
-                dedicated_count + take_index(&mut other_indexes) * shared_count / other_count
+                let other_index = take_index(&mut other_indexes);
+                if is_real_time || other_count < CREW_LENGTH * shared_count {
+                    dedicated_count + other_index * shared_count / other_count
+                } else {
+                    dedicated_count + other_index / CREW_LENGTH % shared_count
+                }
             };
             placements.push((shard, device_counts[shard]));
             device_counts[shard] += 1;
@@ -126,7 +138,13 @@ mod tests {
             |index| Device { name: format!("d{index}"), archive: index == 0, ..Device::default() };
         let hosts = (0..shard_count).map(|index| (Ipv4Addr::LOCALHOST, first_port + 100 * index).into());
         let is_relay: Vec<_> = (0..7).map(|index| index >= 5).collect();
-        Shards::new(&(0..7).map(create_device).collect::<Vec<_>>(), &is_relay, hosts.collect(), own_index)
+        Shards::new(
+            &(0..7).map(create_device).collect::<Vec<_>>(),
+            &is_relay,
+            hosts.collect(),
+            own_index,
+            false,
+        )
     }
 
     #[test]
@@ -134,6 +152,17 @@ mod tests {
         let list_devices = |own_index| create_shards(3, own_index, 9_000).unwrap().list_own_devices();
         assert_eq!([0, 1, 2].map(list_devices), [vec![0], vec![1, 2, 5], vec![3, 4, 6]]);
         assert_eq!(create_shards(0, 0, 0).unwrap().list_own_devices(), [0, 1, 2, 3, 4, 5, 6]);
+    }
+
+    #[test]
+    fn crews_go_to_the_shards_in_turn_only_in_compressed_time() {
+        for (is_real_time, expected) in
+            [(false, Vec::from_iter((0..5).chain(10..15))), (true, (0..10).collect())]
+        {
+            let hosts = vec![(Ipv4Addr::LOCALHOST, 9_000).into(); 2];
+            let shards = Shards::new(&vec![Device::default(); 20], &[false; 20], hosts, 0, is_real_time);
+            assert_eq!(shards.unwrap().list_own_devices(), expected);
+        }
     }
 
     #[test]
