@@ -115,6 +115,7 @@ impl<S: Store> Replica<S> {
             }
         }
         let has_worked = reachable != previous || !added.is_empty();
+        self.state.volatile.walked_cut = reachable.clone();
         self.frontier.reachable = reachable;
         if !added.is_empty() {
             self.record(Event::Advanced(added, loaded_step))?;

@@ -224,6 +224,7 @@ impl Components {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         channel.share_table(peer, inputs.state);
         channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
+        inputs.hub.lock_scheduler().is_gateway = inputs.state.is_gateway();
         self.opening.send_notices(inputs.state, channel);
         let may_fetch = self.crew.poll_start(inputs, channel);
         // On an uplink the first sets are named as late as possible, when the least differs.

@@ -171,6 +171,8 @@ pub(crate) struct Volatile {
     pub applied_transfer: Option<Arc<StateTransfer>>,
     /// The stored entries on the active boards that were not visible when they arrived. `None` until it is counted.
     pub backlog: Option<DotSet>,
+    /// The largest cut that a walk of the log has reached. Its entries outside `visible` are relay data.
+    pub walked_cut: Cut,
     /// The memory of the boards and snapshots that this device keeps only for others.
     pub cached_bytes: u64,
     /// The relay data that is on its way to an archive, as of the last time that the budget was exceeded.

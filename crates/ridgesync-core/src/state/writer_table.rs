@@ -33,6 +33,7 @@ impl State {
             &mut self.expired,
             &mut self.relay_floor,
             &mut self.archive_expired,
+            &mut self.volatile.walked_cut,
         ]
         .into_iter()
         .chain(self.retention_checkpoints.iter_mut().map(|(_, cut)| cut))

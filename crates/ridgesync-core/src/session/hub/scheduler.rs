@@ -33,6 +33,7 @@ pub struct Scheduler {
     finished_claim: Option<(Claim, u64)>,
     /// Set after a dictionary failed its checksum, until a catch-up without one completes.
     pub is_dictionary_suspect: bool,
+    pub is_gateway: bool,
 }
 
 /// What one session tells the others.
@@ -199,13 +200,17 @@ impl Scheduler {
         self.links.values().filter(|link| !link.is_uplink).count()
     }
 
-    /// The turn `index` of the other sessions of the same link class.
+    /// The turn `index` of the other sessions of the same link class. A gateway's local peers have different data unless
+    /// they are crew mates, and a whole camp must not queue for one turn.
     fn list_rivals(&self, id: u64, index: usize) -> impl Iterator<Item = (u64, Turn)> {
-        let is_uplink = self.links.get(&id).map(|link| link.is_uplink);
-        let rivals = self
-            .links
-            .iter()
-            .filter(move |(other_id, link)| **other_id != id && Some(link.is_uplink) == is_uplink);
+        let own = self.links.get(&id);
+        let is_rival = move |link: &LinkState| {
+            own.is_some_and(|own| {
+                own.is_uplink == link.is_uplink
+                    && (!self.is_gateway || own.is_uplink || own.peer_active == link.peer_active)
+            })
+        };
+        let rivals = self.links.iter().filter(move |(other_id, link)| **other_id != id && is_rival(link));
         rivals.map(move |(id, link)| (*id, link.turns[index]))
     }
 

@@ -129,6 +129,11 @@ impl<'a> Plan<'a> {
         } else {
             state.whole.intersection(&state.archived)
         };
+        // The replica has walked most of these entries already, and they can be a whole camp's.
+        let walked = &state.volatile.walked_cut;
+        let walked = if self.active.is_some() { walked.clone() } else { walked.meet(&state.archived) };
+        let joined =
+            if walked.difference(&joined).is_subset(&walkable) { joined.join(&walked) } else { joined };
         let reachable = Walker::default().walk(store, &joined, &walkable, u64::MAX)?;
         let reachable = Cut::find_within(reachable.difference(&self.repairs.deferred));
         let mut required = self.active.map(|active| active.required.set.clone()).unwrap_or_default();
