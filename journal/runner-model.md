@@ -40,7 +40,7 @@ with the reason when it ends a session on an error; `RIDGESYNC_LOG=warn,ridgesyn
 ## Shards
 
 With at least two shards per archive, the archives get the first shards to themselves. Tablets are split
-evenly, in order of declaration, and gateways and couriers go to the shards in turn. In compressed time, two shards tell each other when a session can start and when it is
+evenly: in real time in order of declaration, and in compressed time five at a time to the shards in turn. Gateways and couriers go to the shards in turn. In compressed time, two shards tell each other when a session can start and when it is
 over; these messages are not authenticated, so keep the ports on a private network.
 
 ## Faults of machines

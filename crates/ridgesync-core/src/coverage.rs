@@ -210,6 +210,10 @@ mod tests {
                     let covered = coverage.find_covered(&create_boards(1 << board), &create_dots(whole));
                     prop_assert_eq!(covered, create_dots(dot_mask | whole));
                 }
+                let needed = left & !whole;
+                let uncovered = (0..8).filter(|&board| needed & !expected[board as usize] != 0).map(BoardId);
+                let found = coverage.find_uncovered_boards(&create_boards(u8::MAX), &create_dots(needed));
+                prop_assert_eq!(found, uncovered.collect());
             }
         }
     }

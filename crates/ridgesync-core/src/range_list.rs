@@ -33,6 +33,36 @@ pub(crate) trait KeyedRange: Copy + Eq {
     }
 }
 
+/// Implements [`KeyedRange`] for a struct with the field `$key`, and the `u32` fields `first` and `last`.
+macro_rules! implement_keyed_range {
+    ($range:ty, $key:ident: $key_type:ty) => {
+        impl $crate::range_list::KeyedRange for $range {
+            type Key = $key_type;
+
+            #[inline]
+            fn key(self) -> $key_type {
+                self.$key
+            }
+
+            #[inline]
+            fn first(self) -> u64 {
+                self.first.into()
+            }
+
+            #[inline]
+            fn last(self) -> u64 {
+                self.last.into()
+            }
+
+            #[inline]
+            fn with_bounds(self, first: u64, last: u64) -> Self {
+                Self { first: first as u32, last: last as u32, ..self }
+            }
+        }
+    };
+}
+pub(crate) use implement_keyed_range;
+
 /// Ranges that are sorted, and neither overlapping nor adjacent. Cloning is O(1), and an operation whose result
 /// equals an operand usually shares that operand's memory.
 #[derive(Clone, Debug, Eq)]

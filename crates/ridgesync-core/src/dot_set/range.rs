@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::range_list::KeyedRange;
+use crate::range_list::implement_keyed_range;
 use crate::{Dot, WriterId};
 
 /// The dots of `writer` from `first` to `last`, inclusive.
@@ -63,26 +63,4 @@ impl From<Dot> for DotRange {
     }
 }
 
-impl KeyedRange for DotRange {
-    type Key = WriterId;
-
-    #[inline]
-    fn key(self) -> WriterId {
-        self.writer
-    }
-
-    #[inline]
-    fn first(self) -> u64 {
-        self.first.into()
-    }
-
-    #[inline]
-    fn last(self) -> u64 {
-        self.last.into()
-    }
-
-    #[inline]
-    fn with_bounds(self, first: u64, last: u64) -> Self {
-        Self { first: first as u32, last: last as u32, ..self }
-    }
-}
+implement_keyed_range!(DotRange, writer: WriterId);

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
 use super::DotRange;
-use crate::range_list::KeyedRange;
+use crate::range_list::implement_keyed_range;
 use crate::{DecodeError, DeviceId, Dot, WriterId};
 
 const POSITION_BITS: u32 = u64::BITS - WriterId::RUN_BITS;
@@ -25,29 +25,7 @@ pub(super) struct Span {
     pub last: u32,
 }
 
-impl KeyedRange for Span {
-    type Key = DeviceId;
-
-    #[inline]
-    fn key(self) -> DeviceId {
-        self.device
-    }
-
-    #[inline]
-    fn first(self) -> u64 {
-        self.first.into()
-    }
-
-    #[inline]
-    fn last(self) -> u64 {
-        self.last.into()
-    }
-
-    #[inline]
-    fn with_bounds(self, first: u64, last: u64) -> Self {
-        Self { first: first as u32, last: last as u32, ..self }
-    }
-}
+implement_keyed_range!(Span, device: DeviceId);
 
 /// An immutable table of 8 bytes per writer. Cloning is O(1).
 #[derive(Clone, Default)]

@@ -25,8 +25,8 @@ pub fn request_neighborhood(
     // An archive moves on during a round. Reaching the active boards' cut is what lets this device serve others.
     let is_reached = config.is_peer_archive && situation.has_active_response() && !state.needs_rebase();
     let goal = if is_reached { goal.intersection(&state.visible) } else { goal };
-    let mut classes = state.coverage.partition(&boards, &state.whole);
-    classes.retain(|(_, covered)| !goal.is_subset(covered));
+    let behind = state.coverage.find_uncovered_boards(&boards, &goal.difference(&state.whole));
+    let classes = state.coverage.partition(&behind, &state.whole);
     let is_last_request = request_count + 1 == MAX_REQUEST_COUNT;
     let (boards, covered) = if is_last_request {
         classes

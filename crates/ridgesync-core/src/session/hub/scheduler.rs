@@ -223,3 +223,26 @@ impl Scheduler {
         self.links.iter().any(|(id, link)| *id != writer_id && (link.is_uplink || is_waiting(link)))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::BoardId;
+
+    #[test]
+    fn a_gateway_has_a_turn_for_each_crew_on_local_links() {
+        for (is_gateway, is_uplink, expected) in [
+            (true, false, [true, false, true]),
+            (true, true, [true, false, false]),
+            (false, false, [true, false, false]),
+        ] {
+            let mut scheduler = Scheduler { is_gateway, ..Scheduler::default() };
+            let has_turn = [(0, 7), (1, 7), (2, 8)].map(|(id, board)| {
+                let peer_active = BoardSet::from_iter([BoardId(board)]);
+                scheduler.insert_link(id, LinkState { is_uplink, peer_active, ..LinkState::default() }, 0);
+                scheduler.request_turn(id, 1, 0).is_ok()
+            });
+            assert_eq!(has_turn, expected, "is_gateway {is_gateway}, is_uplink {is_uplink}");
+        }
+    }
+}
