@@ -44,6 +44,8 @@ The same register solves finding 43. Hiding a losing copy (10607bf) broke `corre
    slot would also have destroyed an unrelated item that a device on 0.3.0 moves there.
 8. *The mark of a merge can be an ordinary tombstone.* Whether a device sets it depends on the order. A repair listed it, and the task stayed pending for good on the devices
    without it (`two-archives` from 0.3.0, seed 32). No operation lists it now, and the model has a workload with reused ids across the upgrade.
+9. Two concurrent moves from different boards each made a successor, and both stayed (finding 51). A device that stores both old slots now deletes the successor of the
+   higher board, and passes its edits on. The choice ignores stamps, so that every device that sees any two successors agrees.
 
 The model judges tasks without a birth on every device now, and has a workload with two twins.
 
@@ -51,5 +53,3 @@ The model judges tasks without a birth on every device now, and has a workload w
 
 Two items without a birth that concurrent moves take to one board share a slot, and merge. Separate slots need the create stamp in the key, which the edits of 0.3.0
 do not carry, and routing by the slot's own stamp depends on the order of arrival. The merge is now reported as a conflict.
-
-Two concurrent moves that each need a successor, from two different boards, leave two tasks: nothing joins two births.

@@ -6,9 +6,7 @@
 use smallvec::smallvec;
 
 use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope};
-use super::{
-    Birth, BoardMap, BoardState, Content, ItemKey, Location, Slot, SlotData, StampedField, ValueRef,
-};
+use super::{Birth, BoardMap, Content, ItemKey, Location, Slot, SlotData, StampedField, ValueRef};
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
 
@@ -22,11 +20,9 @@ impl<'a> SlotData<'a> {
         ItemKey { id: self.id, birth: Birth::Task { board, generation: FIRST_SUCCESSOR_GENERATION | hash } }
     }
 
-    /// The encoded operation that deletes this task again, if a move from `board` that is concurrent with its succession wins.
-    fn encode_overruling_delete(&self, board: BoardId, state: &BoardState) -> Option<Vec<u8>> {
-        // The balance is not negative for an unrelated item that has passed through the slot since.
-        let winner = self.location().filter(|key| key.board.is_some() && self.tallies.task_balance < 0)?;
-        state.get_slot_by_key(self.get_successor_key(board))?;
+    /// The encoded operation that deletes this task above its winning key, if that is a move.
+    fn encode_overruling_delete(&self) -> Option<Vec<u8>> {
+        let winner = self.location().filter(|key| key.board.is_some())?;
         let delete = Location::new(None, Stamp(winner.stamp.0.saturating_add(1)));
         Some(self.encode_repair_with_keys(Content::default(), smallvec![delete]))
     }
@@ -46,20 +42,65 @@ impl<'a> SlotData<'a> {
     }
 }
 
-/// The board and the encoding of the operation that `slot` on `board`, which has no birth, needs if its task has a successor.
-pub(super) fn build_succession_repair(
+/// The encoded operations, each with its board, that `slot` on `board` needs if its task has a successor or is one.
+///
+/// Concurrent moves from two boards give a task two successors. The one from the lower board stays, and gets all edits.
+pub(super) fn build_succession_repairs(
     boards: &BoardMap,
     board: BoardId,
     slot: &Slot,
-) -> Option<(BoardId, Vec<u8>)> {
-    let data = (!slot.is_located()).then(|| slot.parse())?;
-    if data.location()?.board.is_some() {
-        return Some((board, data.encode_overruling_delete(board, &boards[&board])?));
+) -> Vec<(BoardId, Vec<u8>)> {
+    let key = slot.key();
+    let (data, source, successor_key) = match key.birth {
+        Birth::Unknown if !slot.is_located() => {
+            let data = slot.parse();
+            let successor_key = data.get_successor_key(board);
+            (data, board, successor_key)
+        }
+        Birth::Task { board: source, generation: FIRST_SUCCESSOR_GENERATION.. } => {
+            (slot.parse(), source, key)
+        }
+        _ => return Vec::new(),
+    };
+    let is_deleted = data.location().is_some_and(|winner| winner.board.is_none());
+    if key.birth == Birth::Unknown && !is_deleted {
+        // The balance is not negative for an unrelated item that has passed through the slot since.
+        let is_overruled =
+            data.tallies.task_balance < 0 && boards[&board].get_slot_by_key(successor_key).is_some();
+        return Vec::from_iter(
+            is_overruled.then(|| Some((board, data.encode_overruling_delete()?))).flatten(),
+        );
     }
-    // A repair in which a delete wins links all boards of the task.
-    let scope = RepairScope::new(boards, [board].into_iter(), slot.key());
-    scope.slots().iter().find_map(|&(source, _)| {
-        let successor = boards[&source].get_slot_by_key(data.get_successor_key(source))?;
-        Some((source, data.encode_late_edits(&successor.parse())?))
-    })
+    let successors = list_successors(boards, source, successor_key);
+    let Some(((first_board, first), others)) = successors.split_first() else { return Vec::new() };
+    let mut operations = Vec::new();
+    if key.birth == Birth::Unknown {
+        operations.extend(others.iter().map(|(board, other)| (*board, other.encode_overruling_delete())));
+    } else if first.birth == key.birth {
+        return Vec::new();
+    } else if slot.is_located() {
+        operations.push((board, data.encode_overruling_delete()));
+    }
+    // The tombstones of an expiry are no edits.
+    if is_deleted && !data.has_final_delete(data.content.created) {
+        operations.push((*first_board, data.encode_late_edits(first)));
+    }
+    operations.into_iter().filter_map(|(board, operation)| Some((board, operation?))).collect()
+}
+
+/// The first slot of each successor with the id and the generation of `key`, of the old task on `source`, ascending by board.
+fn list_successors<'a>(
+    boards: &'a BoardMap,
+    source: BoardId,
+    key: ItemKey<'a>,
+) -> Vec<(BoardId, SlotData<'a>)> {
+    // A repair in which a delete wins links all boards of the old task.
+    let scope = RepairScope::new(boards, [source].into_iter(), ItemKey { birth: Birth::Unknown, ..key });
+    let get_successor = |&(board, _): &(BoardId, _)| {
+        let birth = Birth::Task { board, generation: key.birth.generation() };
+        Some((board, boards[&board].get_slot_by_key(ItemKey { birth, ..key })?.parse()))
+    };
+    let mut successors: Vec<_> = scope.slots().iter().filter_map(get_successor).collect();
+    successors.sort_by_key(|(board, _)| *board);
+    successors
 }

@@ -10,7 +10,7 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
-use super::succession::build_succession_repair;
+use super::succession::build_succession_repairs;
 use super::unjoined_copies::UnjoinedCopies;
 use super::{Birth, BoardMap, BoardState, ItemKey, Slot, parse_slice};
 use crate::BoardId;
@@ -53,6 +53,19 @@ pub struct Inconsistencies {
 }
 
 impl Inconsistencies {
+    /// Divides `operations` into runs that each fit an entry: about `max_length` bytes, and one operation per slot.
+    pub fn divide_operations(&self, max_length: usize) -> impl Iterator<Item = &[(BoardId, Vec<u8>)]> {
+        let mut length = 0;
+        self.operations.chunk_by(move |left, right| {
+            length += left.1.len();
+            let fits = length + right.1.len() <= max_length && get_target(left) != get_target(right);
+            if !fits {
+                length = 0;
+            }
+            fits
+        })
+    }
+
     /// Whether the boards can be shown.
     pub fn is_empty(&self) -> bool {
         self.slots.is_empty() && self.operations.is_empty()
@@ -79,8 +92,8 @@ impl TaskIndex {
         let mut changed = Vec::new();
         self.insert_changed_slots(&earlier, boards, |slot| changed.push(slot));
         changed.sort_unstable_by_key(|(hash, ..)| *hash);
-        let successions = (changed.iter().filter(|(.., slot)| slot.key().birth == Birth::Unknown))
-            .filter_map(|&(_, board, slot)| build_succession_repair(boards, board, slot));
+        let successions =
+            changed.iter().flat_map(|&(_, board, slot)| build_succession_repairs(boards, board, slot));
         let mut inconsistencies = Inconsistencies { slots: Vec::new(), operations: successions.collect() };
         for changes in changed.chunk_by_mut(|left, right| left.0 == right.0) {
             changes.sort_unstable_by_key(|(_, board, slot)| (slot.key(), !slot.is_due(), *board));
@@ -89,10 +102,7 @@ impl TaskIndex {
             }
         }
         inconsistencies.slots.sort_by(|left, right| left.1.key().cmp(&right.1.key()));
-        // A slice has one operation per key. Those of successions come first, and change the slot, so that it is checked again.
-        let operations = &mut inconsistencies.operations;
-        operations.sort_by(|left, right| (read_key(&left.1), left.0).cmp(&(read_key(&right.1), right.0)));
-        operations.dedup_by(|left, right| (read_key(&left.1), left.0) == (read_key(&right.1), right.0));
+        inconsistencies.operations.sort_by(|left, right| get_target(left).cmp(&get_target(right)));
         inconsistencies
     }
 
@@ -212,8 +222,9 @@ impl TaskIndex {
     }
 }
 
-fn read_key(operation: &[u8]) -> Option<ItemKey<'_>> {
-    parse_slice(operation).next().map(|operation| operation.key())
+/// The key and the board of an encoded operation.
+fn get_target((board, operation): &(BoardId, Vec<u8>)) -> (Option<ItemKey<'_>>, BoardId) {
+    (parse_slice(operation).next().map(|operation| operation.key()), *board)
 }
 
 fn hash_key(key: ItemKey<'_>) -> u64 {

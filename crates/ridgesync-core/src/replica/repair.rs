@@ -7,7 +7,7 @@ use super::Replica;
 use super::advance::Frontier;
 use crate::delivery::Download;
 use crate::entry::MAX_ENTRY_LENGTH;
-use crate::items::{Inconsistencies, Slot, add_wall_time, build_repair, collect_slices, slice_item_ids};
+use crate::items::{Slot, add_wall_time, build_repair, collect_slices, slice_item_ids};
 use crate::state::Event;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
@@ -48,20 +48,10 @@ impl<S: Store> Replica<S> {
             if !inconsistencies.is_empty() {
                 self.downloads.record_repair();
             }
-            let Inconsistencies { slots, operations } = inconsistencies;
-            let mut length = 0;
-            let fits_entry = |operation: &(_, Vec<u8>), _: &_| {
-                length += operation.1.len();
-                let is_full = length > MAX_REPAIR_LENGTH;
-                if is_full {
-                    length = 0;
-                }
-                !is_full
-            };
-            for operations in operations.chunk_by(fits_entry) {
+            for operations in inconsistencies.divide_operations(MAX_REPAIR_LENGTH) {
                 self.append_repair(collect_slices(operations), operations.len())?;
             }
-            self.write_repairs(&slots)?;
+            self.write_repairs(&inconsistencies.slots)?;
         }
         Ok(())
     }

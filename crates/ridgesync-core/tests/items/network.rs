@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Inconsistencies, Item, ItemKey, Operation, OperationError, TaskIndex, Value,
-    build_repair, build_slices, coalesce_entries, collect_slices, compress_paths, parse_slice,
-    validate_slice,
+    BoardMap, BoardState, Item, ItemKey, Operation, OperationError, TaskIndex, Value, build_repair,
+    build_slices, coalesce_entries, collect_slices, compress_paths, parse_slice, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -217,11 +216,14 @@ impl Network {
 
     fn repair_inconsistent_tasks(&mut self, device: usize) {
         let Device { boards, task_index, is_released: false, .. } = &mut self.devices[device] else { return };
-        let Inconsistencies { slots, operations } = task_index.update(boards);
+        let inconsistencies = task_index.update(boards);
+        let slots = &inconsistencies.slots;
         let repair = build_repair(boards, task_index, slots.iter().map(|(board, slot)| (*board, slot.key())));
         self.repair_depth += 1;
         assert!(self.repair_depth <= 16, "repairs do not end: {:?}", self.devices[device].boards);
-        self.append_repair(device, collect_slices(&operations));
+        for operations in inconsistencies.divide_operations(16 << 10) {
+            self.append_repair(device, collect_slices(operations));
+        }
         self.append_repair(device, repair);
         self.repair_depth -= 1;
     }

@@ -135,6 +135,35 @@ fn such_a_move_beats_a_concurrent_one_and_keeps_its_edits() {
 }
 
 #[test]
+fn two_such_moves_from_different_boards_leave_one_task_with_every_edit() {
+    const V: BoardId = BoardId(5);
+    for first_author in [1, 2] {
+        let mut network = create_released_network(&[&[X, Y, Z, W, V], &[X, Y], &[X, Z, W, V]]);
+        network.make_archive(0);
+        for board in [Y, W] {
+            network.commit(0, &[create_task(board, "t", &[])]);
+            network.commit(0, &[delete_item(board, "t")]);
+        }
+        network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+        network.deliver_all();
+        upgrade_all(&mut network);
+        for author in [first_author, 3 - first_author] {
+            let path = if author == 1 { &[X, Y][..] } else { &[X, Z, W, V] };
+            for step in path.windows(2) {
+                network.commit(author, &[move_task(step[0], "t", step[1])]);
+                network.commit(author, &[set_field(step[1], "t", &format!("on {}", step[1].0), Some(1))]);
+            }
+        }
+        network.deliver_until_converged();
+        let expected = json!({"a": 1, "on 2": 1, "on 3": 1, "on 4": 1, "on 5": 1});
+        network.assert_task("t", Y, expected.clone());
+        network.expire_slots(0).unwrap();
+        network.deliver_until_converged();
+        network.assert_task("t", Y, expected);
+    }
+}
+
+#[test]
 fn two_tasks_that_concurrent_moves_merge_are_reported_until_the_result_moves() {
     let destination = BoardId(5);
     let mut network = create_twins([1, 2], &[Z, W, destination]);
