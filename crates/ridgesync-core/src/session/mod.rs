@@ -20,6 +20,7 @@ mod peer_messages;
 mod serve;
 mod sets;
 mod wire;
+mod work;
 
 use std::sync::Arc;
 
@@ -32,11 +33,11 @@ pub use self::hub::{Hub, ProtocolPath};
 use self::hub::{LinkState, Registration};
 use self::link::Link;
 use self::opening::Opening;
-use self::serve::WorkPermit;
-pub use self::serve::{PendingWork, Work};
 use self::sets::Encoding;
 pub use self::wire::PROTOCOL_VERSION;
 use self::wire::{Message, Response, read_frame};
+use self::work::WorkPermit;
+pub use self::work::{PendingWork, Work};
 use crate::store::StoreError;
 use crate::{Delivery, Time};
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, btree_map};
 
+use super::cuts::MAX_BOARD_HEAD_COUNT;
 use super::slice_batch::SliceBatch;
 use super::{Piece, PreparedBoards, State};
 use crate::board_set::BoardFilter;
@@ -9,9 +10,6 @@ use crate::causality::DependencyGraph;
 use crate::items::BoardState;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Change, Dot, DotSet, Stamp};
-
-/// Up to this count a board's heads are exact, so a joiner waits for no entry on other boards.
-pub(super) const MAX_BOARD_HEAD_COUNT: usize = 128;
 
 /// Entries that have been read from the log, and wait to be applied. Local commits keep it valid.
 #[derive(Debug)]

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::apply::MAX_BOARD_HEAD_COUNT;
 use crate::causality::close_cut;
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardSet, Cut, DotRange, DotSet, Stamp};
@@ -12,6 +11,9 @@ use crate::{BoardSet, Cut, DotRange, DotSet, Stamp};
 /// is the upper count for a small fleet, and the lower one from 4,000 devices on.
 const KNOWN_CUT_COUNTS: (usize, usize) = (16, 128);
 const KNOWN_DEVICE_COUNT: usize = 64_000;
+
+/// Up to this count a board's heads are exact, so a joiner waits for no entry on other boards.
+pub(super) const MAX_BOARD_HEAD_COUNT: usize = 128;
 
 /// The latest cuts are never forgotten, since they may not be visible yet.
 const RECENT_CUT_COUNT: usize = 4;

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use super::apply::MAX_BOARD_HEAD_COUNT;
+use super::cuts::MAX_BOARD_HEAD_COUNT;
 use crate::items::BoardState;
 use crate::serialization::compute_hash;
 use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};

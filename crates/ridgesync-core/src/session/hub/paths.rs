@@ -57,7 +57,7 @@ define_paths! {
     /// An archive named further boards for a tablet's neighborhood.
     NeighborhoodCompleted = "neighborhood_completed",
     /// An archive sent repairs ahead of a response.
-    RepairsHandedOver = "repairs_handed_over",
+    LeadingRepairs = "leading_repairs",
     /// An archive left repairs out of a response.
     RepairsDeferred = "repairs_deferred",
     /// Relay data was left out, since the peer would hold too much of it back.

@@ -10,7 +10,6 @@ mod snapshots;
 mod source;
 mod steps;
 mod transfer;
-mod work;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -22,8 +21,6 @@ use self::shared_transfer::Membership;
 use self::snapshots::SnapshotSource;
 use self::source::Source;
 use self::transfer::read_entries;
-pub(super) use self::work::WorkPermit;
-pub use self::work::{PendingWork, Work};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::split_response;
 use super::config::SessionError;
@@ -32,6 +29,7 @@ use super::hub::Reservation;
 use super::link::ACK_INTERVAL_BYTES;
 use super::names::encode_names;
 use super::wire::{Message, Purpose, Request, Response, Stream};
+use super::work::{PendingWork, Work};
 use crate::DotSet;
 
 /// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.

@@ -97,7 +97,7 @@ impl<'a> Plan<'a> {
                 (is_long, is_uplink),
                 shows_share,
             )?;
-            self.peer_whole = self.peer_whole.union(&self.repairs.handed_over);
+            self.peer_whole = self.peer_whole.union(&self.repairs.leading);
         }
         let known = self.collect_known();
         let adds_nothing =

@@ -23,7 +23,7 @@ const MAX_SHARE_LENGTH: usize = 64 << 10;
 #[derive(Clone, Default)]
 pub struct RepairShare {
     /// Sent ahead of the steps, for the receiver to store.
-    pub handed_over: DotSet,
+    pub leading: DotSet,
     /// Left out of the response's cut. A later response has them trimmed.
     pub deferred: DotSet,
 }
@@ -46,7 +46,7 @@ impl RepairShare {
         let max_count =
             inputs.get_tuning().max_undivided_repair_count.min(unclaimed.clone().count() + SHARE_COUNT);
         let is_divided = repairs.len() > max_count && (is_long || (is_uplink && session_count > 1));
-        let handed_over = match (is_long, is_divided) {
+        let leading = match (is_long, is_divided) {
             (true, _) if !shows_share => DotSet::new(),
             (true, true) => limit_share(store, unclaimed.take(SHARE_COUNT))?,
             (true, false) => limit_share(store, repairs.iter().copied())?,
@@ -54,18 +54,18 @@ impl RepairShare {
             (false, false) => DotSet::new(),
         };
         if is_long || is_uplink {
-            claims.claim_share(hub.id, handed_over.clone(), now.monotonic_ms);
+            claims.claim_share(hub.id, leading.clone(), now.monotonic_ms);
         }
-        let is_included = |dot: &Dot| !is_divided || peer_stored.contains(*dot) || handed_over.contains(*dot);
+        let is_included = |dot: &Dot| !is_divided || peer_stored.contains(*dot) || leading.contains(*dot);
         let deferred: DotSet = latest.iter().copied().skip_while(is_included).collect();
         for (dots, path) in
-            [(&handed_over, ProtocolPath::RepairsHandedOver), (&deferred, ProtocolPath::RepairsDeferred)]
+            [(&leading, ProtocolPath::LeadingRepairs), (&deferred, ProtocolPath::RepairsDeferred)]
         {
             if !dots.is_empty() {
                 hub.count_path(path);
             }
         }
-        Ok(Self { handed_over, deferred })
+        Ok(Self { leading, deferred })
     }
 }
 

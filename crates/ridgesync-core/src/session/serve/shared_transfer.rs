@@ -137,7 +137,7 @@ pub fn send_transfer(
     }
     let mut header = transfer.header.clone();
     (header.sets.base, header.sets.scope) = (from.set.clone().into(), plan.scope.clone().into());
-    let entries = read_entries(store, &whole.union(&plan.repairs.handed_over))?;
+    let entries = read_entries(store, &whole.union(&plan.repairs.leading))?;
     let frames = SlotFrames::Shared(transfer.clone(), 0);
     Ok(Some((TransferSource::new((entries, References::None), frames, &header, transfer.has_more), header)))
 }

@@ -27,7 +27,7 @@ const MIN_COMPACT_ENTRY_COUNT: usize = 256;
 
 pub struct StepSource {
     /// The archive's own entries that precede the steps.
-    handed_over: Vec<Entry>,
+    leading_repairs: Vec<Entry>,
     /// Segment by segment, and in stamp order within each.
     entries: Vec<Entry>,
     /// Ascending cuts from above the base to the target.
@@ -67,18 +67,18 @@ impl StepSource {
         channel: &Channel,
     ) -> Result<(Self, Steps), StoreError> {
         let (state, added) = (plan.inputs.state, plan.target.difference(&plan.base));
-        let handed_over = read_entries(plan.inputs.store, &plan.repairs.handed_over)?;
+        let leading_repairs = read_entries(plan.inputs.store, &plan.repairs.leading)?;
         // Many entries on the active boards get the compact encoding also on a link that has not been measured.
         let is_many = plan.active.is_some() && selection.entries.len() >= MIN_COMPACT_ENTRY_COUNT;
         let bulk_length = choose_bulk_length(channel, is_many && !channel.link.is_known_local())
-            .or((selection.entries.is_empty() && handed_over.is_empty()).then_some(0));
+            .or((selection.entries.is_empty() && leading_repairs.is_empty()).then_some(0));
         let uses_dictionary = uses_dictionary && bulk_length.is_none() && !selection.entries.is_empty();
         let header = Steps {
             base: plan.base.clone().into(),
             scope: plan.scope.clone().into(),
             omitted: plan.find_omitted_boards(&selection).map(Into::into),
             uses_dictionary,
-            entry_count: (handed_over.len() + selection.entries.len()) as u64,
+            entry_count: (leading_repairs.len() + selection.entries.len()) as u64,
         };
         let has_omitted_entries = added.difference(&state.archived) != added;
         let heads = has_omitted_entries.then(|| plan.find_heads(&selection, &plan.target));
@@ -111,7 +111,7 @@ impl StepSource {
         let max_length = if is_resumed { MAX_STEP_GROWTH * first_length } else { usize::MAX };
         let step_length = (added.count_devices() * STEP_LENGTH_PER_DEVICE).clamp(first_length, max_length);
         let source = Self {
-            handed_over,
+            leading_repairs,
             entries: selection.entries,
             segments,
             base: plan.base.clone(),
@@ -151,9 +151,9 @@ impl Source for StepSource {
         _: &dyn StoreReader,
         channel: &mut Channel,
     ) -> Result<Vec<Response>, StoreError> {
-        if !self.handed_over.is_empty() {
-            let (entry_count, frame) = encode_frame(&mut self.encoding, &self.handed_over, channel);
-            self.handed_over.drain(..entry_count);
+        if !self.leading_repairs.is_empty() {
+            let (entry_count, frame) = encode_frame(&mut self.encoding, &self.leading_repairs, channel);
+            self.leading_repairs.drain(..entry_count);
             return Ok(vec![Response::Entries(frame)]);
         }
         let mut responses = Vec::new();

@@ -84,7 +84,7 @@ impl TransferSource {
             entry_count: entry_count as u64,
             ..create_header(plan, [&plan.base, &archived, &cut])
         };
-        let mut entries = read_entries(store, &plan.repairs.handed_over)?;
+        let mut entries = read_entries(store, &plan.repairs.leading)?;
         entries.extend(
             selection
                 .entries
