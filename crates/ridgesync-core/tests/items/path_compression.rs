@@ -81,3 +81,31 @@ fn a_compressed_record_that_withholds_an_arrival_is_repaired_in_the_same_step() 
         network.assert_task("t", board, json!({"a": value}));
     }
 }
+
+#[test]
+fn an_arrival_that_the_sender_lacks_is_repaired_with_the_transfer() {
+    let mut network = create_network();
+    network.commit(WRITER, &[move_task(W, "t", X)]);
+    network.commit(WRITER, &[move_task(X, "t", Y)]);
+    network.commit(LATE_WRITER, &[move_task(W, "t", X)]);
+    network.deliver(RECEIVER, network.log.len() - 1);
+    network.commit(WRITER, &[move_task(Y, "t", Z)]);
+    network.deliver(ARCHIVE, network.log.len() - 1);
+    network.deliver_coalesced(RECEIVER, ARCHIVE, 0, network.log.len());
+    assert_eq!((network.devices[RECEIVER].boards[&X].count_items(), network.repair_count), (0, 1));
+    assert!(network.is_deterministic(RECEIVER));
+}
+
+#[test]
+fn a_repair_without_the_later_edits_leaves_a_record_compressed() {
+    let mut network = create_network();
+    network.commit(WRITER, &[move_task(W, "t", X)]);
+    network.deliver_until_converged();
+    network.commit(HOLDER, &[set_field(X, "t", "b", Some(3))]);
+    network.commit(WRITER, &[move_task(X, "t", Y)]);
+    network.commit(WRITER, &[set_field(Y, "t", "a", Some(2))]);
+    deliver_last_entry(&mut network);
+    network.repair(HOLDER);
+    network.deliver(RECEIVER, network.log.len() - 1);
+    assert_eq!((is_compressed(&network), network.repair_count), (true, 1));
+}
