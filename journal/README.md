@@ -46,6 +46,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | entry | decision | status |
 |---|---|---|
 | [state-transfer-codec](state-transfer-codec.md) | The codec of state transfers, and its floor | |
+| [forwarding-records](forwarding-records.md) | Compress the paths of departed tasks, but omit and hash nothing | |
 | [catch-up-codec](catch-up-codec.md) | The range coder, the dictionary, and what each model gains | The snapshot codec **superseded** by state-transfer |
 | [net-differences](net-differences.md) | Send each slot's net change | Its codec **superseded** by state-transfer-codec, and the values of hidden slots by move-rules |
 | [catch-up-floor](catch-up-floor.md) | How far a lossless catch-up can shrink | **Superseded** by state-transfer-codec |

@@ -95,4 +95,6 @@ None of the three is built.
 ### Checks
 
 The item model passes 330,000 executions with compression in each transfer, also with the last slot outside the receiver's boards. The campaigns pass 300 seeds, and 200 with `--relays-only`, in which the dictionary fails 13 times with
-and without compression.
+and without compression. In 207 transfers of four larger simulated fleets it never failed.
+
+Two of my three mutants survived the item model at its default 2,000 seeds, so each has a directed test.

@@ -167,7 +167,8 @@ The next table is on seed 311 with `--hours 73`, which nothing was tuned on. It 
 With the kept change on `f2c1db0`, the eight hot tablets took 0.13% less (median 0.547), and the text tablets 110 B more in 3.3 MB (median 0.494). Other commits lie between the two builds, so neither figure
 is the change's own. The median CPU time of tablet and archive was 1,160 and 1,905 ms before and 1,000 and 1,955 ms after on hot, and 660, 860, 665 and 840 ms on text, in single runs at a load average above 100.
 
-Open, hot and uneven reach 0.5 only if less is sent: no ids or stamps for tasks that only pass through the scope. That is a change to the item rules, not to the codec.
+Open, hot and uneven reach 0.5 only if less is sent: no ids or stamps for tasks that only pass through the scope. That is a change to the item rules, not to the codec
+(forwarding-records.md).
 
 ## CPU
 
