@@ -2,10 +2,12 @@
 
 use rand::Rng;
 use ridgesync_core::local::{apply_deliveries, run_meeting_over};
-use ridgesync_core::{Delivery, DeviceId, Replica, ReplicaConfig};
+use ridgesync_core::store::StoreReader;
+use ridgesync_core::{Delivery, DeviceId, ProtocolPath, Replica, ReplicaConfig};
 use serde_json::json;
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 const ARCHIVE: usize = 0;
 const TASK_COUNT: usize = 200;
@@ -55,19 +57,42 @@ fn neither_the_upload_nor_its_repairs_repeat_random_ids_and_values() {
     assert!(sent < 25 * TASK_COUNT && received < 12 * TASK_COUNT, "sent {sent} B, received {received} B");
 }
 
-#[test]
-fn an_archive_that_lacks_the_slots_gets_the_upload_in_the_same_meeting() {
+/// Device 1 has edited each task. The archive has lost the tasks, but knows the device's cut and so accepts its base.
+fn create_unresolvable_upload() -> Network {
     let mut fleet = Fleet::new(&["*", "AB"]);
     let backup = fleet.replicas[ARCHIVE].store().clone();
     let board = fleet.boards[&'A'];
     let ids = create_tasks(&mut fleet);
     let archived = fleet.replicas[ARCHIVE].view().archived_cut().clone();
     for id in ids {
-        fleet.commit(1, json!([{"op": "set", "board": board, "item": id, "fields": {"status": "done"}}]));
+        let fields = &fleet.describe_large_item('A', &id, 1, 100)["fields"];
+        fleet.commit(1, json!([{"op": "set", "board": board, "item": id, "fields": fields}]));
     }
-    // The restored archive knows the tablet's cut, and so accepts its base.
     fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
     apply_deliveries(&mut fleet.replicas[ARCHIVE], vec![Delivery::Archived(archived)], fleet.now).unwrap();
-    let [sent, _] = meet_archive(&mut fleet);
-    assert!(sent > (16 + 3) * TASK_COUNT, "sent {sent} B, expected the hashes and then the ids");
+    Network::new(fleet, ARCHIVE)
+}
+
+#[test]
+fn an_archive_that_lacks_the_slots_gets_the_upload_in_the_same_meeting() {
+    let mut network = create_unresolvable_upload();
+    network.meet_archive(1);
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::DictionaryFailed), 1);
+    assert_eq!(network.fleet.hash_board(1, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+}
+
+#[test]
+fn an_upload_has_no_hashes_after_a_meeting_that_was_too_short_for_the_fallback() {
+    let mut network = create_unresolvable_upload();
+    let uploaded = network.fleet.replicas[1].view().find_unarchived_own_dots();
+    let count_stored = |network: &Network| {
+        let mut count = 0;
+        network.fleet.replicas[ARCHIVE].store().scan_dots(&uploaded, &mut |_| count += 1).unwrap();
+        count
+    };
+    network.interrupt_meeting([1, ARCHIVE], 6_000);
+    assert_eq!(count_stored(&network), 0);
+    network.interrupt_meeting([1, ARCHIVE], 6_000);
+    assert!(count_stored(&network) > 0);
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::DictionaryFailed), 1);
 }

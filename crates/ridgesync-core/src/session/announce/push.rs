@@ -200,7 +200,9 @@ impl Upload {
         entries.truncate(entries.iter().take_while(|entry| !is_large(entry)).count());
         // The archive then shows the causal past of the entries, and so has the slots that they change.
         let has_slot_hashes = !channel.has_base_mismatch
-            && unarchived.is_subset(&entries.iter().map(|entry| entry.dot).collect());
+            && !entries.is_empty()
+            && unarchived.is_subset(&entries.iter().map(|entry| entry.dot).collect())
+            && !std::mem::replace(&mut inputs.hub.lock_scheduler().has_unconfirmed_upload, true);
         let references =
             if has_slot_hashes { References::SlotHashes(state.boards.clone()) } else { References::None };
         Ok(Self { entries, writer: EntryWriter::new(references), has_slot_hashes, sent_length: 0 })

@@ -34,6 +34,9 @@ pub struct Scheduler {
     /// Set after a dictionary failed its checksum, until a catch-up without one completes.
     pub is_dictionary_suspect: bool,
     pub is_gateway: bool,
+    /// Whether no catch-up from an archive has ended since an upload with slot hashes. The archive may have
+    /// skipped that upload, and would do so again in every meeting that is too short for the fallback.
+    pub has_unconfirmed_upload: bool,
 }
 
 /// What one session tells the others.
