@@ -52,6 +52,8 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [catch-up-floor](catch-up-floor.md) | How far a lossless catch-up can shrink | **Superseded** by state-transfer-codec |
 | [text-model](text-model.md) | Words, phrases and priming | |
 | [codec-cpu](codec-cpu.md) | The codec's CPU time | |
+| [uploads](uploads.md) | Hashes for an upload's ids, and repairs coded against the upload | |
+| [tablet-cpu](tablet-cpu.md) | A tablet's CPU time in a catch-up, and the time beyond the link | |
 | [larger-fleets](larger-fleets.md) | Bytes per transaction with 40,000 tablets | |
 | [relay-throughput](relay-throughput.md) | Bulk frames on fast links | |
 

@@ -185,6 +185,4 @@ encode ahead and free it.
 
 ## Left
 
-- **Ids in uploads.** An archive could resolve a 24-bit hash among a board's slots. That would save about 30% of an upload with random ids, and needs a fallback for other receivers.
 - **Relay data at 12 B an entry.** It takes 19.7 B as whole entries of the reference, of which 5.7 B are values and 4.2 B dots, stamps and dependencies.
-- **The task index** takes more of the writer's time than applying the difference does.
