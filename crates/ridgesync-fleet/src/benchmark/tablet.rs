@@ -10,7 +10,7 @@ use ridgesync_core::items::BoardState;
 
 use super::table::{Table, compute_quantile};
 use super::testbed::{
-    Device, MEGABYTE, Testbed, connect_live_sessions, join_thread, measure_latency, to_milliseconds,
+    CatchUp, Device, MEGABYTE, Testbed, connect_live_sessions, join_thread, measure_latency, to_milliseconds,
 };
 use crate::run::{LinkConditions, NodeCommand, ResourceUsage};
 
@@ -142,7 +142,7 @@ pub(super) fn measure_tablet_meetings(testbed: &Testbed, tablet_names: &[String]
     }
     let mut meetings = Vec::new();
     for (index, pair) in tablets.windows(2).enumerate() {
-        meetings.push(testbed.run_catch_up(&pair[0], &pair[1], index)?.meeting);
+        meetings.push(testbed.run_catch_up(&pair[0], &pair[1], index)?);
     }
     let read_memory = || {
         thread::sleep(TRIM_DELAY);
@@ -155,14 +155,16 @@ pub(super) fn measure_tablet_meetings(testbed: &Testbed, tablet_names: &[String]
     connect_live_sessions(&tablets)?;
     let mut table =
         Table::new(format!("First meetings of current tablets over {}", testbed.describe_satellite_link()));
-    for (((name, meeting), alone), connected) in
+    for (((name, CatchUp { bytes, meeting, .. }), alone), connected) in
         tablet_names.iter().zip(meetings).zip(alone).zip(read_memory())
     {
         let session_megabytes = (connected - alone) / (tablets.len() - 1) as f64;
         table.add_row(
             name,
             &[
+                ("bytes until current", bytes),
                 ("bytes", meeting.bytes),
+                ("relayed entries", (meeting.report.entries_received + meeting.report.entries_sent) as f64),
                 ("s", meeting.duration_s),
                 ("MB per live session", session_megabytes),
             ],
