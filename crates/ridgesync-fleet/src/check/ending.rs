@@ -1,12 +1,14 @@
 //! The checks at the end of a run: delivery, completed joins, and convergence once repairs have spread.
 
 use fixedbitset::FixedBitSet;
+use foldhash::HashSet;
 use rayon::prelude::*;
 
 use super::capacity::{FinalKnowledge, Knowledge};
 use super::device::{DeviceResult, FinalState};
 use super::entry_set::EntrySet;
 use super::findings::Findings;
+use super::observation::Observation;
 use super::run::Run;
 use super::values::ValueChecker;
 use crate::report::Ending;
@@ -76,6 +78,7 @@ pub(super) fn check_ending(
 
     let final_archive = archives.iter().find(|archive| surviving.is_subset(&archive.state.shown));
     let settled = if let Some(archive) = final_archive {
+        ending.converged_device_count = count_converged_devices(&live_devices, archive);
         check_ending_with_archive(run, &live_devices, archive, &mut findings)
     } else if is_quiescent(&live_devices) {
         findings = findings.merge(check_quiescent_ending(values, &live_devices, &surviving));
@@ -90,6 +93,17 @@ pub(super) fn check_ending(
     ending.differing_board_count =
         values.compare_observations(live_devices.iter().flat_map(|device| &device.state.boards)).count;
     (ending, findings)
+}
+
+/// Unlike the settled devices, these do not depend on a cautious estimate of what each meeting could carry.
+fn count_converged_devices(live_devices: &[LiveDevice], archive: &LiveDevice) -> usize {
+    let describe_read = |read: &Observation| (read.board, read.set_hash, read.content_hash);
+    let expected: HashSet<_> = archive.state.boards.iter().map(describe_read).collect();
+    let is_converged = |device: &&LiveDevice| {
+        device.state.open_joins.is_empty()
+            && device.state.boards.iter().all(|read| expected.contains(&describe_read(read)))
+    };
+    live_devices.iter().filter(is_converged).count()
 }
 
 /// Reports the joins that `archive`, which shows every surviving transaction, could have served. Returns the

@@ -104,7 +104,12 @@ impl<'a> Layout<'a> {
     }
 
     pub fn list_links(&self) -> Vec<Link> {
-        let wifi = Link { name: "wifi".into(), bytes_per_s: 2_500_000.0, rtt_ms: 5.0, ..Link::default() };
+        let wifi = Link {
+            name: "wifi".into(),
+            bytes_per_s: self.options.wifi_bytes_per_s,
+            rtt_ms: 5.0,
+            ..Link::default()
+        };
         let create_satellite_link = |incident| Link {
             name: format!("camp-{incident}"),
             bytes_per_s: self.options.satellite_bytes_per_s,

@@ -107,6 +107,9 @@ pub struct GenerateOptions {
     /// The mean satellite window of a camp pass, in seconds.
     #[arg(long, default_value_t = 240.0)]
     pub window_s: f64,
+    /// The rate of each Wi-Fi meeting.
+    #[arg(long, value_name = "BYTES", default_value_t = 2_500_000.0)]
+    pub wifi_bytes_per_s: f64,
     /// The rate of each satellite link.
     #[arg(long, value_name = "BYTES", default_value_t = 20_000.0)]
     pub satellite_bytes_per_s: f64,
@@ -326,6 +329,7 @@ impl GenerateOptions {
             ("busy-write-share", self.busy_write_share, 0.0, 1.0),
             ("delete-share", self.delete_share, 0.0, 1.0),
             ("meeting-rate", self.meeting_rate, 0.001, 1e4),
+            ("wifi-bytes-per-s", self.wifi_bytes_per_s, 100.0, 1e10),
             ("satellite-bytes-per-s", self.satellite_bytes_per_s, 100.0, 1e9),
             ("window-s", self.window_s, 0.1, 1e5),
             ("satellite-outage-hours", self.satellite_outage_hours, 0.0, self.hours),

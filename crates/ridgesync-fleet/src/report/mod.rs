@@ -110,6 +110,9 @@ pub struct Ending {
     pub live_device_count: usize,
     /// Live devices that all repairs had time to reach, so that their boards must be equal.
     pub settled_device_count: usize,
+    /// Live devices, settled or not, that join no board and show each of theirs exactly as an archive with every
+    /// surviving transaction does.
+    pub converged_device_count: usize,
     /// Final boards that differ from another device's with the same transactions, settled or not.
     pub differing_board_count: u64,
     /// Whether the run ended in a state in which every task must be on exactly one board.

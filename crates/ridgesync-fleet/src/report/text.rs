@@ -56,8 +56,11 @@ impl Report {
             (
                 "Convergence",
                 format!(
-                    "{} of {} devices settled, {} boards differ, task placement {placement}",
-                    ending.settled_device_count, ending.live_device_count, ending.differing_board_count
+                    "{} of {} devices settled, {} equal the archive, {} boards differ, task placement {placement}",
+                    ending.settled_device_count,
+                    ending.live_device_count,
+                    ending.converged_device_count,
+                    ending.differing_board_count
                 ),
             ),
             ("Delay", format_durations(&self.delay_s)),

@@ -66,6 +66,19 @@ fn a_correct_engine_passes_without_meetings_between_tablets_and_archives() {
 }
 
 #[test]
+fn tablets_equal_the_archive_only_after_the_final_rounds() {
+    for (round_count, expected) in [(0, false), (4, true)] {
+        let arguments = format!(
+            "--tablets 8 --tablets-per-crew 2 --boards 6 --items-per-board 4 --hours 48 --transactions-per-day 5 \
+             --relays-only --gateways --final-rounds {round_count}"
+        );
+        let scenario = generate_scenario(&GenerateOptions::parse(&arguments).unwrap()).unwrap();
+        let ending = check_scenario(&scenario, Defect::None).ending;
+        assert_eq!(ending.converged_device_count == ending.live_device_count, expected, "{ending:?}");
+    }
+}
+
+#[test]
 fn with_enough_final_rounds_the_relays_excuse_no_transaction() {
     for relays in
         ["--gateways", "--couriers 2", "--gateways --couriers 1", "--gateways --new-gateway-hour 400"]
