@@ -34,7 +34,7 @@ With free text, the text model has 45% of the time, and mostly waits for memory.
 
 The instruction counts are of builds without link-time optimization.
 
-Earlier profiles used an unshaped link, which hides a third of the time: 363 ms against 600 ms for one tablet. On a shaped link each frame of 4 KiB woke three threads and cost a flush, and the
+An unshaped link hides a third of the time: 363 ms against 600 ms for one tablet. On a shaped link each frame of 4 KiB woke three threads and cost a flush, and the
 models left the caches in between. Longer frames would delay the switch to a second archive (state-transfer-codec.md), so the receiver collects them instead, while they follow within 400 ms. A batch is at
 most half of what has arrived and of what remains, so short windows keep their progress, and the last frame does not wait.
 

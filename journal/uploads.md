@@ -35,7 +35,7 @@ them after the tablet is current. An unshaped link delivers them while the table
 | 458 | 45.0 | 31.3 | 19.9 | 7.8 |
 | 778 | 72.5 | 51.4 | 32.4 | 12.1 |
 
-Together they save 43 B of 138 B for each own transaction: 41 kB of the last tablet's 887 kB. Numbered ids are shorter than hashes, so the reference's uploads are unchanged.
+Together they save 53 B of 135 B for each own transaction: 41 kB of the last tablet's 887 kB. Numbered ids are shorter than hashes, so the reference's uploads are unchanged.
 
 **Slot hashes.** A prefix of the id would need no scan of the board, but ids that start with a time share their prefixes. With N hashes of k bits more than a board's size, an upload fails
 with probability N / 2^k, and then costs its 300 bits for each id again, and a round trip. That puts the best k at 17 for 300 ids and 19 for 2,500. The fallback needs no message: the archive
