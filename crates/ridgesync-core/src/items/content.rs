@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::encoding::{is_valid_list, is_valid_name, read_stamp, write_stamp};
-use super::minimum_versions::Target;
+use super::reserved_names::Target;
 use super::{Address, StampedField, ValueRef};
 use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError, Stamp};

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::expiry::FINAL_DELETE_FIELD;
 use super::limits::{MAX_COUNTER_COUNT, MAX_FIELD_COUNT, MAX_ITEM_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
 use super::merge::find_or_insert;
-use super::minimum_versions::{Target, is_version_marker};
+use super::reserved_names::{Target, is_version_marker};
 use super::value::to_str;
 use super::{
     AbsentField, Address, Amount, Content, Effect, Field, ItemKind, OperationError, Slot, StampedField,

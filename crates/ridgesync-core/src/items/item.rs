@@ -7,7 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use super::encoding::Element;
-use super::minimum_versions::{Target, is_version_marker};
+use super::reserved_names::{Target, is_version_marker};
 use super::value::to_str;
 use super::{AbsentField, Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
 use crate::serialization::compute_hash;

@@ -7,45 +7,14 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
+use super::reserved_names::{
+    LINEAGE_PREFIX, MINIMUM_PREFIX, Target, UNRELATED_PREFIX, format_name, is_version_marker,
+};
 use super::{
     AbsentField, Address, Birth, Content, Effect, Location, Register, SliceOperation, SlotData, StampedField,
     ValueRef,
 };
 use crate::{BoardId, Stamp};
-
-/// The name of a minimum version is this prefix and the source. That of a field continues with `:` and the field's name.
-const MINIMUM_PREFIX: &[u8] = b"\0minimum:";
-
-/// A tombstone with this prefix and a board says that the slot on that board holds another item.
-const UNRELATED_PREFIX: &[u8] = b"\0unrelated:";
-
-/// A tombstone with this prefix and a board names a task whose id and create stamp an unrelated task shares.
-const LINEAGE_PREFIX: &[u8] = b"\0lineage:";
-
-/// A tombstone with this name says that the slot has merged two unrelated items without a birth.
-pub(super) const MERGED_FIELD: &[u8] = b"\0merged";
-
-/// The hexadecimal digits of a board in a name.
-const BOARD_LENGTH: usize = 16;
-
-/// What a minimum version applies to.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Target<'a> {
-    Location,
-    Field(&'a [u8]),
-}
-
-impl<'a> Target<'a> {
-    /// The target of the register `name`, if that is a minimum version.
-    #[inline]
-    pub fn parse(name: &'a [u8]) -> Option<Self> {
-        match name.strip_prefix(MINIMUM_PREFIX)?.get(BOARD_LENGTH..)? {
-            [] => Some(Self::Location),
-            [b':', field @ ..] => Some(Self::Field(field)),
-            _ => None,
-        }
-    }
-}
 
 /// The stamp that `target` must reach, because of the slot on `source`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,23 +34,6 @@ impl<'a> Minimum<'a> {
         let name = format_name(MINIMUM_PREFIX, self.source);
         if let Target::Field(field) = self.target { [&name[..], b":", field].concat() } else { name }
     }
-}
-
-fn format_name(prefix: &[u8], board: BoardId) -> Vec<u8> {
-    [prefix, format!("{:0BOARD_LENGTH$x}", board.0).as_bytes()].concat()
-}
-
-/// Whether `name` is one of the reserved names of this module.
-#[inline]
-pub(super) fn is_version_marker(name: &[u8]) -> bool {
-    name == MERGED_FIELD
-        || [MINIMUM_PREFIX, UNRELATED_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
-}
-
-/// Whether a merge can remove the register `name`. Every other register of a slot only grows.
-#[inline]
-pub(crate) fn is_removable_marker(name: &[u8]) -> bool {
-    name.starts_with(MINIMUM_PREFIX) || name == MERGED_FIELD
 }
 
 impl<'a> SlotData<'a> {

@@ -24,6 +24,7 @@ mod properties;
 mod repair;
 mod repair_scope;
 mod repair_time;
+mod reserved_names;
 mod slice;
 mod slot;
 mod slot_list;
@@ -42,7 +43,6 @@ pub use difference::{Difference, SlotDifference};
 pub use encoding::{Address, Field, Location, StampedField};
 pub use item::{Conflict, ConflictId, Item, PendingTask};
 pub use key::{Birth, ItemKey};
-pub(crate) use minimum_versions::is_removable_marker;
 pub use operation::{Operation, OperationError};
 pub(crate) use orphans::{build_orphan_repair, find_orphans};
 pub use overlap::Overlap;
@@ -51,6 +51,7 @@ pub use properties::BoardUpdate;
 pub(crate) use properties::build_acceptance;
 pub use repair::{build_repair, collect_slices};
 pub(crate) use repair_time::add_wall_time;
+pub(crate) use reserved_names::is_removable_marker;
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use smallvec::SmallVec;
 
-use super::minimum_versions::{MERGED_FIELD, Target};
+use super::reserved_names::{MERGED_FIELD, Target};
 use super::{
     BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData, ValueRef,
 };

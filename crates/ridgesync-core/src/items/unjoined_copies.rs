@@ -5,8 +5,8 @@
 
 use smallvec::SmallVec;
 
-use super::minimum_versions::MERGED_FIELD;
 use super::repair_scope::list_linked_boards;
+use super::reserved_names::MERGED_FIELD;
 use super::{Birth, Content, SlotData, StampedField, ValueRef};
 use crate::{BoardId, Stamp};
 
