@@ -28,6 +28,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [session-streams](session-streams.md) | Prioritized streams, and the components of a session | |
 | [link-class](link-class.md) | Declared and measured links | |
 | [state-transfer](state-transfer.md) | One staged transfer for catch-ups and joins | |
+| [gateway-cpu](gateway-cpu.md) | Why a gateway's sessions took a minute in a large camp | |
 | [gateways](gateways.md) | Serving crews that never meet an archive | |
 | [set-tables](set-tables.md) | Naming cuts and sets of boards on the wire | |
 | [metered-delivery](metered-delivery.md) | What crosses a metered link | |

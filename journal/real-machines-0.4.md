@@ -73,7 +73,7 @@ A season-old store was not ready in time. `prepare-catch-up` took 11 minutes for
 ## The whole fleet
 
 Every run had the uneven workload, two archives, 72 hours, a 48-hour outage, reassignments, 0.7 faults of all seven kinds per device and
-day, and `--relays-only`. No run of 4,000 tablets reached its end. They had 100 machines of 4 cores.
+day, and `--relays-only`. The first runs of 4,000 tablets did not reach their end. They had 100 machines of 4 cores.
 
 | Tablets | Changes to the workload | Build | Stopped | Violations | Peak hold-back |
 |---|---|---|---|---|---|
@@ -92,7 +92,16 @@ meet only couriers. It also had 1,772 open joins, and 341 of 376 devices settled
 gateway calls no other.
 
 Relays kept 32 join requests, and closed ones displaced open ones. With 25636a2, the same scenario at b0b5fe8 had 0 violations and 0 open joins.
-Again 341 devices settled. That the other 35 are those behind the second gateway was not verified.
+Again 341 devices settled. The guess that the other 35 were behind the second gateway was wrong: the simulator gave 341 too, also once that gateway
+called the first archive. They were the nine crews whose first tablet had been destroyed. The checker assured nothing of a meeting without its first device,
+although every pair has a session. It now counts those meetings.
+
+After [the work on gateways](gateway-cpu.md), 4,000 tablets finished in 23 minutes (seed 4107). Only 83 of 3,767 devices were settled, since the checker takes
+every entry as uncompressed and sent by each of five peers, which does not fit in 240 s at 2.5 MB/s. With ten times that rate assumed, the same histories had
+3,767 settled devices and no violation. The report now also counts the devices that equal the archive, which were all.
+
+The hold-back of 5,165 on an archive was not reproduced: not in that run, nor in two simulations of 30 tablets with short uplink windows or an emptied archive.
+Its run kept no logs, and the count included unarchived entries, which have no bound. An archive also keeps every archived entry while it refills.
 
 The runner gained three things. It declares a slow link metered, since an unpaced link would be measured as local. It spreads gateways and
 couriers over the shards, and lets them overlap their sessions with tablets.
