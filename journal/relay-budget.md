@@ -34,9 +34,10 @@ Boards that together exceed a relay's room stalled too, which a season's camp re
 | Eviction leaves the latest half of the known cuts, instead of nothing | 6 of about 800: no measured gain by itself |
 | A relay serves the history after any gap, not only after its floor. Before, one eviction upstream left every relay behind it without history until retention moved its own floor. | 2 of 900 |
 | A stale tablet whose snapshots do not match asks for all again, at a later cut. Replacing only the older ones had left the others behind in turn. Outdated snapshots give way to new ones. | 1 of 200 with 1,000 B |
-| A stale crew mate's snapshot does not replace a later one, and a sender gives the latest the room. | None of 300 with 1,000 B |
+| A stale crew mate's snapshot does not replace a later one, and a sender gives the latest the room. | 2 of 3,900 with 1,000 B |
+| A stale tablet that still hears from an archive gives relays no snapshots of its boards. With its own entries they had counted as the latest, also behind one gateway of 600 kB (finding 52). | The same 2, and 1 of 600 new ones |
 
-**Calling it capacity was wrong.** The audit starved a tablet with 9 kB of boards behind relays of 250 kB (finding 46), and the causes were the last two rows. The test has its
+**Calling it capacity was wrong.** The audit starved a tablet with 9 kB of boards behind relays of 250 kB (finding 46), and the causes were the last three rows. The test has its
 1,000 B again.
 
 ## Options for the deadlock

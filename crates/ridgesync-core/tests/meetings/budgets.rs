@@ -178,3 +178,25 @@ fn a_stale_tablet_replaces_more_boards_than_fit_in_any_relay() {
         assert!(count.is_some(), "relays {replica_sets:?}: {:?}", fleet.get_status(CREW[0]));
     }
 }
+
+#[test]
+fn a_stale_tablet_gives_a_relay_no_snapshots_while_it_hears_from_an_archive() {
+    for (day_count, expected_count) in [(0, None), (5, Some(0))] {
+        let mut fleet = Fleet::new(&["*", "ABZ", "AB"]);
+        let (relay, joiner) = (fleet.add_device("Z"), fleet.add_device("A"));
+        fleet.add(DISPATCHER, "AB");
+        fleet.run_meeting(DISPATCHER, ARCHIVE, false);
+        fleet.compact(ARCHIVE);
+        for peer in [ARCHIVE, CREW[0], ARCHIVE] {
+            fleet.run_meeting(relay, peer, true);
+        }
+        // The relay loses what it carried, but the tablet has learned that it is stale.
+        fleet.replicas[relay] = fleet.open_replica(relay, false, Default::default());
+        assert!(fleet.get_status(CREW[0]).needs_snapshots);
+        (0..day_count).for_each(|_| fleet.pass_day());
+        for peer in [joiner, CREW[0], joiner] {
+            fleet.run_meeting(relay, peer, true);
+        }
+        assert_eq!(fleet.get_count(joiner, 'A'), expected_count, "after {day_count} days");
+    }
+}
