@@ -43,6 +43,8 @@ class Profile:
     padding_length: int = 0
     # Multiplies the backlog's number of transactions. Each state transfer needs 4,096 that remain.
     length_factor: int = 1
+    # The number of boards that a reader of the backlog does not store.
+    omitted_board_count: int = 1
     node_options: tuple[str, ...] = ()
     # Those after the first six create no board.
     tablet_count: int = TABLET_COUNT
@@ -66,6 +68,9 @@ DIRECT_PROFILES = {
     "live-mesh": Profile(2, is_live=True),
     "live-archive-loss": Profile(2, ("restore", "empty"), ("archive0",), is_live=True),
     "coalescing": Profile(catch_up=Backlog.catch_up_separately, tasks_per_board=50),
+    "partial-coalescing": Profile(
+        catch_up=Backlog.catch_up_separately, tasks_per_board=50, length_factor=2, omitted_board_count=3
+    ),
     "coalesced-steps": Profile(
         catch_up=Backlog.catch_up_in_steps, tasks_per_board=50, padding_length=20_000, length_factor=2
     ),
@@ -145,12 +150,14 @@ class Campaign:
                 client.refusal_codes.add("storage_full")
 
     def write_backlog(self) -> Backlog:
-        """Two authors store every board, and the other tablets all but one."""
+        """Two authors store every board, and the other tablets all but `omitted_board_count`."""
         clients = [self.clients[tablet.name] for tablet in self.tablets]
         authors, readers = clients[:2], clients[2:]
         for client in clients:
             absent = [board for board in self.boards if board not in client.replica_set]
-            client.replica_set.update(absent if client in authors else absent[1:])
+            client.replica_set.update(
+                absent if client in authors else absent[self.profile.omitted_board_count :]
+            )
             client.node.join_boards(*client.replica_set)
         self.run_meeting_round()
         backlog = self.create_backlog(authors, readers)
