@@ -154,11 +154,11 @@ def check_upgrade_on_full_disk(fleet: Fleet) -> None:
 
 @register_case
 def check_upgraded_task_with_reused_id(fleet: Fleet) -> None:
-    """Of three concurrent moves of one task, two go to boards that once had another item with its id."""
+    """Of four concurrent moves of one task, three go to boards that once had another item with its id."""
     archive = fleet.add_node("archive", is_archive=True)
-    movers = [fleet.add_node(f"mover{index}") for index in range(3)]
-    source, *destinations = (share_board(archive, *movers) for _ in range(4))
-    for board in destinations[:2]:
+    movers = [fleet.add_node(f"mover{index}") for index in range(4)]
+    source, intermediate, *destinations = (share_board(archive, *movers) for _ in range(6))
+    for board in destinations[:3]:
         archive.commit(build_create(board, "1", title="deleted"))
         archive.commit({"op": "delete", "board": board, "item": "1"})
     archive.commit(build_create(source, "1", title="moved"))
@@ -166,12 +166,14 @@ def check_upgraded_task_with_reused_id(fleet: Fleet) -> None:
         node.sync(archive)
     assert fleet.upgrade_binary
     fleet.upgrade_nodes(fleet.upgrade_binary)
+    movers[0].commit(build_move(source, "1", intermediate))
     for node, board in zip(movers, destinations, strict=True):
-        node.commit(build_move(source, "1", board), build_set(board, "1", **{node.name: True}))
+        origin = intermediate if node is movers[0] else source
+        node.commit(build_move(origin, "1", board), build_set(board, "1", **{node.name: True}))
     for node in movers * 3:
         node.sync(archive)
     expected = [{"title": "moved", **{node.name: True for node in movers}}]
     for node in fleet.nodes:
-        boards = [node.read_items(board) for board in (source, *destinations)]
+        boards = [node.read_items(board) for board in (source, intermediate, *destinations)]
         actual = [item["fields"] for items in boards for name, item in items.items() if name != "task"]
         require(actual == expected, f"one copy: {node.name} shows {actual}, expected {expected}")
