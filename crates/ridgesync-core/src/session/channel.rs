@@ -10,7 +10,7 @@ use super::hub::Registration;
 use super::link::Link;
 use super::sets::{Baseline, Encoding, Sets};
 use super::wire::{Hello, Inventory, Message};
-use super::work::WorkPermit;
+use super::work::{Work, WorkPermit};
 use crate::codec::{References, StreamContext};
 use crate::state::State;
 use crate::store::StoreReader;
@@ -75,6 +75,8 @@ impl Peer {
 pub(super) struct Channel {
     pub link: Link,
     pub sets: Sets,
+    /// Whether `sets` has been given a writer table.
+    has_table: bool,
     pub encoding: Encoding,
     pub codec: Arc<dyn EntryCodec>,
     /// What both sides know before a stream of whole entries: the cut and the scope of the base.
@@ -102,6 +104,7 @@ impl Channel {
         Self {
             link,
             sets: Sets::new(&Baseline::default(), encoding, usize::MAX),
+            has_table: false,
             encoding,
             codec,
             entry_context: Default::default(),
@@ -121,6 +124,7 @@ impl Channel {
     /// Starts the set tables with `base`.
     pub fn start_sets(&mut self, base: Baseline<DotSet>, tuning: &Tuning) {
         self.sets = Sets::new(&base, self.encoding, tuning.max_set_range_count);
+        self.has_table = false;
         self.entry_context = (base.cut, base.scope);
     }
 
@@ -128,7 +132,10 @@ impl Channel {
     /// and a range for each writer since.
     pub fn share_table(&mut self, peer: &mut Peer, state: &State) {
         let table = &state.volatile.writer_table;
-        if self.sets.share_table(table) {
+        // While catch-ups queue, their uploads change the table many times a second, and most calls use none of the sets.
+        let is_due =
+            !std::mem::replace(&mut self.has_table, true) || self.permit.allowed >= Some(Work::Announcement);
+        if is_due && self.sets.share_table(table) {
             let inventory = peer.inventory.iter_mut();
             inventory
                 .flat_map(|inventory| {
