@@ -41,7 +41,12 @@ impl Report {
                     ending.undelivered_count, ending.unreachable_count
                 ),
             ),
-            ("Late", ending.late.as_ref().map_or("not checked".into(), |late| late.count.to_string())),
+            (
+                "Late",
+                ending.late.as_ref().map_or("not checked".into(), |late| {
+                    format!("{} (a reorder window causes some)", late.count)
+                }),
+            ),
             (
                 "Transactions",
                 format!(
