@@ -11,6 +11,9 @@ use ridgesync::Node;
 
 const ROLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// With fewer sessions an archive's planners are mostly idle, and mimalloc would only cost it about 10 MB for each.
+const MIN_ARCHIVE_SESSION_COUNT: usize = 64;
+
 #[global_allocator]
 static ALLOCATOR: SwitchableAllocator = SwitchableAllocator;
 
@@ -24,10 +27,15 @@ pub fn enable_mimalloc() {
 }
 
 /// Uses mimalloc from the first session of a gateway or courier until it gets boards of its own. It serves a whole camp
-/// at once, and its threads would queue for the single arena that keeps a tablet small. Never returns.
+/// at once, and its threads would queue for the single arena that keeps a tablet small. An archive uses it once it has had
+/// many sessions. Never returns.
 pub async fn select_allocator_by_role(node: &Node) {
     loop {
-        if node.view().has_own_boards() {
+        if node.info().is_archive {
+            if node.list_sessions().len() >= MIN_ARCHIVE_SESSION_COUNT {
+                enable_mimalloc();
+            }
+        } else if node.view().has_own_boards() {
             IS_MIMALLOC_ENABLED.store(false, Ordering::Relaxed);
         } else if !node.list_sessions().is_empty() {
             enable_mimalloc();

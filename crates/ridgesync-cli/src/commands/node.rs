@@ -95,12 +95,8 @@ pub fn run_node(arguments: NodeArguments) -> Result<()> {
     config.retention_s = arguments.retention_s.unwrap_or(config.retention_s);
     config.clock_offset_s = arguments.clock_offset_s;
 
-    let is_archive = ridgesync::read_device_info(&config.data_directory)?.is_archive;
-    if is_archive {
-        crate::allocator::enable_mimalloc();
-    }
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    crate::glibc_malloc::configure_allocator(is_archive);
+    crate::glibc_malloc::configure_allocator(ridgesync::read_device_info(&config.data_directory)?.is_archive);
     disable_sqlite_memory_statistics();
     ridgesync::raise_descriptor_limit();
     ridgesync::build_runtime()?.block_on(async {
@@ -133,7 +129,7 @@ async fn serve_api(node: &Node, address: SocketAddr, stop_signal: impl Future<Ou
     tokio::select! {
         () = stop_signal => tracing::info!("stopping on a signal"),
         () = node.wait_for_shutdown() => {}
-        () = crate::allocator::select_allocator_by_role(node), if !node.info().is_archive => {}
+        () = crate::allocator::select_allocator_by_role(node) => {}
     }
     server.stop().await;
     Ok(())
