@@ -40,6 +40,9 @@ Boards that together exceed a relay's room stalled too, which a season's camp re
 **Calling it capacity was wrong.** The audit starved a tablet with 9 kB of boards behind relays of 250 kB (finding 46), and the causes were the last three rows. The test has its
 1,000 B again.
 
+Those three seeds (7861, 9497 and 20117) exceed the test's 40 round trips, and end after 47, 42 and 53. Each has a relay with room for one board and a few entries. In 7861, a large relay
+upstream kept snapshots whose history only it could hold, until they were two retention checkpoints old.
+
 ## Options for the deadlock
 
 | option | verdict |
