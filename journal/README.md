@@ -36,6 +36,7 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [neighborhood-completion](neighborhood-completion.md) | An archive adds the boards that let a relay serve crews that it has not heard of | |
 | [neighborhoods](neighborhoods.md) | Which boards a tablet carries for others | Link boards by IP address and the stages **superseded** by gateways and session-streams |
 | [archive-planning](archive-planning.md) | Recent history in memory, for 500 catch-ups at once | |
+| [archive-capacity](archive-capacity.md) | One transfer for a crew, and the order of work, for 2,000 catch-ups at once | |
 | [lossy-links](lossy-links.md) | Congestion control, and the window of relay data | |
 | [sessions](sessions.md) | One request at a time, in stages | **Superseded** by session-streams |
 | [coalesced-catch-up](coalesced-catch-up.md) | Coalesced steps, beside snapshots | **Superseded** by state-transfer |
