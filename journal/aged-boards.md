@@ -36,9 +36,10 @@ That is more content, which every engine must send.
 |---|---|---|
 | Priming skips forwarding records, which have no values and used up its credit. Codec, days 3, 30 and 120. | 108.4, 134.7, 150.2 kB | 108.4, 134.0, 148.0 kB |
 | A task that returns is named by the receiver's forwarding record, and inherits its stamps. On day 120 that is 60% of the arrivals. | 108.4, 134.0, 148.0 kB | 108.1, 125.4, 132.7 kB |
-| A joiner depends on the holder's dependencies. The upload of a tablet that had replaced its boards by snapshots: | 33 kB | see [results](../docs/results.md#a-whole-season) |
+| A joiner depends on the holder's dependencies. The upload of a tablet that had replaced its boards by snapshots: | 33 kB | 5 kB |
 | The sender replaces a requester's old heads. Dependencies after eight single joins, in a test: | 320 by construction | 1 |
-| A set is always compared with the largest one in the table. The first meeting of two current tablets: | 117 kB, of which 104 kB were one set | see results |
+| A set is always compared with the largest one in the table. One set in the first meeting of two current tablets, on day 120 before and day 12 after: | 104 kB | 10 kB |
+| Only writers that the reference lacks travel in parts. Above 16,384 changed writers, a cut had named each again. Tablet 00000 among 40,000: | 351 kB | 169 kB |
 | A gateway downloads the retained history of a board that it joins. A staler tablet, in a test: | snapshots of all boards | under 2 kB |
 
 The second change costs the sender one more pass over the scope's slots, which I estimate from a profile at 25 ms on day 120. A record on the task's own board does not
@@ -46,6 +47,8 @@ help: the arrival has overwritten the sender's copy, so the sender cannot prove 
 
 Two changes were not measured by themselves. Loading no longer parses each slot, which was about 12% of a start's profile. Converting a set to the next writer table no
 longer hashes rows, where conversions were 20% of a loaded archive's profile.
+
+Tablet 00000 now takes 221 kB on day 120 ([results](../docs/results.md#a-whole-season)). Other work on the codec lies between that figure and the first.
 
 ## Heads that grew with the season
 
@@ -65,6 +68,8 @@ commit, which then went whole to every relay. A gateway never commits: on day 12
 - **"The gateway sends snapshots."** The factor of four came from `--unshaped`: relay data arrives at full speed while the tablet applies its catch-up, and counts as
   bytes until current. One pair of directories gave 1.17 and then 6.9. The 1.17 was the previous tablet's upload, which the gateway had not yet passed on, and
   so had to send whole. The benchmark now uses the shaped link, and the gateway meets the archive between tablets. The case of snapshots exists, but needed a test of its own.
+- **"The 117 kB are back."** After the fix of the set table, that meeting took 117 kB again, by coincidence: 90 kB of it were relay data, which a change of the
+  neighborhood's requests had probably added meanwhile. The benchmark now lists the relayed entries.
 - **"A start takes 143 ms and 44 MB."** With 120 days of history it took 2.4 s and 144 MB, most of the time in checking every task for conflicts.
 - **"A join's models forget too much."** They are replaced at 32 MiB. With 150 MiB, tablet 00000's boards take 6.58 MB instead of 7.37 MB, which is 12.3 B per departure
   instead of 14.4, and still above 10. I kept the limit.
@@ -72,7 +77,7 @@ commit, which then went whole to every relay. A gateway never commits: on day 12
 ## What remains
 
 Three quarters of a tablet's slots on day 120 are forwarding records, of about 130 bytes each, and they do not expire (move-rules.md). They are most of its memory, of its
-start and of a join. I did not build these:
+start and of a join. A gateway has them too: at 150 kB a board, three quarters of the default budget hold about 1,300 boards of that age, which I did not test. I did not build these:
 
 | option | why not |
 |---|---|
