@@ -43,6 +43,7 @@ pub fn compress_paths(difference: &Difference) -> Difference {
                 false => output.extend_from_slice(bytes),
             }
         });
+        output.shrink_to_fit();
         (*board, output.into())
     };
     difference.iter().map(compress_board).collect()

@@ -126,9 +126,6 @@ impl<'a> Base<'a> {
 /// A search for the destination half of a move reads at most this many operations, so that it is not quadratic.
 const MAX_SEARCHED_OPERATION_COUNT: usize = 16;
 
-/// A board's tables start with room for this many slices at most, since a busy board's name the same slots.
-const MAX_RESERVED_COUNT: usize = 1_024;
-
 /// The name under which a create stamp is recorded. No valid name is equal to it.
 const CREATED: &[u8] = b"\xff";
 
@@ -147,8 +144,6 @@ impl Dictionary {
         slices.sort_unstable_by_key(|&(board, index, _)| (board, index));
         for slices in slices.chunk_by(|left, right| left.0 == right.0) {
             let later = later.entry(slices[0].0).or_default();
-            later.slots.reserve(slices.len().min(MAX_RESERVED_COUNT));
-            later.writes.reserve(2 * slices.len().min(MAX_RESERVED_COUNT));
             for &(board, index, slice) in slices {
                 for operation in parse_slice(slice) {
                     let key_hash = hash_key(operation.key());
@@ -316,7 +311,8 @@ fn find_operation(entry: &Entry, board: BoardId, key: ItemKey<'_>) -> Option<Byt
     for _ in 0..MAX_SEARCHED_OPERATION_COUNT {
         let start = reader.remaining;
         if SliceOperation::read(&mut reader).ok()?.key() == key {
-            return Some(entry.body.slice_ref(start));
+            // A reference would keep the buffer of all selected entries in memory until the encoder ends.
+            return Some(Bytes::copy_from_slice(&start[..start.len() - reader.remaining.len()]));
         }
     }
     None
