@@ -66,6 +66,29 @@ The last two rows have a shorter final phase, and the lead's changes to full rel
 - **Uploads.** A tablet sent all unarchived entries of its cut before the archive had answered, up to 1 MiB. Of uploads above 56 kB the archive lacked about 330 entries, a tenth, and the slowest
   catch-up spent 4 of its 14 s on 81 kB. The limit is now 96 KiB of bodies, about 20 kB on the link. It was not simulated by itself.
 
+## The run of 4,000 tablets
+
+`--seed 1003 --hours 48 --window-s 60` at `2dca297`, with the scratch patch's log. It had 6 threads on a machine with a load of 50 to 200. The 48 hours took about 9,200 s of CPU and 21 GB. In the final
+phase each tablet downloads all 605,000 transactions on Wi-Fi. After 2,000 s more it had done a fifth of the first round, at 26 GB, and I stopped it. So it has no delay, hold-back or check.
+
+| Messages on satellite links, without TLS | Hours 0 to 48 | Hours 24 to 48 |
+|---|--:|--:|
+| MB a day | 281 | 403 |
+| Of that, neighborhood steps | | 82%, 14.4 B per entry |
+| State transfers | | 8% |
+| Uploads | | 2% |
+| `Neighbors`, both ways | | 0.8% |
+| Catch-up: p50, p99 | 6.0 s, 13.9 s | 7.1 s, 14.8 s |
+
+**It found a fault of the codec.** 216 of 895 state transfers were cancelled midway and sent again, against 0 of 86 at `a9ed2ea`. I first suspected the new references to forwarding records, and turning those off changed nothing.
+A comparison of both sides' dictionaries in one process showed the cause: a slot can hold a minimum version that a later merge removes, so the receiver had a field name that the sender took it to lack. The checksum caught it, and the retry
+hid it from every test. The fix landed before `ce1252f`, and `fleet simulate` now prints the count of `dictionary_failed`. The catch-up times above include those repeats.
+
+## With gateways
+
+In the run of 800 tablets with two archives, uploads are 38% of the satellite bytes and the gateways' own boards 37%. Left as they are: 6% are refills that an archive requests because it has heard of entries
+that only the other archive has yet, and 3% is history while a link is first measured.
+
 ## Why the daily bytes stay above the target
 
 Without a gateway, each of the 40 crews of a link downloads its incident's history and that of the foreign boards, because any of them may be the next to meet a stale crew. The delay

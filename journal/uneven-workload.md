@@ -43,3 +43,12 @@ now writes none. And with forks, two final rounds no longer settle the tablets (
 
 The target of 1,000 tablets for 72 hours in 15 minutes and 16 GB was not run, and these figures suggest a miss. With the first immediate repairs, 400 tablets had used 45 minutes of
 CPU and 5 GB when they were stopped.
+
+## Release 0.4.0's engine
+
+`--workload uneven --tablets 400 --hours 72 --seed 1004` at `ce1252f` takes 2,804 s of CPU and 4.7 GB with both shortcuts: 21 minutes on 3 threads. Two fifths of that is the final phase. Two runs of 1,000 tablets, on earlier commits,
+reached hour 30 of 72 in about 1,400 s of CPU and 4.8 GB, and were stopped for lack of cores. The ratio of the two sizes suggests 7,000 to 10,000 s for the whole run, so 15 minutes need at least 8 to 11 cores, if the
+passes at the largest gateway, which run in order, allow that.
+
+The engine is still the cost, and no part of it dominates. Of the samples at hour 25, applying steps and repairs had 25%, serving 23%, storing 12%, and pushes 7%. The simulator's store, with the engine's callbacks,
+had 19%, and the rest of the simulator under 10%. Nothing was changed in the simulator for speed.
