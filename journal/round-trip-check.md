@@ -97,6 +97,7 @@ entries, and asked for nothing when a later push on its own board depended on th
 | `--relays-only` 20 | A restored archive. Its gateway had had a full disk, and did not take the entries again from their author. |
 | `--relays-only` 67 | Tablets without a relay budget meet each other. |
 
+At `d592463` the same five are late, and also 20 and 232, and 19 and 22 of `--backlogs`. Those four were not examined.
 These situations are read from the scenarios; only 146 was traced. Nobody else has reviewed changes 16 to 19.
 
 ## Paths that no campaign reached
