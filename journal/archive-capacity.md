@@ -60,6 +60,15 @@ The test machines were available for two short periods, so only C was run by its
 | The longest responses first | The last tablet is current 7 s after the last response is planned. The longest transfers take 11 s. |
 | mimalloc | Within the noise locally: 144 ms against 155. It costs 56 MB when idle and failed `season/archive_load` once, with 11 MB for each further session. A, B and C had glibc, mimalloc from the start, and the same. The release switches at 64 sessions, which has not run at 2,000. |
 
+### The regression case `season/archive_load`
+
+It allows 10 MB for each session from 4 to 12. That growth is mostly four more planners, of about 14 MB each. With mimalloc at 64 sessions it was 9.4, 9.6, 10.1 and 9.4 MB.
+54715eb frees the selection once the dictionary is built, and reserves no tables. The case then had 7.8, 9.0 and 8.5 MB. **The wrong guess** was that the selection's
+own buffer was the cause: with the shared bodies of archive-planning.md restored, the growth was the same, and both peaks were 5 MB higher.
+
+With 105 tablets locally, the peak was 1.07 GB with mimalloc from the start, and 1.13 and 1.21 GB in a later build with the switch. I suspect that glibc keeps what is freed after it.
+That later build had no dictionary failure in two runs, where 80a8581 had two in one.
+
 ## Left
 
 - **The p99 is 7 to 22 s too high.** On day 3, 77% of the planners' time is the 400 shared transfers, at about 290 ms each: 52% encoding, 18% coalescing, 14% the
