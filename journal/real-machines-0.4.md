@@ -54,6 +54,19 @@ At 77e5730, four mates of one crew reported a current session after 59 s, while 
 archive's, and still did two minutes later. Their fifth mate was right. They had probably become current with the archive that was refilling,
 and kept the other on standby; the logs were not kept. c7066ef addresses that, and has not had this run. With 995f562, 60 tablets differed at the end, for reasons that were not traced.
 
+### The last runs
+
+The directories of 0.4.0 had 720,000 earlier writers and no baselines. Preparing 500 tablets with those writers under 995f562 had taken 16 GB after seven minutes, and
+ended without a result on a disk of about 24 GB, so its directories had none. The schedule of faults was the one above.
+
+| Build | No fault: p50, p99 | The second archive lost | All faults | Tablets that differed afterwards |
+|---|---|---|---|---|
+| 995f562 | 44.1 s, 93.4 s | 53.4 s, 107.9 s | 73.8 s, 153.7 s | 15 after 31 s; 0 after 24 s; 79 at the only comparison |
+| Just before 73e0caa | 24.1 s, 71.0 s | | 63.5 s, 137.1 s | 0; 0 |
+| d592463 | 20.5 s, 51.4 s | 25.1 s, 47.0 s | 49.3 s, 129.6 s | 0; 0; 0 |
+
+No tablet stayed behind after reporting a current session. In the first run of 995f562 the machines started some seconds apart.
+
 ## One archive, 2,000 tablets
 
 At 77e5730, every second crew had missed the first 48 hours, and uploaded 300,000 transactions, which caused 106,000 repairs. No tablet had a crew session.
