@@ -105,13 +105,18 @@ impl<S: Store> Replica<S> {
     /// lowers the limit of the cached boards and snapshots.
     fn enforce_relay_budget(&mut self) -> Result<(), StoreError> {
         self.free_relay_budget(0)?;
+        if self.state.count_relay_bytes() > self.config.relay_budget_bytes {
+            self.state.volatile.undelivered_bytes = u64::MAX;
+        }
+        self.recount_undelivered_bytes()
+    }
+
+    /// Measures the entries that are on their way to an archive again, while they lower that limit.
+    pub(super) fn recount_undelivered_bytes(&mut self) -> Result<(), StoreError> {
         let state = &self.state;
-        if state.count_relay_bytes() > self.config.relay_budget_bytes
-            || state.volatile.undelivered_bytes > state.get_relay_reserve_bytes()
-        {
-            let refill = state.collect_carried_refill_dots();
-            self.state.volatile.undelivered_bytes =
-                self.sum_foreign_bytes(&state.collect_unarchived_relay_dots().union(&refill))?;
+        if state.volatile.undelivered_bytes > state.get_relay_reserve_bytes() {
+            let dots = state.collect_unarchived_relay_dots().union(&state.collect_carried_refill_dots());
+            self.state.volatile.undelivered_bytes = self.sum_foreign_bytes(&dots)?;
         }
         Ok(())
     }

@@ -81,7 +81,8 @@ impl<S: Store> Replica<S> {
             Delivery::JoinRequest(request) => self.learn_request(request, wall_s),
             Delivery::RefillRequest(_, _) if state.is_archive => Ok(()),
             Delivery::RefillRequest(archive, request) => {
-                self.record(Event::RefillRequested(archive, request))
+                self.record(Event::RefillRequested(archive, request))?;
+                self.recount_undelivered_bytes()
             }
             Delivery::Met { peer, is_archive } => self.record(Event::Met { peer, is_archive, wall_s }),
             Delivery::Report(report, profile) => self.learn_report(report, profile, wall_s),
@@ -190,6 +191,7 @@ impl<S: Store> Replica<S> {
                 self.state.counters.custody_bytes.saturating_sub(released_bytes);
         }
         self.record(Event::Archived(added))?;
+        self.recount_undelivered_bytes()?;
         self.learn_forwarded(cut)
     }
 

@@ -175,7 +175,8 @@ pub(crate) struct Volatile {
     pub walked_cut: Cut,
     /// The memory of the boards and snapshots that this device keeps only for others.
     pub cached_bytes: u64,
-    /// The relay data that is on its way to an archive, as of the last time that the budget was exceeded.
+    /// The relay data that is on its way to an archive. It is measured from the time that the budget is exceeded until
+    /// it fits in the reserve.
     pub undelivered_bytes: u64,
     /// Whether the log is known to have nothing to evict within `relay_floor`.
     pub is_floor_trimmed: bool,

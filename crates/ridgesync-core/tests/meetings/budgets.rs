@@ -136,7 +136,8 @@ fn snapshots_give_way_to_unarchived_entries() {
         let status = fleet.get_status(relays[0]);
         assert!((30_000..=BUDGET_BYTES).contains(&status.relay_bytes), "{status:?}");
 
-        count_round_trips(&mut fleet, &relays, (&CREW, "AB")).unwrap();
+        // The room is there as soon as the archive has the entries, before the next eviction.
+        (0..3).for_each(|_| run_round_trip(&mut fleet, &relays));
         for peer in [joiner, ARCHIVE, joiner] {
             fleet.run_meeting(relays[0], peer, true);
         }
