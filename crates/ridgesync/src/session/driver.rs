@@ -69,7 +69,7 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
 /// Starts the repairs and joins that wait for the rest of a response, if the session can have ended within one.
 async fn end_interrupted_response(host: &SessionHost, handle: &SessionHandle) {
     let progress = handle.watch_state().borrow().progress;
-    if progress.entries_received > 0 && (handle.options.live || !progress.is_complete) {
+    if handle.options.live || !progress.is_complete {
         let deliveries = vec![Delivery::Download(handle.peer.device, Download::Idle)];
         // After a failure the wait times out.
         let _ = host.writer.ingest(deliveries, None).await;
