@@ -7,7 +7,11 @@ import { startDevices } from "./fleet.js";
 
 test("pages and searches 600 boards and a board of 20,000 items", async (context) => {
   const [device] = await startDevices(context, "dispatcher");
-  const boards = await Promise.all(Array.from({ length: 600 }, (_, index) => device.createBoard(`Division ${index}`)));
+  const boards = [];
+  while (boards.length < 600) {
+    const names = Array.from({ length: 50 }, (_, index) => `Division ${boards.length + index}`);
+    boards.push(...(await Promise.all(names.map((name) => device.createBoard(name)))));
+  }
   for (const start of [10_000, 15_000, 20_000, 25_000]) {
     await device.commit(
       ...Array.from({ length: 5000 }, (_, index) => ({
