@@ -344,18 +344,22 @@ These promises had no check on real nodes:
 | A repeated `request_id` returns the first result, whatever the disk | api | `repeated-request-on-full-disk` |
 | Tasks of 0.3.0 keep the rules for moves on a full disk, and with a reused id | issue 11, item 2 | `upgrade-on-full-disk`, `upgraded-task-with-reused-id` |
 
-The three cases fail on the commits before their fixes. My first `shared-transfers` never ended: 16 readers wrote 120 kB between two windows of 30 kB. That was the scenario's fault, and its later meetings are uncut.
+`partial-coalescing` was added for the path compression that landed meanwhile. The three cases fail on the commits before their fixes. My first `shared-transfers` never ended: 16 readers wrote 120 kB between two windows of 30 kB. That was the scenario's fault, and its later meetings are uncut.
 
 ### Findings
 
 | | finding | cause | state |
 |--:|---|---|---|
-| 46 | Behind two relays of 250 kB, a stale tablet with 9 kB of boards stayed stale for 16 round trips while writes went on. One round trip without writes, after a restart, cured it. `gateways-small-budget`, seed 502, at fdcdd52 | Not traced. It got snapshots again and again, probably without the history between their cuts. | **Open** |
+| 46 | Behind two relays of 250 kB, a stale tablet with 9 kB of boards stayed stale for 16 round trips while writes went on. One round trip without writes, after a restart, cured it. `gateways-small-budget`, seed 502, at fdcdd52 | A stale crew mate's snapshots displaced later ones, and the tablet replaced only its oldest ([relay-budget.md](relay-budget.md)). | Fixed in 0ad4926 |
 | 47 | A repeated `request_id` of a saved transaction was refused with `storage_full`, which tells the client that nothing was saved. 0.3.0 does the same. `disk-full` from 0.3.0, seed 501 | Each write of a group commit got the result of its flush. | Fixed in 89a4053 |
 | 48 | After two concurrent moves, a task of 0.3.0 stayed on two boards of an archive, with no conflict listed. The manual stated that as a limit. | One destination had held another item with that id, so that move gave the task a birth. | Fixed in c5a950d, but see 51 |
 | 49 | After an upgrade on a full disk, moved tasks showed without their stranded edits. | The flush of finding 44 failed, and the migrated state was published. | Fixed in c5a950d |
 | 50 | An emptied archive never refilled through relays of 250 kB, also after all nodes restarted. `gateways-small-budget`, seed 513, at fdcdd52 | Probably trimmed entries, which a relay kept for the refill. | Fixed in de206ad: the kept directories refill in 5 round trips. |
-| 51 | As 48, if both moves give the task a birth, from two different boards. | Nothing joins two births. | **Open** |
+| 51 | As 48, if both moves give the task a birth, from two different boards. | Nothing joined two births. | Fixed in 24721fe. The lost move is reported with `winner` `null`. |
+| 52 | Two stale tablets behind one gateway of 600 kB, with 410 kB of boards, stayed stale for good. `gateways-backlog`, seed 571, at 96637a2 | Their own old snapshots counted as the latest, and filled the gateway. | Fixed in c9a5961: the kept directories are current after one round trip. |
+| 53 | An emptied tablet behind a gateway and a courier was still joining after four round trips. A fifth, after a restart, ended that. `gateways-tablet-loss` from 0.3.0, seed 583, at 767512b | It noticed only in the fourth that it needed snapshots. | **Open**. The guarantees now say "usually"; the audit's limit is still four. |
+| 54 | Three tablets behind a gateway of 600 kB stayed stale through the 8 final round trips, which take seconds. A restart cured it. `gateways-archive-loss` from 0.3.0, seed 931, at d592463 | Probably `undelivered_bytes`, which only an eviction recounts, left no room for snapshots. A directed trial with a gateway over its budget stalled in the same way, until the next eviction. | **Open**: a stall of up to a minute, like 42 and 45 |
+| 55 | Two consecutive windows showed nothing new, in the quick mode and in 1 of 6 diagnostic runs at a load of 115. 42 later trials did not. `repair-backlog-in-windows`, at d592463 | Not traced. The status just afterwards had the second window's repairs, so its step appeared after the meeting's response. | **Open** |
 
 ### Review of changed tests and checkers
 
@@ -375,10 +379,10 @@ Changes since a9ed2ea. No test was deleted; one moved to `tests/items/upgrades.r
 
 | test or checker | change | verdict |
 |---|---|---|
-| `tests/meetings/random_chains.rs` | Writes during delivery have 20 B instead of 1,000 B, changed after failures | **Weaker**. At de206ad, 3 of 600 new seeds stall with 20 B and 4 with 1,000 B. |
+| `tests/meetings/random_chains.rs` | Writes during delivery have 20 B instead of 1,000 B, changed after failures | It was **weaker**, and capacity was no excuse: finding 46 was of that kind. At de206ad, 3 of 600 new seeds failed with 20 B and 4 with 1,000 B. 0ad4926 restored 1,000 B. The test passes its 300 default seeds, and about 1 in 1,000 others exceeds its 40 round trips. |
 | `audit/tasks.py` | The exceptions for findings 38 and 43 are gone. A losing copy may be pending if a board of its moves is not stored. | Stricter: such a copy was accepted as an item. A task of 0.3.0 may still be listed twice, once as pending, as the manual says. |
 | `merged-item-above-frame-limit` | Requires the repair | Stricter |
-| `tests/items/repair_model.rs` | Judges tasks without a birth on every device, and losing copies; two more workloads | Stricter. Its exemptions concern only what it did not judge before. With reused ids across an upgrade it checks only equality, so it passes finding 51. |
+| `tests/items/repair_model.rs` | Judges tasks without a birth on every device, and losing copies; two more workloads | Stricter. Its exemptions concern only what it did not judge before. With reused ids across an upgrade it checks only equality, so it passed findings 48 and 51; `upgraded-task-with-reused-id` does not. |
 | `tests/items/network.rs` | 16 nested repairs instead of 4 | **Weaker** as a bound, and accepted: it follows the engine's `MAX_ROUND_COUNT`, and still catches repairs that do not end. |
 | `a_tablet_beyond_a_courier_gets_history_…` | Two round trips instead of three | Stricter |
 | The fleet checker: a meeting whose first device is down | Now counts for the others | Stricter |
@@ -386,4 +390,37 @@ Changes since a9ed2ea. No test was deleted; one moved to `tests/items/upgrades.r
 | `fleet generate`'s final phase | Four rounds instead of two above 100 tablets | **Weaker**: settling and final delivery get twice the meetings, so "settled" is not comparable with earlier runs. The campaigns' small fleets are unchanged. |
 | The simulator's forks | Merge at once on links that are not shared | Closer to a real archive; no check changes. |
 | `.ci/run` | Runs every regression case but `links/distinct_source_ips`, and fails on any unreached path | Stricter. That case never ran in CI. Its replacement asserts that a catch-up passes relay data, but not that it takes equally long. |
+| `an_archive_that_lacks_the_slots_…` | Asserts the fallback's path and equal boards, instead of a byte count | As strict |
+| The fleet report's `converged_device_count` | New | It replaces no check. |
 | Mutants, frozen frames, the codec's hash | Follow the code | No change in strictness |
+
+Nobody else has reviewed this audit's changes to existing campaigns: the random ids, and the upgrade of one node after another, during which a meeting of two releases may be rejected.
+
+### Review of the manual
+
+| statement | outcome |
+|---|---|
+| A task of 0.3.0 can stay on two boards | Fixed (48, 51) |
+| A `request_id` from after a backup is forgotten; the relay budget is "the most" that a device stores (990 kB at a budget of 250 kB, until the next eviction); capacity without "one board must fit" | The manual was corrected. |
+| Two items of 0.3.0 with one id merge; a lost move has `winner` `null` although no delete won; a fast clock's date can beat a later offline edit | Still wrong results that the manual lists, against issue 11 |
+| Metering takes up to four round trips, or more, and days without an archive | Still stated, against issue 12's one round trip |
+| An archive's hold-back has no bound; after its disk loss, a repair that follows a lost one stays held back until a write-off | Still stated |
+| A board with an item above 16 MiB cannot be joined | A limit, not a wrong result |
+
+### Result
+
+On the frozen binary, d592463, on a loaded machine. Each command ran once.
+
+| `audit/run.py` | passed | failed | acknowledged transactions | reads |
+|---|--:|--:|--:|--:|
+| The quick mode, with `chains`, `--seed 901` | 66 | 1 (55) | 6,306 | 8,629 |
+| The seven `gateways*` campaigns without a backlog, seeds 911 to 916 and 951 to 954 | 70 | 0 | 75,394 | 107,386 |
+| `gateways-backlog`, `shared-transfers` and `partial-coalescing`, seeds 921 and 922 | 6 | 0 | 45,409 | 15,176 |
+| `coalescing`, `changing-peers`, `crew-coalescing` and `catch-up-joins`, seed 961 | 4 | 0 | 21,545 | 6,927 |
+| `--upgrades only` from 0.3.0, seeds 931 and 932 | 26 | 1 (54) | 29,816 | 40,470 |
+| Those seven from 0.3.0, seeds 941 and 942 | 14 | 0 | 20,666 | 29,013 |
+
+No run reported a wrong read or a lost transaction, and one stalled. The counts cover the runs that passed. They had 304 upgrades under load and 19 shared transfers.
+`gateways-archive-loss` passed all 11 runs without an upgrade, and is now in the quick mode. From 0.3.0 it can meet finding 54.
+
+Not run on that binary: the ten slow cases, `coalesced-steps`, `crew-windows` and `long-refills`. Not checked at all: power loss, the console, and fleets above 19 nodes.
