@@ -98,3 +98,22 @@ The item model passes 330,000 executions with compression in each transfer, also
 and without compression. In 207 transfers of four larger simulated fleets it never failed.
 
 Two of my three mutants survived the item model at its default 2,000 seeds, so each has a directed test.
+
+## Result
+
+Shares of Yrs's bytes for the slowest tablets: the median and the worst of eight, one run each. The seeds differ, and the second column also has the hashes of uploads (uploads.md), so the differences are
+not this change's own gain. That is in the table of differences above.
+
+| workload | `1f1dd99`, seed 77 | `0e07d84`, seed 2029 |
+|---|---|---|
+| reference | 0.375, 0.438 | 0.365, 0.390 |
+| text | 0.479, 0.586 | 0.478, 0.534 |
+| open | 0.572, 0.653 | 0.542, 0.584 |
+| hot | 0.534, 0.610 | 0.501, 0.548 |
+| uneven | 0.528, 0.616 | 0.501, 0.513 |
+
+**Only the reference meets 0.5 on every tablet, and the three medians are missed.** On day 30 of *small*, every tablet is below 0.45: our bytes stay the same, and Yrs's grow by 29%.
+
+I did not measure the CPU time of `compress_paths` by itself. It parses the difference twice.
+
+docs/results.md has the alternating runs. Those that it replaces were on seeds 1001 and 1002: 0.38 (0.37 to 0.44) on the reference and 0.55 (0.54 to 0.62) on uneven, at `b3351fe`.
