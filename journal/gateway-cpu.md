@@ -30,6 +30,7 @@ Each figure is one run, on machines that the tablets also loaded.
 | 1 to 5 | 1,000 tablets | Past hour 97.5 after 375 s, and at hour 110.2 after 480 s, with 673 s |
 | 1 to 6 | 4,000 tablets | At hour 84 after 396 s |
 | 1 to 8 | 4,000 tablets | At hour 84 after 212 s, and finished after 23 minutes. The largest gateway used 3,004 s and 1.25 GB. |
+| 1 to 9 | 4,000 tablets, another seed | Finished after 19 minutes, with 2,222 s and 1.79 GB |
 
 The changes within a row were not timed apart. The runner also changed before the runs of 4,000: it deals crews to the shards in turn, since a gateway
 visits them in order, and so had kept only one or two machines busy.

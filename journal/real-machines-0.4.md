@@ -65,6 +65,9 @@ ended without a result on a disk of about 24 GB, so its directories had none. Th
 | Just before 73e0caa | 24.1 s, 71.0 s | | 63.5 s, 137.1 s | 0; 0 |
 | d592463 | 20.5 s, 51.4 s | 25.1 s, 47.0 s | 49.3 s, 129.6 s | 0; 0; 0 |
 
+With 700 ms on all links and the second archive paused after 10 s, d592463 took 27.6 s and 70.4 s, and no tablet differed. At 80a8581 that had been 23.5 s and over 90 s, with
+seven tablets whose responses failed their dictionary's checksum.
+
 No tablet stayed behind after reporting a current session. In the first run of 995f562 the machines started some seconds apart.
 
 ## One archive, 2,000 tablets
@@ -112,6 +115,11 @@ although every pair has a session. It now counts those meetings.
 After [the work on gateways](gateway-cpu.md), 4,000 tablets finished in 23 minutes (seed 4107). Only 83 of 3,767 devices were settled, since the checker takes
 every entry as uncompressed and sent by each of five peers, which does not fit in 240 s at 2.5 MB/s. With ten times that rate assumed, the same histories had
 3,767 settled devices and no violation. The report now also counts the devices that equal the archive, which were all.
+
+A second run at 0e07d84 (seed 4109, in which the second archive is restored from a backup) had Wi-Fi of 25 MB/s. All 3,750 devices equalled the archive, but
+only 35 were settled, so capacity is not the only obstacle. That was not traced. Nor was its peak hold-back: 9,451 on tablet-00675 at hour 118, when its crew met
+the courier that came back from the gateway, and the same count until its next meeting. `limit_backlog` runs once a minute and the runner samples only after sessions,
+so the tablet may have dropped them in between. In both runs the largest gateway's shard also made almost no step for a minute near hour 119.
 
 The hold-back of 5,165 on an archive was not reproduced: not in that run, nor in two simulations of 30 tablets with short uplink windows or an emptied archive.
 Its run kept no logs, and the count included unarchived entries, which have no bound. An archive also keeps every archived entry while it refills.
