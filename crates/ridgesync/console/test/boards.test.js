@@ -7,6 +7,7 @@ import { startDevices } from "./fleet.js";
 
 test("pages and searches 600 boards and a board of 20,000 items", async (context) => {
   const [device] = await startDevices(context, "dispatcher");
+  /** @type {string[]} */
   const boards = [];
   while (boards.length < 600) {
     const names = Array.from({ length: 50 }, (_, index) => `Division ${boards.length + index}`);
