@@ -358,8 +358,10 @@ These promises had no check on real nodes:
 | 51 | As 48, if both moves give the task a birth, from two different boards. | Nothing joined two births. | Fixed in 24721fe. The lost move is reported with `winner` `null`. |
 | 52 | Two stale tablets behind one gateway of 600 kB, with 410 kB of boards, stayed stale for good. `gateways-backlog`, seed 571, at 96637a2 | Their own old snapshots counted as the latest, and filled the gateway. | Fixed in c9a5961: the kept directories are current after one round trip. |
 | 53 | An emptied tablet behind a gateway and a courier was still joining after four round trips. A fifth, after a restart, ended that. `gateways-tablet-loss` from 0.3.0, seed 583, at 767512b | It noticed only in the fourth that it needed snapshots. | **Open**. The guarantees now say "usually"; the audit's limit is still four. |
-| 54 | Three tablets behind a gateway of 600 kB stayed stale through the 8 final round trips, which take seconds. A restart cured it. `gateways-archive-loss` from 0.3.0, seed 931, at d592463 | Probably `undelivered_bytes`, which only an eviction recounts, left no room for snapshots. A directed trial with a gateway over its budget stalled in the same way, until the next eviction. | **Open**: a stall of up to a minute, like 42 and 45 |
-| 55 | Two consecutive windows showed nothing new, in the quick mode and in 1 of 6 diagnostic runs at a load of 115. 42 later trials did not. `repair-backlog-in-windows`, at d592463 | Not traced. The status just afterwards had the second window's repairs, so its step appeared after the meeting's response. | **Open** |
+| 54 | Three tablets behind a gateway of 600 kB stayed stale through the 8 final round trips, which take seconds. A restart cured it. `gateways-archive-loss` from 0.3.0, seed 931, at d592463 | Probably `undelivered_bytes`, which only an eviction recounts, left no room for snapshots. A directed trial with a gateway over its budget stalled in the same way, until the next eviction. | Fixed in 38d69c3: that trial passes. |
+| 55 | Two consecutive windows showed nothing new, in the quick mode and in 1 of 6 diagnostic runs at a load of 115. 42 later trials did not. `repair-backlog-in-windows`, at d592463 | Not traced. The status just afterwards had the second window's repairs, so its step appeared after the meeting's response. | Probably fixed in 61137b5; one run since |
+| 56 | A tablet panicked in `group_by_cut` just after its upgrade, and at every later start, also on d592463. `live-mesh` from 0.3.0, seed 1031, at bd89ad0 | A staged piece names an origin that is missing. Probably `OriginIds` keeps the id of an origin that the replay has dropped; not tested. | **Open** |
+| 57 | After a write-off, a task of 0.3.0 stayed pending on the archive and the tablets, waiting for its own board. `gateways-write-off` from 0.3.0, seed 1041, at bd89ad0 | Not traced; the kind of 32 | **Open** |
 
 ### Review of changed tests and checkers
 
@@ -392,6 +394,8 @@ Changes since a9ed2ea. No test was deleted; one moved to `tests/items/upgrades.r
 | `.ci/run` | Runs every regression case but `links/distinct_source_ips`, and fails on any unreached path | Stricter. That case never ran in CI. Its replacement asserts that a catch-up passes relay data, but not that it takes equally long. |
 | `an_archive_that_lacks_the_slots_…` | Asserts the fallback's path and equal boards, instead of a byte count | As strict |
 | The fleet report's `converged_device_count` | New | It replaces no check. |
+| `snapshots_give_way_to_unarchived_entries` | Three round trips without an eviction before the join | Stricter for the join. It no longer asserts the crew's delivery or the budget after each round trip; the other tests of that file do. |
+| The console's test with 600 boards | Creates them in batches of 50, changed after a failure under load | **Weaker** in its set-up: nothing now opens 600 API connections at once. The API states that it may close such connections, and the assertions are unchanged. |
 | Mutants, frozen frames, the codec's hash | Follow the code | No change in strictness |
 
 Nobody else has reviewed this audit's changes to existing campaigns: the random ids, and the upgrade of one node after another, during which a meeting of two releases may be rejected.
@@ -421,6 +425,18 @@ On the frozen binary, d592463, on a loaded machine. Each command ran once.
 | Those seven from 0.3.0, seeds 941 and 942 | 14 | 0 | 20,666 | 29,013 |
 
 No run reported a wrong read or a lost transaction, and one stalled. The counts cover the runs that passed. They had 304 upgrades under load and 19 shared transfers.
-`gateways-archive-loss` passed all 11 runs without an upgrade, and is now in the quick mode. From 0.3.0 it can meet finding 54.
+`gateways-archive-loss` passed all 11 runs without an upgrade, and is now in the quick mode.
 
 Not run on that binary: the ten slow cases, `coalesced-steps`, `crew-windows` and `long-refills`. Not checked at all: power loss, the console, and fleets above 19 nodes.
+
+After the fixes of 54 and 55, on bd89ad0 without link-time optimization:
+
+| `audit/run.py` | passed | failed | acknowledged transactions | reads |
+|---|--:|--:|--:|--:|
+| The quick mode, `--seed 1001` | 67 | 0 | 7,059 | 9,521 |
+| The seven `gateways*` campaigns, seeds 1011 to 1014 | 28 | 0 | 30,860 | 43,608 |
+| `gateways-backlog` and `shared-transfers`, seed 1021 | 2 | 0 | 13,073 | 5,027 |
+| `--upgrades only` from 0.3.0, seed 1031 | 15 | 1 (56) | 16,248 | 21,886 |
+| Those seven from 0.3.0, seed 1041 | 6 | 1 (57) | 11,311 | 15,874 |
+
+Without an upgrade, no run had a violation or a stall. Both failures are upgrades, and one of them leaves a tablet unavailable.
