@@ -117,7 +117,8 @@ every entry as uncompressed and sent by each of five peers, which does not fit i
 3,767 settled devices and no violation. The report now also counts the devices that equal the archive, which were all.
 
 A second run at 0e07d84 (seed 4109, in which the second archive is restored from a backup) had Wi-Fi of 25 MB/s. All 3,750 devices equalled the archive, but
-only 35 were settled, so capacity is not the only obstacle. That was not traced. Nor was its peak hold-back: 9,451 on tablet-00675 at hour 118, when its crew met
+only 35 were settled, so capacity is not the only obstacle. The archive's last progress was at 717,134 s, in the uplink meeting that answered the
+tablets' last complete round trip, and the checker needs a later answer. Its peak hold-back was not traced: 9,451 on tablet-00675 at hour 118, when its crew met
 the courier that came back from the gateway, and the same count until its next meeting. `limit_backlog` runs once a minute and the runner samples only after sessions,
 so the tablet may have dropped them in between. In both runs the largest gateway's shard also made almost no step for a minute near hour 119.
 
