@@ -22,16 +22,14 @@ use crate::{
 pub(super) struct OriginIds(HashMap<u64, u64>);
 
 impl OriginIds {
-    /// `snapshots` has the origin, which replaying a leave can have created without an event.
-    fn convert_id(&mut self, stored_id: u64, snapshots: &Snapshots) -> u64 {
-        if !self.0.contains_key(&stored_id) {
-            for (&id, origin) in &snapshots.origins {
-                if !self.0.values().any(|known_id| *known_id == id) {
-                    self.0.insert(compute_stored_id(origin), id);
-                }
-            }
+    /// `snapshots` has the origin, which replaying a leave can have created without an event. That one has
+    /// `dependencies`, so one stored id can have two present ids, of which either can have been dropped.
+    /// `None` if the replay gave that origin a later stamp.
+    fn convert_id(&mut self, stored_id: u64, snapshots: &Snapshots) -> Option<u64> {
+        if !self.0.get(&stored_id).is_some_and(|id| snapshots.origins.contains_key(id)) {
+            self.0 = snapshots.origins.iter().map(|(id, origin)| (compute_stored_id(origin), *id)).collect();
         }
-        self.0.get(&stored_id).copied().unwrap_or(stored_id)
+        self.0.get(&stored_id).copied()
     }
 }
 
@@ -100,6 +98,13 @@ pub(super) fn convert_event(
         Committed(dot) => Event::Committed(dot.into()),
         Forwarded(dot) => Event::Forwarded(dot.into()),
         Advanced(dots) => Event::Advanced(dots.0, None),
+        Installed { boards, .. }
+            if boards.iter().any(|&(board, is_retained)| {
+                !is_retained && state.snapshots.get_staged(BoardId(board)).is_none()
+            }) =>
+        {
+            return Err(describe_damage("an installed snapshot has an unknown origin"));
+        }
         Installed { boards, added } => Event::Installed {
             boards: boards.into_iter().map(|(board, is_retained)| (BoardId(board), is_retained)).collect(),
             added: added.0,
@@ -112,6 +117,13 @@ pub(super) fn convert_event(
             Event::ReplicaSetChanged { join: join.into(), leave: leave.into() }
         }
         OriginLearned(origin) => Event::OriginLearned(convert_origin(origin, state)),
+        // A peer sends the snapshot again.
+        PieceStaged(board, piece) if origin_ids.convert_id(piece.origin_id, &state.snapshots).is_none() => {
+            Event::SnapshotsDropped {
+                staged: BoardSet::from_iter([BoardId(board)]),
+                retained: BoardSet::default(),
+            }
+        }
         PieceStaged(board, piece) => {
             Event::PieceStaged(BoardId(board), convert_piece(piece, &state.snapshots, origin_ids)?)
         }
@@ -219,7 +231,9 @@ fn convert_piece(
     origin_ids: &mut OriginIds,
 ) -> Result<Piece, StoreError> {
     Ok(Piece {
-        origin_id: origin_ids.convert_id(stored.origin_id, snapshots),
+        origin_id: origin_ids.convert_id(stored.origin_id, snapshots).ok_or_else(|| {
+            describe_damage(format!("a snapshot has the unknown origin_id {}", stored.origin_id))
+        })?,
         heads: stored.heads.0,
         start: stored.start,
         end: stored.end,
@@ -332,5 +346,30 @@ impl From<store3::JoinRequest> for JoinRequest {
             hop_count: stored.hop_count,
             snapshot_boards: boards,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_piece_gets_whichever_origin_remains_of_two_with_one_stored_id() {
+        let dots = DotSet::from_prefixes([Dot::new(WriterId(1 << 56), 3)]);
+        let learned = Origin {
+            cut: Cut::find_within(dots.clone()),
+            stamp: Stamp(7),
+            write_offs: DotSet::new(),
+            dependencies: DotSet::new(),
+        };
+        let (stored_id, left) =
+            (compute_stored_id(&learned), Origin { dependencies: dots, ..learned.clone() });
+        let mut origin_ids = OriginIds::default();
+        for origin in [left.clone(), learned, left] {
+            let (id, mut snapshots) = (origin.compute_id(), Snapshots::default());
+            snapshots.origins.insert(id, origin);
+            assert_eq!(origin_ids.convert_id(stored_id, &snapshots), Some(id));
+        }
+        assert_eq!(origin_ids.convert_id(stored_id, &Snapshots::default()), None);
     }
 }

@@ -211,7 +211,9 @@ impl<S: Store> Replica<S> {
         pieces.retain(|(board, _)| {
             is_accepted && (can_rebase || !state.active.contains(*board)) && !newer.contains(*board)
         });
-        if !pieces.is_empty() && !state.snapshots.origins.contains_key(&pieces[0].1.origin_id) {
+        // The origin of a leave has no event, and a replay can give it a later stamp, and so another id.
+        let is_staged = |id| state.snapshots.staged.values().flatten().any(|piece| piece.origin_id == id);
+        if pieces.first().is_some_and(|(_, piece)| !is_staged(piece.origin_id)) {
             self.record(Event::OriginLearned(origin))?;
         }
         pieces.into_iter().try_for_each(|(board, piece)| self.record(Event::PieceStaged(board, piece)))
