@@ -181,3 +181,8 @@ Also, `release_space` drops all unarchived relay data at once, even after a rece
 second copy still exists. The design's eviction paragraph names only archived data.
 
 The exemption has since been replaced, and the four seeds pass: see [delivery-check.md](delivery-check.md).
+
+## The final rounds of 4,000 tablets
+
+`--hours 48 --window-s 60 --seed 1003` at bd89ad0, on 20 threads of a loaded machine, played its 48 hours (137,000 steps) in 570 s. The four final rounds, 48,000 more steps,
+then ran at about 12 steps a second, so I stopped it. That phase, not the scenario, keeps runs of this size from finishing.
