@@ -28,7 +28,8 @@ pub fn find_orphans(boards: &BoardMap, earlier: &BoardMap) -> Vec<(BoardId, Slot
 /// The slices that make the edits of `orphan` on `board` visible, at the wall time `wall_s`. `boards` must be all boards.
 ///
 /// A task that is on another board gets the edits there. Otherwise the item is created again, with counts of 0 and
-/// the lowest stamp, so that the original create wins if it is reissued. A field whose value is lost is removed.
+/// the lowest stamp, so that the original create wins if it is reissued. A field whose value is lost is written again
+/// from a copy that still has it, or removed.
 pub fn build_orphan_repair(
     boards: &BoardMap,
     index: &TaskIndex,
@@ -50,13 +51,19 @@ pub fn build_orphan_repair(
     };
     if !data.locations.is_empty() {
         let copies: Vec<_> = list_copies().map(|(_, slot)| slot.parse()).collect();
-        let is_lost = |absent: &&AbsentField<'_>| {
+        let is_repair_due = copies.iter().any(|copy| copy.is_due);
+        let find_value = |absent: &AbsentField<'_>| {
             let mut fields = copies.iter().flat_map(|copy| &copy.content.fields);
-            !fields.any(|field| field.name == absent.name && field.stamp >= absent.stamp)
+            match fields.find(|field| field.name == absent.name && field.stamp >= absent.stamp) {
+                None => Some(ValueRef::Null),
+                // A move before release 0.4 left this value on its source, from which no repair takes it.
+                Some(field) => (field.stamp == absent.stamp && !is_repair_due).then_some(field.value),
+            }
         };
         // Each field has its own stamp, so each takes an entry. The changed slot is found again.
-        let Some(lost) = data.content.absent.iter().find(is_lost) else { return Vec::new() };
-        let fields = smallvec![Field { name: lost.name, value: ValueRef::Null }];
+        let found = data.content.absent.iter().find_map(|absent| Some((absent, find_value(absent)?)));
+        let Some((lost, value)) = found else { return Vec::new() };
+        let fields = smallvec![Field { name: lost.name, value }];
         return build_slices(
             Stamp(lost.stamp.0.saturating_add(1)),
             Effect::Update { fields, deltas: SmallVec::new() },
@@ -80,4 +87,61 @@ fn is_orphan(slot: &Slot) -> bool {
     let data = slot.parse();
     let is_edited_task = matches!(data.birth, Birth::Task { .. }) && !data.content.fields.is_empty();
     data.locations.is_empty() && (is_edited_task || !data.counters.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::{Address, Content};
+    use super::*;
+
+    #[test]
+    fn a_value_that_a_move_of_an_earlier_release_left_behind_replaces_a_written_off_one() {
+        let [source, lost, destination] = [1, 2, 3].map(BoardId);
+        let [created, departed, arrived] = [1, 2, 3].map(|time_s| Stamp(time_s << 24));
+        let mut boards: BoardMap =
+            [source, destination].into_iter().map(|board| (board, BoardState::default())).collect();
+        let fields = smallvec![Field { name: b"crew", value: ValueRef::Int(7) }];
+        let absent = AbsentField {
+            name: b"crew",
+            stamp: created,
+            address: Address { stamp: arrived, board: destination },
+        };
+        for (board, stamp, stated_count, effect) in [
+            (
+                source,
+                created,
+                0,
+                Effect::Create { fields, counters: SmallVec::new(), deltas: SmallVec::new() },
+            ),
+            (source, departed, 1, Effect::MoveOut { to: lost, content: Content::default() }),
+            (
+                destination,
+                arrived,
+                0,
+                Effect::MoveIn {
+                    content: Content { created, absent: smallvec![absent], ..Content::default() },
+                },
+            ),
+        ] {
+            let (stated_count, mut slice) = (Some(stated_count), Vec::new());
+            SliceOperation {
+                item: b"task",
+                birth: Birth::Unknown,
+                incarnation: Stamp(0),
+                stated_count,
+                time: None,
+                effect,
+            }
+            .write(&mut slice);
+            boards[&board].apply_slice(board, stamp, &slice);
+        }
+        let [(board, orphan)] = &find_orphans(&boards, &BoardMap::new())[..] else {
+            panic!("expected one orphan")
+        };
+        for (board, slice) in build_orphan_repair(&boards, &TaskIndex::new(true), (*board, orphan), 4) {
+            boards[&board].apply_slice(board, Stamp(4 << 24), &slice);
+        }
+        let item = boards[&destination].get_item(destination, "task").expect("the task is still pending");
+        assert_eq!(item.fields["crew"], 7i64.into());
+    }
 }
