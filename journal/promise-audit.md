@@ -361,7 +361,7 @@ These promises had no check on real nodes:
 | 54 | Three tablets behind a gateway of 600 kB stayed stale through the 8 final round trips, which take seconds. A restart cured it. `gateways-archive-loss` from 0.3.0, seed 931, at d592463 | Probably `undelivered_bytes`, which only an eviction recounts, left no room for snapshots. A directed trial with a gateway over its budget stalled in the same way, until the next eviction. | Fixed in 38d69c3: that trial passes. |
 | 55 | Two consecutive windows showed nothing new, in the quick mode and in 1 of 6 diagnostic runs at a load of 115. 42 later trials did not. `repair-backlog-in-windows`, at d592463 | Not traced. The status just afterwards had the second window's repairs, so its step appeared after the meeting's response. | Probably fixed in 61137b5; one run since |
 | 56 | A tablet panicked in `group_by_cut` just after its upgrade, and at every later start, also on d592463. `live-mesh` from 0.3.0, seed 1031, at bd89ad0 | A staged piece names an origin that is missing. Probably `OriginIds` keeps the id of an origin that the replay has dropped; not tested. | Fixed in 6fce345, with a unit test of that cause, and for a second one: a replayed leave can get a later stamp, and so another origin id. The directory was already converted, so neither cause is confirmed. 12 upgrade runs pass since, which the fix's author ran. |
-| 57 | After a write-off, a task of 0.3.0 stayed pending on the archive and the tablets, waiting for its own board. `gateways-write-off` from 0.3.0, seed 1041, at bd89ad0 | Not traced; the kind of 32 | **Open** |
+| 57 | After a write-off, a task of 0.3.0 stayed pending on the archive and the tablets, waiting for its own board. `gateways-write-off` from 0.3.0, seed 1041, at bd89ad0 | A move of 0.3.0 had left the value on its source, so it did not count as lost, and no repair took it from there. | Fixed in bdc1654: the kept archive shows the task with that value. |
 
 ### Review of changed tests and checkers
 
