@@ -11,16 +11,24 @@ pub trait EntryCodec: Send + Sync {
         &self,
         context: &StreamContext,
         dictionary: Option<SenderDictionary<'_>>,
-    ) -> Box<dyn FrameEncoder>;
+    ) -> Box<dyn FrameEncoder> {
+        Box::new(EntryEncoder::new(context, dictionary))
+    }
 
     /// See [`EntryDecoder::new`].
-    fn create_decoder(&self, context: &StreamContext, dictionary: Option<BoardMap>) -> Box<dyn FrameDecoder>;
+    fn create_decoder(&self, context: &StreamContext, dictionary: Option<BoardMap>) -> Box<dyn FrameDecoder> {
+        Box::new(EntryDecoder::new(context, dictionary))
+    }
 
     /// See [`encode_bulk`].
-    fn encode_bulk(&self, entries: &[Entry]) -> Vec<u8>;
+    fn encode_bulk(&self, entries: &[Entry]) -> Vec<u8> {
+        encode_bulk(entries)
+    }
 
     /// See [`decode_bulk`].
-    fn decode_bulk(&self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError>;
+    fn decode_bulk(&self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
+        validate_entries(decode_bulk(bytes)?)
+    }
 }
 
 /// Writes the frames of one stream.
@@ -38,31 +46,11 @@ pub trait FrameDecoder: Send + Sync {
     fn decode_frame(&mut self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError>;
 }
 
-/// The codec of the wire format.
+/// The codec of the wire format, which the default methods of [`EntryCodec`] implement.
 #[derive(Clone, Copy, Debug)]
 pub struct WireCodec;
 
-impl EntryCodec for WireCodec {
-    fn create_encoder(
-        &self,
-        context: &StreamContext,
-        dictionary: Option<SenderDictionary<'_>>,
-    ) -> Box<dyn FrameEncoder> {
-        Box::new(EntryEncoder::new(context, dictionary))
-    }
-
-    fn create_decoder(&self, context: &StreamContext, dictionary: Option<BoardMap>) -> Box<dyn FrameDecoder> {
-        Box::new(EntryDecoder::new(context, dictionary))
-    }
-
-    fn encode_bulk(&self, entries: &[Entry]) -> Vec<u8> {
-        encode_bulk(entries)
-    }
-
-    fn decode_bulk(&self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
-        validate_entries(decode_bulk(bytes)?)
-    }
-}
+impl EntryCodec for WireCodec {}
 
 impl FrameEncoder for EntryEncoder {
     fn encode_frame(&mut self, entries: &[Entry], target_length: usize) -> (usize, Vec<u8>) {

@@ -4,11 +4,9 @@ use std::sync::OnceLock;
 
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use ridgesync_core::codec::{
-    SenderDictionary, StreamContext, compress_bulk_part, decode_bulk, encode_bulk_with,
-};
-use ridgesync_core::items::{BoardMap, validate_slice};
-use ridgesync_core::{DecodeError, Entry, EntryCodec, FrameDecoder, FrameEncoder, WireCodec};
+use ridgesync_core::codec::{compress_bulk_part, decode_bulk, encode_bulk_with};
+use ridgesync_core::items::validate_slice;
+use ridgesync_core::{DecodeError, Entry, EntryCodec};
 
 /// A frame is split into parts of at least this many bytes, since shorter ones compress worse.
 const MIN_PART_LENGTH: usize = 128 << 10;
@@ -20,18 +18,6 @@ pub(super) struct ParallelCodec {
 }
 
 impl EntryCodec for ParallelCodec {
-    fn create_encoder(
-        &self,
-        context: &StreamContext,
-        dictionary: Option<SenderDictionary<'_>>,
-    ) -> Box<dyn FrameEncoder> {
-        WireCodec.create_encoder(context, dictionary)
-    }
-
-    fn create_decoder(&self, context: &StreamContext, dictionary: Option<BoardMap>) -> Box<dyn FrameDecoder> {
-        WireCodec.create_decoder(context, dictionary)
-    }
-
     fn encode_bulk(&self, entries: &[Entry]) -> Vec<u8> {
         encode_bulk_with(entries, |plain| self.map_parts(plain, plain.len(), compress_bulk_part))
     }
@@ -80,6 +66,8 @@ impl ParallelCodec {
 #[cfg(test)]
 mod tests {
     use ridgesync_core::{BoardId, Dot, Stamp, WriterId};
+
+    use ridgesync_core::WireCodec;
 
     use super::*;
 
