@@ -105,20 +105,30 @@ impl<S: Store> Replica<S> {
     /// lowers the limit of the cached boards and snapshots.
     fn enforce_relay_budget(&mut self) -> Result<(), StoreError> {
         self.free_relay_budget(0)?;
-        if self.state.count_relay_bytes() > self.config.relay_budget_bytes {
-            self.state.volatile.undelivered_bytes = u64::MAX;
+        if self.fits_relay_budget(0) {
+            self.recount_undelivered_bytes()
+        } else {
+            self.measure_undelivered_bytes()
         }
-        self.recount_undelivered_bytes()
     }
 
     /// Measures the entries that are on their way to an archive again, while they lower that limit.
     pub(super) fn recount_undelivered_bytes(&mut self) -> Result<(), StoreError> {
-        let state = &self.state;
-        if state.volatile.undelivered_bytes > state.get_relay_reserve_bytes() {
-            let dots = state.collect_unarchived_relay_dots().union(&state.collect_carried_refill_dots());
-            self.state.volatile.undelivered_bytes = self.sum_foreign_bytes(&dots)?;
+        if self.state.volatile.undelivered_bytes > self.state.get_relay_reserve_bytes() {
+            self.measure_undelivered_bytes()?;
         }
         Ok(())
+    }
+
+    fn measure_undelivered_bytes(&mut self) -> Result<(), StoreError> {
+        let dots =
+            self.state.collect_unarchived_relay_dots().union(&self.state.collect_carried_refill_dots());
+        self.state.volatile.undelivered_bytes = self.sum_foreign_bytes(&dots)?;
+        Ok(())
+    }
+
+    fn fits_relay_budget(&self, needed_bytes: u64) -> bool {
+        self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes
     }
 
     /// Removes those of the whole entries `dots` that are not visible and touch no board of the replica set.
@@ -132,11 +142,11 @@ impl<S: Store> Replica<S> {
 
     /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
     pub(super) fn free_relay_budget(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
-        if self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes {
+        if self.fits_relay_budget(needed_bytes) {
             return Ok(());
         }
         for cut in self.state.list_eviction_cuts() {
-            if self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes {
+            if self.fits_relay_budget(needed_bytes) {
                 break;
             }
             if self.state.has_history_within(&cut) && self.state.count_relay_bytes() > 0 {
