@@ -68,14 +68,21 @@ fn without_an_archive_the_authors_repair_a_board_that_they_have_left() {
     assert_eq!(fleet.replicas[0].flush().unwrap()[0].replaced_boards, [source]);
 }
 
-#[test]
-fn a_holder_of_both_boards_publishes_the_edit_with_the_move() {
+/// Device 0 moves a task from A to B, while device 1 edits it. Device 2 stores both boards. Returns the move and the edit.
+fn create_concurrent_edit() -> (Fleet, [Dot; 2]) {
     let mut fleet = Fleet::new(&["AB", "A", "AB"]);
     let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
     fleet.commit(0, json!([{"op": "create", "board": source, "item": "task"}]));
     fleet.meet_all();
     let moved = fleet.commit(0, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
     let edited = fleet.commit(1, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
+    (fleet, [moved, edited])
+}
+
+#[test]
+fn a_holder_of_both_boards_publishes_the_edit_with_the_move() {
+    let (mut fleet, [moved, edited]) = create_concurrent_edit();
+    let destination = fleet.boards[&'B'];
     fleet.copy_entry(edited, 1, 2);
     fleet.copy_entry(moved, 0, 2);
     let task =
@@ -85,12 +92,7 @@ fn a_holder_of_both_boards_publishes_the_edit_with_the_move() {
 
 /// Device 2 stores both boards and has applied a move. Returns the concurrent edit, which only device 1 has.
 fn create_stranded_edit() -> (Fleet, Dot) {
-    let mut fleet = Fleet::new(&["AB", "A", "AB"]);
-    let [source, destination] = ['A', 'B'].map(|name| fleet.boards[&name]);
-    fleet.commit(0, json!([{"op": "create", "board": source, "item": "task"}]));
-    fleet.meet_all();
-    let moved = fleet.commit(0, json!([{"op": "move", "board": source, "item": "task", "to": destination}]));
-    let edited = fleet.commit(1, json!([{"op": "set", "board": source, "item": "task", "fields": {"a": 1}}]));
+    let (mut fleet, [moved, edited]) = create_concurrent_edit();
     fleet.copy_entry(moved, 0, 2);
     (fleet, edited)
 }
