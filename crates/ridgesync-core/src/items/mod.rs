@@ -29,6 +29,7 @@ mod slice;
 mod slot;
 mod slot_list;
 mod succession;
+mod tags;
 mod tallies;
 mod task_index;
 mod transaction;
@@ -57,6 +58,7 @@ pub use slice::{
 };
 pub use slot::{Counter, ItemKind, Slot, SlotData};
 pub(crate) use slot_list::extract_prefix;
+pub use tags::{ItemTags, locate_item};
 pub use tallies::Tallies;
 pub use task_index::{Inconsistencies, TaskIndex};
 pub use transaction::{build_slices, build_slices_at};

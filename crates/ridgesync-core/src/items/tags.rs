@@ -1,0 +1,80 @@
+//! Lets a client name the item that it has read, although ids are reused and suffixes come and go.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Birth, BoardMap, Slot};
+use crate::BoardId;
+use crate::serialization::compute_hash;
+
+/// Opaque texts that name an item, and one state of it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ItemTags {
+    /// Differs between items with one id, and is unchanged by edits.
+    pub identity: String,
+    /// Also changes with each field value and count.
+    pub version: String,
+}
+
+impl Slot {
+    /// The tags of this slot of `board`.
+    pub fn compute_tags(&self, board: BoardId) -> ItemTags {
+        let (identity, mut values) = (self.compute_identity(board), Vec::new());
+        self.parse().write_values(&mut values);
+        ItemTags { version: format!("{:016x}", compute_hash(&(&identity, values))), identity }
+    }
+
+    fn compute_identity(&self, board: BoardId) -> String {
+        let key = self.key();
+        let origin = match key.birth {
+            Birth::Task { board, generation } => (0, board.0, u64::from(generation)),
+            Birth::Supply { generation } => (1, board.0, u64::from(generation)),
+            Birth::Unknown => {
+                let data = self.parse();
+                (2, data.incarnation.0, data.content.created.0)
+            }
+        };
+        format!("{:016x}", compute_hash(&(key.id, origin)))
+    }
+}
+
+/// The board and the slot that now hold the item with `identity`, which `start` has shown as `id`.
+pub fn locate_item<'a>(
+    boards: &'a BoardMap,
+    start: BoardId,
+    id: &str,
+    identity: &str,
+) -> Option<(BoardId, &'a Slot)> {
+    let find_slot = |board: BoardId| {
+        let state = boards.get(&board)?;
+        let key_ids = [id].into_iter().chain(id.rsplit_once('~').map(|(stem, _)| stem));
+        let mut slots = key_ids.flat_map(|key_id| state.slots_with_id(key_id.as_bytes()));
+        slots.find(|slot| slot.compute_identity(board) == identity).map(|slot| (board, slot))
+    };
+    match find_slot(start) {
+        Some((_, slot)) if slot.is_located() => Some((start, slot)),
+        Some((_, slot)) if slot.key().birth == Birth::Unknown => follow_location_keys(boards, start, slot),
+        _ => (boards.keys().filter_map(|&board| find_slot(board)))
+            .find(|(_, slot)| slot.is_located() && slot.key().birth != Birth::Unknown),
+    }
+}
+
+/// Items without a birth can have equal identities, so only location keys link the slots of such a task.
+fn follow_location_keys<'a>(
+    boards: &'a BoardMap,
+    mut board: BoardId,
+    mut slot: &'a Slot,
+) -> Option<(BoardId, &'a Slot)> {
+    let mut previous_stamp = None;
+    while !slot.is_located() {
+        let data = slot.parse();
+        if let Some(successor) = boards[&board].get_slot_by_key(data.get_successor_key(board)) {
+            return locate_item(boards, board, successor.id(), &successor.compute_identity(board));
+        }
+        let address = data.location()?.to_address()?;
+        if previous_stamp.replace(address.stamp) >= Some(address.stamp) {
+            return None;
+        }
+        (board, slot) = (address.board, boards.get(&address.board)?.get_slot_by_key(slot.key())?);
+    }
+    Some((board, slot))
+}
