@@ -60,6 +60,11 @@ impl Downloads {
         !self.has_undone_step && self.is_open(Download::Other, now)
     }
 
+    /// Discards what was computed from a state that has been rolled back.
+    pub fn discard_prepared_transfer(&mut self) {
+        (self.prepared, self.checked) = Default::default();
+    }
+
     /// Lets joins go ahead of the open responses, until those deliver more.
     pub fn release_joins(&mut self) {
         self.open.values_mut().for_each(|(download, _)| *download = Download::Other);

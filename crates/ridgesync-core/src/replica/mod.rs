@@ -127,7 +127,7 @@ impl<S: Store> Replica<S> {
         let state = persistence::load_state(&config, &store)?;
         debug_assert_eq!(state.check_invariants(&state), Ok(()), "after recovery");
         let mut replica = Self::from_state(config, store, state);
-        if replica.state.volatile.needs_first_save_point && !replica.state.boards.is_empty() {
+        if replica.state.needs_upgrade() {
             replica.convert_store()?;
         }
         Ok(replica)
@@ -152,11 +152,7 @@ impl<S: Store> Replica<S> {
 
     fn from_state(config: ReplicaConfig, store: S, mut state: State) -> Self {
         state.update_client_boards();
-        // Each flush repairs the inconsistent tasks, unless it is a gateway's or that of an earlier release.
-        let task_index = match state.is_gateway() || state.volatile.needs_first_save_point {
-            true => TaskIndex::new(config.is_archive),
-            false => TaskIndex::with_consistent_boards(config.is_archive, state.boards.clone()),
-        };
+        let task_index = create_task_index(&state);
         let mut replica = Self {
             config,
             store,
@@ -207,12 +203,12 @@ impl<S: Store> Replica<S> {
         self.run_staged(|replica| {
             // A repeated request stages nothing, so its answer does not wait for the space that the conversion needs.
             if replica.unconverted_boards.is_some()
-                && replica.state.volatile.needs_first_save_point
-                && replica.journal_record.is_empty()
+                && replica.state.needs_upgrade()
                 && replica.state.counters == replica.flushed.0.counters
             {
                 return replica.store.commit();
             }
+            replica.record_upgrade()?;
             replica.has_unchecked_changes = true;
             replica.repair_inconsistent_tasks()?;
             replica.apply_board_updates()?;
@@ -254,12 +250,42 @@ impl<S: Store> Replica<S> {
         self.failed_writer = self.failed_writer.max(self.writer.take_if(has_committed));
         self.state = State::clone(&self.flushed.0);
         self.publish_state();
-        self.journal_record.clear();
-        self.changes.clear();
-        self.frontier = Frontier::default();
-        self.unchecked_boards = self.state.active.clone();
-        self.has_unchecked_changes = true;
-        self.searched_boards.clear();
+        // The pattern has no `..`, so that a new field is either reset here or declared independent of the staged state.
+        let Self {
+            state,
+            journal_record,
+            changes,
+            frontier,
+            unchecked_boards,
+            expiry,
+            task_index,
+            searched_boards,
+            has_unchecked_changes,
+            downloads,
+            measured_update_count,
+            cache_cutoff_s,
+            config: _,
+            store: _,
+            flushed: _,
+            writer: _,
+            failed_writer: _,
+            draw_count: _,
+            next_board_counter: _,
+            wall_s: _,
+            is_fork: _,
+            unconverted_boards: _,
+            damaged: _,
+        } = self;
+        journal_record.clear();
+        changes.clear();
+        *frontier = Frontier::default();
+        *unchecked_boards = state.active.clone();
+        *expiry = ExpiryProgress::default();
+        *task_index = create_task_index(state);
+        searched_boards.clear();
+        *has_unchecked_changes = true;
+        downloads.discard_prepared_transfer();
+        (*measured_update_count, *cache_cutoff_s) = (None, 0);
     }
 
     /// Runs `mutation`, and rolls back to the last flush if it fails.
@@ -280,15 +306,23 @@ impl<S: Store> Replica<S> {
     fn publish_state(&mut self) {
         self.state.volatile.removal_count = self.store.get_removal_count();
         self.state.update_client_boards();
-        self.unconverted_boards.take_if(|_| !self.state.volatile.needs_first_save_point);
+        self.unconverted_boards.take_if(|_| !self.state.needs_upgrade());
         if let Some(boards) = &self.unconverted_boards {
             self.state.volatile.client_boards = boards.clone();
         }
         self.flushed = View(Arc::new(self.state.clone()));
     }
 
+    /// Stages the first event of this release in a store that an earlier one wrote.
+    fn record_upgrade(&mut self) -> Result<(), StoreError> {
+        if self.state.needs_upgrade() { self.record(Event::StoreUpgraded) } else { Ok(()) }
+    }
+
     /// Applies `event` and stages it for the journal.
     fn record(&mut self, event: Event) -> Result<(), StoreError> {
+        if !matches!(event, Event::StoreUpgraded) {
+            self.record_upgrade()?;
+        }
         if self.store.is_persistent() {
             self.journal_record = self.state.append_event(&event, std::mem::take(&mut self.journal_record));
         }
@@ -337,5 +371,14 @@ impl<S: Store> Replica<S> {
     fn draw_random(&mut self) -> u64 {
         self.draw_count += 1;
         compute_hash(&(self.config.seed, self.draw_count))
+    }
+}
+
+/// The index for the flushed `state`. Each flush repairs the inconsistent tasks, unless it is a gateway's or that of an
+/// earlier release.
+fn create_task_index(state: &State) -> TaskIndex {
+    match state.is_gateway() || state.needs_upgrade() {
+        true => TaskIndex::new(state.is_archive),
+        false => TaskIndex::with_consistent_boards(state.is_archive, state.boards.clone()),
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use super::{Replica, ReplicaConfig};
 use crate::migration::{ReleasedFormat, remove_released_rows};
 use crate::serialization::serialize;
-use crate::state::{Event, PresentFormat, SavedBoard, State, StoredFormat};
+use crate::state::{Event, PresentFormat, STORE_FORMAT_VERSION, SavedBoard, State, StoredFormat};
 use crate::store::{Store, StoreError, Table, describe_damage};
 use crate::{BoardId, BoardSet};
 
@@ -65,6 +65,7 @@ impl<S: Store> Replica<S> {
     }
 
     pub(super) fn write_save_point(&mut self) -> Result<(), StoreError> {
+        self.record_upgrade()?;
         let mut unsaved_boards = std::mem::take(&mut self.state.volatile.unsaved_boards);
         let is_first = std::mem::take(&mut self.state.volatile.needs_first_save_point);
         let volatile = &mut self.state.volatile;
@@ -129,9 +130,15 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
     }
     let mut format = ReleasedFormat::default();
     let create_state = || State { device: config.device, is_archive: config.is_archive, ..State::default() };
-    let mut state = format.read_state(store)?.unwrap_or_else(create_state);
+    let saved_state = format.read_state(store)?;
+    let has_save_point = saved_state.is_some();
+    let mut state = saved_state.unwrap_or_else(create_state);
     state.volatile.needs_first_save_point = true;
-    recover_state(state, &mut format, config, store)
+    let mut state = recover_state(state, &mut format, config, store)?;
+    if !has_save_point && state.volatile.journal_length == 0 {
+        state.added.saved_format = STORE_FORMAT_VERSION;
+    }
+    Ok(state)
 }
 
 /// Adds the boards and the journal to the `state` of the last save point.

@@ -3,7 +3,7 @@
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
-use super::wire::{Base, BaselineSets, Hello, Message, Mismatch};
+use super::wire::{Base, BaselineSets, Hello, Message, Mismatch, features};
 use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::state::State;
@@ -29,7 +29,7 @@ impl Opening {
     pub fn start(inputs: &Inputs<'_>, partial_frame: Option<(u64, u32)>, channel: &mut Channel) -> Self {
         let Inputs { state, store, config, now, .. } = *inputs;
         channel.send(Message::Hello(Hello {
-            features: 0,
+            features: features::SUPPORTED,
             relay: inputs.is_relaying(),
             is_courier: config.is_courier,
             is_metered: config.is_metered,

@@ -101,6 +101,8 @@ pub(crate) enum Event {
     },
     /// A device nearer to an archive stores these unarchived entries.
     StoredUpstream(DotSet),
+    /// This release takes over the state that an earlier one wrote.
+    StoreUpgraded,
 }
 
 impl State {
@@ -128,6 +130,7 @@ impl State {
             Archived(dots) => self.archived = Cut::find_within(self.archived.union(&dots)),
             Pinned(dots) => self.pinned_dots = self.pinned_dots.union(&dots),
             StoredUpstream(dots) => self.upstream_dots = dots,
+            StoreUpgraded => self.added.saved_format = super::STORE_FORMAT_VERSION,
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),

@@ -1,6 +1,7 @@
 //! The durable state of one device. It changes only through [`Event`]s, which the journal records, and
 //! it is cheap to clone, so a clone serves as a reader's snapshot and as the roll-back point.
 
+mod added;
 mod ages;
 mod apply;
 mod budget;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet, Vector};
 use serde::{Deserialize, Serialize};
 
+pub use self::added::STORE_FORMAT_VERSION;
 pub use self::ages::Age;
 pub(crate) use self::apply::LoadedStep;
 pub(crate) use self::cuts::HeadSummary;
@@ -129,6 +131,8 @@ pub(crate) struct State {
     pub meetings: OrdMap<DeviceId, (u64, bool)>,
     pub counters: Counters,
 
+    #[serde(skip)]
+    pub added: added::AddedState,
     #[serde(skip)]
     pub volatile: Volatile,
 }

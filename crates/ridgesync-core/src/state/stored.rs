@@ -11,7 +11,7 @@ use crate::items::BoardState;
 use crate::serialization::serialize;
 use crate::store::{Store, StoreError, StoreReader, Table, describe_damage};
 
-/// The key of the state in [`Table::State`]. A store without it is empty, or has a released format.
+/// The key of the state in [`Table::State`]. A store without it is empty, or has format 2 or 3.
 const STATE_KEY: &[u8] = b"state 4";
 
 /// A value of [`Table::Boards`].
@@ -36,7 +36,7 @@ pub(crate) trait StoredFormat {
     fn take_event(&mut self, record: &mut &[u8], state: &mut State) -> Result<Event, StoreError>;
 }
 
-/// The format that this release writes.
+/// The format that this release writes, and format 4, which lacks only [`State::added`] and the last events.
 pub(crate) struct PresentFormat;
 
 impl StoredFormat for PresentFormat {
@@ -58,6 +58,9 @@ impl StoredFormat for PresentFormat {
             )));
         }
         let mut state: State = table.use_for_serde(|| take_value(&mut bytes))?;
+        if !bytes.is_empty() {
+            state.added = table.use_for_serde(|| take_value(&mut bytes))?;
+        }
         state.volatile.writer_table = table;
         state.volatile.saved_table_extension_count = extension_count;
         Ok(Some(state))
@@ -89,7 +92,7 @@ impl State {
             volatile.saved_table_extension_count += 1;
         }
         let table = &self.volatile.writer_table;
-        let value = (self.volatile.saved_table_extension_count, table.get_hash(), &*self);
+        let value = (self.volatile.saved_table_extension_count, table.get_hash(), &*self, &self.added);
         store.put_value(Table::State, STATE_KEY, Some(&table.use_for_serde(|| serialize(&value))))
     }
 

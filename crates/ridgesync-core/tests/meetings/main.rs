@@ -19,6 +19,7 @@ mod scoped;
 mod season;
 #[path = "../support/seeds.rs"]
 mod seeds;
+mod store_failures;
 mod uplinks;
 mod uploads;
 mod vectors;

@@ -4,12 +4,10 @@ use std::fs::File;
 use std::io::{Read, Seek};
 use std::path::Path;
 
+pub use ridgesync_core::STORE_FORMAT_VERSION;
 use rusqlite::{Connection, OpenFlags, Row};
 
 use super::error::{DiskError, DiskResult};
-
-/// The version of the schema and of every stored encoding.
-pub const STORE_FORMAT_VERSION: u32 = 4;
 
 /// The oldest version that opens. `Replica::open` converts its state, boards and journal.
 pub(super) const MIN_STORE_FORMAT_VERSION: u32 = 2;

@@ -4,6 +4,8 @@
 //! This format is frozen: a later release may append variants to `Message` and fields to the end of a message.
 //! A receiver skips both. It sends any other new content only to a peer whose [`Hello::features`] has its bit.
 
+pub(super) mod features;
+
 use std::ops::Deref;
 
 use serde::{Deserialize, Serialize};
@@ -78,7 +80,7 @@ pub(super) enum Message {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Hello {
-    /// One bit for each extension that the sender understands. This release has none.
+    /// One bit for each extension that the sender understands.
     pub features: u64,
     /// Whether the sender accepts relay data, and whether that includes all archived history on an uplink.
     pub relay: bool,
