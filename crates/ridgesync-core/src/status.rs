@@ -177,11 +177,14 @@ impl View {
         let state = &self.0;
         let stored = state.whole.union(&state.coverage.collect_dots()).difference(&state.visible);
         let (mut held_back, mut partial_step_count) = (HeldBack::default(), 0);
+        let rebase_dots = state.collect_rebase_dots();
         store.scan_dots(&stored, &mut |entry| {
             if state.is_gateway() || !state.volatile.active_filter.is_touched_by(entry) {
                 return;
             }
-            if !entry.is_whole() && !state.list_cuts().any(|cut| cut.contains(entry.dot)) {
+            if rebase_dots.contains(entry.dot)
+                || (!entry.is_whole() && !state.list_cuts().any(|cut| cut.contains(entry.dot)))
+            {
                 partial_step_count += 1;
                 return;
             }

@@ -7,7 +7,7 @@ use crate::causality::Walker;
 use crate::delivery::Download;
 use crate::state::{Event, JoinRequest, KnownCut, LoadedStep, State};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Cut, Dot, DotSet, Time};
+use crate::{BoardSet, Cut, Dot, DotSet, Time};
 
 /// The most entries that one call walks, so that a local commit does not wait long.
 const WALK_LIMIT: u64 = 8_192;
@@ -134,31 +134,15 @@ impl<S: Store> Replica<S> {
                 self.record(Event::BoardsCreated(unseen)).map(|()| true)
             };
         }
-        let choose_snapshots = |boards: &BoardSet, cut: &Cut| -> Vec<(BoardId, bool)> {
-            let is_retained = |board, pieces| {
-                !state.snapshots.get_staged(board).is_some_and(|staged| std::ptr::eq(staged, pieces))
-            };
-            state
-                .find_replayable(boards, cut)
-                .into_iter()
-                .map(|(board, pieces)| (board, is_retained(board, pieces)))
-                .collect()
-        };
-        if state.needs_rebase()
-            && !state.active.is_empty()
-            && state.active.iter().all(|board| state.snapshots.get_staged(board).is_some())
-        {
-            let cut = state.find_rebase_cut();
-            let (boards, added) = (choose_snapshots(&state.active, &cut), cut.difference(&state.visible));
-            if boards.len() == state.boards.len() && added.difference(&state.archived).is_subset(&state.whole)
-            {
-                return self.record(Event::Installed { boards, added }).map(|()| true);
-            }
+        if self.rebase_boards()? {
+            return Ok(true);
         }
-        let boards = if state.joining.is_empty() {
+        let state = &self.state;
+        // A snapshot counts a written-off entry as empty, so it cannot be shown beside boards that still have its effects.
+        let boards = if state.joining.is_empty() || state.shows_written_off() {
             Vec::new()
         } else {
-            choose_snapshots(&state.joining, &state.visible)
+            state.choose_snapshots(&state.joining, &state.visible)
         };
         // The steps that have been requested do not cover these boards, so an activation would hold them all back.
         if boards.is_empty()
@@ -169,6 +153,34 @@ impl<S: Store> Replica<S> {
         } else {
             self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)
         }
+    }
+
+    /// Brings all active boards of a stale device to the cut of their staged snapshots, if it can. Returns whether it has.
+    fn rebase_boards(&mut self) -> Result<bool, StoreError> {
+        let state = &self.state;
+        if !state.has_begun_rebase() {
+            return Ok(false);
+        }
+        let cut = state.find_rebase_cut();
+        let (added, replaced) = (cut.difference(&state.visible), state.find_boards_to_replace(&cut));
+        if !replaced.is_subset(state.snapshots.get_complete_boards())
+            || (added.is_empty() && replaced.is_empty())
+            || !added.difference(&state.archived).is_subset(&state.whole)
+        {
+            return Ok(false);
+        }
+        let mut boards = state.choose_snapshots(&replaced, &cut);
+        if boards.len() < replaced.len() {
+            return Ok(false);
+        }
+        // Each other board is its own snapshot.
+        let (kept, origin) = (state.active.difference(&replaced), state.create_origin());
+        let origin_id = origin.compute_id();
+        let pieces: Vec<_> = kept.iter().map(|board| (board, state.create_piece(board, origin_id))).collect();
+        boards.extend(kept.iter().map(|board| (board, false)));
+        self.record(Event::OriginLearned(origin))?;
+        pieces.into_iter().try_for_each(|(board, piece)| self.record(Event::PieceStaged(board, piece)))?;
+        self.record(Event::Installed { boards, added }).map(|()| true)
     }
 
     /// Keeps this device's join request equal to the snapshots that it needs.

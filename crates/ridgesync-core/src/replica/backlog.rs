@@ -39,7 +39,8 @@ impl<S: Store> Replica<S> {
             state.volatile.backlog = Some(dots.into_iter().collect());
         }
         let max_count = u64::from(state.volatile.tuning.max_backlog_count) * 3 / 2;
-        let archived = state.select_foreign_dots(&state.collect_archived_backlog());
+        let archived = state.collect_archived_backlog().difference(&state.collect_rebase_dots());
+        let archived = state.select_foreign_dots(&archived);
         if archived.count_dots() <= max_count {
             return Ok(());
         }

@@ -184,7 +184,10 @@ impl State {
         if self.active.is_subset(&installed) {
             self.written_off = DotSet::new();
         }
-        self.snapshots.drop_boards(&installed, &installed);
+        // A board that a stale device joins needs its snapshot again for the rebase.
+        let consumed =
+            if self.needs_rebase() { installed.intersection(&self.active) } else { installed.clone() };
+        self.snapshots.drop_boards(&consumed, &installed);
         Ok(self.activate_boards(&installed))
     }
 

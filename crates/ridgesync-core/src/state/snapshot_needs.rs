@@ -9,6 +9,29 @@ impl State {
         (self.shows_written_off() && !self.is_archive) || !self.stale_until.is_subset(&self.visible)
     }
 
+    /// Whether it does, and any active board has its snapshot.
+    pub fn has_begun_rebase(&self) -> bool {
+        self.needs_rebase() && !self.active.intersection(self.snapshots.get_complete_boards()).is_empty()
+    }
+
+    /// The active boards that only a snapshot can bring to `cut`, since the log cannot.
+    pub fn find_boards_to_replace(&self, cut: &DotSet) -> BoardSet {
+        if self.shows_written_off() {
+            return self.active.clone();
+        }
+        self.coverage
+            .find_uncovered_boards(&self.active, &cut.difference(&self.visible).difference(&self.whole))
+    }
+
+    /// The archived entries that belong to a rebase that has begun, which is one step: those of its cut, and the trimmed
+    /// ones, which arrive among them and let their download resume.
+    pub fn collect_rebase_dots(&self) -> DotSet {
+        if !self.has_begun_rebase() {
+            return DotSet::new();
+        }
+        self.archived.difference(&self.whole.difference(&self.find_rebase_cut()))
+    }
+
     /// The boards of which this device needs snapshots for itself.
     pub fn list_needed_snapshots(&self) -> BoardSet {
         if self.needs_rebase() { self.joining.union(&self.active) } else { self.joining.clone() }
@@ -120,6 +143,15 @@ impl State {
         find_blocked(staged.intersection(&self.joining), self.visible.clone())
             .union(&find_blocked(staged.intersection(&self.active), self.find_rebase_cut()))
             .union(&self.find_stale_snapshots().intersection(&staged))
+    }
+
+    /// Those of `boards` that can be shown at `cut`, each with whether that is from its retained snapshot.
+    pub fn choose_snapshots(&self, boards: &BoardSet, cut: &Cut) -> Vec<(BoardId, bool)> {
+        let is_retained = |board, pieces| {
+            !self.snapshots.get_staged(board).is_some_and(|staged| std::ptr::eq(staged, pieces))
+        };
+        let replayable = self.find_replayable(boards, cut).into_iter();
+        replayable.map(|(board, pieces)| (board, is_retained(board, pieces))).collect()
     }
 
     /// For each of `boards` that has one, a complete snapshot that the log can bring to `cut`.

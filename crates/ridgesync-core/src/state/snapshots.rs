@@ -1,6 +1,7 @@
 //! Snapshots of boards that are not shown from them: being joined, left, or carried for others.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::State;
 use super::cuts::MAX_BOARD_HEAD_COUNT;
-use crate::items::BoardState;
+use crate::items::{BoardState, ItemKey};
 use crate::serialization::compute_hash;
 use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};
 
@@ -37,7 +38,7 @@ impl Origin {
     }
 }
 
-/// The slots of a board whose item ids are in `start..end`. Slots are independent, so the pieces of
+/// The slots of a board whose keys have an id in `start..end`. Slots are independent, so the pieces of
 /// one snapshot can come from different cuts, and a transfer resumes after its last piece.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Piece {
@@ -48,6 +49,18 @@ pub struct Piece {
     pub(crate) end: Option<String>,
     #[serde(with = "board_bytes")]
     pub(crate) slots: BoardState,
+}
+
+impl Piece {
+    /// The smallest range that has `key`. The id that clients see is no bound, since its suffix sorts after other ids.
+    pub(crate) fn get_id_range(key: ItemKey<'_>) -> Range<String> {
+        let id = String::from_utf8_lossy(key.id);
+        id.to_string()..format!("{id}\0")
+    }
+
+    pub(crate) fn contains_key(&self, key: ItemKey<'_>) -> bool {
+        self.start.as_bytes() <= key.id && self.end.as_ref().is_none_or(|end| key.id < end.as_bytes())
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -73,7 +73,11 @@ impl SnapshotReceiver {
         while let Some((board, mut piece)) = self.open_pieces.pop_front_if(is_reached) {
             if let Some((_, bytes)) = differences.next_if(|(other, _)| *other == board) {
                 piece.slots.apply_difference(board, bytes);
-                piece.slots = piece.slots.select_range(&piece.start, piece.end.as_deref());
+                if !piece.slots.slots().all(|slot| piece.contains_key(slot.key())) {
+                    return Err(DecodeError::Malformed(
+                        "a slot of a snapshot is outside its range of item ids",
+                    ));
+                }
             }
             if decoded.next.as_ref().is_none_or(|next| board < next.board) {
                 self.pieces.push((board, piece));
@@ -82,7 +86,7 @@ impl SnapshotReceiver {
             // The board continues in the next frame, after the last slot of this one.
             let mut rest = Piece { slots: BoardState::default(), ..piece.clone() };
             if let Some(last_slot) = piece.slots.slots().last() {
-                rest.start = format!("{}\0", last_slot.id());
+                rest.start = Piece::get_id_range(last_slot.key()).end;
                 self.pieces.push((board, Piece { end: Some(rest.start.clone()), ..piece }));
             }
             self.open_pieces.push_front((board, rest));

@@ -28,6 +28,8 @@ pub struct StepReceiver {
     previous_cut: DotSet,
     /// The smallest vector that has every entry of the steps so far.
     delivered: DotSet,
+    /// The same for the entries with a slice on `scope`. The sender's heads need not follow the others.
+    delivered_on_scope: DotSet,
     /// The entries that have not been handed to the replica.
     entries: Vec<Entry>,
 }
@@ -55,6 +57,7 @@ impl StepReceiver {
             dictionary: steps.uses_dictionary.then(|| state.boards.clone()),
             decoder: None,
             delivered: DotSet::new(),
+            delivered_on_scope: DotSet::new(),
             entries: Vec::new(),
         })
     }
@@ -91,7 +94,7 @@ impl StepReceiver {
             let dominated = if self.delivered.is_empty() {
                 DotSet::new()
             } else {
-                self.delivered.union(&self.dependencies)
+                self.delivered_on_scope.union(&self.dependencies)
             };
             summary = Some(HeadSummary { dominated, heads: decode_heads(&heads, &cut)?, stamp });
         }
@@ -126,6 +129,10 @@ impl StepReceiver {
         if has_entries {
             self.delivered =
                 self.delivered.union(&DotSet::from_prefixes(self.entries.iter().map(|entry| entry.dot)));
+            let is_on_scope =
+                |entry: &&Entry| entry.as_ref().slices().any(|(board, _)| self.scope.contains(board));
+            let dots = self.entries.iter().filter(is_on_scope).map(|entry| entry.dot);
+            self.delivered_on_scope = self.delivered_on_scope.union(&DotSet::from_prefixes(dots));
             deliveries.push(Delivery::NeededEntries(std::mem::take(&mut self.entries)));
         }
         has_entries

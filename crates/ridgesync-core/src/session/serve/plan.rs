@@ -240,14 +240,19 @@ impl<'a> Plan<'a> {
         // After a failed read the requester keeps its heads, which costs only bytes.
         let unshown = state.remove_shown_heads(&self.dependencies, self.inputs.store);
         let own_heads = state.dependencies.union(unshown.as_ref().unwrap_or(&self.dependencies));
+        // An entry can be visible without being shown: as the head of an open join, or on a former gateway.
+        let relayed = entries().filter(|entry| !state.volatile.active_filter.is_touched_by(entry.as_ref()));
+        let own_heads = own_heads.union(&DotSet::from_prefixes(relayed.map(|entry| entry.dot)));
+        let stamp = entries().fold(stamp, |latest, entry| latest.max(entry.stamp));
         if own_heads.count_ranges() < heads.count_ranges()
             && self.scope.is_subset(&state.active)
+            && !state.shows_written_off()
             && own_heads.is_subset(cut)
             && cut.is_subset(&state.visible.union(&self.base))
         {
-            return (own_heads, state.counters.clock.latest);
+            return (own_heads, stamp.max(state.counters.clock.latest));
         }
-        (heads, entries().fold(stamp, |latest, entry| latest.max(entry.stamp)))
+        (heads, stamp)
     }
 
     /// The latest time at which an archive had nothing outside `cut`.

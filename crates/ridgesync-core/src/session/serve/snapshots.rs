@@ -183,7 +183,8 @@ fn isolate_large_items(mut piece: Piece) -> Vec<(Piece, bool)> {
     let slots = piece.slots.select_range(&piece.start, piece.end.as_deref());
     let mut ranges = Vec::new();
     for slot in slots.slots().filter(|slot| slot.as_bytes().len() > LARGE_VALUE_LENGTH) {
-        for (end, is_large) in [(slot.id().to_owned(), false), (format!("{}\0", slot.id()), true)] {
+        let range = Piece::get_id_range(slot.key());
+        for (end, is_large) in [(range.start, false), (range.end, true)] {
             if piece.start < end {
                 ranges.push((Piece { end: Some(end.clone()), ..piece.clone() }, is_large));
                 piece.start = end;
