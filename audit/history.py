@@ -233,8 +233,6 @@ class Checker:
         for task, initial_board in self.history.initial_boards.items():
             moves = writes[task, False]
             expected = {moves[index].get("to") for index in self.select_maximal(moves)} or {initial_board}
-            if self.tasks.has_expirable_delete(task):
-                expected.add(None)
             actual: list[str | None] = [board for board, items in boards.items() if task in items]
             require(
                 len(actual) <= 1 and (actual or [None])[0] in expected,

@@ -84,7 +84,7 @@ class TaskChecker:
             self.locations[task].add_write(index, operation.get("to"), board, operation.get("to", board))
 
     def has_expirable_delete(self, task: str) -> bool:
-        """An expired delete beats every move, also one that has already won on some devices."""
+        """If a move beats such a delete, only an archive may have the values that the move lacks."""
         return any(
             board is None and self.is_expirable(index) for index, board in self.locations[task].values.items()
         )
@@ -130,8 +130,6 @@ class TaskChecker:
             for index, board in location.values.items()
             if not overwritten >> index & 1 and (board not in shown or applied >> index & 1)
         }
-        if self.has_expirable_delete(task):
-            expected.add(None)
         if not applied:
             expected.add(initial_board if initial_board in shown else None)
         actual: set[str | None] = {copy.board for copy in certain_copies or copies}
@@ -140,7 +138,8 @@ class TaskChecker:
         if not actual & expected:
             return f"location: {task} is on {actual}, expected one of {expected},"
         for copy in copies:
-            if copy.missing_fields is not None and len(shown) >= self.board_count:
+            may_need_archive = copy.missing_fields and self.has_births and self.has_expirable_delete(task)
+            if copy.missing_fields is not None and len(shown) >= self.board_count and not may_need_archive:
                 return f"pending: {task} lacks {copy.missing_fields}, although every board is stored,"
             for field in set(VERSION_FIELDS) - set(copy.missing_fields or []):
                 register, version = self.fields[task, field], copy.versions.get(field)

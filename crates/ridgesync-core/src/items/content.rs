@@ -81,14 +81,19 @@ impl<'a> Content<'a> {
         })
     }
 
-    /// The stamp of the field `name`, in either list.
-    pub(super) fn get_stamp(&self, name: &[u8]) -> Option<Stamp> {
+    /// The field `name`, in either list. `board` stores the values.
+    pub(super) fn get_register(&self, board: BoardId, name: &[u8]) -> Option<Register<'a>> {
         match self.fields.binary_search_by_key(&name, |field| field.name) {
-            Ok(index) => Some(self.fields[index].stamp),
+            Ok(index) => Some(Register::from_field(self.fields[index], board)),
             Err(_) => {
-                Some(self.absent[self.absent.binary_search_by_key(&name, |field| field.name).ok()?].stamp)
+                Some(self.absent[self.absent.binary_search_by_key(&name, |field| field.name).ok()?].into())
             }
         }
+    }
+
+    /// The stamp of the field `name`, in either list.
+    pub(super) fn get_stamp(&self, name: &[u8]) -> Option<Stamp> {
+        self.get_register(BoardId::default(), name).map(|register| register.stamp)
     }
 
     /// Appends `register`, whose name must exceed all others.

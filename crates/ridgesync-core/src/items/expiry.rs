@@ -1,61 +1,98 @@
-//! Expiry of the values of deleted items.
+//! Expiry of the values of deleted tasks.
 //!
-//! An archive overwrites them with tombstones in an ordinary [`Effect::Repair`], which commutes with every operation. No
-//! slot is ever removed: its keys and stamps are what a device needs to merge an operation of any age (journal/move-rules.md).
+//! An archive lists them as absent, with their own stamps, in an ordinary [`Effect::Repair`]. So every conflict has the
+//! winner that it would have had, and `restoration` brings a value back from the log if a late move or create needs it.
+//! No slot is ever removed: its keys and stamps are what a device needs to merge an operation of any age.
 
 use smallvec::SmallVec;
 
-use super::{Birth, Content, Effect, SliceOperation, Slot, SlotData, StampedField, ValueRef};
-use crate::Stamp;
+use super::reserved_names::is_version_marker;
+use super::{
+    AbsentField, Address, Birth, Content, Effect, Register, SliceOperation, Slot, SlotData, StampedField,
+    ValueRef,
+};
+use crate::{BoardId, Stamp};
 
-/// The name of the tombstone that makes a task's delete final. It has the stamp of that delete. Clients cannot write it.
+/// The name of the tombstone that an expiry of release 0.4 writes, with the stamp of the delete. Devices of that release
+/// overrule every move of the task while that stamp is at least `created`. Clients cannot write it.
 pub(super) const FINAL_DELETE_FIELD: &[u8] = b"\0final_delete";
 
-impl SlotData<'_> {
-    /// Whether this slot has an expired delete of the task that was `created` then. It beats every move, since the values
-    /// are gone. A create with a later stamp than the delete is not affected.
+/// The board in the address of an expired value. Only the log has such a value.
+pub(super) const EXPIRED_BOARD: BoardId = BoardId(0);
+
+impl StampedField<'_> {
+    /// The lowest address that beats this value. The copy in any move that beats the delete has a higher one.
+    fn to_expired_address(self) -> Address {
+        Address { stamp: Stamp(self.arrival.0.saturating_add(1)), board: EXPIRED_BOARD }
+    }
+}
+
+impl<'a> Content<'a> {
+    /// The tombstone [`FINAL_DELETE_FIELD`].
     #[inline]
-    pub(super) fn has_final_delete(&self, created: Stamp) -> bool {
+    pub(super) fn find_final_delete(&self) -> Option<&StampedField<'a>> {
         // The name starts with a NUL byte, so the search usually ends at the first field.
-        let mut first_fields =
-            self.content.fields.iter().take_while(|field| field.name <= FINAL_DELETE_FIELD);
-        first_fields.any(|field| field.name == FINAL_DELETE_FIELD && field.stamp >= created)
+        let mut first_fields = self.fields.iter().take_while(|field| field.name <= FINAL_DELETE_FIELD);
+        first_fields.find(|field| field.name == FINAL_DELETE_FIELD)
     }
 
-    /// Whether the winning key is a move that a repair must overrule with the final delete.
+    /// Like [`Content::registers`], but the tombstones that an expiry of release 0.4 has written on `board` are expired
+    /// values. Its [`FINAL_DELETE_FIELD`] counts as stranded, so the repair that reads this gives it an arrival, and
+    /// later tombstones are ordinary ones.
+    pub(super) fn convert_expiry_tombstones(&self, board: BoardId) -> impl Iterator<Item = Register<'a>> {
+        let delete_stamp =
+            self.find_final_delete().filter(|field| field.arrival == Stamp(0)).map(|field| field.stamp);
+        self.registers(board).map(move |register| {
+            let is_from_expiry = delete_stamp.is_some_and(|stamp| register.stamp >= stamp)
+                && (register.value, register.address.stamp) == (Some(ValueRef::Null), Stamp(0))
+                && !is_version_marker(register.name);
+            if !is_from_expiry {
+                return register;
+            }
+            let value = register.value.filter(|_| register.name == FINAL_DELETE_FIELD);
+            Register { address: Address { stamp: Stamp(1), board: EXPIRED_BOARD }, value, ..register }
+        })
+    }
+
+    /// Whether it has an expired version that is later than that in `other`.
+    pub(super) fn has_later_expired_version(&self, other: &Content<'_>) -> bool {
+        let mut expired = self.absent.iter().filter(|field| field.address.board == EXPIRED_BOARD);
+        expired.any(|field| other.get_stamp(field.name) < Some(field.stamp))
+    }
+}
+
+impl SlotData<'_> {
+    /// Whether the winning key is a move that a device of release 0.4 would overrule. A repair prevents that.
     #[inline]
-    pub(super) fn has_overruled_move(&self) -> bool {
-        self.has_final_delete(self.content.created) && self.location().is_some_and(|key| key.board.is_some())
+    pub(super) fn has_move_after_final_delete(&self) -> bool {
+        self.content.find_final_delete().is_some_and(|field| field.stamp >= self.content.created)
+            && self.location().is_some_and(|key| key.board.is_some())
     }
 }
 
 impl Slot {
-    /// The operation that expires this slot, if its item was deleted before `horizon` and has not been written since.
+    /// The operation that expires this slot, if its task was deleted before `horizon` and has not been written since.
     pub fn build_expiry(&self, horizon: Stamp) -> Option<SliceOperation<'_>> {
-        // Items of unknown birth can share a key, so their delete must not beat the moves of another.
-        if self.is_located() || self.is_due() || self.key().birth == Birth::Unknown {
+        // The log cannot tell the values of items of unknown birth apart. A supply cannot be pending, and a concurrent
+        // create would show it without its fields.
+        if self.is_located() || self.is_due() || !matches!(self.key().birth, Birth::Task { .. }) {
             return None;
         }
         let data = self.parse();
-        let delete = data.location().filter(|key| key.board.is_none() && key.stamp < horizon)?;
+        data.location().filter(|key| key.board.is_none() && key.stamp < horizon)?;
         let Content { created, fields, .. } = &data.content;
-        if fields.iter().any(|field| field.value != ValueRef::Null && field.stamp >= horizon) {
+        let absent: SmallVec<_> = (fields.iter().filter(|field| field.value != ValueRef::Null))
+            .map(|field| AbsentField {
+                name: field.name,
+                stamp: field.stamp,
+                address: field.to_expired_address(),
+            })
+            .collect();
+        if absent.is_empty() || absent.iter().any(|field: &AbsentField<'_>| field.stamp >= horizon) {
             return None;
         }
-        // Each tombstone has the lowest stamp that suffices, so that it loses to the fields of a concurrent, later create.
-        let mut tombstones: SmallVec<[StampedField<'_>; 6]> = (fields.iter())
-            .filter(|field| field.value != ValueRef::Null)
-            .map(|field| (field.name, delete.stamp.max(Stamp(field.stamp.0 + 1))))
-            .map(|(name, stamp)| StampedField::new(name, stamp, ValueRef::Null))
-            .collect();
-        if matches!(data.birth, Birth::Task { .. })
-            && !data.has_final_delete(*created)
-            && let Err(index) = tombstones.binary_search_by_key(&FINAL_DELETE_FIELD, |field| field.name)
-        {
-            tombstones.insert(index, StampedField::new(FINAL_DELETE_FIELD, delete.stamp, ValueRef::Null));
-        }
-        let content = Content { created: *created, fields: tombstones, ..Content::default() };
-        (!content.fields.is_empty()).then(|| SliceOperation {
+        let content = Content { created: *created, absent, ..Content::default() };
+        Some(SliceOperation {
             item: data.id,
             birth: data.birth,
             incarnation: data.incarnation,

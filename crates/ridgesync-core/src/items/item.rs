@@ -7,6 +7,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 use super::encoding::Element;
+use super::expiry::EXPIRED_BOARD;
 use super::reserved_names::{Target, is_version_marker};
 use super::value::to_str;
 use super::{AbsentField, Amount, Effect, Field, ItemKind, SliceOperation, Slot, SlotData, Value, ValueRef};
@@ -41,7 +42,7 @@ pub struct PendingTask {
     pub fields: BTreeMap<String, Value>,
     /// The names of the other fields, ascending. It is empty if only the task's board is in doubt.
     pub missing_fields: Vec<String>,
-    /// The boards that have those values, or a later move or delete of the task, ascending.
+    /// The boards that have those values, or a later move or delete of the task, ascending. No board has an expired value.
     pub waiting_for: Vec<BoardId>,
 }
 
@@ -215,7 +216,7 @@ impl SlotData<'_> {
         PendingTask {
             fields,
             missing_fields: missing_fields.into_iter().collect(),
-            waiting_for: boards.into_iter().collect(),
+            waiting_for: boards.into_iter().filter(|&board| board != EXPIRED_BOARD).collect(),
         }
     }
 }

@@ -44,6 +44,8 @@ impl<'a> SlotData<'a> {
                     || (self.may_be_unlinked() && !leads_here))
                     && !self.content.fields.is_empty()
                     && self.content.fields[..] != content.fields[..];
+                let has_stranded_value = has_stranded_value
+                    || (self.content.has_later_expired_version(content) && self.has_departed(board));
                 is_stated = is_covered && !has_stranded_value;
                 has_changed || has_stranded_value || self.has_unrepaired_key(board, locations)
             }
@@ -116,7 +118,7 @@ impl<'a> SlotData<'a> {
             || (has_new_value && (self.has_departed(board) || self.may_be_unlinked()));
         // A slot that names no other board has nobody to inform.
         self.is_due = (is_due && !is_stated && self.names_other_board(board))
-            || self.has_overruled_move()
+            || self.has_move_after_final_delete()
             || self.may_hide_arrival(board);
     }
 

@@ -1,147 +1,131 @@
-//! Slots that wait for a written-off entry: they have edits but no location, or lack a value that no board has.
+//! Orphans: slots that the location keys of their item's other slots do not lead to, so that no repair joins them.
+//!
+//! A write-off leaves them if it removes a create or a move. A repair of release 0.4 can leave a deleted slot so.
 
 use imbl::ordmap::DiffItem;
-use smallvec::{SmallVec, smallvec};
+use smallvec::SmallVec;
 
+use super::repair_scope::RepairScope;
 use super::{
-    AbsentField, Amount, Birth, BoardMap, BoardState, Effect, Field, SliceOperation, Slot, TaskIndex,
-    ValueRef, WriteTime, build_repair,
+    Amount, Birth, BoardMap, BoardState, Content, Effect, Location, SliceOperation, Slot, SlotData,
+    TaskIndex, WriteTime, build_repair,
 };
 use crate::{BoardId, Stamp};
 
-/// The orphaned slots of `boards` that have changed since `earlier`.
-pub fn find_orphans(boards: &BoardMap, earlier: &BoardMap) -> Vec<(BoardId, Slot)> {
-    let mut orphans = Vec::new();
+/// The stamp of a create that stands for a written-off one. It loses to the original if that is reissued.
+const SUBSTITUTE_CREATE_STAMP: Stamp = Stamp(1);
+
+/// Calls `visit` with each slot of `boards` that has changed since `earlier`.
+pub fn visit_changed_slots(boards: &BoardMap, earlier: &BoardMap, mut visit: impl FnMut(BoardId, &Slot)) {
     for difference in earlier.diff(boards) {
         let (&board, old_state, state) = match difference {
             DiffItem::Add(board, state) => (board, &BoardState::default(), state),
             DiffItem::Update { old, new } => (new.0, old.1, new.1),
             DiffItem::Remove(..) => continue,
         };
-        state.visit_changed_slots(old_state, |slot| {
-            orphans.extend(is_orphan(slot).then(|| (board, slot.clone())))
-        });
+        state.visit_changed_slots(old_state, |slot| visit(board, slot));
     }
-    orphans
 }
 
-/// The slices that make the edits of `orphan` on `board` visible, at the wall time `wall_s`. `boards` must be all boards.
-///
-/// A task that is on another board gets the edits there. Otherwise the item is created again, with counts of 0 and
-/// the lowest stamp, so that the original create wins if it is reissued. A field whose value is lost is written again
-/// from a copy that still has it, or removed.
+/// Whether `slot` on `board` may be an orphan. `boards` must be all boards.
+pub fn is_orphan(boards: &BoardMap, (board, slot): (BoardId, &Slot), has_write_offs: bool) -> bool {
+    if slot.is_located() && !has_write_offs {
+        return false;
+    }
+    let key = slot.key();
+    let Some(birth_board) = key.birth.board() else {
+        // The slot with the empty id has the board's properties, and never a create.
+        return has_write_offs && !key.id.is_empty() && !slot.is_located() && {
+            let data = slot.parse();
+            data.has_only_edits() || (key.birth == Birth::Unknown && data.content.created == Stamp(0))
+        };
+    };
+    let data = slot.parse();
+    if data.locations.is_empty() {
+        return has_write_offs && data.has_only_edits();
+    }
+    board != birth_board
+        && !data.has_departed(board)
+        && RepairScope::new(boards, [birth_board].into_iter(), key).get_slot(board).is_none()
+}
+
+/// The slices that link `orphan` on `board` to the other slots of its task, at the wall time `wall_s`. An ordinary
+/// repair then joins them. If there are none, an edited item is created again, with counts of 0.
 pub fn build_orphan_repair(
     boards: &BoardMap,
     index: &TaskIndex,
     (board, orphan): (BoardId, &Slot),
     wall_s: u64,
 ) -> Vec<(BoardId, Vec<u8>)> {
-    let key = orphan.key();
-    let Some(data) = boards[&board].get_slot_by_key(key).filter(|slot| is_orphan(slot)).map(Slot::parse)
-    else {
-        return Vec::new();
-    };
-    let list_copies =
-        || boards.iter().filter_map(|(board, state)| Some((*board, state.get_slot_by_key(key)?)));
-    let build_slices = |stamp, effect| {
-        let (time, mut slice) = (Some(WriteTime { wall_s, stamp }), Vec::new());
-        let (item, birth, incarnation) = (key.id, key.birth, data.incarnation);
-        SliceOperation { item, birth, incarnation, stated_count: None, time, effect }.write(&mut slice);
-        vec![(board, slice)]
-    };
-    if !data.locations.is_empty() {
-        let copies: Vec<_> = list_copies().map(|(_, slot)| slot.parse()).collect();
-        let is_repair_due = copies.iter().any(|copy| copy.is_due);
-        let find_value = |absent: &AbsentField<'_>| {
-            let mut fields = copies.iter().flat_map(|copy| &copy.content.fields);
-            match fields.find(|field| field.name == absent.name && field.stamp >= absent.stamp) {
-                None => Some(ValueRef::Null),
-                // A move before release 0.4 left this value on its source, from which no repair takes it.
-                Some(field) => (field.stamp == absent.stamp && !is_repair_due).then_some(field.value),
-            }
-        };
-        // Each field has its own stamp, so each takes an entry. The changed slot is found again.
-        let found = data.content.absent.iter().find_map(|absent| Some((absent, find_value(absent)?)));
-        let Some((lost, value)) = found else { return Vec::new() };
-        let fields = smallvec![Field { name: lost.name, value }];
-        return build_slices(
-            Stamp(lost.stamp.0.saturating_add(1)),
-            Effect::Update { fields, deltas: SmallVec::new() },
-        );
+    let (key, data) = (orphan.key(), orphan.parse());
+    if let Some((other_board, other)) = find_only_task(boards, board, &data) {
+        return vec![(board, other.encode_link(other_board))];
     }
-    if let Birth::Task { .. } = key.birth {
-        let copies: Vec<_> = list_copies().collect();
-        if copies.iter().any(|(_, slot)| slot.parse().location().is_some()) {
-            return build_repair(boards, index, copies.into_iter().map(|(board, _)| (board, key)));
+    let birth_board = key.birth.board().filter(|&birth_board| birth_board != board);
+    if !data.has_only_edits() {
+        return Vec::from_iter(birth_board.map(|birth_board| (birth_board, data.encode_link(board))));
+    }
+    let mut slices = Vec::new();
+    if let Some(birth_board) = birth_board {
+        let first_slot = boards.get(&birth_board).and_then(|state| state.get_slot_by_key(key));
+        if first_slot.is_some_and(|slot| slot.parse().location().is_some()) {
+            return build_repair(boards, index, [(birth_board, key), (board, key)]);
         }
+        let keys = [Location::new(Some(board), SUBSTITUTE_CREATE_STAMP)].into_iter().collect();
+        slices.push((birth_board, data.encode_repair_with_keys(Content::default(), keys)));
     }
     let counters = data.counters.iter().map(|counter| Amount { name: counter.name, value: 0 }).collect();
-    build_slices(Stamp(1), Effect::Create { fields: SmallVec::new(), counters, deltas: SmallVec::new() })
+    let create = SliceOperation {
+        item: key.id,
+        birth: key.birth,
+        incarnation: data.incarnation,
+        stated_count: None,
+        time: Some(WriteTime { wall_s, stamp: SUBSTITUTE_CREATE_STAMP }),
+        effect: Effect::Create { fields: SmallVec::new(), counters, deltas: SmallVec::new() },
+    };
+    create.write(&mut slices.push_mut((board, Vec::new())).1);
+    slices.sort();
+    slices
 }
 
-/// Without counters, the create of a supply would show a task. A task of unknown birth may be on any other board.
-fn is_orphan(slot: &Slot) -> bool {
-    if slot.is_located() {
-        return slot.is_pending();
+/// The copy of the task that `orphan` on `board` belongs to, if that has no birth, and its id is that of only one task.
+fn find_only_task<'a>(
+    boards: &'a BoardMap,
+    board: BoardId,
+    orphan: &SlotData<'a>,
+) -> Option<(BoardId, SlotData<'a>)> {
+    if orphan.birth != Birth::Unknown || !orphan.counters.is_empty() || orphan.tallies.supply_balance != 0 {
+        return None;
     }
-    let data = slot.parse();
-    let is_edited_task = matches!(data.birth, Birth::Task { .. }) && !data.content.fields.is_empty();
-    data.locations.is_empty() && (is_edited_task || !data.counters.is_empty())
+    let scope = RepairScope::new(boards, [board].into_iter(), orphan.key());
+    let created = scope.slots().iter().map(|(_, slot)| slot.content.created).max()?;
+    let is_related = |slot: &SlotData<'_>| {
+        slot.incarnation == orphan.incarnation
+            && slot.counters.is_empty()
+            && slot.content.created != Stamp(0)
+            && [Stamp(0), slot.content.created].contains(&created)
+    };
+    let related: Vec<_> = (boards.iter())
+        .filter_map(|(board, state)| Some((*board, state.get_slot_by_key(orphan.key())?.parse())))
+        .filter(|(_, slot)| is_related(slot))
+        .collect();
+    let copy =
+        related.iter().find(|(board, slot)| slot.is_located(*board) && scope.get_slot(*board).is_none())?;
+    let is_one_task = related.iter().filter(|(board, slot)| slot.has_create(*board)).count() <= 1
+        && related.iter().all(|(_, slot)| !copy.1.differs_in_create(slot));
+    is_one_task.then(|| copy.clone())
 }
 
-#[cfg(test)]
-mod tests {
-    use super::super::{Address, Content};
-    use super::*;
+impl SlotData<'_> {
+    fn has_only_edits(&self) -> bool {
+        self.locations.is_empty() && !(self.content.fields.is_empty() && self.counters.is_empty())
+    }
 
-    #[test]
-    fn a_value_that_a_move_of_an_earlier_release_left_behind_replaces_a_written_off_one() {
-        let [source, lost, destination] = [1, 2, 3].map(BoardId);
-        let [created, departed, arrived] = [1, 2, 3].map(|time_s| Stamp(time_s << 24));
-        let mut boards: BoardMap =
-            [source, destination].into_iter().map(|board| (board, BoardState::default())).collect();
-        let fields = smallvec![Field { name: b"crew", value: ValueRef::Int(7) }];
-        let absent = AbsentField {
-            name: b"crew",
-            stamp: created,
-            address: Address { stamp: arrived, board: destination },
-        };
-        for (board, stamp, stated_count, effect) in [
-            (
-                source,
-                created,
-                0,
-                Effect::Create { fields, counters: SmallVec::new(), deltas: SmallVec::new() },
-            ),
-            (source, departed, 1, Effect::MoveOut { to: lost, content: Content::default() }),
-            (
-                destination,
-                arrived,
-                0,
-                Effect::MoveIn {
-                    content: Content { created, absent: smallvec![absent], ..Content::default() },
-                },
-            ),
-        ] {
-            let (stated_count, mut slice) = (Some(stated_count), Vec::new());
-            SliceOperation {
-                item: b"task",
-                birth: Birth::Unknown,
-                incarnation: Stamp(0),
-                stated_count,
-                time: None,
-                effect,
-            }
-            .write(&mut slice);
-            boards[&board].apply_slice(board, stamp, &slice);
-        }
-        let [(board, orphan)] = &find_orphans(&boards, &BoardMap::new())[..] else {
-            panic!("expected one orphan")
-        };
-        for (board, slice) in build_orphan_repair(&boards, &TaskIndex::new(true), (*board, orphan), 4) {
-            boards[&board].apply_slice(board, Stamp(4 << 24), &slice);
-        }
-        let item = boards[&destination].get_item(destination, "task").expect("the task is still pending");
-        assert_eq!(item.fields["crew"], 7i64.into());
+    /// The encoded repair that gives another slot the winning key of this one, and a key that leads to its `board`.
+    fn encode_link(&self, board: BoardId) -> Vec<u8> {
+        let mut link = SlotData::default();
+        link.merge_locations(&[Location::new(Some(board), Stamp(0))]);
+        link.merge_locations(self.location().map(|key| Location::new(key.board, key.stamp)).as_slice());
+        self.encode_repair_with_keys(Content::default(), link.locations)
     }
 }

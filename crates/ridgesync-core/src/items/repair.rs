@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::repair_scope::RepairScope;
+use super::repair_scope::{MAX_UNIFORM_LENGTH, RepairScope};
 use super::{Birth, BoardMap, ItemKey, TaskIndex};
 use crate::BoardId;
 
@@ -11,6 +11,17 @@ pub fn build_repair<'a>(
     boards: &'a BoardMap,
     index: &TaskIndex,
     slots: impl IntoIterator<Item = (BoardId, ItemKey<'a>)>,
+) -> Vec<(BoardId, Vec<u8>)> {
+    build_repair_with_limit(boards, index, slots, MAX_UNIFORM_LENGTH)
+}
+
+/// Like [`build_repair`]. If a task's keys and field names would take more than `max_uniform_length` bytes on all its
+/// boards, each board gets only those that change its slot.
+pub fn build_repair_with_limit<'a>(
+    boards: &'a BoardMap,
+    index: &TaskIndex,
+    slots: impl IntoIterator<Item = (BoardId, ItemKey<'a>)>,
+    max_uniform_length: usize,
 ) -> Vec<(BoardId, Vec<u8>)> {
     let mut boards_by_key: BTreeMap<ItemKey<'_>, Vec<BoardId>> = BTreeMap::new();
     for (board, key) in slots {
@@ -23,7 +34,8 @@ pub fn build_repair<'a>(
         let mut repaired_boards = BTreeSet::new();
         for group in start_boards.chunks(group_length) {
             let scope = RepairScope::new(boards, index.list_boards(key).chain(group.iter().copied()), key);
-            let operations = scope.build_operations();
+            let Some(winner) = scope.find_winner() else { continue };
+            let operations = scope.build_operations(winner, max_uniform_length);
             // A slice has one operation per key. A slot that this skips is found again once the entry is applied.
             if operations.iter().all(|(board, _)| !repaired_boards.contains(board)) {
                 for (board, operation) in operations {

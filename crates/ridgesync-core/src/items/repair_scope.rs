@@ -5,19 +5,25 @@ use std::collections::BTreeSet;
 use smallvec::SmallVec;
 
 use super::reserved_names::{MERGED_FIELD, Target};
+use super::sparse_repair::{ELEMENT_LENGTH, SparseRepair};
 use super::{
     BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData, ValueRef,
 };
 use crate::{BoardId, Stamp};
 
-/// A repair carries no further value once it has this many bytes of text, so that it fits an entry. The others stay
+/// A repair carries no further value once it has this many bytes of them, so that it fits an entry. The others stay
 /// stranded, so the next repair carries them.
 pub(super) const MAX_CARRIED_LENGTH: usize = 4 << 20;
+
+/// Above this many bytes of keys and field names on all its boards, the repair of a task is sparse.
+pub const MAX_UNIFORM_LENGTH: usize = 256 << 10;
 
 /// The slots of one task that a device stores.
 pub(super) struct RepairScope<'a> {
     key: ItemKey<'a>,
     slots: Vec<(BoardId, SlotData<'a>)>,
+    /// The index in `slots` of each board, ascending by board.
+    indices: SmallVec<[(BoardId, usize); 8]>,
 }
 
 impl<'a> RepairScope<'a> {
@@ -33,13 +39,14 @@ impl<'a> RepairScope<'a> {
         key: ItemKey<'a>,
         known_slots: impl Iterator<Item = (BoardId, &'a Slot)> + Clone,
     ) -> Self {
-        let mut scope = Self { key, slots: Vec::with_capacity(4) };
+        let mut scope = Self { key, slots: Vec::with_capacity(4), indices: SmallVec::new() };
         let mut unvisited: SmallVec<[BoardId; 8]> = start_boards.collect();
         while let Some(board) = unvisited.pop() {
             let known = || known_slots.clone().find(|(other, _)| *other == board).map(|(_, slot)| slot);
-            if scope.get_slot(board).is_none()
+            if let Err(position) = scope.indices.binary_search_by_key(&board, |(board, _)| *board)
                 && let Some(slot) = known().or_else(|| boards.get(&board)?.get_slot_by_key(key))
             {
+                scope.indices.insert(position, (board, scope.slots.len()));
                 let (_, data) = scope.slots.push_mut((board, SlotData::default()));
                 slot.parse_into(data);
                 unvisited.extend(list_linked_boards(board, data));
@@ -51,15 +58,16 @@ impl<'a> RepairScope<'a> {
     /// Whether the boards show the task twice, although it is deleted, or without a value that one of them knows of; or
     /// may hide a copy that other holders show.
     pub fn is_inconsistent(&self) -> bool {
-        if self.slots.iter().any(|(board, slot)| slot.may_hide_arrival(*board)) {
+        if self.slots.iter().any(|(board, slot)| slot.may_hide_arrival(*board))
+            || self.slots.iter().any(|(_, slot)| slot.has_move_after_final_delete())
+        {
             return true;
         }
         let Some(winner) = self.find_winner() else { return false };
         let mut located = self.slots.iter().filter(|(board, slot)| slot.is_located(*board));
         located.any(|(board, slot)| {
             let is_ahead = |register: Register<'_>| {
-                let mut own_registers = slot.content.registers(*board);
-                own_registers.find(|own| own.name == register.name).is_none_or(|own| {
+                slot.content.get_register(*board, register.name).is_none_or(|own| {
                     (own.stamp, own.value.is_some()) < (register.stamp, register.value.is_some())
                 })
             };
@@ -80,71 +88,67 @@ impl<'a> RepairScope<'a> {
         &self.slots
     }
 
-    fn get_slot(&self, board: BoardId) -> Option<&SlotData<'a>> {
-        self.slots.iter().find(|(other, _)| *other == board).map(|(_, slot)| slot)
+    pub fn get_slot(&self, board: BoardId) -> Option<&SlotData<'a>> {
+        let position = self.indices.binary_search_by_key(&board, |(board, _)| *board).ok()?;
+        Some(&self.slots[self.indices[position].1].1)
     }
 
-    fn find_winner(&self) -> Option<Location> {
-        let slots = self.slots.iter().map(|(_, slot)| slot);
-        let winner = slots.clone().filter_map(SlotData::location).max_by_key(Location::rank)?;
-        let created = slots.clone().map(|slot| slot.content.created).max()?;
-        let is_overruled = winner.board.is_some() && slots.clone().any(|slot| slot.has_final_delete(created));
-        Some(if is_overruled { Location::new(None, Stamp(winner.stamp.0.saturating_add(1))) } else { winner })
+    pub fn find_winner(&self) -> Option<Location> {
+        self.slots.iter().filter_map(|(_, slot)| slot.location()).max_by_key(Location::rank)
     }
 
-    /// The repair on each board that needs it.
-    pub fn build_operations(&self) -> Vec<(BoardId, SliceOperation<'a>)> {
-        let Some(winner) = self.find_winner() else { return Vec::new() };
+    /// The repair in which `winner` wins, on each board that needs it. No key of the slots may be above `winner`.
+    pub fn build_operations(
+        &self,
+        winner: Location,
+        max_uniform_length: usize,
+    ) -> Vec<(BoardId, SliceOperation<'a>)> {
         let (targets, locations) = self.select_targets(winner);
         let incarnation = self.slots.iter().map(|(_, slot)| slot.incarnation).max().unwrap_or_default();
         let content = self.join_content(winner, incarnation);
+        let name_lengths =
+            content.registers(BoardId::default()).map(|field| field.name.len() + ELEMENT_LENGTH);
+        let uniform_length = targets.len() * (name_lengths.sum::<usize>() + locations.len() * ELEMENT_LENGTH);
+        let mut sparse_repair = (uniform_length > max_uniform_length).then(|| {
+            let stored_board = targets.iter().copied().find(|&board| self.get_slot(board).is_some());
+            SparseRepair::new(winner, &locations, stored_board)
+        });
         let build_operation = |board| {
-            let content = match winner.board {
-                Some(winner) if winner != board => content.without_values(winner),
-                _ => content.clone(),
+            let effect = match (&mut sparse_repair, winner.board) {
+                (Some(repair), _) => repair.build_effect(&content, board, self.get_slot(board)),
+                (_, Some(winner)) if winner != board => {
+                    Effect::Repair { content: content.without_values(winner), locations: locations.clone() }
+                }
+                _ => Effect::Repair { content: content.clone(), locations: locations.clone() },
             };
-            let (ItemKey { id, birth }, effect) =
-                (self.key, Effect::Repair { content, locations: locations.clone() });
+            let ItemKey { id, birth } = self.key;
             (board, SliceOperation { item: id, birth, incarnation, stated_count: None, time: None, effect })
         };
         targets.into_iter().map(build_operation).collect()
     }
 
     /// The boards that get a slice, and the location map of the repair.
+    ///
+    /// Each board in the map gets one, since the repair settles its key. Another holder's slot there can have an edit or a
+    /// delete that this device lacks, and no key would lead to it afterwards.
     fn select_targets(&self, winner: Location) -> (BTreeSet<BoardId>, SmallVec<[Location; 2]>) {
         let needs_slice = |(board, slot): &&(BoardId, SlotData<'_>)| {
             slot.is_due || slot.is_located(*board) || !slot.content.fields.is_empty()
         };
         let mut unvisited: Vec<BoardId> =
-            self.slots.iter().filter(needs_slice).map(|(board, _)| *board).collect();
-        let mut targets: BTreeSet<BoardId> = unvisited.iter().copied().chain(winner.board).collect();
-        unvisited.extend(winner.board);
-        let (mut visited, mut joined) = (BTreeSet::new(), SlotData::default());
+            self.slots.iter().filter(needs_slice).map(|(board, _)| *board).chain(winner.board).collect();
+        let (mut targets, mut joined) = (BTreeSet::new(), SlotData::default());
         joined.merge_locations(&[winner]);
         while let Some(board) = unvisited.pop() {
-            if !visited.insert(board) {
-                continue;
-            }
-            let Some(slot) = self.get_slot(board) else {
-                targets.insert(board);
-                continue;
-            };
+            let (true, Some(slot)) = (targets.insert(board), self.get_slot(board)) else { continue };
             unvisited.extend(list_linked_boards(board, slot));
-            // A board that the task only passed through leads to the winner as it is.
-            if !slot.has_departed(board)
-                || list_linked_boards(board, slot).any(|board| self.get_slot(board).is_none())
-            {
-                targets.insert(board);
-            }
-            if targets.contains(&board) {
-                slot.locations
-                    .iter()
-                    .filter(|key| !key.is_settled)
-                    .for_each(|key| _ = joined.merge_locations(&[*key]));
-                // A deleted task's values stay on their boards. A later move must lead back to each of them.
-                if winner.board.is_none() {
-                    joined.merge_locations(&[Location::new(Some(board), Stamp(0))]);
-                }
+            slot.locations
+                .iter()
+                .filter(|key| !key.is_settled)
+                .for_each(|key| _ = joined.merge_locations(&[*key]));
+            // A deleted task's values stay on their boards. A later move must lead back to each of them.
+            if winner.board.is_none() {
+                joined.merge_locations(&[Location::new(Some(board), Stamp(0))]);
             }
         }
         for key in &mut joined.locations {
@@ -163,6 +167,11 @@ impl<'a> RepairScope<'a> {
         let created = slots.clone().map(|(_, slot)| slot.content.created).max().unwrap_or_default();
         let mut content = Content { created, ..Content::default() };
         let Some(address) = winner.to_address() else { return content };
+        // Devices of release 0.4 overrule a move unless `created` is above each expired delete.
+        let final_deletes = slots.clone().filter_map(|(_, slot)| slot.content.find_final_delete());
+        if let Some(stamp) = final_deletes.map(|field| field.stamp).max().filter(|stamp| *stamp >= created) {
+            content.created = Stamp(stamp.max(winner.stamp).0.saturating_add(1));
+        }
         let mut registers: Vec<_> = slots.flat_map(|(board, slot)| list_fields(*board, slot)).collect();
         registers
             .sort_by(|left, right| left.name.cmp(right.name).then_with(|| right.rank().cmp(&left.rank())));
@@ -177,8 +186,8 @@ impl<'a> RepairScope<'a> {
                 && (latest.value.is_some() || self.get_slot(address.board).is_none());
             let is_stranded = !is_delivered && available.any(|copy| copy.address.board != address.board);
             let is_carried = is_stranded && carried_length < MAX_CARRIED_LENGTH;
-            if is_carried && let Some(ValueRef::Text(text)) = value {
-                carried_length += text.len();
+            if is_carried {
+                carried_length += measure_register(&Register { value, ..latest });
             }
             content.push(match is_carried {
                 true => Register { address, value, ..latest },
@@ -189,10 +198,16 @@ impl<'a> RepairScope<'a> {
     }
 }
 
+/// An upper bound on the encoded bytes of `register`.
+pub(super) fn measure_register(register: &Register<'_>) -> usize {
+    let text_length = if let Some(ValueRef::Text(text)) = register.value { text.len() } else { 0 };
+    ELEMENT_LENGTH + register.name.len() + text_length
+}
+
 /// The registers of `slot`, which is on `board`, without those that concern only that copy.
 fn list_fields<'a>(board: BoardId, slot: &SlotData<'a>) -> impl Iterator<Item = Register<'a>> {
     slot.content
-        .registers(board)
+        .convert_expiry_tombstones(board)
         .filter(|field| Target::parse(field.name).is_none() && field.name != MERGED_FIELD)
 }
 

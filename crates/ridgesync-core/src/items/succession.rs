@@ -5,8 +5,9 @@
 
 use smallvec::smallvec;
 
-use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope};
-use super::{Birth, BoardMap, Content, ItemKey, Location, Slot, SlotData, StampedField, ValueRef};
+use super::expiry::EXPIRED_BOARD;
+use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope, measure_register};
+use super::{Birth, BoardMap, Content, ItemKey, Location, Slot, SlotData};
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
 
@@ -29,16 +30,21 @@ impl<'a> SlotData<'a> {
 
     /// The encoded operation that copies the later fields of this slot to `successor`.
     fn encode_late_edits(&self, successor: &SlotData<'_>) -> Option<Vec<u8>> {
-        let mut length = 0;
-        let fields = (self.content.fields.iter())
-            .filter(|field| successor.content.get_stamp(field.name) < Some(field.stamp))
-            .map(|field| StampedField::new(field.name, field.stamp, field.value))
-            .take_while(|field| {
-                length += if let ValueRef::Text(text) = field.value { text.len() } else { 0 };
-                length <= MAX_CARRIED_LENGTH
-            });
-        let content = Content { fields: fields.collect(), ..Content::default() };
-        (!content.fields.is_empty()).then(|| successor.encode_repair(content))
+        // The tombstones of an expiry of release 0.4 are no edits.
+        if self.content.find_final_delete().is_some_and(|field| field.stamp >= self.content.created) {
+            return None;
+        }
+        let (mut content, mut length) = (Content::default(), 0);
+        for mut register in self.content.registers(BoardId::default()) {
+            let is_held = register.value.is_some() || register.address.board == EXPIRED_BOARD;
+            let is_later = successor.content.get_stamp(register.name) < Some(register.stamp);
+            if is_held && is_later && length < MAX_CARRIED_LENGTH {
+                register.address.stamp = Stamp(0);
+                length += measure_register(&register);
+                content.push(register);
+            }
+        }
+        (length > 0).then(|| successor.encode_repair(content))
     }
 }
 
@@ -81,11 +87,18 @@ pub(super) fn build_succession_repairs(
     } else if slot.is_located() {
         operations.push((board, data.encode_overruling_delete()));
     }
-    // The tombstones of an expiry are no edits.
-    if is_deleted && !data.has_final_delete(data.content.created) {
+    if is_deleted {
         operations.push((*first_board, data.encode_late_edits(first)));
     }
     operations.into_iter().filter_map(|(board, operation)| Some((board, operation?))).collect()
+}
+
+/// Whether `key` is that of a successor which [`build_succession_repairs`] deletes in favor of another.
+pub(super) fn is_losing_successor(boards: &BoardMap, key: ItemKey<'_>) -> bool {
+    let Birth::Task { board: source, generation: FIRST_SUCCESSOR_GENERATION.. } = key.birth else {
+        return false;
+    };
+    list_successors(boards, source, key).first().is_some_and(|(_, first)| first.birth != key.birth)
 }
 
 /// The first slot of each successor with the id and the generation of `key`, of the old task on `source`, ascending by board.

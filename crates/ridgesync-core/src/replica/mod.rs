@@ -13,6 +13,7 @@ mod persistence;
 mod repair;
 mod reports;
 mod requests;
+mod restoration;
 mod sharing;
 mod slot_expiry;
 mod write_offs;
@@ -23,6 +24,7 @@ use self::advance::Frontier;
 use self::downloads::Downloads;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
+use self::restoration::RestorationProgress;
 use self::slot_expiry::ExpiryProgress;
 use crate::arrivals::record_arrivals;
 use crate::items::{BoardMap, TaskIndex};
@@ -104,8 +106,7 @@ pub struct Replica<S> {
     unchecked_boards: BoardSet,
     expiry: ExpiryProgress,
     task_index: TaskIndex,
-    /// The boards as they were last searched for orphaned slots.
-    searched_boards: BoardMap,
+    restoration: RestorationProgress,
     /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
     has_unchecked_changes: bool,
     /// Set by [`Replica::fork`]. The original writes the repairs.
@@ -167,7 +168,7 @@ impl<S: Store> Replica<S> {
             next_board_counter: 0,
             wall_s: 0,
             frontier: Frontier::default(),
-            searched_boards: BoardMap::new(),
+            restoration: RestorationProgress::default(),
             expiry: ExpiryProgress::default(),
             task_index,
             has_unchecked_changes: true,
@@ -259,7 +260,7 @@ impl<S: Store> Replica<S> {
             unchecked_boards,
             expiry,
             task_index,
-            searched_boards,
+            restoration,
             has_unchecked_changes,
             downloads,
             measured_update_count,
@@ -282,7 +283,7 @@ impl<S: Store> Replica<S> {
         *unchecked_boards = state.active.clone();
         *expiry = ExpiryProgress::default();
         *task_index = create_task_index(state);
-        searched_boards.clear();
+        *restoration = RestorationProgress::default();
         *has_unchecked_changes = true;
         downloads.discard_prepared_transfer();
         (*measured_update_count, *cache_cutoff_s) = (None, 0);

@@ -30,6 +30,10 @@ const MAX_SLOT_COUNT: usize = 64;
 /// Above this many bytes, a repair of several slots is split.
 const MAX_REPAIR_LENGTH: usize = 16 << 10;
 
+/// The rest of an entry is left to its dependencies, board ids and wall times. The limits on the values and the field
+/// names of a task's repair add up to less.
+const MAX_SLICES_LENGTH: usize = MAX_ENTRY_LENGTH - (2 << 20);
+
 /// How many of each own writer's latest unarchived entries make this device an author.
 const AUTHOR_HISTORY_COUNT: u32 = 4_096;
 
@@ -116,7 +120,7 @@ impl<S: Store> Replica<S> {
         self.repair_due_slots(&names).map(|()| true)
     }
 
-    fn writes_repairs(&self) -> bool {
+    pub(super) fn writes_repairs(&self) -> bool {
         !self.state.is_gateway() && !self.is_fork
     }
 
@@ -130,16 +134,23 @@ impl<S: Store> Replica<S> {
         // The index must know the local commits too.
         self.has_unchecked_changes = true;
         self.repair_inconsistent_tasks()?;
-        slots.retain(|(board, slot)| {
-            self.state.boards[board].get_slot_by_key(slot.key()).is_some_and(Slot::is_due)
-        });
         self.write_repairs(&slots)
     }
 
-    /// Appends entries that repair the tasks of `slots`.
-    fn write_repairs(&mut self, mut slots: &[(BoardId, Slot)]) -> Result<(), StoreError> {
-        while !slots.is_empty() {
-            let mut count = slots.len().min(MAX_SLOT_COUNT);
+    /// Appends entries that repair the tasks of `slots`, except for the due slots that an earlier entry has repaired.
+    fn write_repairs(&mut self, slots: &[(BoardId, Slot)]) -> Result<(), StoreError> {
+        let (mut remaining, mut slots) = (slots.iter(), Vec::new());
+        loop {
+            let is_unrepaired = |(board, slot): &&(BoardId, Slot)| {
+                !slot.is_due()
+                    || self.state.boards[board].get_slot_by_key(slot.key()).is_some_and(Slot::is_due)
+            };
+            slots.retain(is_unrepaired);
+            slots.extend(remaining.by_ref().filter(is_unrepaired).take(MAX_SLOT_COUNT - slots.len()));
+            let mut count = slots.len();
+            if count == 0 {
+                return Ok(());
+            }
             let slices = loop {
                 let keys = slots[..count].iter().map(|(board, slot)| (*board, slot.key()));
                 let slices = build_repair(&self.state.boards, &self.task_index, keys);
@@ -147,15 +158,14 @@ impl<S: Store> Replica<S> {
                     ..=MAX_REPAIR_LENGTH => break slices,
                     _ if count > 1 => count /= 2,
                     // No peer would accept the entry, and every later one would wait for it.
-                    length => break if length > MAX_ENTRY_LENGTH / 2 { Vec::new() } else { slices },
+                    length => break if length > MAX_SLICES_LENGTH { Vec::new() } else { slices },
                 }
             };
-            slots = &slots[count..];
+            slots.drain(..count);
             if !slices.is_empty() {
                 self.append_repair(slices, count)?;
             }
         }
-        Ok(())
     }
 
     /// Appends an entry with `slices`, which repair `slot_count` slots.

@@ -1,4 +1,4 @@
-//! Expires the values of items that were deleted more than the retention period ago.
+//! Expires the values of tasks that were deleted more than the retention period ago.
 
 use super::Replica;
 use crate::store::{Store, StoreError};
@@ -36,8 +36,9 @@ impl<S: Store> Replica<S> {
         Ok(self.expiry.has_backlog && self.expire_some_slots(now)?)
     }
 
-    /// On an archive, expires every slot that is old enough.
+    /// On an archive, restores every slot that waits for the log, and expires every slot that is old enough.
     pub(super) fn expire_all_slots(&mut self, now: Time) -> Result<(), StoreError> {
+        self.restore_all_slots(now)?;
         self.expiry.next_board = BoardId::default();
         while self.write_expiries(now, usize::MAX)? {}
         Ok(())
@@ -47,7 +48,7 @@ impl<S: Store> Replica<S> {
     fn write_expiries(&mut self, now: Time, max_scanned_count: usize) -> Result<bool, StoreError> {
         let (state, horizon_s) = (&self.state, now.wall_s.saturating_sub(self.config.retention_s));
         self.expiry.has_backlog = false;
-        // Two archives would each write the same tombstones.
+        // Two archives would each write the same expiries.
         let mut earlier_devices = state.meetings.range(..state.device);
         if !state.is_archive
             || earlier_devices.any(|(_, &(met_s, is_archive))| is_archive && met_s > horizon_s)

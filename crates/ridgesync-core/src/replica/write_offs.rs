@@ -1,10 +1,9 @@
 //! What a write-off does to the log. `state::write_offs` explains the rule.
 
 use super::{Frontier, Replica};
-use crate::items::{build_orphan_repair, find_orphans};
 use crate::state::{Event, create_placeholder, derive_reissued_dot, reissue_entry};
 use crate::store::{Store, StoreError};
-use crate::{DotRange, DotSet, Entry, Time};
+use crate::{DotRange, DotSet, Entry};
 
 impl<S: Store> Replica<S> {
     /// Acts on the write-offs that have not been applied, which includes those of an archive of release 0.3.
@@ -61,25 +60,6 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         Ok(true)
-    }
-
-    /// On an archive, shows the edits of items whose create or arrival is written off. Returns whether there were any.
-    pub(super) fn repair_orphans(&mut self, now: Time) -> Result<bool, StoreError> {
-        if !self.state.is_archive || self.state.applied_write_offs.is_empty() {
-            return Ok(false);
-        }
-        let earlier = std::mem::replace(&mut self.searched_boards, self.state.boards.clone());
-        let orphans = find_orphans(&self.state.boards, &earlier);
-        for (board, slot) in &orphans {
-            let slices =
-                build_orphan_repair(&self.state.boards, &self.task_index, (*board, slot), now.wall_s);
-            if !slices.is_empty() {
-                let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
-                self.append_entry(stamp, None, &slices)?;
-                self.has_unchecked_changes = true;
-            }
-        }
-        Ok(!orphans.is_empty())
     }
 
     /// Replaces each of `entries` that is written off by its placeholder, and adds its reissue.

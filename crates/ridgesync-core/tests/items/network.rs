@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Item, ItemKey, Operation, OperationError, TaskIndex, Value, build_repair,
-    build_slices, coalesce_entries, collect_slices, compress_paths, parse_slice, validate_slice,
+    BoardMap, BoardState, Item, ItemKey, Operation, OperationError, TaskIndex, Value,
+    build_repair_with_limit, build_restoration, build_slices, coalesce_entries, collect_slices,
+    compress_paths, needs_restoration, parse_slice, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -32,6 +33,7 @@ pub struct Device {
     /// Whether it runs release 0.3, which receives only entries of that release and repairs nothing at once.
     pub is_released: bool,
     pub applied: BTreeSet<usize>,
+    is_archive: bool,
     task_index: TaskIndex,
     last_stamp: Stamp,
 }
@@ -41,6 +43,8 @@ pub struct Network {
     pub devices: Vec<Device>,
     pub log: Vec<LoggedEntry>,
     pub repair_count: usize,
+    /// See [`build_repair_with_limit`].
+    pub max_uniform_length: usize,
     /// The rounds of repairs in the current atomic step.
     repair_depth: usize,
 }
@@ -52,15 +56,23 @@ impl Network {
             time_s: 1_800_000_000,
             is_released: false,
             applied: BTreeSet::new(),
+            is_archive: false,
             task_index: TaskIndex::new(false),
             last_stamp: Stamp(0),
         });
-        Self { devices: devices.collect(), log: Vec::new(), repair_count: 0, repair_depth: 0 }
+        Self {
+            devices: devices.collect(),
+            log: Vec::new(),
+            repair_count: 0,
+            max_uniform_length: usize::MAX,
+            repair_depth: 0,
+        }
     }
 
-    /// Makes `device`, which stores every board, find conflicts as an archive does.
+    /// Makes `device`, which stores every board, find conflicts and restore values as an archive does.
     pub fn make_archive(&mut self, device: usize) {
         self.devices[device].task_index = TaskIndex::new(true);
+        self.devices[device].is_archive = true;
     }
 
     pub fn upgrade(&mut self, device: usize) {
@@ -178,7 +190,9 @@ impl Network {
         let Device { boards, task_index, is_released, .. } = &self.devices[device];
         let slices = match is_released {
             true => build_released_repair(boards),
-            false => build_repair(boards, task_index, list_due_slots(boards)),
+            false => {
+                build_repair_with_limit(boards, task_index, list_due_slots(boards), self.max_uniform_length)
+            }
         };
         self.append_repair(device, slices);
     }
@@ -217,15 +231,35 @@ impl Network {
     fn repair_inconsistent_tasks(&mut self, device: usize) {
         let Device { boards, task_index, is_released: false, .. } = &mut self.devices[device] else { return };
         let inconsistencies = task_index.update(boards);
-        let slots = &inconsistencies.slots;
-        let repair = build_repair(boards, task_index, slots.iter().map(|(board, slot)| (*board, slot.key())));
+        let slots = inconsistencies.slots.iter().map(|(board, slot)| (*board, slot.key()));
+        let repair = build_repair_with_limit(boards, task_index, slots, self.max_uniform_length);
         self.repair_depth += 1;
         assert!(self.repair_depth <= 16, "repairs do not end: {:?}", self.devices[device].boards);
         for operations in inconsistencies.divide_operations(16 << 10) {
             self.append_repair(device, collect_slices(operations));
         }
         self.append_repair(device, repair);
+        self.append_repair(device, self.build_next_restoration(device));
         self.repair_depth -= 1;
+    }
+
+    fn build_next_restoration(&self, device: usize) -> Slices {
+        let Device { boards, applied, is_archive: true, .. } = &self.devices[device] else {
+            return Vec::new();
+        };
+        let slots = boards.iter().flat_map(|(&board, state)| state.slots().map(move |slot| (board, slot)));
+        let mut restorations =
+            slots.filter(|(board, slot)| needs_restoration(boards, *board, slot)).map(|(board, slot)| {
+                let mut log = Vec::new();
+                for LoggedEntry { stamp, slices, .. } in applied.iter().map(|&index| &self.log[index]) {
+                    let operations = slices.iter().flat_map(|(_, slice)| parse_slice(slice));
+                    log.extend(
+                        operations.filter(|other| other.key() == slot.key()).map(|other| (*stamp, other)),
+                    );
+                }
+                build_restoration(boards, (board, slot.key()), &log, true).slices
+            });
+        restorations.find(|slices| !slices.is_empty()).unwrap_or_default()
     }
 
     fn append_repair(&mut self, device: usize, slices: Slices) {
@@ -264,7 +298,7 @@ impl Network {
         Stamp::from_seconds(device.time_s).max(Stamp(device.last_stamp.0 + 1))
     }
 
-    fn append_entry(&mut self, device: usize, slices: Slices) {
+    pub fn append_entry(&mut self, device: usize, slices: Slices) {
         slices.iter().for_each(|(_, slice)| validate_slice(slice).unwrap());
         let (past, is_released) = (self.devices[device].applied.clone(), self.devices[device].is_released);
         self.log.push(LoggedEntry { stamp: self.next_stamp(device), slices, past, is_released });

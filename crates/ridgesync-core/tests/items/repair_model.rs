@@ -16,8 +16,6 @@ const ID: &str = "task";
 const BOARDS: [BoardId; 5] = [X, Y, Z, BoardId(4), BoardId(5)];
 /// The seeds from this one on have twice the boards, more devices, and eight times the steps.
 const FIRST_LARGE_SEED: u64 = 1 << 32;
-/// The location of an expiry's [`Record`].
-const FINAL_DELETE: (Stamp, Option<BoardId>) = (Stamp(u64::MAX), None);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Workload {
@@ -47,6 +45,14 @@ enum Transport {
     CoalescedSteps,
 }
 
+/// How repairs are divided among their boards.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum RepairForm {
+    Uniform,
+    /// That of a task with very many boards or field names.
+    Sparse,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Failure {
     Unterminated,
@@ -67,7 +73,7 @@ enum Failure {
 /// The stamp of each field.
 type Versions = BTreeMap<Vec<u8>, Stamp>;
 
-/// One client operation, or the expiry of one slot.
+/// One client operation.
 struct Record {
     entry: usize,
     birth: Birth,
@@ -83,6 +89,8 @@ struct Execution {
     network: Network,
     workload: Workload,
     records: Vec<Record>,
+    /// The birth, the field name and the stamp of each value that has expired.
+    expired_versions: BTreeSet<(Birth, Vec<u8>, Stamp)>,
     rng: ChaCha8Rng,
     /// The items and pending tasks that a board has shown, by the bit set of the applied entries.
     reads: BTreeMap<(BoardId, u64), (u64, Vec<PendingTask>)>,
@@ -110,7 +118,10 @@ impl Workload {
 }
 
 impl Execution {
-    fn run(seed: u64, (workload, transport): (Workload, Transport)) -> Result<Self, Failure> {
+    fn run(
+        seed: u64,
+        (workload, transport, form): (Workload, Transport, RepairForm),
+    ) -> Result<Self, Failure> {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let scale: i32 = if seed >= FIRST_LARGE_SEED { 2 } else { 1 };
         let boards: Vec<BoardId> = (1..=scale as u64 * BOARDS.len() as u64).map(BoardId).collect();
@@ -128,11 +139,21 @@ impl Execution {
         let archive = (transport == Transport::CoalescedSteps || keeps_archive).then_some(replica_sets.len());
         replica_sets.extend(archive.map(|_| boards));
         let mut network = Network::new(&replica_sets);
+        if form == RepairForm::Sparse {
+            network.max_uniform_length = 0;
+        }
         network.devices.iter_mut().for_each(|device| {
             device.is_released = has_namesakes || workload == Workload::ConcurrentAcrossUpgrade
         });
         archive.into_iter().for_each(|archive| network.make_archive(archive));
-        let mut execution = Self { network, workload, records: Vec::new(), rng, reads: BTreeMap::new() };
+        let mut execution = Self {
+            network,
+            workload,
+            records: Vec::new(),
+            expired_versions: BTreeSet::new(),
+            rng,
+            reads: BTreeMap::new(),
+        };
         execution.commit(0, create_task(X, ID, &[("a", 0)]));
         if has_twins {
             execution.commit(1, create_task(Y, ID, &[("a", 0)]));
@@ -207,17 +228,10 @@ impl Execution {
         if rng.random_bool(0.15) {
             network.deliver(archive, rng.random_range(network.log.len() / 2..network.log.len()));
             if let Some(entry) = network.expire_slots(archive) {
-                // On each board, the expiry acts as a delete that is later than every move.
-                for (board, slice) in &network.log[entry].slices {
-                    self.records.extend(parse_slice(slice).map(|operation| Record {
-                        entry,
-                        birth: operation.birth,
-                        twin: 0,
-                        boards: vec![*board],
-                        location: Some(FINAL_DELETE),
-                        versions: Versions::new(),
-                        write: None,
-                    }));
+                for operation in network.log[entry].slices.iter().flat_map(|(_, slice)| parse_slice(slice)) {
+                    let absent = operation.effect.content().unwrap().absent.iter();
+                    self.expired_versions
+                        .extend(absent.map(|field| (operation.birth, field.name.to_vec(), field.stamp)));
                 }
             }
         }
@@ -290,9 +304,9 @@ impl Execution {
             let records = self.list_records(task).filter(|record| applied.contains(&record.entry));
             let is_complete = records.clone().all(|record| record.boards.iter().all(is_stored));
             let records: Vec<_> = records.filter(|record| record.boards.iter().any(is_stored)).collect();
-            let may_confuse_twins =
-                self.workload == Workload::TwinsAcrossUpgrade && device != self.network.devices.len() - 1;
-            self.judge_task(boards, task, &records, (is_complete, may_confuse_twins))
+            // The workloads with twins or expiry keep their archive, which is the last device.
+            let is_tablet = device != self.network.devices.len() - 1;
+            self.judge_task(boards, task, &records, (is_complete, is_tablet))
                 .inspect_err(|_| self.print_history(boards, applied.iter().copied()))?;
         }
         Ok(())
@@ -304,7 +318,7 @@ impl Execution {
         boards: &BoardMap,
         (birth, twin): (Birth, u64),
         records: &[&Record],
-        (is_complete, may_confuse_twins): (bool, bool),
+        (is_complete, is_tablet): (bool, bool),
     ) -> Result<(), Failure> {
         let get_slot = |(board, state): (_, _)| {
             Some((
@@ -320,20 +334,17 @@ impl Execution {
         let counted = copies.iter().filter(|(_, slot)| !(may_list_twice && slot.is_pending()));
         check(counted.count() <= 1, Failure::Duplicate)?;
         let location = records.iter().filter_map(|record| record.location).max().and_then(|(_, board)| board);
-        // A second create of the birth can beat an expired delete. The task then has the expiry's tombstones.
-        let is_create = |record: &&Record| record.location.is_some() && record.write.is_some();
         let all_records = self.list_records((birth, twin));
-        let may_be_recreated = all_records.clone().filter(is_create).count() > 1
-            && all_records.clone().any(|record| record.location == Some(FINAL_DELETE));
-        check(
-            !is_complete || may_be_recreated || copies.first().map(|(board, _)| *board) == location,
-            Failure::WrongBoard,
-        )?;
+        check(!is_complete || copies.first().map(|(board, _)| *board) == location, Failure::WrongBoard)?;
         let latest_key = records.iter().filter_map(|record| record.location).max();
         for (board, slot) in copies {
-            check(!is_complete || may_confuse_twins || !slot.is_pending(), Failure::NeedlessPending)?;
+            let lacks_only_expired_values = (slot.parse().content.absent.iter())
+                .all(|field| self.expired_versions.contains(&(birth, field.name.to_vec(), field.stamp)));
+            let needs_archive =
+                is_tablet && (self.workload == Workload::TwinsAcrossUpgrade || lacks_only_expired_values);
+            check(!is_complete || needs_archive || !slot.is_pending(), Failure::NeedlessPending)?;
             let key = slot.parse().location().map(|key| (key.stamp, key.board));
-            check(slot.is_pending() || may_be_recreated || key >= latest_key, Failure::LosingCopy)?;
+            check(slot.is_pending() || key >= latest_key, Failure::LosingCopy)?;
             let pending = boards[&board].pending_tasks().find(|(id, _)| *id == slot.id());
             let missing_fields = pending.map(|(_, task)| task.missing_fields).unwrap_or_default();
             let is_withheld = |name: &[u8]| {
@@ -347,8 +358,8 @@ impl Execution {
             )?;
             let writes = all_records.clone().flat_map(|record| &record.write);
             let are_written = slot.parse().content.fields.iter().all(|field| {
-                let may_be_tombstone = may_be_recreated
-                    || (self.workload == Workload::TwinsAcrossUpgrade && is_reserved(field.name));
+                let may_be_tombstone =
+                    self.workload == Workload::TwinsAcrossUpgrade && is_reserved(field.name);
                 (may_be_tombstone && field.value == ValueRef::Null)
                     || writes.clone().any(|(name, stamp, value)| {
                         (name.as_bytes(), *stamp, value.map_or(ValueRef::Null, ValueRef::Int))
@@ -410,7 +421,7 @@ impl Execution {
     }
 }
 
-fn assert_no_failures(seed_count: u64) {
+fn assert_no_failures(seed_count: u64, form: RepairForm) {
     let workloads = [
         Workload::Sequential,
         Workload::Concurrent,
@@ -428,7 +439,7 @@ fn assert_no_failures(seed_count: u64) {
                     let find_failure = |seed| {
                         Some((
                             seed,
-                            Execution::run(seed, (workload, transport))
+                            Execution::run(seed, (workload, transport, form))
                                 .and_then(Execution::judge_outcome)
                                 .err()?,
                         ))
@@ -444,13 +455,20 @@ fn assert_no_failures(seed_count: u64) {
 
 #[test]
 fn devices_show_one_copy_with_every_edit() {
-    assert_no_failures(2_000);
+    assert_no_failures(2_000, RepairForm::Uniform);
 }
 
 #[test]
-#[ignore = "5,280,000 executions, or 17.6 times RIDGESYNC_SEED_COUNT"]
+fn devices_show_one_copy_with_every_edit_after_sparse_repairs() {
+    assert_no_failures(2_000, RepairForm::Sparse);
+}
+
+#[test]
+#[ignore = "10,560,000 executions, or 35.2 times RIDGESYNC_SEED_COUNT"]
 fn devices_show_one_copy_with_every_edit_on_many_seeds() {
-    assert_no_failures(std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap()));
+    let seed_count = std::env::var("RIDGESYNC_SEED_COUNT").map_or(300_000, |count| count.parse().unwrap());
+    assert_no_failures(seed_count, RepairForm::Uniform);
+    assert_no_failures(seed_count, RepairForm::Sparse);
 }
 
 #[test]
@@ -478,7 +496,8 @@ fn repairs_do_not_grow_with_the_age_of_a_task() {
 fn undoing_later_slices_gives_the_tallies_of_any_earlier_cut() {
     for seed in 0..500 {
         let Execution { mut network, .. } =
-            Execution::run(seed, (Workload::ConcurrentWithCreates, Transport::Entries)).unwrap();
+            Execution::run(seed, (Workload::ConcurrentWithCreates, Transport::Entries, RepairForm::Uniform))
+                .unwrap();
         network.deliver_until_converged();
         let (earlier, later) = network.log.split_at(network.log.len() / 2);
         for (device, board) in BOARDS.into_iter().enumerate() {

@@ -182,9 +182,11 @@ fn a_tablet_drops_expired_values_and_still_merges_late_moves_without_an_archive(
         for view in devices.map(|device| fleet.replicas[device].view()) {
             let counts =
                 [first, second, third].map(|board| view.get_board(board).unwrap().task_ids().count());
-            assert_eq!(counts, [1, 0, 0]);
-            let task = view.get_board(first).unwrap().get_item(first, "moved").unwrap();
-            assert_eq!(json!(task.fields), json!({"note": "new"}));
+            assert_eq!(counts, [2, 0, 0]);
+            for (item, note) in [("moved", "new"), ("deleted", "old")] {
+                let task = view.get_board(first).unwrap().get_item(first, item).unwrap();
+                assert_eq!(json!(task.fields), json!({"note": note}));
+            }
         }
     }
 }

@@ -235,3 +235,68 @@ fn a_reissue_that_arrives_before_its_notice_does_not_count() {
     fleet.copy_entry(reissue, ARCHIVE, TABLET);
     assert_eq!(fleet.get_count(TABLET, 'X'), Some(2));
 }
+
+/// The board and the fields of each copy of `task` that `device` shows.
+fn list_copies(fleet: &Fleet, device: usize) -> serde_json::Value {
+    let view = fleet.replicas[device].view();
+    let copies = fleet.boards.iter().filter_map(|(name, &board)| {
+        Some((name.to_string(), json!(view.boards().get(&board)?.get_item(board, "task")?.fields)))
+    });
+    copies.collect()
+}
+
+#[test]
+fn a_written_off_move_takes_only_its_own_values_along_and_its_reissue_brings_them_back() {
+    let mut fleet = Fleet::new(&["XYZ", "XYZ", "*"]);
+    let [x, y, z] = ['X', 'Y', 'Z'].map(|board| fleet.boards[&board]);
+    let fields = json!({"title": "Cut line", "status": "open"});
+    fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task", "fields": fields}]));
+    fleet.meet_all();
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    let lost = fleet.commit(
+        AUTHOR,
+        json!([
+            {"op": "set", "board": x, "item": "task", "fields": {"status": "done", "crew": 7}},
+            {"op": "move", "board": x, "item": "task", "to": y},
+        ]),
+    );
+    fleet.commit(TABLET, json!([{"op": "set", "board": x, "item": "task", "fields": {"note": "Dogs"}}]));
+    fleet.copy_entry(lost, AUTHOR, TABLET);
+    apply_deliveries(&mut fleet.replicas[TABLET], vec![Delivery::Damaged(lost.into())], fleet.now).unwrap();
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    (0..2).for_each(|_| _ = fleet.run_meeting(TABLET, ARCHIVE, false));
+    assert_eq!(
+        list_copies(&fleet, TABLET),
+        json!({"Y": {"title": "Cut line", "status": "open", "note": "Dogs"}})
+    );
+
+    fleet.commit(TABLET, json!([{"op": "move", "board": y, "item": "task", "to": z}]));
+    fleet.meet_all();
+    let expected = json!({"Z": {"title": "Cut line", "status": "done", "crew": 7, "note": "Dogs"}});
+    (0..3).for_each(|device| assert_eq!(list_copies(&fleet, device), expected));
+}
+
+#[test]
+fn a_move_or_a_delete_that_follows_a_written_off_move_removes_the_task_from_its_first_board() {
+    for is_deleted in [false, true] {
+        let mut fleet = Fleet::new(&["XY", "YZ", "*"]);
+        let [x, y, z] = ['X', 'Y', 'Z'].map(|board| fleet.boards[&board]);
+        fleet.commit(AUTHOR, json!([{"op": "create", "board": x, "item": "task", "fields": {"crew": 7}}]));
+        fleet.meet_all();
+        let backup = fleet.replicas[ARCHIVE].store().clone();
+        let lost = fleet.commit(AUTHOR, json!([{"op": "move", "board": x, "item": "task", "to": y}]));
+        fleet.run_meeting(AUTHOR, ARCHIVE, false);
+        fleet.run_meeting(TABLET, ARCHIVE, false);
+        fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+        let (operation, expected) = match is_deleted {
+            true => (json!({"op": "delete", "board": y, "item": "task"}), json!({})),
+            false => (json!({"op": "move", "board": y, "item": "task", "to": z}), json!({"Z": {"crew": 7}})),
+        };
+        fleet.commit(TABLET, json!([operation]));
+        fleet.run_meeting(TABLET, ARCHIVE, false);
+        write_off(&mut fleet, ARCHIVE, lost);
+        assert_eq!(list_copies(&fleet, ARCHIVE), expected);
+    }
+}

@@ -33,8 +33,8 @@ pub(super) struct Reach {
     is_initial_location_certain: bool,
     /// Whether `possible` is just `certain` on all boards that the item was ever on.
     pub is_complete: bool,
-    /// Whether a delete may have won against all later moves.
-    has_expired_delete: bool,
+    /// Whether a delete that can lose may have expired, so that only an archive's log has some values.
+    pub has_expired_delete: bool,
 }
 
 /// A create, or the set-up.
@@ -139,14 +139,14 @@ impl<'a> ItemModel<'a> {
         }
     }
 
-    /// A delete whose entry `is_expired` beats a concurrent move that an archive gets afterwards, and with it every
-    /// operation that follows that move.
+    /// A concurrent move or create that beats a delete whose entry `is_expired` leaves the task pending, until an archive
+    /// has restored the values that it lacks.
     pub fn add_expired_deletes(&self, mut reach: Reach, is_expired: impl Fn(u32) -> bool) -> Reach {
         let is_contested = |delete: usize| {
-            reach
-                .possible
-                .ones()
-                .any(|other| self.log[other].is_move() && are_concurrent(self.log, delete, other))
+            reach.possible.ones().any(|other| {
+                (self.log[other].is_move() || self.log[other].is_create())
+                    && are_concurrent(self.log, delete, other)
+            })
         };
         reach.has_expired_delete = reach.possible.ones().any(|index| {
             self.log[index].get_location() == Some(None)
@@ -163,7 +163,7 @@ impl<'a> ItemModel<'a> {
         let writes: Vec<_> =
             self.initial.map(|(board, _)| (None, Some(board))).into_iter().chain(logged).collect();
         let (mut locations, has_certain_write) = self.list_candidates(&writes, &reach.certain);
-        if reach.has_expired_delete || !has_certain_write && !reach.is_initial_location_certain {
+        if !has_certain_write && !reach.is_initial_location_certain {
             locations.push(None);
         }
         locations

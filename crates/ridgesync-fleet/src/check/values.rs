@@ -289,7 +289,7 @@ fn check_item(
         (0, _) if is_required => fail("it is missing"),
         (0, _) => Ok(()),
         _ if !is_allowed => fail("it does not belong there"),
-        (_, true) if !model.needs_repair() || reach.is_complete => {
+        (_, true) if (!model.needs_repair() || reach.is_complete) && !reach.has_expired_delete => {
             fail("it is pending, although every value is here")
         }
         (2.., _) if !model.has_several_births() => fail("it is there twice"),

@@ -1,0 +1,275 @@
+//! Brings back from an archive's log what no slot has any more: a value that an expiry or a write-off has removed, and a
+//! move that release 0.4 has overruled with an expired delete.
+
+use std::collections::BTreeMap;
+
+use super::expiry::FINAL_DELETE_FIELD;
+use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
+use super::reserved_names::{MERGED_FIELD, Target, is_version_marker};
+use super::succession::{FIRST_SUCCESSOR_GENERATION, is_losing_successor};
+use super::{
+    Address, Birth, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData,
+    StampedField, ValueRef,
+};
+use crate::{BoardId, Stamp};
+
+/// An operation in the log, with the stamp of its entry.
+pub type LoggedOperation<'a> = (Stamp, SliceOperation<'a>);
+
+/// What [`build_restoration`] returns.
+#[derive(Debug, Default)]
+pub struct Restoration {
+    /// The slices of one entry, ascending by board. Once that is applied, a further call can return more.
+    pub slices: Vec<(BoardId, Vec<u8>)>,
+    /// Whether something is left until the log is complete.
+    pub is_deferred: bool,
+}
+
+/// A value in the log.
+#[derive(Clone, Copy)]
+struct Version<'a> {
+    field: StampedField<'a>,
+    /// Whether the operation wrote it, and did not only carry it.
+    is_original: bool,
+}
+
+/// Whether `slot` on `board` of an archive lacks a value, or may have lost its task to an expired delete.
+pub fn needs_restoration(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
+    slot.is_pending() || find_overruled_move(boards, board, slot).is_some()
+}
+
+/// The board that shows the task of `operation`, which is on `board`, if it has a substitute for a value of `operation`.
+pub(crate) fn find_substituted_copy(
+    boards: &BoardMap,
+    board: BoardId,
+    operation: &LoggedOperation<'_>,
+) -> Option<BoardId> {
+    let key = operation.1.key();
+    let scope = RepairScope::new(boards, key.birth.board().into_iter().chain([board]), key);
+    let (board, slot) = scope.slots().iter().find(|(board, slot)| slot.is_located(*board))?;
+    let is_substituted = |Version { field, .. }: Version<'_>| {
+        let own = slot.content.get_register(*board, field.name);
+        own.is_some_and(|own| own.stamp == field.stamp && own.value != Some(field.value))
+    };
+    list_versions(operation).any(is_substituted).then_some(*board)
+}
+
+/// Restores the slot of `key` on `board`. `boards` must be all boards, and `log` the operations on `key` that they have
+/// applied. Only if `is_log_complete`, an operation that `log` lacks counts as lost or as never written.
+pub fn build_restoration(
+    boards: &BoardMap,
+    (board, key): (BoardId, ItemKey<'_>),
+    log: &[LoggedOperation<'_>],
+    is_log_complete: bool,
+) -> Restoration {
+    let Some(slot) = boards.get(&board).and_then(|state| state.get_slot_by_key(key)) else {
+        return Restoration::default();
+    };
+    if slot.is_located() {
+        return restore_values(board, &slot.parse(), log, is_log_complete);
+    }
+    let mut restoration = Restoration::default();
+    let Some((scope, delete_stamp)) = find_overruled_move(boards, board, slot) else { return restoration };
+    let is_client_delete = |(stamp, operation): &LoggedOperation<'_>| {
+        matches!(operation.effect, Effect::Delete { .. }) && operation.get_stamp(*stamp) >= delete_stamp
+    };
+    if log.iter().any(is_client_delete) {
+        return restoration;
+    }
+    restoration.is_deferred = !is_log_complete;
+    if is_log_complete {
+        // A move beats a delete with its stamp.
+        let winner = Location::new(Some(board), delete_stamp);
+        for (board, operation) in scope.build_operations(winner, MAX_UNIFORM_LENGTH) {
+            operation.write(&mut restoration.slices.push_mut((board, Vec::new())).1);
+        }
+    }
+    restoration
+}
+
+/// The slots of the task and the stamp of its winning delete, if that is just above the move to `board`, and later than
+/// an expired delete of release 0.4. A repair of that release writes such a delete.
+fn find_overruled_move<'a>(
+    boards: &'a BoardMap,
+    board: BoardId,
+    slot: &'a Slot,
+) -> Option<(RepairScope<'a>, Stamp)> {
+    let key = Some(slot).filter(|slot| !slot.is_located())?.key();
+    let birth_board = key.birth.board()?;
+    let data = slot.parse();
+    let delete = data.location().filter(|winner| winner.board.is_none())?;
+    let arrival = data.locations.iter().find(|key| key.board == Some(board))?;
+    if arrival.stamp.0.saturating_add(1) != delete.stamp.0 {
+        return None;
+    }
+    let scope = RepairScope::new(boards, [birth_board, board].into_iter(), key);
+    let mut final_deletes = scope.slots().iter().filter_map(|(_, slot)| slot.content.find_final_delete());
+    let is_overruled = final_deletes.any(|field| field.stamp < delete.stamp)
+        && scope.find_winner().is_some_and(|winner| winner.rank() == delete.rank())
+        && !is_losing_successor(boards, key);
+    is_overruled.then_some((scope, delete.stamp))
+}
+
+/// Writes the value that `log` has for each register of `slot` that is absent or has a substitute.
+///
+/// A value that no operation has is replaced by a *substitute* with its stamp: the value that it overwrote, or a tombstone.
+fn restore_values(
+    board: BoardId,
+    slot: &SlotData<'_>,
+    log: &[LoggedOperation<'_>],
+    is_log_complete: bool,
+) -> Restoration {
+    let versions = collect_versions(slot, log);
+    let winner = Location::find_winning_address(&slot.locations);
+    let (mut content, mut length, mut restoration) = (Content::default(), 0, Restoration::default());
+    for register in slot.content.registers(board) {
+        let is_reserved = register.name == FINAL_DELETE_FIELD || is_version_marker(register.name);
+        if Target::parse(register.name).is_some()
+            || register.name == MERGED_FIELD
+            || (is_reserved && register.value.is_some())
+            || length >= MAX_CARRIED_LENGTH
+        {
+            continue;
+        }
+        // An earlier version may be that of another item without a birth.
+        let min_stamp = if slot.birth == Birth::Unknown { register.stamp } else { Stamp(0) };
+        let candidates = (versions.get(register.name).into_iter().flatten())
+            .filter(|version| (min_stamp..=register.stamp).contains(&version.field.stamp));
+        let get_class = |version: &Version<'_>| (version.field.stamp, version.is_original);
+        let latest_class = candidates.clone().map(get_class).max();
+        let is_latest = |value| {
+            candidates
+                .clone()
+                .any(|other| Some(get_class(other)) == latest_class && other.field.value == value)
+        };
+        if register.value.is_some_and(|value| latest_class.is_none() || is_latest(value)) {
+            continue;
+        }
+        let latest_stamp = latest_class.map(|(stamp, _)| stamp);
+        if latest_stamp != Some(register.stamp) && !is_reserved && !is_log_complete {
+            restoration.is_deferred = true;
+            continue;
+        }
+        let value = (candidates.clone().map(|version| version.field))
+            .filter(|field| Some(field.stamp) == latest_stamp && is_latest(field.value))
+            .max_by_key(|field| (field.arrival, field.value))
+            .map_or(ValueRef::Null, |field| field.value);
+        let mut restored = Register { address: Address { board, ..winner }, value: Some(value), ..register };
+        // With an arrival above the winning key, the next move might not take the value along.
+        if restored.rank() <= register.rank() {
+            restored.stamp = Stamp(register.stamp.0.saturating_add(1));
+        }
+        length += measure_register(&restored);
+        content.push(restored);
+    }
+    if !content.fields.is_empty() {
+        restoration.slices.push((board, slot.encode_repair(content)));
+    }
+    restoration
+}
+
+/// The values that `log` has for the item in `slot`, by field name.
+fn collect_versions<'a>(
+    slot: &SlotData<'_>,
+    log: &[LoggedOperation<'a>],
+) -> BTreeMap<&'a [u8], Vec<Version<'a>>> {
+    let contents = log.iter().filter_map(|(_, operation)| operation.effect.content());
+    let expiries: Vec<_> = contents
+        .filter(|content| content.find_final_delete().is_some_and(|field| field.arrival == Stamp(0)))
+        .collect();
+    // Any other tombstone without an original is a substitute, or comes from an expiry of release 0.4.
+    let is_inherited = |field: StampedField<'_>| {
+        slot.birth.generation() >= FIRST_SUCCESSOR_GENERATION
+            && expiries.iter().all(|expiry| expiry.get_stamp(field.name) != Some(field.stamp))
+    };
+    let is_own = |logged: &&LoggedOperation<'_>| {
+        let (stamp, operation) = logged;
+        let created = match &operation.effect {
+            Effect::Create { .. } => Some(operation.get_stamp(*stamp)),
+            effect => effect.content().map(|content| content.created),
+        };
+        operation.incarnation == slot.incarnation
+            && (slot.birth != Birth::Unknown || created.is_none_or(|created| created == slot.content.created))
+    };
+    let mut versions = BTreeMap::<_, Vec<_>>::new();
+    for version in log.iter().filter(is_own).flat_map(list_versions) {
+        if version.is_original || version.field.value != ValueRef::Null || is_inherited(version.field) {
+            versions.entry(version.field.name).or_default().push(version);
+        }
+    }
+    versions
+}
+
+fn list_versions<'a>((stamp, operation): &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
+    let stamp = operation.get_stamp(*stamp);
+    let written = match &operation.effect {
+        Effect::Create { fields, .. } | Effect::Update { fields, .. } => &fields[..],
+        _ => &[],
+    };
+    let carried = operation.effect.content().into_iter().flat_map(|content| content.fields.iter().copied());
+    let is_from_client = !operation.effect.is_maintenance();
+    (written.iter().map(move |field| StampedField::new(field.name, stamp, field.value)))
+        .chain(carried)
+        .map(move |field| Version { field, is_original: is_from_client && field.stamp == stamp })
+}
+
+#[cfg(test)]
+mod tests {
+    use smallvec::{SmallVec, smallvec};
+
+    use super::super::{AbsentField, BoardState, Field, parse_slice};
+    use super::*;
+
+    #[test]
+    fn a_value_that_a_move_of_an_earlier_release_left_behind_replaces_a_written_off_one() {
+        let [source, lost, destination] = [1, 2, 3].map(BoardId);
+        let [created, departed, arrived] = [1, 2, 3].map(|time_s| Stamp(time_s << 24));
+        let mut boards: BoardMap =
+            [source, destination].into_iter().map(|board| (board, BoardState::default())).collect();
+        let fields = smallvec![Field { name: b"crew", value: ValueRef::Int(7) }];
+        let absent = AbsentField {
+            name: b"crew",
+            stamp: created,
+            address: Address { stamp: arrived, board: destination },
+        };
+        let mut slices = Vec::new();
+        for (board, stamp, stated_count, effect) in [
+            (
+                source,
+                created,
+                0,
+                Effect::Create { fields, counters: SmallVec::new(), deltas: SmallVec::new() },
+            ),
+            (source, departed, 1, Effect::MoveOut { to: lost, content: Content::default() }),
+            (
+                destination,
+                arrived,
+                0,
+                Effect::MoveIn {
+                    content: Content { created, absent: smallvec![absent], ..Content::default() },
+                },
+            ),
+        ] {
+            let (stated_count, mut slice) = (Some(stated_count), Vec::new());
+            SliceOperation {
+                item: b"task",
+                birth: Birth::Unknown,
+                incarnation: Stamp(0),
+                stated_count,
+                time: None,
+                effect,
+            }
+            .write(&mut slice);
+            boards[&board].apply_slice(board, stamp, &slice);
+            slices.push((stamp, slice));
+        }
+        let log: Vec<_> = (slices.iter())
+            .flat_map(|(stamp, slice)| parse_slice(slice).map(|operation| (*stamp, operation)))
+            .collect();
+        for (board, slice) in build_restoration(&boards, (destination, log[0].1.key()), &log, false).slices {
+            boards[&board].apply_slice(board, Stamp(4 << 24), &slice);
+        }
+        let item = boards[&destination].get_item(destination, "task").expect("the task is still pending");
+        assert_eq!(item.fields["crew"], 7i64.into());
+    }
+}

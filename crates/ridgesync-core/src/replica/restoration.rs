@@ -1,0 +1,203 @@
+//! On an archive, finds the slots that ordinary repairs leave incomplete, and completes them from the other boards or
+//! from the log.
+
+use std::collections::BTreeMap;
+
+use super::Replica;
+use crate::items::{
+    Birth, BoardMap, ItemKey, add_wall_time, build_orphan_repair, build_restoration, find_substituted_copy,
+    is_orphan, needs_restoration, parse_slice, visit_changed_slots,
+};
+use crate::state::derive_reissued_dot;
+use crate::store::{Store, StoreError};
+use crate::{BoardId, Dot, DotSet, Stamp, Time};
+
+/// One call of [`Replica::restore_slots`] reads this many entries, so that sessions do not wait for a long log.
+const MAX_SCANNED_COUNT: u32 = 1 << 17;
+
+/// The most entries for one slot after one search: one for its location, and the others for 4 MiB of values each.
+const MAX_RESTORATION_COUNT: usize = 8;
+
+/// The id and the birth of a slot's key, and its board.
+type SlotKey = (Vec<u8>, Birth, BoardId);
+
+/// What an archive has examined in this run.
+#[derive(Debug, Default)]
+pub(super) struct RestorationProgress {
+    /// The write-offs under which the rest was computed.
+    write_offs: DotSet,
+    examined_boards: BoardMap,
+    unexamined_reissues: DotSet,
+    /// The slots for the next search.
+    queued: Vec<SlotKey>,
+    /// The slots to examine again once no entry is missing.
+    deferred: Vec<SlotKey>,
+    search: Option<LogSearch>,
+}
+
+/// One pass over the log.
+#[derive(Debug, Default)]
+struct LogSearch {
+    slots: Vec<SlotKey>,
+    scanned: DotSet,
+    /// For the id of each of `slots`, the encoded operations so far, with the stamps of their entries.
+    operations: BTreeMap<Vec<u8>, Vec<(Stamp, Vec<u8>)>>,
+}
+
+impl<S: Store> Replica<S> {
+    /// On an archive, does one unit of linking orphans and restoring values. Returns whether there may be more at once: a
+    /// long search of the log continues only with the next delivery or maintenance.
+    pub(super) fn repair_orphans(&mut self, now: Time) -> Result<bool, StoreError> {
+        if !self.state.is_archive || !self.writes_repairs() {
+            return Ok(false);
+        }
+        self.examine_reissues()?;
+        Ok(self.examine_changed_slots(now)? || self.restore_slots(now)?)
+    }
+
+    /// Repairs the changed slots that are orphans, and queues those that need the log. Returns whether it wrote an entry.
+    fn examine_changed_slots(&mut self, now: Time) -> Result<bool, StoreError> {
+        let (boards, has_write_offs) = (self.state.boards.clone(), !self.state.applied_write_offs.is_empty());
+        let earlier = std::mem::replace(&mut self.restoration.examined_boards, boards.clone());
+        let mut orphans = Vec::new();
+        visit_changed_slots(&boards, &earlier, |board, slot| {
+            let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
+            if needs_restoration(&boards, board, slot) {
+                self.restoration.queued.push(get_slot_key());
+            }
+            if is_orphan(&boards, (board, slot), has_write_offs) {
+                orphans.push((!slot.is_located(), get_slot_key()));
+            }
+        });
+        if !self.restoration.deferred.is_empty() && self.is_log_complete() {
+            orphans.extend(self.restoration.deferred.iter().map(|slot| (true, slot.clone())));
+            self.restoration.queued.append(&mut self.restoration.deferred);
+        }
+        // A task that a board shows is linked first, so that it is not created again for an edit on another.
+        orphans.sort();
+        orphans.dedup();
+        let mut has_written = false;
+        for (_, (id, birth, board)) in orphans {
+            let boards = &self.state.boards;
+            let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(ItemKey { id: &id, birth }));
+            let Some(slot) = slot.filter(|slot| is_orphan(boards, (board, slot), has_write_offs)) else {
+                continue;
+            };
+            // Which task such a slot belongs to follows only from all other slots with its id.
+            if birth == Birth::Unknown && !self.is_log_complete() {
+                self.restoration.deferred.push((id, birth, board));
+                continue;
+            }
+            let slices = build_orphan_repair(boards, &self.task_index, (board, slot), now.wall_s);
+            if !slices.is_empty() {
+                let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
+                self.append_and_repair(stamp, &slices)?;
+                has_written = true;
+            }
+        }
+        Ok(has_written)
+    }
+
+    /// Continues the search of the log for the queued slots, and restores them at its end. Returns whether it ended.
+    fn restore_slots(&mut self, now: Time) -> Result<bool, StoreError> {
+        let Some(mut search) = self.restoration.take_search() else { return Ok(false) };
+        let unscanned = self.state.visible.intersection(&self.state.whole).difference(&search.scanned);
+        let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
+        self.store.scan_entries(&ranges, &mut |entry| {
+            for operation in entry.slices().flat_map(|(_, slice)| parse_slice(slice)) {
+                if let Some(operations) = search.operations.get_mut(operation.item) {
+                    operation.write(&mut operations.push_mut((entry.stamp, Vec::new())).1);
+                }
+            }
+        })?;
+        search.scanned.insert_all(&ranges.into_iter().collect());
+        if !unscanned.is_subset(&search.scanned) {
+            self.restoration.search = Some(search);
+            return Ok(false);
+        }
+        let is_log_complete = self.is_log_complete();
+        for (id, birth, board) in search.slots {
+            let key = ItemKey { id: &id, birth };
+            let log: Vec<_> = (search.operations[&id].iter())
+                .flat_map(|(stamp, bytes)| parse_slice(bytes).map(|operation| (*stamp, operation)))
+                .filter(|(_, operation)| operation.birth == birth)
+                .collect();
+            for _ in 0..MAX_RESTORATION_COUNT {
+                let mut restoration =
+                    build_restoration(&self.state.boards, (board, key), &log, is_log_complete);
+                if restoration.slices.is_empty() {
+                    self.restoration
+                        .deferred
+                        .extend(restoration.is_deferred.then(|| (id.clone(), birth, board)));
+                    break;
+                }
+                let stamp = self.state.counters.clock.issue_successor();
+                add_wall_time(&mut restoration.slices, stamp, now.wall_s);
+                self.append_and_repair(stamp, &restoration.slices)?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Ends the running search of the log, and that for the queued slots.
+    pub(super) fn restore_all_slots(&mut self, now: Time) -> Result<(), StoreError> {
+        while self.restoration.search.is_some() || !self.restoration.queued.is_empty() {
+            self.restore_slots(now)?;
+        }
+        Ok(())
+    }
+
+    /// Starts anew after a write-off, and queues the tasks that have a substitute for a value of a reissued entry.
+    fn examine_reissues(&mut self) -> Result<(), StoreError> {
+        let (state, progress) = (&self.state, &mut self.restoration);
+        if progress.write_offs != state.applied_write_offs {
+            *progress = RestorationProgress {
+                write_offs: state.applied_write_offs.clone(),
+                unexamined_reissues: state.applied_write_offs.iter().map(derive_reissued_dot).collect(),
+                ..RestorationProgress::default()
+            };
+        }
+        if progress.unexamined_reissues.is_empty() {
+            return Ok(());
+        }
+        let reissues = progress.unexamined_reissues.intersection(&state.visible);
+        progress.unexamined_reissues = progress.unexamined_reissues.difference(&reissues);
+        self.store.scan_dots(&reissues, &mut |entry| {
+            for (board, slice) in entry.slices() {
+                progress.queued.extend(parse_slice(slice).filter_map(|operation| {
+                    let ItemKey { id, birth } = operation.key();
+                    let board = find_substituted_copy(&state.boards, board, &(entry.stamp, operation))?;
+                    Some((id.to_vec(), birth, board))
+                }));
+            }
+        })
+    }
+
+    /// Whether the log has the causal past of all that the boards show. A placeholder has no dependencies, so after a
+    /// write-off any archived entry can belong to it.
+    fn is_log_complete(&self) -> bool {
+        let state = &self.state;
+        state.visible.is_subset(&state.whole)
+            && (state.applied_write_offs.is_empty() || state.archived.is_subset(&state.visible))
+    }
+
+    fn append_and_repair(&mut self, stamp: Stamp, slices: &[(BoardId, Vec<u8>)]) -> Result<(), StoreError> {
+        self.append_entry(stamp, None, slices)?;
+        self.has_unchecked_changes = true;
+        self.repair_inconsistent_tasks()
+    }
+}
+
+impl RestorationProgress {
+    /// The running search, or a new one if slots are queued.
+    fn take_search(&mut self) -> Option<LogSearch> {
+        if self.search.is_some() || self.queued.is_empty() {
+            return self.search.take();
+        }
+        let mut slots = std::mem::take(&mut self.queued);
+        slots.sort();
+        slots.dedup();
+        let operations = slots.iter().map(|(id, ..)| (id.clone(), Vec::new())).collect();
+        Some(LogSearch { slots, operations, ..LogSearch::default() })
+    }
+}
