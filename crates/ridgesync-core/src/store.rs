@@ -1,6 +1,6 @@
 //! What the protocol needs from a disk: a sparse log of entries and a few key-value tables.
 
-use crate::{DotRange, DotSet, Entry, EntryRef};
+use crate::{DotRange, DotSet, Entry, EntryRef, RecoveryRecord};
 
 /// The most ranges of a set that are listed at a time, since a set can have one for each writer.
 const BATCH_RANGE_COUNT: usize = 4_096;
@@ -93,6 +93,9 @@ pub trait Store: StoreReader {
 
     /// Removes every key of `table`.
     fn clear_table(&mut self, table: Table) -> Result<(), StoreError>;
+
+    /// Adds `records` to the store's second copy of the state, if it has one, with the next commit.
+    fn mirror_state(&mut self, _records: Vec<RecoveryRecord>) {}
 
     /// Makes all writes since the last commit durable, atomically. After a failure the caller rolls back.
     fn commit(&mut self) -> Result<(), StoreError>;

@@ -77,7 +77,6 @@ pub(super) fn convert_state(stored: store3::State, origin_ids: &mut OriginIds) -
     // A tablet dropped the entries and its snapshots when the notice arrived. An archive can still hold the entries.
     if !state.is_archive {
         state.applied_write_offs = state.collect_write_offs();
-        state.unverified_write_offs = state.applied_write_offs.intersection(&state.visible);
     }
     state.snapshots = convert_snapshots(stored.snapshots, &state, origin_ids)?;
     Ok(state)

@@ -2,7 +2,7 @@
 //!
 //! `store3` has frozen copies of their types, and `convert` gives the present value for each. The converted
 //! journal is replayed by the present code. The first flush then replaces all three tables in one
-//! transaction, so a store never has two formats.
+//! transaction. If a full disk prevents that, the journal continues in the present format until a save point fits.
 
 mod convert;
 mod store3;
@@ -47,6 +47,11 @@ impl StoredFormat for ReleasedFormat {
         let stored = state.volatile.writer_table.use_for_serde(|| take_value(record))?;
         convert::convert_event(stored, state, &mut self.origin_ids)
     }
+}
+
+/// Completes `state` after the last event of format 2 or 3, since snapshots in the journal can show written-off entries.
+pub(crate) fn finish_conversion(state: &mut State) {
+    state.unverified_write_offs = state.applied_write_offs.intersection(&state.visible);
 }
 
 /// Stages the removal of the rows that the first save point of the present format does not replace.

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::{Replica, ReplicaConfig};
-use crate::migration::{ReleasedFormat, remove_released_rows};
+use crate::migration::{ReleasedFormat, finish_conversion, remove_released_rows};
 use crate::serialization::serialize;
 use crate::state::{Event, PresentFormat, STORE_FORMAT_VERSION, SavedBoard, State, StoredFormat};
 use crate::store::{Store, StoreError, Table, describe_damage};
@@ -22,6 +22,9 @@ const REPLAY_COUNT_PER_BOARD: u64 = 16;
 
 /// One call of [`Replica::save_boards`] writes about this many bytes.
 const SAVED_BOARDS_LENGTH: usize = 256 << 10;
+
+/// Ends the key of a journal record of the present format that follows a save point of format 2 or 3.
+const PRESENT_FORMAT_SUFFIX: &[u8] = &[5];
 
 type SavedBoards = BTreeMap<BoardId, SavedBoard>;
 
@@ -105,8 +108,11 @@ impl<S: Store> Replica<S> {
                 self.record(Event::TableExtended(extension))?;
             }
         }
+        if self.store.is_persistent() {
+            self.store.mirror_state(self.state.list_recovery_changes(&self.flushed.0));
+        }
         // The record of a first catch-up lists every writer in each of its sets.
-        if self.state.volatile.needs_first_save_point
+        if self.state.volatile.needs_first_save_point && !self.state.volatile.is_first_save_point_deferred
             || self.journal_record.len() as u64 > MAX_JOURNAL_BYTES && self.has_table_grown()
         {
             return self.write_save_point();
@@ -120,7 +126,14 @@ impl<S: Store> Replica<S> {
         let volatile = &mut self.state.volatile;
         volatile.journal_length += 1;
         volatile.journal_bytes += record.len() as u64;
-        self.store.put_value(Table::Journal, &volatile.journal_length.to_be_bytes(), Some(&record))
+        let mut key = volatile.journal_length.to_be_bytes().to_vec();
+        if volatile.needs_first_save_point {
+            key.extend(PRESENT_FORMAT_SUFFIX);
+            if self.flushed.0.needs_upgrade() {
+                self.store.clear_table(Table::Baselines)?;
+            }
+        }
+        self.store.put_value(Table::Journal, &key, Some(&record))
     }
 }
 
@@ -135,6 +148,9 @@ pub(super) fn load_state(config: &ReplicaConfig, store: &impl Store) -> Result<S
     let mut state = saved_state.unwrap_or_else(create_state);
     state.volatile.needs_first_save_point = true;
     let mut state = recover_state(state, &mut format, config, store)?;
+    if !state.volatile.is_first_save_point_deferred {
+        finish_conversion(&mut state);
+    }
     if !has_save_point && state.volatile.journal_length == 0 {
         state.added.saved_format = STORE_FORMAT_VERSION;
     }
@@ -154,11 +170,7 @@ fn recover_state(
             state.device.0, state.is_archive, config.device.0, config.is_archive
         )));
     }
-    state.volatile.relay_budget_bytes = config.relay_budget_bytes;
-    state.volatile.min_coalesced_count = config.min_coalesced_count;
-    state.volatile.tuning = config.tuning;
-    state.volatile.removal_count = store.get_removal_count();
-    state.set_active_boards(state.active.clone());
+    configure_state(&mut state, config, store);
     let (saved_boards, active) = (load_boards(format, store)?, state.active.clone());
     reset_boards(&mut state, &active, &saved_boards)?;
     let mut records = Vec::new();
@@ -166,18 +178,35 @@ fn recover_state(
     for (key, record) in records {
         state.volatile.journal_length += 1;
         state.volatile.journal_bytes += record.len() as u64;
-        if key != state.volatile.journal_length.to_be_bytes() {
+        let Some(suffix) = key.strip_prefix(&state.volatile.journal_length.to_be_bytes()) else {
             return Err(describe_damage(format_args!(
                 "journal record {} is missing",
                 state.volatile.journal_length
             )));
-        }
-        replay_record(&mut state, format, &record, &saved_boards, store).map_err(|error| match error {
+        };
+        let result = if suffix == PRESENT_FORMAT_SUFFIX {
+            if !std::mem::replace(&mut state.volatile.is_first_save_point_deferred, true) {
+                finish_conversion(&mut state);
+            }
+            replay_record(&mut state, &mut PresentFormat, &record, &saved_boards, store)
+        } else {
+            replay_record(&mut state, format, &record, &saved_boards, store)
+        };
+        result.map_err(|error| match error {
             StoreError::DamagedEntries(_) => describe_damage(error),
             _ => error,
         })?;
     }
     Ok(state)
+}
+
+/// Sets the volatile fields that follow from `config`, `store` and the durable fields.
+pub(super) fn configure_state(state: &mut State, config: &ReplicaConfig, store: &impl Store) {
+    state.volatile.relay_budget_bytes = config.relay_budget_bytes;
+    state.volatile.min_coalesced_count = config.min_coalesced_count;
+    state.volatile.tuning = config.tuning;
+    state.volatile.removal_count = store.get_removal_count();
+    state.set_active_boards(state.active.clone());
 }
 
 /// Leaves out the boards that do not parse.

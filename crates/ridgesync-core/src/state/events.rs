@@ -103,6 +103,10 @@ pub(crate) enum Event {
     StoredUpstream(DotSet),
     /// This release takes over the state that an earlier one wrote.
     StoreUpgraded,
+    /// A recovery shows these boards, which this device once created, as empty. No visible entry touches them.
+    BoardsRestored(BoardSet),
+    /// A full disk has removed these relay entries from the log.
+    EntriesDropped(DotSet),
 }
 
 impl State {
@@ -136,7 +140,12 @@ impl State {
             Forwarded(dot) => self.mark_forwarded(dot),
             Advanced(added, step) => return self.advance_visible_cut(&added, step, store),
             Installed { boards, added } => return self.install_snapshots(&boards, &added, store).map(Some),
-            BoardsCreated(boards) => {
+            EntriesDropped(dots) => {
+                self.whole = self.whole.difference(&dots);
+                self.coverage.remove_dots(&dots);
+                self.relay_floor = self.relay_floor.join(&self.find_evictable());
+            }
+            BoardsCreated(boards) | BoardsRestored(boards) => {
                 // No visible entry touches a new board, so the omitted ones are covered on it.
                 let omitted = self.visible.difference(&self.whole);
                 if !omitted.is_empty() {
@@ -242,7 +251,7 @@ impl State {
         forwarded
     }
 
-    /// Removes from `unforwarded` the causal past of `dot`, if `dot` is of the same writer as any of it.
+    /// Removes from `unforwarded` the entries up to `dot`.
     pub(super) fn mark_forwarded(&mut self, dot: Dot) {
         let is_reached = |range: &DotRange| range.writer == dot.writer && range.first <= dot.sequence;
         let Some(index) = self.unforwarded.iter().position(is_reached) else { return };

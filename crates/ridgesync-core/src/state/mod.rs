@@ -12,6 +12,7 @@ mod labels;
 mod lag;
 mod neighborhood;
 mod prepared_boards;
+mod recovery;
 mod reports;
 mod slice_batch;
 mod snapshot_needs;
@@ -36,6 +37,7 @@ pub(crate) use self::labels::BoardLabel;
 pub(crate) use self::neighborhood::{BoardsByDistance, Neighborhood};
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
+pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};
 pub(crate) use self::snapshots::Snapshots;
@@ -196,6 +198,8 @@ pub(crate) struct Volatile {
     pub unsaved_entry_count: u64,
     /// Whether the store is empty or has a released format, so that the next flush must write a save point.
     pub needs_first_save_point: bool,
+    /// Whether a full disk has prevented that save point, so that flushes append to the journal instead.
+    pub is_first_save_point_deferred: bool,
     pub journal_length: u64,
     pub journal_bytes: u64,
 }

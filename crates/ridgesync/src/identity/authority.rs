@@ -13,7 +13,7 @@ use rustls::pki_types::pem::PemObject;
 
 use super::certificate::{MAX_DEVICE_NAME_LENGTH, build_authority_parameters, build_device_parameters};
 use super::device::{IDENTITY_FILE_NAME, TOKEN_FILE_NAME};
-use super::register::{DeviceRecord, Register, read_fleet_file};
+use super::register::{DeviceRecord, Register, has_devices, read_fleet_file};
 use crate::files::{create_private_directory, replace_file, sync_parent_directory};
 use crate::{Error, Result};
 
@@ -47,6 +47,9 @@ pub fn init_fleet_with_seed(fleet_directory: &Path, seed: [u8; 32]) -> Result<()
     if path.exists() {
         let directory = fleet_directory.display();
         return Err(Error::InvalidArgument(format!("fleet directory {directory} already holds a fleet")));
+    }
+    if has_devices(fleet_directory)? {
+        return Err(describe_missing_authority(&path));
     }
     register.save()?;
     let authority = build_authority(derive_key(seed));
@@ -118,11 +121,22 @@ fn build_authority(key: KeyPair) -> Authority {
 
 fn load_authority(fleet_directory: &Path) -> Result<Authority> {
     let path = fleet_directory.join(AUTHORITY_FILE_NAME);
+    if !path.exists() && has_devices(fleet_directory)? {
+        return Err(describe_missing_authority(&path));
+    }
     let pem = read_fleet_file(&path)?;
     let key =
         PrivatePkcs8KeyDer::from_pem_slice(&pem).map_err(|reason| Error::invalid_file(&path, reason))?;
     let key = KeyPair::try_from(&key).map_err(|reason| Error::invalid_file(&path, reason))?;
     Ok(build_authority(key))
+}
+
+fn describe_missing_authority(path: &Path) -> Error {
+    Error::InvalidArgument(format!(
+        "{} does not exist, but its fleet directory has enrolled devices; put the fleet's key back, or use another \
+         directory for a new fleet",
+        path.display()
+    ))
 }
 
 /// Saves the register before any certificate, so that a crash cannot give one index to two devices.

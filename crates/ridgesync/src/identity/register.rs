@@ -31,6 +31,13 @@ pub fn list_devices(fleet_directory: &Path) -> Result<Vec<DeviceRecord>> {
     serde_json::from_slice(&read_fleet_file(&path)?).map_err(|reason| Error::invalid_file(&path, reason))
 }
 
+/// Whether `fleet_directory` has a register that is not empty.
+pub(super) fn has_devices(fleet_directory: &Path) -> Result<bool> {
+    let path = fleet_directory.join(REGISTER_FILE_NAME);
+    Ok(path.try_exists().map_err(Error::for_path("look up", &path))?
+        && !list_devices(fleet_directory)?.is_empty())
+}
+
 /// The register of a fleet directory, locked against other processes until it is dropped.
 pub(super) struct Register {
     pub records: Vec<DeviceRecord>,

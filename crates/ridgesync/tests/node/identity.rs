@@ -32,6 +32,21 @@ fn a_certificate_names_its_device() {
     }
 }
 
+#[test]
+fn init_keeps_the_register_of_a_fleet_whose_key_is_elsewhere() {
+    let root = tempdir().unwrap();
+    let fleet = root.path().join("fleet");
+    init_fleet(&fleet).unwrap();
+    enroll_device(&fleet, &root.path().join("a"), "a", false).unwrap();
+    fs::remove_file(fleet.join("authority.pem")).unwrap();
+    let errors = [
+        init_fleet(&fleet).unwrap_err(),
+        enroll_device(&fleet, &root.path().join("b"), "b", false).unwrap_err(),
+    ];
+    assert!(errors.iter().all(|error| error.to_string().contains("put the fleet's key back")), "{errors:?}");
+    assert_eq!(list_devices(&fleet).unwrap().len(), 1);
+}
+
 #[cfg(unix)]
 #[test]
 fn keys_and_tokens_are_private() {

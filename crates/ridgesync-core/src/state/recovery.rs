@@ -1,0 +1,160 @@
+//! The part of the state that entries do not determine. A host keeps a second copy of it, as a list of records.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::{BoardId, BoardSet, DotRange, DotSet, Notice, SignedNotice, View};
+
+/// What a tablet keeps of a board. The variant order is part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Membership {
+    /// The board is in the replica set.
+    Member,
+    /// It was left, but the tablet still receives and repairs it.
+    Hidden,
+    /// It was left, and the tablet may have its only snapshot.
+    Retained,
+    /// Nothing.
+    Absent,
+}
+
+/// One change of a [`RecoveryState`]. The variant order is part of the disk format.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryRecord {
+    /// A revocation or a write-off.
+    Notice(SignedNotice),
+    /// A board of this device, or on an archive any board.
+    Name {
+        /// The board.
+        board: BoardId,
+        /// Its name.
+        name: String,
+        /// Whether the name comes from the board's creation, so that no earlier state has an entry on it.
+        is_new: bool,
+    },
+    /// Replaces the board's earlier membership.
+    Membership(BoardId, Membership),
+    /// An archive's entries that this device must not evict.
+    Pinned(DotRange),
+}
+
+/// The part of a replica's state that its entries do not determine, collected from [`RecoveryRecord`]s.
+#[derive(Clone, Debug, Default)]
+pub struct RecoveryState {
+    pub(crate) notices: OrdMap<Notice, SignedNotice>,
+    pub(crate) names: OrdMap<BoardId, Arc<str>>,
+    /// The keys of `names`.
+    pub(crate) directory: BoardSet,
+    /// The members of `directory` whose record has `is_new`.
+    pub(crate) new_boards: BoardSet,
+    /// The boards with each [`Membership`]. They are disjoint, and a board without a record is in none.
+    pub(crate) members: BoardSet,
+    pub(crate) hidden: BoardSet,
+    pub(crate) retained: BoardSet,
+    pub(crate) pinned_dots: DotSet,
+}
+
+impl RecoveryState {
+    /// The boards of which the device keeps anything.
+    pub(crate) fn collect_stored_boards(&self) -> BoardSet {
+        self.members.union(&self.hidden).union(&self.retained)
+    }
+}
+
+impl FromIterator<RecoveryRecord> for RecoveryState {
+    fn from_iter<I: IntoIterator<Item = RecoveryRecord>>(records: I) -> Self {
+        let (mut notices, mut names) = (OrdMap::new(), OrdMap::<BoardId, Arc<str>>::new());
+        let (mut new_boards, mut memberships, mut pinned) = (Vec::new(), BTreeMap::new(), Vec::new());
+        for record in records {
+            match record {
+                RecoveryRecord::Notice(signed) => drop(notices.insert(signed.notice, signed)),
+                RecoveryRecord::Name { board, name, is_new } => {
+                    names.insert(board, name.into());
+                    new_boards.extend(is_new.then_some(board));
+                }
+                RecoveryRecord::Membership(board, membership) => drop(memberships.insert(board, membership)),
+                RecoveryRecord::Pinned(range) => pinned.push(range),
+            }
+        }
+        let select_boards = |membership| {
+            memberships.iter().filter(|(_, other)| **other == membership).map(|(board, _)| *board).collect()
+        };
+        Self {
+            notices,
+            directory: names.keys().copied().collect(),
+            names,
+            new_boards: new_boards.into_iter().collect(),
+            members: select_boards(Membership::Member),
+            hidden: select_boards(Membership::Hidden),
+            retained: select_boards(Membership::Retained),
+            pinned_dots: pinned.into_iter().collect(),
+        }
+    }
+}
+
+impl View {
+    /// The records that bring `copy` to the state of this view.
+    pub fn list_recovery_records(&self, copy: &RecoveryState) -> Vec<RecoveryRecord> {
+        self.0.list_recovery_records(copy)
+    }
+}
+
+impl State {
+    pub fn collect_recovery_state(&self) -> RecoveryState {
+        let mut state = RecoveryState {
+            notices: self.notices.clone(),
+            names: self.names.clone(),
+            directory: self.directory.clone(),
+            pinned_dots: self.pinned_dots.clone(),
+            ..RecoveryState::default()
+        };
+        if !self.is_archive {
+            // A gateway's boards are a cache.
+            let stored =
+                if self.is_gateway() { BoardSet::default() } else { self.active.union(&self.joining) };
+            state.new_boards = self.unshared_boards.clone();
+            state.members = stored.difference(&self.hidden);
+            state.hidden = stored.intersection(&self.hidden);
+            state.retained =
+                self.snapshots.retained.keys().copied().collect::<BoardSet>().difference(&stored);
+        }
+        state
+    }
+
+    /// The records of the changes since `previous`. Most flushes have none, which takes no set operation to find.
+    pub fn list_recovery_changes(&self, previous: &Self) -> Vec<RecoveryRecord> {
+        let is_unchanged = self.notices.ptr_eq(&previous.notices)
+            && self.names.ptr_eq(&previous.names)
+            && self.snapshots.retained.ptr_eq(&previous.snapshots.retained)
+            && [&self.active, &self.joining, &self.hidden]
+                == [&previous.active, &previous.joining, &previous.hidden]
+            && self.pinned_dots == previous.pinned_dots;
+        if is_unchanged { Vec::new() } else { self.list_recovery_records(&previous.collect_recovery_state()) }
+    }
+
+    fn list_recovery_records(&self, copy: &RecoveryState) -> Vec<RecoveryRecord> {
+        let state = self.collect_recovery_state();
+        let notices = state.notices.values().filter(|signed| !copy.notices.contains_key(&signed.notice));
+        let mut records: Vec<_> = notices.cloned().map(RecoveryRecord::Notice).collect();
+        for board in state.directory.difference(&copy.directory).iter() {
+            if self.is_archive || board.creator() == self.device {
+                let (name, is_new) = (state.names[&board].to_string(), state.new_boards.contains(board));
+                records.push(RecoveryRecord::Name { board, name, is_new });
+            }
+        }
+        for (boards, membership) in [
+            (state.members.difference(&copy.members), Membership::Member),
+            (state.hidden.difference(&copy.hidden), Membership::Hidden),
+            (state.retained.difference(&copy.retained), Membership::Retained),
+            (copy.collect_stored_boards().difference(&state.collect_stored_boards()), Membership::Absent),
+        ] {
+            records.extend(boards.iter().map(|board| RecoveryRecord::Membership(board, membership)));
+        }
+        records.extend(state.pinned_dots.difference(&copy.pinned_dots).ranges().map(RecoveryRecord::Pinned));
+        records
+    }
+}
