@@ -7,7 +7,7 @@ use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::state::{Age, Profile, Report};
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardSet, Delivery, DeviceId, Dot, View};
+use crate::{BoardId, BoardSet, Delivery, DeviceId, Dot, View};
 
 /// What is known of another device. `None` means unknown.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,11 +102,22 @@ impl View {
         store: &dyn StoreReader,
         transaction: Dot,
     ) -> Result<Option<Holders>, StoreError> {
+        self.list_board_holders(store, transaction, None)
+    }
+
+    /// Like [`View::list_holders`]. With `board`, it lists only the holders of that board of the transaction.
+    pub fn list_board_holders(
+        &self,
+        store: &dyn StoreReader,
+        transaction: Dot,
+        board: Option<BoardId>,
+    ) -> Result<Option<Holders>, StoreError> {
+        let is_selected = |other: &BoardId| board.is_none_or(|board| board == *other);
         let (state, mut touched) = (&self.0, None::<BoardSet>);
         if state.visible.contains(transaction) {
             let dots = [transaction].into_iter().collect();
             store.scan_dots(&dots, &mut |entry| {
-                touched = Some(entry.slices().map(|(board, _)| board).collect())
+                touched = Some(entry.slices().map(|(board, _)| board).filter(is_selected).collect())
             })?;
         }
         let Some(touched) = touched else { return Ok(None) };

@@ -18,7 +18,9 @@ pub enum ReplicaError {
     #[error("board {0} is closed: reopen it to change its items")]
     BoardClosed(BoardId),
     /// No active board has this conflict.
-    #[error("conflict {0} is on none of this device's boards: it may have been resolved")]
+    #[error(
+        "conflict {0} is on none of this device's boards: it has been resolved, or its item has changed and it has another id"
+    )]
     ConflictNotFound(ConflictId),
     /// An operation does not fit its item, or exceeds a limit.
     #[error(transparent)]

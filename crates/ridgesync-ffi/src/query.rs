@@ -63,7 +63,7 @@ impl From<ItemQuery> for ItemsQuery {
         let ItemQuery { search, kind, filter, sort, descending, offset, limit } = query;
         let (offset, limit) = (Some(offset as usize), Some(limit as usize));
         let filter = filter.into_iter().collect();
-        Self { after: None, offset, limit, search, kind, filter, sort, descending, include_count: true }
+        Self { offset, limit, search, kind, filter, sort, descending, include_count: true, ..Self::default() }
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use ridgesync_core::{Change, Cursor, DotSet, View};
+use ridgesync_core::{BoardId, Change, Cursor, Dot, DotSet, View};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -73,6 +73,20 @@ impl Publisher {
         }
         let _previous = self.published.send_replace(published);
         drop(history);
+    }
+
+    /// The transactions of the changes of `board` from the one that showed `transaction` on, unless that change is
+    /// too old or one of them lists no transactions for the board.
+    pub(crate) fn list_transactions_from(&self, board: BoardId, transaction: Dot) -> Option<DotSet> {
+        let (changes, mut transactions) = (self.history.lock().changes.clone(), Vec::<Dot>::new());
+        let changes = changes.iter().rev().take_while(|change| !change.replaced_boards.contains(&board));
+        for change in changes.filter(|change| change.boards.contains(&board)) {
+            transactions.extend(&change.transactions);
+            if change.transactions.contains(&transaction) {
+                return Some(transactions.into_iter().collect());
+            }
+        }
+        None
     }
 
     pub(crate) fn subscribe(

@@ -1,12 +1,14 @@
 //! Conflicts as users review them. These types are also the HTTP API's JSON.
 
-use ridgesync_core::items::{self, ConflictId, ValueRef};
+use std::collections::{HashMap, HashSet};
+
+use ridgesync_core::items::{self, ConflictId, Slot};
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, View};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use crate::history::{HistoryChange, HistoryIndex, RecordedMove, find_moves};
+use crate::history::{HistoryChange, HistoryIndex, RecordedMove, find_moves, find_title};
 
 /// Selects conflicts.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
@@ -96,27 +98,30 @@ pub(crate) fn list_conflicts(
     let boards = query.board.map_or(BoardId(0)..=BoardId(u64::MAX), |board| board..=board);
     let open: Vec<_> = view.list_open_conflicts(boards).collect();
     let total_count = open.len();
-    let (mut conflicts, mut moves, mut move_indexes) = (Vec::new(), Vec::new(), Vec::new());
-    for (id, board, conflict) in open.into_iter().skip(query.offset).take(query.limit.unwrap_or(usize::MAX)) {
-        if let (true, items::Conflict::SupersededMove { item, to, stamp, .. }) =
-            (query.include_causes, &conflict)
-        {
-            moves.push(RecordedMove { item: item.clone(), to: *to, stamp: *stamp });
-            move_indexes.push(conflicts.len());
+    let page = Vec::from_iter(open.iter().skip(query.offset).take(query.limit.unwrap_or(usize::MAX)));
+    let moves = Vec::from_iter(page.iter().map(|(_, board, conflict)| match conflict {
+        items::Conflict::SupersededMove { item, to, stamp, .. } if query.include_causes => {
+            let item = view.boards()[board].get_slot(item.as_bytes()).map_or(item.as_bytes(), Slot::id_bytes);
+            Some(RecordedMove { item, to: *to, stamp: *stamp })
         }
-        conflicts.push(describe_conflict(view, (id, board, conflict), now_s));
-    }
-    if !moves.is_empty() {
-        for (index, cause) in move_indexes.into_iter().zip(find_moves(view, reader, index, &moves)?) {
-            let conflict = &mut conflicts[index];
-            // After a clock that was ahead, the stamp gives only an estimate of the time.
-            if let (ConflictKind::SupersededMove { moved_at_s, .. }, Some(cause)) =
-                (&mut conflict.kind, &cause)
-            {
-                *moved_at_s = cause.changed_at_s;
-            }
-            conflict.cause = cause;
+        _ => None,
+    }));
+    let distinct_moves = HashSet::from_iter(moves.iter().flatten().copied());
+    let mut causes = if distinct_moves.is_empty() {
+        HashMap::new()
+    } else {
+        find_moves(view, reader, index, &distinct_moves)?
+    };
+    let mut conflicts =
+        Vec::from_iter(page.iter().map(|&listed| describe_conflict(view, listed.clone(), now_s)));
+    for (conflict, recorded) in conflicts.iter_mut().zip(moves) {
+        let Some(cause) = recorded.and_then(|recorded| causes.remove(&recorded)) else { continue };
+        // After a clock that was ahead, the stamp gives only an estimate of the time.
+        if let ConflictKind::SupersededMove { moved_at_s, .. } = &mut conflict.kind {
+            *moved_at_s = cause.change.changed_at_s;
         }
+        conflict.title = conflict.title.take().or(cause.title);
+        conflict.cause = Some(cause.change);
     }
     Ok(ConflictList { conflicts, total_count })
 }
@@ -142,10 +147,7 @@ fn describe_conflict(
     let title = winner.into_iter().chain([board]).find_map(|board| {
         let state = view.boards().get(&board)?;
         let slot = state.get_slot(item.as_bytes()).or_else(|| state.slots_with_id(item.as_bytes()).last())?;
-        slot.parse().content.fields.iter().rev().find_map(|field| match (field.name, field.value) {
-            (b"title" | b"name", ValueRef::Text(text)) => Some(String::from_utf8_lossy(text).into_owned()),
-            _ => None,
-        })
+        find_title(&slot.parse().content.fields)
     });
     Conflict { id, board, item, title, kind, cause: None }
 }

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, HashMap};
 
-use ridgesync_core::items::{Item, ItemKind, PendingTask, Slot, SlotData, Value, ValueRef};
+use ridgesync_core::items::{Item, ItemKind, ItemTags, PendingTask, Slot, SlotData, Value, ValueRef};
 use ridgesync_core::{BoardId, View};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -16,6 +16,8 @@ use crate::{Error, Result};
 /// The most items in one [`ItemPage`].
 pub const MAX_PAGE_SIZE: usize = 10_000;
 const DEFAULT_PAGE_SIZE: usize = 100;
+/// The hexadecimal digits of an id from `generateId` in the console.
+const GENERATED_ID_LENGTH: usize = 24;
 
 /// The most fields that [`summarize_fields`] returns, and the most values of each.
 pub const MAX_SUMMARY_LENGTH: usize = 100;
@@ -35,19 +37,25 @@ pub struct ItemsQuery {
     pub limit: Option<usize>,
     /// Selects the items whose id, field values and counts contain each of these words, ignoring case and accents.
     pub search: Option<String>,
+    /// With `true`, an id of 24 hexadecimal digits, as the console generates, matches only a `search` that equals it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub skip_generated_ids: bool,
     /// Selects tasks or supplies.
     #[param(inline, value_type = Option<schemas::ItemKind>)]
     pub kind: Option<ItemKind>,
-    /// Selects the items that have these field values, given as a JSON object. `null` matches an absent field.
+    /// Selects the items that have these field values or counts, given as a JSON object. `null` matches an absent field.
     #[serde(with = "json_text", skip_serializing_if = "BTreeMap::is_empty")]
     #[param(value_type = Option<String>)]
     pub filter: BTreeMap<String, Option<Value>>,
     /// Orders by this counter or field: booleans, numbers, then text. Items that lack it come last.
     pub sort: Option<String>,
-    /// Reverses the order of the `sort` values.
+    /// Reverses the order of the `sort` values, or without `sort` that of the ids.
     pub descending: bool,
     /// Adds `total_count` to the response, which takes a scan of the whole board.
     pub include_count: bool,
+    /// Adds `tags` to the response.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub include_tags: bool,
 }
 
 /// One page of a board's items. Each page is a snapshot of its own.
@@ -55,11 +63,15 @@ pub struct ItemsQuery {
 pub struct ItemPage {
     /// In the order of `sort`, then ascending by id.
     pub items: Vec<IdentifiedItem>,
-    /// On the first page, by id, the tasks that are withheld from `items` until a value arrives. `search` applies to
-    /// their known values. Absent if there are none.
+    /// On the first page, by id, the tasks that are withheld from `items` until a value arrives. `search` and
+    /// `filter` apply to their known values. Absent if there are none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, schemas::PendingTask>)]
     pub pending: BTreeMap<String, PendingTask>,
+    /// With `include_tags`: the tags of `items` and `pending`, by id.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    #[schema(value_type = BTreeMap<String, schemas::ItemTags>)]
+    pub tags: BTreeMap<String, ItemTags>,
     /// The id of this page's last item, or `null` on the last page.
     pub next: Option<String>,
     /// With `include_count`: the matching items, from `after` on.
@@ -104,28 +116,43 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
         let message = format!("after {after:?} continues the order of ids: with sort {sort:?}, use offset");
         return Err(Error::InvalidArgument(message));
     }
+    if let (Some(after), true) = (&query.after, query.descending) {
+        let message = format!("after {after:?} continues the ascending order: with descending, use offset");
+        return Err(Error::InvalidArgument(message));
+    }
     let (state, offset) = (view.get_board(board)?, query.offset.unwrap_or(0));
     let mut search = Search::new(query.search.as_deref().unwrap_or_default());
-    let needs_all = query.sort.is_some() || query.include_count;
+    let mut is_selected = |slot: &Slot, missing_fields: &[String]| {
+        passes_filter(slot, missing_fields, &query.filter)
+            && is_found(slot, missing_fields, query, &mut search)
+    };
+    let needs_all = query.sort.is_some() || query.descending || query.include_count;
     let has_pending = query.after.is_none() && offset == 0 && query.kind != Some(ItemKind::Supply);
-    let pending = (state.pending_tasks().take_while(|_| has_pending))
-        .filter(|(id, _)| state.get_slot(id.as_bytes()).is_some_and(|slot| is_found(slot, &mut search)))
+    let pending: BTreeMap<_, _> = (state.pending_tasks().take_while(|_| has_pending))
+        .filter(|(id, task)| {
+            state.get_slot(id.as_bytes()).is_some_and(|slot| is_selected(slot, &task.missing_fields))
+        })
         .map(|(id, task)| (id.to_owned(), task))
         .collect();
     let mut matches: Vec<&Slot> = (state.slots_after(query.after.as_deref().unwrap_or_default()))
-        .filter(|slot| is_shown_as(slot, query.kind))
-        .filter(|slot| passes_filter(slot, &query.filter) && is_found(slot, &mut search))
+        .filter(|slot| is_shown_as(slot, query.kind) && is_selected(slot, &[]))
         .take(if needs_all { usize::MAX } else { offset.saturating_add(limit + 1) })
         .collect();
-    if let Some(name) = &query.sort {
-        sort_slots(&mut matches, name, query.descending);
+    match &query.sort {
+        Some(name) => sort_slots(&mut matches, name, query.descending),
+        None if query.descending => matches.reverse(),
+        None => {}
     }
     let items: Vec<_> = (matches.iter().skip(offset).take(limit))
         .filter_map(|slot| {
             Some(IdentifiedItem { id: slot.id().to_owned(), item: state.get_item(board, slot.id())? })
         })
         .collect();
+    let tags = (items.iter().map(|item| &item.id).chain(pending.keys()).take_while(|_| query.include_tags))
+        .filter_map(|id| Some((id.clone(), state.get_slot(id.as_bytes())?.compute_tags(board))))
+        .collect();
     Ok(ItemPage {
+        tags,
         next: items
             .last()
             .filter(|_| matches.len() > offset.saturating_add(limit))
@@ -177,36 +204,47 @@ fn find_field<'a>(data: &SlotData<'a>, name: &str) -> ValueRef<'a> {
     list_fields(data).find(|field| field.0 == name.as_bytes()).map_or(ValueRef::Null, |(_, value)| value)
 }
 
-/// Values are equal if they sort together, so `2` matches `2.0` and `open` matches `Open`.
-fn passes_filter(slot: &Slot, filter: &BTreeMap<String, Option<Value>>) -> bool {
-    filter.iter().all(|(name, expected)| {
-        let expected = expected.as_ref().map_or(ValueRef::Null, Value::as_ref);
-        SortKey::new(find_field(&slot.parse(), name)) == SortKey::new(expected)
+fn find_count(data: &SlotData<'_>, name: &str) -> Option<ValueRef<'static>> {
+    let counter = data.counters.iter().find(|counter| counter.name == name.as_bytes());
+    counter.map(|counter| ValueRef::Int(counter.value()))
+}
+
+/// `2` matches `2.0` and `open` matches `Open`, but `Hùng` does not match `Hưng`. Each of `missing_fields` may match.
+fn passes_filter(slot: &Slot, missing_fields: &[String], filter: &BTreeMap<String, Option<Value>>) -> bool {
+    filter.iter().filter(|(name, _)| !missing_fields.contains(name)).all(|(name, expected)| {
+        let expected = SortKey::new(expected.as_ref().map_or(ValueRef::Null, Value::as_ref), Accents::Keep);
+        let data = slot.parse();
+        let mut values = [find_field(&data, name)].into_iter().chain(find_count(&data, name));
+        values.any(|value| SortKey::new(value, Accents::Keep) == expected)
     })
 }
 
-/// Applies `search` to the id, the field values and the counts of `slot`.
-fn is_found(slot: &Slot, search: &mut Search) -> bool {
+/// Applies `search` to the id, the counts and the field values of `slot`, except the outdated ones of `missing_fields`.
+fn is_found(slot: &Slot, missing_fields: &[String], query: &ItemsQuery, search: &mut Search) -> bool {
     if search.is_empty() {
         return true;
     }
     let data = slot.parse();
-    let values = list_fields(&data).map(|(_, value)| match value {
+    let is_id_skipped = query.skip_generated_ids
+        && data.id.len() == GENERATED_ID_LENGTH
+        && data.id.iter().all(u8::is_ascii_hexdigit)
+        && query.search.as_deref().map(str::trim) != Some(slot.id());
+    let id = (!is_id_skipped).then(|| Cow::Borrowed(slot.id()));
+    let fields =
+        list_fields(&data).filter(|(name, _)| missing_fields.iter().all(|other| other.as_bytes() != *name));
+    let values = fields.map(|(_, value)| match value {
         ValueRef::Text(text) => String::from_utf8_lossy(text),
         other => serde_json::json!(other.to_value()).to_string().into(),
     });
     let counts = data.counters.iter().map(|counter| counter.value().to_string().into());
-    search.is_match([Cow::Borrowed(slot.id())].into_iter().chain(values).chain(counts))
+    search.is_match(id.into_iter().chain(values).chain(counts))
 }
 
 /// The sort is stable, so equal values stay ascending by id.
 fn sort_slots(slots: &mut Vec<&Slot>, name: &str, is_descending: bool) {
     let compute_key = |slot: &Slot| {
         let data = slot.parse();
-        let counter = data.counters.iter().find(|counter| counter.name == name.as_bytes());
-        SortKey::new(
-            counter.map_or_else(|| find_field(&data, name), |counter| ValueRef::Int(counter.value())),
-        )
+        SortKey::new(find_count(&data, name).unwrap_or_else(|| find_field(&data, name)), Accents::Ignore)
     };
     let mut keyed: Vec<_> = slots.drain(..).map(|slot| (compute_key(slot), slot)).collect();
     keyed.sort_by(|(left, _), (right, _)| match (left, right) {
@@ -228,14 +266,14 @@ enum SortKey {
 }
 
 impl SortKey {
-    fn new(value: ValueRef<'_>) -> Option<Self> {
+    fn new(value: ValueRef<'_>, accents: Accents) -> Option<Self> {
         Some(match value {
             ValueRef::Null => return None,
             ValueRef::Bool(value) => Self::Bool(value),
             ValueRef::Int(value) => Self::Number(value as f64, value.into()),
             ValueRef::UInt(value) => Self::Number(value as f64, value.into()),
             ValueRef::Float(bits) => Self::Number(f64::from_bits(bits), f64::from_bits(bits) as i128),
-            ValueRef::Text(text) => Self::Text(fold_text(&String::from_utf8_lossy(text), Accents::Ignore)),
+            ValueRef::Text(text) => Self::Text(fold_text(&String::from_utf8_lossy(text), accents)),
         })
     }
 }

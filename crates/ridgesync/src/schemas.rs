@@ -71,6 +71,15 @@ pub struct PendingTask {
     waiting_for: Vec<String>,
 }
 
+/// Opaque texts for `if_match`.
+#[derive(ToSchema)]
+pub struct ItemTags {
+    /// Differs between items with one id, and is unchanged by edits.
+    identity: String,
+    /// Also changes with each field value and count.
+    version: String,
+}
+
 /// A task, or a supply if it has counters.
 #[derive(ToSchema)]
 pub struct Item {

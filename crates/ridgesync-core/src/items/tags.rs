@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::succession::FIRST_SUCCESSOR_GENERATION;
 use super::{Birth, BoardMap, Slot};
 use crate::BoardId;
 use crate::serialization::compute_hash;
@@ -15,7 +16,20 @@ pub struct ItemTags {
     pub version: String,
 }
 
+impl Birth {
+    /// Whether a move from `board` gave this birth to a task that had none. Clients see both as one task.
+    pub fn is_successor_on(self, board: BoardId) -> bool {
+        self.board() == Some(board) && self.generation() >= FIRST_SUCCESSOR_GENERATION
+    }
+}
+
 impl Slot {
+    /// Whether an archive of release 0.4 has made the delete of this task final, and no move has overruled that.
+    pub fn is_finally_deleted(&self) -> bool {
+        let data = self.parse();
+        data.content.find_final_delete().is_some() && data.location().is_some_and(|key| key.board.is_none())
+    }
+
     /// The tags of this slot of `board`.
     pub fn compute_tags(&self, board: BoardId) -> ItemTags {
         let (identity, mut values) = (self.compute_identity(board), Vec::new());

@@ -4,7 +4,7 @@ use super::{Replica, RequestOutcome};
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
-use crate::items::{Operation, build_slices_at};
+use crate::items::{BoardUpdate, Operation, OperationError, build_slices_at};
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
@@ -118,6 +118,68 @@ impl<S: Store> Replica<S> {
             }
             Ok(build_slices_at(&state.boards, operations, stamp, now.wall_s)?)
         })
+    }
+
+    /// Fails unless each of `tags` is one of the [`ItemTags`](crate::items::ItemTags) of the item that the operation
+    /// with the same index names. It passes if `request_id` has an outcome, since the write then only returns that.
+    pub fn check_item_tags(
+        &mut self,
+        operations: &[Operation],
+        tags: &[String],
+        request_id: Option<&str>,
+    ) -> Result<(), ReplicaError> {
+        if tags.is_empty() || self.has_outcome(request_id)? {
+            return Ok(());
+        }
+        if tags.len() > operations.len() {
+            let (tag_count, operation_count) = (tags.len(), operations.len());
+            let message = format!("if_match has {tag_count} tags, but ops has {operation_count} operations");
+            return Err(ReplicaError::InvalidRequest(message));
+        }
+        self.run_staged(Self::repair_inconsistent_tasks)?;
+        for ((board, item), tag) in operations.iter().map(Operation::target).zip(tags) {
+            let Some(slot) = self.state.get_board(board)?.get_slot(item.as_bytes()) else {
+                return Err(OperationError::ItemNotFound { board, item: item.into() }.into());
+            };
+            let actual = slot.compute_tags(board);
+            if ![&actual.identity, &actual.version].contains(&tag) {
+                return Err(ReplicaError::PreconditionFailed(format!(
+                    "item {item:?} on board {board} has identity {} and version {}, expected {tag:.100?}",
+                    actual.identity, actual.version
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless the active `board` has the properties that `expected` gives, or `request_id` has an outcome.
+    pub fn check_board_properties(
+        &mut self,
+        board: BoardId,
+        expected: BoardUpdate<'_>,
+        request_id: Option<&str>,
+    ) -> Result<(), ReplicaError> {
+        if expected == BoardUpdate::default() || self.has_outcome(request_id)? {
+            return Ok(());
+        }
+        let slots = self.state.get_board(board)?;
+        // `names` follows a staged rename only at the flush.
+        let renamed = slots.list_updates().find_map(|(_, update)| update.name);
+        let name = renamed.or_else(|| self.state.names.get(&board).map(|name| &**name));
+        let actual =
+            BoardUpdate { name: expected.name.and(name), closed: expected.closed.map(|_| slots.is_closed()) };
+        if actual == expected {
+            return Ok(());
+        }
+        Err(ReplicaError::PreconditionFailed(format!(
+            "board {board} has name {:?} and closed {}, which differs from if_name or if_closed",
+            name.unwrap_or_default(),
+            slots.is_closed()
+        )))
+    }
+
+    fn has_outcome(&mut self, request_id: Option<&str>) -> Result<bool, ReplicaError> {
+        Ok(request_id.map(|request_id| self.find_request(request_id)).transpose()?.flatten().is_some())
     }
 
     /// Stages the slices that `build` returns for the state and the entry's stamp, unless `request_id` is known.

@@ -5,7 +5,7 @@ use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{DeviceId, View};
 
 use super::operations::{describe_entry, list_edits};
-use super::scan::{collect_in_parallel, read_page};
+use super::scan::{collect_in_parallel, has_complete_log, read_page};
 use super::types::{DeviceChanges, DeviceChangesQuery, HistoryCursor};
 
 /// Reads the visible transactions of `device` on the active boards.
@@ -29,5 +29,5 @@ pub(crate) fn read_device_changes(
     cursors.sort();
     let (entries, next) = read_page(reader, &cursors, limit)?;
     let changes = entries.iter().map(|entry| describe_entry(view, entry.as_ref(), |_, _| true).0).collect();
-    Ok(DeviceChanges { changes, next, is_complete: view.is_archive() && dots.is_subset(view.whole_dots()) })
+    Ok(DeviceChanges { changes, next, is_complete: has_complete_log(view) })
 }

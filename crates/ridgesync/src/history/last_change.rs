@@ -1,38 +1,54 @@
 //! Finds the transaction that last changed an item. A tablet's log has gaps, so the answer is checked against the item.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use ridgesync_core::items::find_wall_s;
+use ridgesync_core::items::{Effect, SliceOperation, SlotData, find_wall_s};
 use ridgesync_core::store::{StoreError, StoreReader};
-use ridgesync_core::{BoardId, Dot, Stamp, View};
+use ridgesync_core::{BoardId, Dot, DotSet, Stamp, View};
 
 use super::index::HistoryIndex;
-use super::item::find_postings;
-use super::operations::list_edits;
+use super::lineage::Lineages;
+use super::operations::{hash_birth, list_edits, list_moved_fields};
 use super::scan::read_page;
-use super::types::HistoryCursor;
 
 /// The entries that are read at once. The first usually decides.
 const PAGE_LENGTH: usize = 8;
 
-/// The latest transaction of which the item shows an effect, and its wall time, unless the item has a later stamp that
-/// no entry in the log wrote.
+/// The effects on an item that no entry read so far has written.
+struct UnexplainedEffects<'a> {
+    stamps: BTreeSet<Stamp>,
+    /// The sum of the additions to each counter.
+    sums: BTreeMap<&'a [u8], i128>,
+}
+
+/// The latest transaction of which the item shows an effect, and its wall time, unless the item shows an effect that
+/// may be later and that no entry in the log wrote.
+///
+/// `list_later_transactions` gives the transactions on `board` that became visible with or after one, if all are known.
 pub(crate) fn find_last_change(
     view: &View,
     reader: &(dyn StoreReader + Sync),
     index: &HistoryIndex,
     (board, item): (BoardId, &str),
     now_s: u64,
+    list_later_transactions: impl Fn(Dot) -> Option<DotSet>,
 ) -> Result<Option<(Dot, u64)>, StoreError> {
     let Some(slot) = view.boards().get(&board).and_then(|state| state.get_slot(item.as_bytes())) else {
         return Ok(None);
     };
     let data = slot.parse();
-    let postings = find_postings(view, reader, index, board, data.id, &[])?.into_values().flatten();
-    let cursors: BTreeSet<_> =
-        postings.map(|posting| HistoryCursor { stamp: posting.stamp, dot: posting.dot }).collect();
-    let cursors: Vec<_> = cursors.into_iter().rev().collect();
-    let mut unexplained: BTreeSet<Stamp> = data.list_stamps().collect();
+    let lineages = Lineages::find(view, reader, index, (board, data.id), &[])?;
+    let lineage = lineages.get_lineage((board, hash_birth(data.birth)));
+    let mut cursors = lineages.list_cursors(|other| Some(other) == lineage);
+    cursors.reverse();
+    let has_later_entries = |dot| -> Result<bool, StoreError> {
+        let Some(later) = list_later_transactions(dot) else { return Ok(false) };
+        let (later, mut stored_count) = (later.intersection(view.visible_cut()), 0);
+        reader.scan_dots(&later, &mut |_| stored_count += 1)?;
+        Ok(stored_count == later.count_dots())
+    };
+    let has_all_entries = view.is_archive() && view.visible_cut().is_subset(view.whole_dots());
+    let mut unexplained = UnexplainedEffects::new(&data);
     let (mut latest, mut remaining) = (None, &cursors[..]);
     while !remaining.is_empty() {
         let (entries, last_read) = read_page(reader, remaining, PAGE_LENGTH)?;
@@ -40,14 +56,25 @@ pub(crate) fn find_last_change(
             last_read.map_or(&[], |last| &remaining[remaining.partition_point(|cursor| *cursor >= last)..]);
         for entry in &entries {
             let edits = list_edits(entry.as_ref(), |board| view.boards().contains_key(&board));
-            for (_, operation) in
-                edits.filter(|(board, edit)| data.shows_operation(*board, entry.stamp, edit))
-            {
+            for (board, mut operation) in edits.filter(|(_, edit)| edit.item == data.id) {
+                if lineages.get_lineage((board, hash_birth(operation.birth))) != lineage {
+                    continue;
+                }
+                // A task that a move has given a birth shows the edits from before that too.
+                operation.birth = data.birth;
+                if !data.shows_operation(board, entry.stamp, &operation) {
+                    continue;
+                }
                 let (stamp, wall_s) = (operation.get_stamp(entry.stamp), find_wall_s(entry.as_ref()));
-                unexplained.remove(&stamp);
+                unexplained.remove_operation(stamp, &operation);
                 // A time in the future does not show that the writes with lower stamps were earlier.
                 if latest.is_none() && wall_s <= now_s {
-                    unexplained.retain(|other| *other > stamp);
+                    if has_all_entries || has_later_entries(entry.dot)? {
+                        unexplained.stamps.retain(|other| *other > stamp);
+                        unexplained.sums.clear();
+                    } else {
+                        unexplained.remove_arrivals(&data, stamp);
+                    }
                 }
                 latest = latest.or(Some((entry.dot, wall_s)));
             }
@@ -57,4 +84,38 @@ pub(crate) fn find_last_change(
         }
     }
     Ok(None)
+}
+
+impl<'a> UnexplainedEffects<'a> {
+    fn new(data: &SlotData<'a>) -> Self {
+        let sums = data.counters.iter().map(|counter| (counter.name, counter.sum));
+        Self { stamps: data.list_stamps().collect(), sums: sums.collect() }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.stamps.is_empty() && self.sums.values().all(|sum| *sum == 0)
+    }
+
+    /// Removes the effects of `operation`, which writes `stamp`, and the writes that it is known to follow.
+    fn remove_operation(&mut self, stamp: Stamp, operation: &SliceOperation<'_>) {
+        for stamp in list_moved_fields(operation).iter().map(|field| field.stamp).chain([stamp]) {
+            self.stamps.remove(&stamp);
+        }
+        if let Effect::Create { deltas, .. } | Effect::Update { deltas, .. } = &operation.effect {
+            for delta in deltas {
+                if let Some(sum) = self.sums.get_mut(delta.name) {
+                    *sum = sum.wrapping_sub(delta.value.into());
+                }
+            }
+        }
+    }
+
+    /// Removes the create and the last move if they are below `stamp`, since neither then follows the write of `stamp`.
+    /// A `set` or an `add` from a slow clock can follow a write and have a lower stamp.
+    fn remove_arrivals(&mut self, data: &SlotData<'_>, stamp: Stamp) {
+        let arrivals = data.location().map(|key| key.stamp).into_iter().chain([data.content.created]);
+        for arrival in arrivals.filter(|arrival| *arrival < stamp) {
+            self.stamps.remove(&arrival);
+        }
+    }
 }

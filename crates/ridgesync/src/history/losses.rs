@@ -8,11 +8,12 @@
 use std::collections::{BTreeMap, HashMap};
 
 use fixedbitset::FixedBitSet;
-use ridgesync_core::items::{Operation, SliceOperation, Value};
+use ridgesync_core::items::{Birth, Operation, SliceOperation, Slot, Value};
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{BoardId, EntryRef, Stamp, View};
 
 use super::causality::CausalSearch;
+use super::lineage::Lineages;
 use super::operations::{copy_text, describe_entry, hash_birth, list_edits, list_moved_fields};
 use super::types::{HistoryChange, LostOperation};
 
@@ -22,12 +23,12 @@ const READ_COUNTS_BY_ROUND: [usize; 3] = [16, 256, usize::MAX];
 /// A change, and what its entry says about the item besides the operations.
 pub(super) struct ItemChange {
     pub change: HistoryChange,
-    /// For each of `change.ops`, which of the items with the id it names.
-    birth_hashes: Vec<u16>,
+    /// For each of `change.ops`, the lineage and the birth hash of its item.
+    items: Vec<(u16, u16)>,
     /// The stamp that the change writes, which decides its conflicts.
     write_stamp: Stamp,
-    /// Each field that a move carried, and the stamp of its write.
-    moved_fields: Vec<((u16, Register), Stamp)>,
+    /// Each field that a move carried, with the stamp of its write and its value.
+    moved_fields: Vec<((u16, Register), Stamp, Option<Value>)>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -39,35 +40,40 @@ enum Register {
 
 struct Write {
     change_index: usize,
+    birth_hash: u16,
     /// `None` for a removed field and for a deleted item.
     value: Option<Value>,
     operation: Operation,
 }
 
-/// The writes of each register of each birth, in the order in which they override each other.
+/// The writes of each register of each lineage, in the order in which they override each other.
 type Registers = BTreeMap<(u16, Register), Vec<Write>>;
 
 impl ItemChange {
-    /// Describes the edits of `entry` that satisfy `is_selected`.
-    pub(super) fn new(
-        view: &View,
-        entry: EntryRef<'_>,
-        is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
-    ) -> Self {
-        let (change, birth_hashes) = describe_entry(view, entry, &is_selected);
+    /// Describes the edits of `entry` on the slots of `lineages`, which have `id`.
+    pub(super) fn new(view: &View, entry: EntryRef<'_>, id: &[u8], lineages: &Lineages<'_>) -> Self {
+        let get_lineage = |board: BoardId, operation: &SliceOperation<'_>| {
+            (operation.item == id)
+                .then(|| lineages.get_lineage((board, hash_birth(operation.birth))))
+                .flatten()
+        };
+        let (change, slots) =
+            describe_entry(view, entry, |board, operation| get_lineage(board, operation).is_some());
+        let items =
+            slots.into_iter().filter_map(|slot| Some((lineages.get_lineage(slot)?, slot.1))).collect();
         let (mut write_stamp, mut moved_fields) = (entry.stamp, Vec::new());
-        for (_, operation) in
-            list_edits(entry, |_| true).filter(|(board, operation)| is_selected(*board, operation))
-        {
+        for (board, operation) in list_edits(entry, |_| true) {
+            let Some(lineage) = get_lineage(board, &operation) else { continue };
             write_stamp = operation.get_stamp(entry.stamp);
             for field in list_moved_fields(&operation) {
                 moved_fields.push((
-                    (hash_birth(operation.birth), Register::Field(copy_text(field.name))),
+                    (lineage, Register::Field(copy_text(field.name))),
                     field.stamp,
+                    field.value.to_value(),
                 ));
             }
         }
-        Self { change, birth_hashes, write_stamp, moved_fields }
+        Self { change, items, write_stamp, moved_fields }
     }
 }
 
@@ -75,17 +81,18 @@ impl ItemChange {
 /// `has_first` and `has_last` say whether `changes` reaches the start and the end of the item's history.
 pub(super) fn mark_losses(
     changes: &mut [ItemChange],
+    lineages: &Lineages<'_>,
     page_length: usize,
     has_first: bool,
     has_last: bool,
     search: &mut CausalSearch<'_>,
 ) -> Result<(), StoreError> {
-    let registers = collect_registers(changes);
+    let mut registers = collect_registers(changes);
+    sort_writes(&mut registers, changes, lineages, has_last);
     let ancestors = find_proven_ancestors(changes, &registers, has_first);
     let mut candidates = Vec::new();
-    for ((birth_hash, register), writes) in &registers {
-        let last_location =
-            registers.get(&(*birth_hash, Register::Location)).and_then(|writes| writes.last());
+    for ((lineage, register), writes) in &registers {
+        let last_location = registers.get(&(*lineage, Register::Location)).and_then(|writes| writes.last());
         let delete = last_location.filter(|write| write.value.is_none() && *register != Register::Location);
         for (index, write) in writes.iter().enumerate().filter(|(_, write)| write.change_index < page_length)
         {
@@ -136,10 +143,11 @@ pub(super) fn mark_losses(
 
 fn collect_registers(changes: &[ItemChange]) -> Registers {
     let mut registers = Registers::new();
-    for (change_index, ItemChange { change, birth_hashes, .. }) in changes.iter().enumerate() {
-        for (operation, birth_hash) in change.ops.iter().zip(birth_hashes) {
+    for (change_index, ItemChange { change, items, .. }) in changes.iter().enumerate() {
+        for (operation, &(lineage, birth_hash)) in change.ops.iter().zip(items) {
             let mut add_write = |register, value, operation| {
-                registers.entry((*birth_hash, register)).or_default().push(Write {
+                registers.entry((lineage, register)).or_default().push(Write {
+                    birth_hash,
                     change_index,
                     value,
                     operation,
@@ -172,16 +180,55 @@ fn collect_registers(changes: &[ItemChange]) -> Registers {
             }
         }
     }
-    // Among equal stamps the greater value wins.
-    for writes in registers.values_mut() {
-        writes.sort_by(|left, right| {
-            let get_stamp = |write: &Write| changes[write.change_index].write_stamp;
-            let [left_value, right_value] =
-                [left, right].map(|write| write.value.as_ref().map(Value::as_ref));
-            (get_stamp(left), left_value).cmp(&(get_stamp(right), right_value))
-        });
-    }
     registers
+}
+
+/// Sorts the writes of each register as the merge ranks them. A repair can change a rank, and is no part of `changes`,
+/// so the merged state of the item decides wherever it can.
+fn sort_writes(registers: &mut Registers, changes: &[ItemChange], lineages: &Lineages<'_>, has_last: bool) {
+    let mut last_moves = BTreeMap::<_, Stamp>::new();
+    for change in changes {
+        for (key, stamp, value) in &change.moved_fields {
+            let last_move = last_moves.entry((key, *stamp, value.as_ref().map(Value::as_ref))).or_default();
+            *last_move = change.write_stamp.max(*last_move);
+        }
+    }
+    let (unknown_birth, mut states) = (hash_birth(Birth::Unknown), HashMap::new());
+    for (key @ (lineage, register), writes) in registers {
+        let shown = states
+            .entry(*lineage)
+            .or_insert_with(|| lineages.list_slots(*lineage).find(|slot| slot.is_located()).map(Slot::parse));
+        let shown_birth = shown.as_ref().map(|data| hash_birth(data.birth));
+        let shown_field = match (register, &shown) {
+            (Register::Field(name), Some(data)) => {
+                data.content.fields.iter().find(|field| field.name == name.as_bytes())
+            }
+            _ => None,
+        };
+        let shown_write = shown_field.map(|field| (field.stamp, field.value.to_value()));
+        let compute_rank = |write: &Write| {
+            let stamp = changes[write.change_index].write_stamp;
+            // The move that gives a task its birth beats every move and delete of the task without one.
+            let has_birth = *register == Register::Location && write.birth_hash != unknown_birth;
+            let is_shown =
+                shown_write.as_ref().is_some_and(|shown| (shown.0, &shown.1) == (stamp, &write.value));
+            let last_move = last_moves.get(&(key, stamp, write.value.as_ref().map(Value::as_ref))).copied();
+            (has_birth, has_birth && Some(write.birth_hash) == shown_birth, stamp, is_shown, last_move)
+        };
+        writes.sort_by(|left, right| {
+            let [left, right] =
+                [left, right].map(|write| (compute_rank(write), write.value.as_ref().map(Value::as_ref)));
+            left.cmp(&right)
+        });
+        if *register == Register::Location
+            && has_last
+            && shown.is_none()
+            && lineages.list_slots(*lineage).any(Slot::is_finally_deleted)
+            && let Some(delete_index) = writes.iter().rposition(|write| write.value.is_none())
+        {
+            writes[delete_index..].rotate_left(1);
+        }
+    }
 }
 
 /// For each change, the earlier ones that its author must have seen: those of the same writer, the only arrival of the
@@ -189,12 +236,11 @@ fn collect_registers(changes: &[ItemChange]) -> Registers {
 fn find_proven_ancestors(changes: &[ItemChange], registers: &Registers, has_first: bool) -> Vec<FixedBitSet> {
     let mut ancestors: Vec<FixedBitSet> = Vec::with_capacity(changes.len());
     let (mut last_by_writer, mut arrivals) = (HashMap::new(), HashMap::<_, Vec<usize>>::new());
-    for (index, ItemChange { change, birth_hashes, write_stamp, moved_fields }) in changes.iter().enumerate()
-    {
+    for (index, ItemChange { change, items, write_stamp, moved_fields }) in changes.iter().enumerate() {
         let mut parents = Vec::from_iter(last_by_writer.insert(change.transaction.writer, index));
         let mut destinations = Vec::new();
-        for (operation, &birth_hash) in change.ops.iter().zip(birth_hashes) {
-            let slot = (birth_hash, operation.target().0);
+        for (operation, &(lineage, _)) in change.ops.iter().zip(items) {
+            let slot = (lineage, operation.target().0);
             let is_arrival = matches!(operation, Operation::Create { .. }) || destinations.contains(&slot);
             if has_first
                 && !is_arrival
@@ -203,11 +249,11 @@ fn find_proven_ancestors(changes: &[ItemChange], registers: &Registers, has_firs
                 parents.push(arrival);
             }
             if let Operation::Create { board, .. } | Operation::Move { to: board, .. } = *operation {
-                destinations.push((birth_hash, board));
+                destinations.push((lineage, board));
             }
         }
         destinations.into_iter().for_each(|slot| arrivals.entry(slot).or_default().push(index));
-        for (register, stamp) in moved_fields.iter().filter(|(_, stamp)| stamp < write_stamp) {
+        for (register, stamp, _) in moved_fields.iter().filter(|(_, stamp, _)| stamp < write_stamp) {
             let writes = registers.get(register).map_or(&[][..], Vec::as_slice);
             let get_stamp = |write: &Write| changes[write.change_index].write_stamp;
             let start = writes.partition_point(|write| get_stamp(write) < *stamp);

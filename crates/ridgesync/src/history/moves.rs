@@ -1,64 +1,128 @@
 //! Finds the transactions of superseded moves.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
-use ridgesync_core::items::{Operation, SliceOperation};
+use ridgesync_core::items::{Effect, SliceOperation, StampedField, ValueRef};
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, DotSet, EntryRef, Stamp, View};
 
 use super::index::HistoryIndex;
-use super::operations::{describe_entry, list_edits};
+use super::operations::{
+    build_change, copy_text, hash_birth, list_edits, list_moved_fields, list_operations,
+};
 use super::posting::hash_id;
 use super::scan::collect_in_parallel;
-use super::segment::PageCache;
-use super::types::HistoryChange;
+use super::segment::{PageCache, Segment};
+use super::types::{HistoryChange, MAX_OTHER_OPERATION_COUNT};
 
-/// The move of `item` to the board `to` at `stamp`.
-#[derive(Clone)]
-pub(crate) struct RecordedMove {
-    pub item: String,
+/// The move of the task whose id without a suffix is `item` to the board `to` at `stamp`.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct RecordedMove<'a> {
+    pub item: &'a [u8],
     pub to: BoardId,
     pub stamp: Stamp,
 }
 
-/// Returns the transaction of each of `moves`, if the log has it. A tablet scans its log once for all of them.
-pub(crate) fn find_moves(
+/// The transaction of a move.
+#[derive(Clone)]
+pub(crate) struct MoveCause {
+    pub change: HistoryChange,
+    /// The title that the move carried.
+    pub title: Option<String>,
+}
+
+/// Returns the transaction of each of `moves` that the log has. It parses each entry at most twice.
+pub(crate) fn find_moves<'a>(
     view: &View,
     reader: &(dyn StoreReader + Sync),
     index: &HistoryIndex,
-    moves: &[RecordedMove],
-) -> Result<Vec<Option<HistoryChange>>, StoreError> {
-    let (contents, mut postings) = (index.get_contents(), Vec::new());
-    for segment in &contents.segments {
-        let mut cache = PageCache::new();
+    moves: &HashSet<RecordedMove<'a>>,
+) -> Result<HashMap<RecordedMove<'a>, MoveCause>, StoreError> {
+    let candidates = loop {
+        let contents = index.get_contents();
+        match find_indexed_moves(&contents.segments, moves) {
+            Ok(dots) => break view.visible_cut().difference(&contents.dots.difference(&dots)),
+            // The segment is damaged, or a merge has removed it.
+            Err(segment) => index.replace_segments(&[segment], None),
+        }
+    };
+    let moves = Vec::from_iter(moves.iter().copied());
+    let indexes: HashMap<_, _> = moves.iter().copied().zip(0..).collect();
+    let causes =
+        collect_in_parallel(reader, &candidates, |entry, output| push_causes(view, entry, &indexes, output))?;
+    Ok(causes.into_iter().map(|(index, cause)| (moves[index], cause)).collect())
+}
+
+/// The text of the field `title`, or else of `name`.
+pub(crate) fn find_title(fields: &[StampedField<'_>]) -> Option<String> {
+    fields.iter().rev().find_map(|field| match (field.name, field.value) {
+        (b"title" | b"name", ValueRef::Text(text)) => Some(copy_text(text)),
+        _ => None,
+    })
+}
+
+/// The entries in `segments` that may have one of `moves`. Fails with a segment that cannot be read.
+fn find_indexed_moves(
+    segments: &[Arc<Segment>],
+    moves: &HashSet<RecordedMove<'_>>,
+) -> Result<DotSet, Arc<Segment>> {
+    let (mut dots, mut postings) = (Vec::new(), Vec::new());
+    for segment in segments {
         for recorded in moves {
-            // An item's history repairs a segment that cannot be read. Here it only leaves a move unexplained.
-            segment
-                .find_postings(hash_id(recorded.item.as_bytes()), recorded.to, &mut cache, &mut postings)
-                .ok();
+            (segment.find_postings(
+                hash_id(recorded.item),
+                recorded.to,
+                &mut PageCache::new(),
+                &mut postings,
+            ))
+            .map_err(|_| segment.clone())?;
+            // An entry's stamp exceeds that of its move if the author had seen a write from a clock that is ahead.
+            postings
+                .retain(|posting| posting.linked_board != posting.board && posting.stamp >= recorded.stamp);
+            dots.extend(postings.drain(..).map(|posting| posting.dot));
         }
     }
-    let stamps: HashSet<Stamp> = moves.iter().map(|recorded| recorded.stamp).collect();
-    let indexed: DotSet = postings
-        .iter()
-        .filter(|posting| stamps.contains(&posting.stamp))
-        .map(|posting| posting.dot)
-        .collect();
-    let candidates = view.visible_cut().difference(&contents.dots).union(&indexed);
-    let list_stamps = |entry: EntryRef<'_>| {
-        let edits = list_edits(entry, |board| view.boards().contains_key(&board));
-        edits.map(|(_, operation)| operation.get_stamp(entry.stamp)).collect::<Vec<_>>().into_iter()
+    Ok(dots.into_iter().collect())
+}
+
+/// Appends a cause for each move of `entry` that is in `indexes`, with its value there.
+fn push_causes(
+    view: &View,
+    entry: EntryRef<'_>,
+    indexes: &HashMap<RecordedMove<'_>, usize>,
+    output: &mut Vec<(usize, MoveCause)>,
+) {
+    let find_index = |board, edit: &SliceOperation<'_>| {
+        let to = match edit.effect {
+            Effect::MoveOut { to, .. } => to,
+            Effect::MoveIn { .. } => board,
+            _ => return None,
+        };
+        indexes.get(&RecordedMove { item: edit.item, to, stamp: edit.get_stamp(entry.stamp) }).copied()
     };
-    let entries = collect_in_parallel(reader, &candidates, |entry, output| {
-        output.extend(list_stamps(entry).any(|stamp| stamps.contains(&stamp)).then(|| entry.to_entry()))
-    })?;
-    let find_move = |recorded: &RecordedMove| {
-        let is_selected = |_, operation: &SliceOperation<'_>| operation.item == recorded.item.as_bytes();
-        let is_move =
-            |operation: &Operation| matches!(operation, Operation::Move { to, .. } if *to == recorded.to);
-        (entries.iter().filter(|entry| list_stamps(entry.as_ref()).any(|stamp| stamp == recorded.stamp)))
-            .map(|entry| describe_entry(view, entry.as_ref(), is_selected).0)
-            .find(|change| change.ops.iter().any(is_move))
-    };
-    Ok(moves.iter().map(find_move).collect())
+    let (mut indexes_by_slot, mut titles) = (HashMap::new(), HashMap::new());
+    for (board, edit) in list_edits(entry, |board| view.boards().contains_key(&board)) {
+        if let Some(index) = find_index(board, &edit) {
+            indexes_by_slot.insert((edit.item, (board, hash_birth(edit.birth))), index);
+            titles.extend(find_title(list_moved_fields(&edit)).map(|title| (index, title)));
+        }
+    }
+    if indexes_by_slot.is_empty() {
+        return;
+    }
+    let (operations, _) = list_operations(view, entry, |_, _| true);
+    let mut positions_by_index = HashMap::<_, Vec<_>>::new();
+    for (position, (operation, slot)) in operations.iter().enumerate() {
+        if let Some(&index) = indexes_by_slot.get(&(operation.target().1.as_bytes(), *slot)) {
+            positions_by_index.entry(index).or_default().push(position);
+        }
+    }
+    for (index, positions) in positions_by_index {
+        let ops = positions.iter().map(|&position| operations[position].clone()).collect();
+        let others = (0..operations.len()).filter(|position| !positions.contains(position));
+        let other_ops = others.take(MAX_OTHER_OPERATION_COUNT).map(|position| operations[position].0.clone());
+        let (change, _) = build_change(entry, ops, other_ops.collect(), operations.len() - positions.len());
+        output.push((index, MoveCause { change, title: titles.remove(&index) }));
+    }
 }

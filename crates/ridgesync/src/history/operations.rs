@@ -1,16 +1,20 @@
 //! Reads an entry's slices as the operations that a client would have sent.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use ridgesync_core::items::{
     Amount, Birth, Effect, Field, Operation, SliceOperation, StampedField, find_wall_s, parse_slice,
 };
 use ridgesync_core::{BoardId, EntryRef, View};
 
+use super::lineage::SlotKey;
 use super::types::{HistoryChange, MAX_OTHER_OPERATION_COUNT};
 
 /// The source board of each move of one entry, by destination, item id and birth.
 pub(super) type MoveSources<'a> = HashMap<(BoardId, &'a [u8], u16), BoardId>;
+
+/// The names of the board properties that hold the fingerprints of a closing start with this.
+const FINGERPRINTS_PREFIX: &[u8] = b"closed items ";
 
 /// The operations of `entry` on the boards that satisfy `is_board_selected`. Repairs are not edits.
 pub(super) fn list_edits<'a>(
@@ -58,33 +62,69 @@ pub(super) fn find_linked_board<'a>(
 }
 
 /// Describes the edits of `entry` on the active boards of `view`. Those that satisfy `is_selected` are its `ops`.
-/// Also returns the birth hash of the item of each of those.
+/// Also returns the slot that each of those changes.
 pub(super) fn describe_entry(
     view: &View,
     entry: EntryRef<'_>,
     is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
-) -> (HistoryChange, Vec<u16>) {
+) -> (HistoryChange, Vec<SlotKey>) {
+    let (ops, others) = list_operations(view, entry, is_selected);
+    build_change(entry, ops, others.operations, others.count)
+}
+
+/// The edits of `entry` on the active boards of `view` that satisfy `is_selected`, with their slots, and the others.
+pub(super) fn list_operations(
+    view: &View,
+    entry: EntryRef<'_>,
+    is_selected: impl Fn(BoardId, &SliceOperation<'_>) -> bool,
+) -> (Vec<(Operation, SlotKey)>, OperationList) {
     let is_active = |board| view.boards().contains_key(&board);
     let (mut ops, mut other_ops) =
         (OperationList::new(usize::MAX), OperationList::new(MAX_OTHER_OPERATION_COUNT));
-    let (mut sources, mut birth_hashes) = (None, Vec::new());
+    let (mut sources, mut successions, mut slots) = (None, None, Vec::new());
     for (board, operation) in list_edits(entry, is_active) {
         let linked_board = find_linked_board(entry, board, &operation, &mut sources);
-        // The destination's half describes the move, unless this device does not store that board.
-        if !matches!(operation.effect, Effect::MoveOut { to, .. } if is_active(to)) {
+        let is_omitted = match operation.effect {
+            // The destination's half describes the move, unless this device does not store that board.
+            Effect::MoveOut { to, .. } => is_active(to),
+            Effect::Delete { .. } if operation.birth == Birth::Unknown => {
+                successions.get_or_insert_with(|| list_successions(entry)).contains(&(board, operation.item))
+            }
+            _ => false,
+        };
+        if !is_omitted {
             let output = if is_selected(board, &operation) { &mut ops } else { &mut other_ops };
             push_operations(entry, board, linked_board, &operation, output);
-            birth_hashes.resize_with(ops.count, || hash_birth(operation.birth));
+            slots.resize_with(ops.count, || (board, hash_birth(operation.birth)));
         }
     }
+    (ops.operations.into_iter().zip(slots).collect(), other_ops)
+}
+
+/// The source and the id of each move in `entry` that may give its task a birth, and so delete the slot without one.
+fn list_successions(entry: EntryRef<'_>) -> HashSet<(BoardId, &[u8])> {
+    list_edits(entry, |_| true)
+        .filter(|(board, edit)| {
+            matches!(edit.effect, Effect::MoveOut { .. }) && edit.birth.is_successor_on(*board)
+        })
+        .map(|(board, edit)| (board, edit.item))
+        .collect()
+}
+
+/// The change of `entry` with these operations, and the slot of each of its `ops`.
+pub(super) fn build_change(
+    entry: EntryRef<'_>,
+    mut ops: Vec<(Operation, SlotKey)>,
+    other_ops: Vec<Operation>,
+    other_op_count: usize,
+) -> (HistoryChange, Vec<SlotKey>) {
     // An item must leave its board before another with its id is created there.
-    let mut ops: Vec<_> = ops.operations.into_iter().zip(birth_hashes).collect();
     ops.sort_by_key(|(operation, _)| match operation {
         Operation::Delete { .. } => 0,
         Operation::Move { .. } => 1,
         _ => 2,
     });
-    let (ops, birth_hashes) = ops.into_iter().unzip();
+    let (ops, slots) = ops.into_iter().unzip();
     let change = HistoryChange {
         transaction: entry.dot,
         stamp: entry.stamp,
@@ -92,18 +132,18 @@ pub(super) fn describe_entry(
         device_name: None,
         changed_at_s: find_wall_s(entry),
         ops,
-        other_ops: other_ops.operations,
-        other_op_count: other_ops.count,
+        other_ops,
+        other_op_count,
         lost: Vec::new(),
         is_loss_undetermined: false,
     };
-    (change, birth_hashes)
+    (change, slots)
 }
 
 /// Counts operations, and builds only the first `max_length`, since an import has thousands in one entry.
-struct OperationList {
-    operations: Vec<Operation>,
-    count: usize,
+pub(super) struct OperationList {
+    pub operations: Vec<Operation>,
+    pub count: usize,
     max_length: usize,
 }
 
@@ -155,6 +195,8 @@ fn push_operations(
         Effect::Delete { .. } => output.push_with(|| Operation::Delete { board, item: item() }),
         Effect::Repair { .. } => {}
     }
+    written_fields
+        .retain(|field| !(operation.item.is_empty() && field.name.starts_with(FINGERPRINTS_PREFIX)));
     if !written_fields.is_empty() {
         let fields = written_fields.iter().map(|field| (copy_text(field.name), field.value.to_value()));
         output.push_with(|| Operation::Set { board, item: item(), fields: BTreeMap::from_iter(fields) });

@@ -1,7 +1,7 @@
 //! Reading many entries of the log.
 
 use ridgesync_core::store::{StoreError, StoreReader};
-use ridgesync_core::{Dot, DotSet, Entry, EntryRef};
+use ridgesync_core::{Dot, DotSet, Entry, EntryRef, View};
 
 use super::types::HistoryCursor;
 use crate::config::get_core_count;
@@ -13,6 +13,12 @@ const MIN_DOT_COUNT_PER_THREAD: u32 = 1024;
 const MAX_PAGE_LENGTH: usize = 1 << 20;
 /// The entries of a page that are read at once. Each can have 1 MiB.
 const BATCH_LENGTH: usize = 32;
+
+/// Whether `view` is of an archive that shows, and holds whole, each entry that it knows of.
+pub(super) fn has_complete_log(view: &View) -> bool {
+    let visible = view.visible_cut();
+    view.is_archive() && visible == view.whole_dots() && view.archived_cut().is_subset(visible)
+}
 
 /// Visits the stored entries of `dots` on several threads, and returns what `visit` pushes, in the order of dots.
 pub(super) fn collect_in_parallel<T: Send>(

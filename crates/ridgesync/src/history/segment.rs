@@ -64,8 +64,8 @@ struct StoredPosting {
     birth_hash: u16,
 }
 
-/// The pages of one segment that a query has read, with its postings on one id.
-pub(super) type PageCache = HashMap<usize, Vec<Posting>>;
+/// The postings that a query has read from one segment, by page and id hash.
+pub(super) type PageCache = HashMap<(usize, u32), Vec<Posting>>;
 
 impl Segment {
     /// Writes the `postings` of the entries in `dots` to a new file at `path`.
@@ -130,7 +130,7 @@ impl Segment {
         self.header.ranges.iter().map(|&(writer, first, last)| DotRange { writer, first, last })
     }
 
-    /// Appends the postings of `id_hash` on `board`. All calls with one `cache` must have the same `id_hash`.
+    /// Appends the postings of `id_hash` on `board`.
     pub(super) fn find_postings(
         &self,
         id_hash: u32,
@@ -142,9 +142,9 @@ impl Segment {
         let (key, pages) = ((id_hash, board_index as u32), &self.header.pages);
         let first_page = pages.partition_point(|page| page.first_key < key).saturating_sub(1);
         for page in first_page..pages.partition_point(|page| page.first_key <= key) {
-            let postings = match cache.get(&page) {
+            let postings = match cache.get(&(page, id_hash)) {
                 Some(postings) => postings,
-                None => cache.entry(page).or_insert(self.read_page(page, id_hash)?),
+                None => cache.entry((page, id_hash)).or_insert(self.read_page(page, id_hash)?),
             };
             output.extend(postings.iter().filter(|posting| posting.board == board));
         }

@@ -233,3 +233,15 @@ fn the_search_finds_exactly_the_causal_past_or_says_that_it_ran_out_of_reads() {
     }
     assert_eq!(results.len(), 3);
 }
+
+#[test]
+fn a_cancelled_query_fails_at_its_next_read() {
+    let fleet = RandomFleet::new(1);
+    let (view, cancellation) = (fleet.replicas[0].view(), Default::default());
+    let reader =
+        CancellableReader { reader: &fleet.replicas[0].store().reader(), cancellation: &cancellation };
+    let read_changes = || read_device_changes(&view, &reader, DeviceId(0), &Default::default(), 10);
+    assert_eq!(read_changes().unwrap().changes.len(), TASKS.len());
+    cancellation.cancel();
+    assert!(read_changes().is_err());
+}

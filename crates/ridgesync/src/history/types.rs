@@ -60,7 +60,7 @@ pub struct ItemHistory {
     /// The `before` of the page with older changes, if there are any.
     #[schema(value_type = Option<String>)]
     pub previous: Option<HistoryCursor>,
-    /// Whether this device is an archive whose log has every transaction that it shows.
+    /// Whether this device is an archive that shows, and has in its log, every transaction that it knows of.
     pub is_complete: bool,
 }
 
@@ -72,7 +72,7 @@ pub struct DeviceChanges {
     /// The `after` of the page with later changes, if there are any.
     #[schema(value_type = Option<String>)]
     pub next: Option<HistoryCursor>,
-    /// Whether this device is an archive whose log has every transaction of the device that it shows.
+    /// Whether this device is an archive that shows, and has in its log, every transaction that it knows of.
     pub is_complete: bool,
 }
 

@@ -6,15 +6,15 @@ use axum::Json;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use ridgesync_core::BoardId;
-use ridgesync_core::items::OperationError;
+use ridgesync_core::items::{self, BoardState, OperationError};
 
 use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString};
 use super::types::{
     BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty, FieldList,
-    FieldsQuery, Item, ItemDetail, ItemPage, ItemQuery, ItemsQuery, LastChange, ReplicaSetRequest,
-    TransactionResponse, UpdateBoardRequest,
+    FieldsQuery, Item, ItemDetail, ItemLocation, ItemLocationQuery, ItemPage, ItemQuery, ItemsQuery,
+    LastChange, ReplicaSetRequest, TransactionResponse, UpdateBoardQuery, UpdateBoardRequest,
 };
 use crate::text::Search;
 use crate::{Node, query};
@@ -71,15 +71,18 @@ fn parse_board_ids(text: &str) -> ApiResult<BTreeSet<BoardId>> {
 
 /// Renames, closes or reopens an active board, in one transaction.
 #[utoipa::path(
-    patch, path = "/v1/boards/{board}", params(("board" = String, Path)), request_body = UpdateBoardRequest,
+    patch, path = "/v1/boards/{board}", params(("board" = String, Path), UpdateBoardQuery),
+    request_body = UpdateBoardRequest,
     responses((status = OK, body = TransactionResponse))
 )]
 pub(super) async fn update_board(
     State(node): State<Node>,
     PathId(board): PathId<BoardId>,
+    QueryString(UpdateBoardQuery { if_name, if_closed }): QueryString<UpdateBoardQuery>,
     JsonBody(UpdateBoardRequest { name, closed, request_id }): JsonBody<UpdateBoardRequest>,
 ) -> ApiResult<Json<TransactionResponse>> {
-    Ok(Json(TransactionResponse { id: node.update_board(board, name, closed, request_id).await? }))
+    let id = node.update_board_if(board, (name, closed), (if_name, if_closed), request_id).await?;
+    Ok(Json(TransactionResponse { id }))
 }
 
 /// Joins and leaves boards. Works offline, and is durable on return.
@@ -131,18 +134,52 @@ pub(super) async fn get_item(
     PathId(board): PathId<BoardId>,
     QueryString(ItemQuery { id }): QueryString<ItemQuery>,
 ) -> ApiResult<Json<ItemDetail>> {
-    let state = node.view().get_board(board)?.clone();
-    let find_pending = || {
-        let (_, task) = state.pending_tasks().find(|(other, _)| *other == id)?;
-        Some((Item { fields: task.fields, ..Item::default() }, task.missing_fields))
-    };
-    let shown = state.get_item(board, &id).map(|item| (item, Vec::new()));
-    let Some((item, missing_fields)) = shown.or_else(find_pending) else {
-        return Err(ApiError::new("item_not_found", OperationError::ItemNotFound { board, item: id }));
-    };
-    let last_change = node.find_last_change(board, id.clone()).await?.map(|(transaction, changed_at_s)| {
+    node.view().get_board(board)?;
+    let (view, last_change) = node.find_last_change_with_view(board, id.clone()).await?;
+    let (item, missing_fields) = read_item(view.get_board(board)?, board, &id)?;
+    let last_change = last_change.map(|(transaction, changed_at_s)| {
         let device = transaction.writer.device();
         LastChange { transaction, device, device_name: node.get_peer_name(device), changed_at_s }
     });
     Ok(Json(ItemDetail { id, item, missing_fields, last_change }))
+}
+
+/// Follows an item that the board has shown. Fails with `item_not_found` unless an active board has that same item.
+#[utoipa::path(
+    get, path = "/v1/boards/{board}/item/location", params(("board" = String, Path), ItemLocationQuery),
+    responses((status = OK, body = ItemLocation))
+)]
+pub(super) async fn locate_item(
+    State(node): State<Node>,
+    PathId(board): PathId<BoardId>,
+    QueryString(ItemLocationQuery { id, identity }): QueryString<ItemLocationQuery>,
+) -> ApiResult<Json<ItemLocation>> {
+    run_blocking(move || {
+        let view = node.view();
+        let (board, slot) = items::locate_item(view.boards(), board, &id, &identity)
+            .ok_or_else(|| build_not_found_error(board, &id))?;
+        let (item, missing_fields) = read_item(view.get_board(board)?, board, slot.id())?;
+        Ok(Json(ItemLocation {
+            board,
+            id: slot.id().to_owned(),
+            item,
+            missing_fields,
+            tags: slot.compute_tags(board),
+        }))
+    })
+    .await
+}
+
+/// The shown or pending item `id`, and its missing fields.
+fn read_item(state: &BoardState, board: BoardId, id: &str) -> ApiResult<(Item, Vec<String>)> {
+    let find_pending = || {
+        let (_, task) = state.pending_tasks().find(|(other, _)| *other == id)?;
+        Some((Item { fields: task.fields, ..Item::default() }, task.missing_fields))
+    };
+    let shown = state.get_item(board, id).map(|item| (item, Vec::new()));
+    shown.or_else(find_pending).ok_or_else(|| build_not_found_error(board, id))
+}
+
+fn build_not_found_error(board: BoardId, id: &str) -> ApiError {
+    ApiError::new("item_not_found", OperationError::ItemNotFound { board, item: id.to_owned() })
 }

@@ -1,19 +1,29 @@
 //! The change stream, as server-sent events.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::State;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
-use axum::response::sse::{Event, KeepAlive, Sse};
 use futures_util::{StreamExt, stream};
 use ridgesync_core::{Change, Cursor, DotSet};
 
+use super::cut_json::write_cut;
 use super::error::{ApiError, ApiResult};
 use super::extract::QueryString;
+use super::item_json::{write_json, write_key};
 use super::state::ApiState;
 use super::types::{ChangeEvent, ChangesQuery};
 use crate::{CursorExpired, Subscription};
+
+/// An idle stream gets a comment after this long.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// The chunks of one event. They are written as the socket takes them, so a stalled client holds one.
+type EventChunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 
 /// Streams one event per atomic step of the visible state.
 ///
@@ -38,14 +48,24 @@ pub(super) async fn stream_changes(
     };
     let events = stream::unfold(Some(source), async |source| {
         let mut source = source?;
-        Some(match source.receive_change().await {
-            Ok(change) => (source.build_event(change?.as_ref()), Some(source)),
-            Err(error) => {
-                (Event::default().event("error").json_data(ApiError::from(error).into_body()), None)
+        Some(match tokio::time::timeout(KEEP_ALIVE_INTERVAL, source.receive_change()).await {
+            Ok(Ok(change)) => (source.build_event(change?.as_ref()), Some(source)),
+            Ok(Err(error)) => {
+                let mut event = b"event: error\ndata: ".to_vec();
+                write_json(&mut event, &ApiError::from(error).into_body());
+                (finish_event(event), None)
             }
+            Err(_) => (finish_event(b":".into()), Some(source)),
         })
     });
-    Ok(Sse::new(events.take_until(state.stop.cancelled_owned())).keep_alive(KeepAlive::new()))
+    let chunks = events.take_until(state.stop.cancelled_owned()).flat_map(stream::iter);
+    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
+    Ok((headers, Body::from_stream(chunks.map(Ok::<_, Infallible>))))
+}
+
+fn finish_event(mut event: Vec<u8>) -> EventChunks {
+    event.extend_from_slice(b"\n\n");
+    Box::new(std::iter::once(event))
 }
 
 struct EventSource {
@@ -64,20 +84,23 @@ impl EventSource {
         }
     }
 
-    fn build_event(&mut self, change: &Change) -> Result<Event, axum::Error> {
-        let cut = self.previous_cut.as_mut().map(|previous| {
-            let previous = std::mem::replace(previous, change.cut.clone());
-            change.cut.difference(&previous).last_dots().collect()
-        });
+    fn build_event(&mut self, change: &Change) -> EventChunks {
         let event = ChangeEvent {
             cursor: change.cursor.to_string(),
             transactions: change.transactions.clone(),
             boards: change.boards.clone(),
             replaced_boards: change.replaced_boards.clone(),
             removed_boards: change.removed_boards.clone(),
-            cut,
+            cut: None,
         };
-        Event::default().id(&event.cursor).json_data(event)
+        let mut output = format!("id: {}\ndata: ", event.cursor).into_bytes();
+        write_json(&mut output, &event);
+        let Some(previous) = &mut self.previous_cut else { return finish_event(output) };
+        // The cut goes before the object's closing brace.
+        output.pop();
+        write_key(&mut output, b"cut");
+        let advance = change.cut.difference(&std::mem::replace(previous, change.cut.clone()));
+        Box::new(write_cut(output, advance, b"}\n\n"))
     }
 }
 

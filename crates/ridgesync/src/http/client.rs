@@ -29,7 +29,7 @@ const MAX_IDLE_CONNECTION_COUNT: usize = 32;
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum ClientError {
-    /// The node refused the request, and changed nothing.
+    /// The request was refused. It changed nothing, unless `code` is `outcome_unknown` or `shutting_down`.
     #[error("{message} ({code})")]
     Api {
         /// The HTTP status.
@@ -176,6 +176,19 @@ impl Client {
             preconditions: &'a [Precondition],
             request_id: Option<&'a str>,
         }
+        for (index, operation) in ops.iter().enumerate() {
+            let path = || format!("ops[{index}].fields");
+            match operation {
+                Operation::Create { fields, .. } => {
+                    check_finite(path, fields.iter().map(|(name, value)| (name, Some(value))))?
+                }
+                Operation::Set { fields, .. } => check_finite(path, fields)?,
+                _ => {}
+            }
+        }
+        for (index, precondition) in preconditions.iter().enumerate() {
+            check_finite(|| format!("preconditions[{index}].fields"), &precondition.fields)?;
+        }
         let request = BorrowedRequest { ops, preconditions, request_id };
         Ok(self.send_json::<TransactionResponse>(Method::POST, "/v1/transactions", &request)?.id)
     }
@@ -214,6 +227,7 @@ impl Client {
 
     /// `GET /v1/boards/ID/items`
     pub fn list_items(&self, board: BoardId, query: &ItemsQuery) -> Result<ItemPage> {
+        check_finite(|| "filter".to_owned(), &query.filter)?;
         self.get_json(&format!("/v1/boards/{board}/items?{}", encode_query(query)))
     }
 
@@ -425,6 +439,22 @@ impl Iterator for ChangeStream {
             }
         }
     }
+}
+
+/// Refuses an infinite number or NaN, which JSON would carry as `null`: the removal or the absence of a field.
+fn check_finite<'a>(
+    get_path: impl FnOnce() -> String,
+    fields: impl IntoIterator<Item = (&'a String, impl Into<Option<&'a Value>>)>,
+) -> Result<()> {
+    for (name, value) in fields {
+        if let Some(Value::Float(number)) = value.into()
+            && !number.is_finite()
+        {
+            let message = format!("{}.{name} is {number}: expected a finite number", get_path());
+            return Err(ClientError::Api { status: 400, code: "invalid_request".to_owned(), message });
+        }
+    }
+    Ok(())
 }
 
 fn encode_body(body: &impl Serialize) -> Vec<u8> {

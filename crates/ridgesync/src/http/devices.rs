@@ -7,7 +7,7 @@ use ridgesync_core::Dot;
 use super::blocking::run_blocking;
 use super::error::{ApiError, ApiResult};
 use super::extract::{PathId, QueryString};
-use super::types::{DeviceList, DevicesQuery};
+use super::types::{DeviceList, DevicesQuery, HoldersQuery};
 use crate::text::Search;
 use crate::{Node, TransactionHolders};
 
@@ -28,14 +28,15 @@ pub(super) async fn list_devices(
 
 /// On an archive, lists the devices that store a board of a transaction, by whether they are known to show it.
 #[utoipa::path(
-    get, path = "/v1/transactions/{id}/holders", params(("id" = String, Path)),
+    get, path = "/v1/transactions/{id}/holders", params(("id" = String, Path), HoldersQuery),
     responses((status = OK, body = TransactionHolders))
 )]
 pub(super) async fn list_holders(
     State(node): State<Node>,
     PathId(id): PathId<Dot>,
+    QueryString(HoldersQuery { board }): QueryString<HoldersQuery>,
 ) -> ApiResult<Json<TransactionHolders>> {
     let create_error =
         || ApiError::new("not_found", format!("transaction {id} has not reached this archive"));
-    node.list_holders(id).await?.map(Json).ok_or_else(create_error)
+    node.list_board_holders(id, board).await?.map(Json).ok_or_else(create_error)
 }

@@ -10,6 +10,7 @@ pub mod client;
 mod conflicts;
 mod connections;
 mod console;
+mod cut_json;
 mod devices;
 mod error;
 mod extract;

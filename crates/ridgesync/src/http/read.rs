@@ -4,6 +4,7 @@
 //! thread when the socket can take it, so a stalled client holds one chunk and no thread.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::iter::Peekable;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -14,6 +15,7 @@ use ridgesync_core::items::BoardState;
 use ridgesync_core::{BoardId, View};
 
 use super::blocking::run_blocking;
+use super::cut_json::write_cut;
 use super::error::ApiResult;
 use super::extract::JsonBody;
 use super::item_json::{write_item, write_json, write_key};
@@ -53,16 +55,22 @@ struct SnapshotWriter {
     /// The next item of the first board, if the previous chunk ended inside it.
     resume_id: Option<String>,
     is_started: bool,
+    /// The remaining chunks, once all boards are written and the cut has begun.
+    cut_chunks: Option<Peekable<Box<dyn Iterator<Item = Vec<u8>> + Send>>>,
 }
 
 impl SnapshotWriter {
     fn new(view: View, mut request: ReadRequest) -> ApiResult<Self> {
         let boards = select_boards(&view, request.boards.take())?.into();
-        Ok(Self { view, request, boards, resume_id: None, is_started: false })
+        Ok(Self { view, request, boards, resume_id: None, is_started: false, cut_chunks: None })
     }
 
     /// Returns the next chunk, and the writer unless that chunk is the last.
     fn write_chunk(mut self) -> (Vec<u8>, Option<Self>) {
+        if let Some(chunks) = &mut self.cut_chunks {
+            let (chunk, has_more) = (chunks.next().unwrap_or_default(), chunks.peek().is_some());
+            return (chunk, has_more.then_some(self));
+        }
         let mut output = Vec::with_capacity(if self.is_started { CHUNK_LENGTH + 4096 } else { 4096 });
         if !std::mem::replace(&mut self.is_started, true) {
             output.extend_from_slice(br#"{"boards":{"#);
@@ -101,7 +109,10 @@ impl SnapshotWriter {
         write_json(&mut output, &self.view.cursor().to_string());
         if self.request.include_cut {
             write_key(&mut output, b"cut");
-            write_json(&mut output, &self.view.visible_cut().last_dots().collect::<Vec<_>>());
+            let chunks: Box<dyn Iterator<Item = _> + Send> =
+                Box::new(write_cut(output, self.view.visible_cut().clone(), b"}"));
+            self.cut_chunks = Some(chunks.peekable());
+            return self.write_chunk();
         }
         output.push(b'}');
         (output, None)

@@ -74,6 +74,7 @@ fn build_endpoints() -> OpenApiRouter<ApiState> {
         .routes(routes!(boards::list_items))
         .routes(routes!(boards::list_fields))
         .routes(routes!(boards::get_item))
+        .routes(routes!(boards::locate_item))
         .routes(routes!(history::read_item_history))
         .routes(routes!(history::read_device_changes))
         .routes(routes!(conflicts::list_conflicts))

@@ -7,22 +7,25 @@ use ridgesync_core::Dot;
 use super::error::{ApiError, ApiResult};
 use super::extract::{JsonBody, PathId, QueryString, TransactionBody};
 use super::types::{
-    RequestOutcome, RequestReference, TransactionRequest, TransactionResponse, TransactionStateResponse,
+    RequestOutcome, RequestReference, TransactionQuery, TransactionRequest, TransactionResponse,
+    TransactionStateResponse,
 };
 use crate::Node;
 use crate::schemas;
 
 /// Commits a transaction. Responds after it is synced to disk.
 #[utoipa::path(
-    post, path = "/v1/transactions", request_body = TransactionRequest,
+    post, path = "/v1/transactions", params(TransactionQuery), request_body = TransactionRequest,
     responses((status = OK, body = TransactionResponse))
 )]
 pub(super) async fn commit_transaction(
     State(node): State<Node>,
+    QueryString(TransactionQuery { if_match }): QueryString<TransactionQuery>,
     TransactionBody(request): TransactionBody,
 ) -> ApiResult<Json<TransactionResponse>> {
+    let tags = if_match.split_terminator(',').map(str::to_owned).collect();
     Ok(Json(TransactionResponse {
-        id: node.commit_if(request.ops, request.preconditions, request.request_id).await?,
+        id: node.commit_if_match(request.ops, request.preconditions, tags, request.request_id).await?,
     }))
 }
 

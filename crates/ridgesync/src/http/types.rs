@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-pub use ridgesync_core::items::{ConflictId, Item, ItemKind, Operation, PendingTask, Value};
+pub use ridgesync_core::items::{ConflictId, Item, ItemKind, ItemTags, Operation, PendingTask, Value};
 use ridgesync_core::{BoardId, DeviceId, Dot};
 pub use ridgesync_core::{BoardInfo, BoardStatus, Precondition, RequestOutcome, TransactionState};
 use serde::{Deserialize, Serialize};
@@ -67,6 +67,17 @@ pub struct UpdateBoardRequest {
     pub request_id: Option<String>,
 }
 
+/// The properties that the client saw. The update fails with `precondition_failed` if the board has others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct UpdateBoardQuery {
+    /// The expected name.
+    pub if_name: Option<String>,
+    /// Whether the board is expected to be closed.
+    pub if_closed: Option<bool>,
+}
+
 /// Selects boards to list.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -116,6 +127,16 @@ pub struct TransactionRequest {
     pub preconditions: Vec<Precondition>,
     /// A repeated id returns the first result and writes nothing.
     pub request_id: Option<String>,
+}
+
+/// The items that the client saw.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct TransactionQuery {
+    /// The `identity` or `version` of the item of each operation from the first on, separated by commas. The
+    /// transaction fails with `precondition_failed` if an item has other tags just before it.
+    pub if_match: String,
 }
 
 /// The transaction is synced to this device's disk.
@@ -218,6 +239,36 @@ pub struct FieldList {
 pub struct ItemQuery {
     /// The item id.
     pub id: String,
+}
+
+/// Selects an item that the board has shown.
+#[derive(Clone, Debug, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct ItemLocationQuery {
+    /// The id that it had then.
+    pub id: String,
+    /// The `identity` of its tags.
+    pub identity: String,
+}
+
+/// Where an item is now, and its values.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ItemLocation {
+    /// The active board that shows it or lists it as pending.
+    #[schema(value_type = String)]
+    pub board: BoardId,
+    /// Its id on that board, which can have gained or lost a suffix.
+    pub id: String,
+    /// The fields and counters.
+    #[serde(flatten)]
+    #[schema(value_type = schemas::Item)]
+    pub item: Item,
+    /// The fields of a pending task whose values have not arrived.
+    pub missing_fields: Vec<String>,
+    /// Its present tags.
+    #[schema(value_type = schemas::ItemTags)]
+    pub tags: ItemTags,
 }
 
 /// An item and its last change.
@@ -331,6 +382,16 @@ pub struct SyncRequest {
 pub struct DevicesQuery {
     /// Selects the devices whose name contains each of these words, ignoring case and accents.
     pub search: Option<String>,
+}
+
+/// Selects the holders of a transaction.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+pub struct HoldersQuery {
+    /// Selects the devices that store this one of the transaction's boards.
+    #[param(value_type = Option<String>)]
+    pub board: Option<BoardId>,
 }
 
 /// The devices that an archive knows of.

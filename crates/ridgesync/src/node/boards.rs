@@ -4,8 +4,8 @@ use ridgesync_core::items::{BoardUpdate, ConflictId};
 use ridgesync_core::{BoardId, Dot};
 
 use super::Node;
-use crate::Result;
 use crate::conflicts::{self, ConflictList, ConflictsQuery};
+use crate::{Error, Result};
 
 impl Node {
     /// Commits a transaction that gives the active `board` the `name`, and closes or reopens it.
@@ -19,7 +19,23 @@ impl Node {
         closed: Option<bool>,
         request_id: Option<String>,
     ) -> Result<Dot> {
+        self.update_board_if(board, (name, closed), (None, None), request_id).await
+    }
+
+    /// Like [`Node::update_board`], but fails with `precondition_failed` unless the board has the expected properties.
+    pub(crate) async fn update_board_if(
+        &self,
+        board: BoardId,
+        (name, closed): (Option<String>, Option<bool>),
+        (expected_name, expected_closed): (Option<String>, Option<bool>),
+        request_id: Option<String>,
+    ) -> Result<Dot> {
+        if name.is_none() && closed.is_none() {
+            return Err(Error::InvalidArgument("name and closed are absent: expected at least one".into()));
+        }
         let write = self.writer().write_once(request_id.clone(), move |context| {
+            let expected = BoardUpdate { name: expected_name.as_deref(), closed: expected_closed };
+            context.replica.check_board_properties(board, expected, request_id.as_deref())?;
             let update = BoardUpdate { name: name.as_deref(), closed };
             context.replica.update_board(board, update, request_id.as_deref(), context.now)
         });
@@ -28,10 +44,9 @@ impl Node {
 
     /// Lists the conflicts that no user has accepted.
     pub async fn list_conflicts(&self, query: ConflictsQuery) -> Result<ConflictList> {
-        query.board.map(|board| self.view().get_board(board).map(drop)).transpose()?;
         let (index, now_s) = (self.0.history_index.clone(), self.host().clock.now().wall_s);
-        let read = self.read_store(move |published| {
-            conflicts::list_conflicts(&published.view, &published.reader, &index, &query, now_s)
+        let read = self.run_query(query.board, move |view, reader| {
+            conflicts::list_conflicts(view, reader, &index, &query, now_s)
         });
         let mut list = read.await?;
         for cause in list.conflicts.iter_mut().filter_map(|conflict| conflict.cause.as_mut()) {

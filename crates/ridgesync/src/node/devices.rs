@@ -1,6 +1,6 @@
 //! An archive's view of the fleet.
 
-use ridgesync_core::{DeviceId, Dot};
+use ridgesync_core::{BoardId, DeviceId, Dot};
 
 use super::Node;
 use crate::{DeviceStatus, Error, Result, TransactionHolders};
@@ -25,9 +25,19 @@ impl Node {
 
     /// On an archive, the devices that store a board of `transaction`, or `None` if it does not show that transaction.
     pub async fn list_holders(&self, transaction: Dot) -> Result<Option<TransactionHolders>> {
+        self.list_board_holders(transaction, None).await
+    }
+
+    /// Like [`Node::list_holders`]. With `board`, it lists only the holders of that board of the transaction.
+    pub(crate) async fn list_board_holders(
+        &self,
+        transaction: Dot,
+        board: Option<BoardId>,
+    ) -> Result<Option<TransactionHolders>> {
         self.check_archive()?;
-        let read =
-            self.read_store(move |published| published.view.list_holders(&published.reader, transaction));
+        let read = self.read_store(move |published| {
+            published.view.list_board_holders(&published.reader, transaction, board)
+        });
         let list_names = |devices: Vec<DeviceId>| {
             let mut names: Vec<_> = devices.into_iter().map(|device| self.describe_device(device)).collect();
             names.sort_unstable();

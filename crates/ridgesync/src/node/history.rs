@@ -3,13 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use ridgesync_core::{BoardId, DeviceId, Dot};
+use ridgesync_core::store::{StoreError, StoreReader};
+use ridgesync_core::{BoardId, DeviceId, Dot, View};
 
 use super::{Network, Node};
-use crate::Result;
 use crate::history::{
-    self, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryIndex, ItemHistory, ItemHistoryQuery,
+    self, CancellableReader, DeviceChanges, DeviceChangesQuery, HistoryChange, HistoryIndex, ItemHistory,
+    ItemHistoryQuery,
 };
+use crate::{Error, Result};
 
 /// A query scans the entries of at most this long, about 100 in a fleet of 4,000 tablets.
 const INDEX_INTERVAL: Duration = Duration::from_secs(30);
@@ -19,9 +21,8 @@ impl Node {
     /// is deleted. An archive has all changes; a tablet has those on its boards that its log still holds.
     pub async fn read_item_history(&self, board: BoardId, query: ItemHistoryQuery) -> Result<ItemHistory> {
         let (limit, index) = (query.get_limit()?, self.0.history_index.clone());
-        self.view().get_board(board)?;
-        let read = self.read_store(move |published| {
-            history::read_item_history(&published.view, &published.reader, &index, board, &query, limit)
+        let read = self.run_query(Some(board), move |view, reader| {
+            history::read_item_history(view, reader, &index, board, &query, limit)
         });
         let mut history = read.await?;
         self.add_device_names(&mut history.changes);
@@ -31,9 +32,23 @@ impl Node {
     /// The transaction that last changed what `board` shows of `item`, and its time in Unix seconds. Returns `None`
     /// if this device's log may lack that transaction.
     pub async fn find_last_change(&self, board: BoardId, item: String) -> Result<Option<(Dot, u64)>> {
+        Ok(self.find_last_change_with_view(board, item).await?.1)
+    }
+
+    /// Like [`Node::find_last_change`], and also returns the view that the answer is true of.
+    pub(crate) async fn find_last_change_with_view(
+        &self,
+        board: BoardId,
+        item: String,
+    ) -> Result<(View, Option<(Dot, u64)>)> {
         let (index, now_s) = (self.0.history_index.clone(), self.host().clock.now().wall_s);
-        let read = self.read_store(move |published| {
-            history::find_last_change(&published.view, &published.reader, &index, (board, &item), now_s)
+        let publisher = self.writer().publisher.clone();
+        let read = self.run_query(None, move |view, reader| {
+            let list_later = |transaction| publisher.list_transactions_from(board, transaction);
+            Ok((
+                view.clone(),
+                history::find_last_change(view, reader, &index, (board, &item), now_s, list_later)?,
+            ))
         });
         read.await
     }
@@ -45,8 +60,8 @@ impl Node {
         query: DeviceChangesQuery,
     ) -> Result<DeviceChanges> {
         let limit = query.get_limit()?;
-        let read = self.read_store(move |published| {
-            history::read_device_changes(&published.view, &published.reader, device, &query, limit)
+        let read = self.run_query(None, move |view, reader| {
+            history::read_device_changes(view, reader, device, &query, limit)
         });
         let mut page = read.await?;
         self.add_device_names(&mut page.changes);
@@ -61,6 +76,28 @@ impl Node {
         }
         names.insert(self.0.info.device, self.0.info.name.clone());
         names.into_iter().filter(|(_, other)| other == name).map(|(device, _)| device).collect()
+    }
+
+    /// Runs `query` on a view in which `board` is active. Dropping the future or a shutdown ends it at its next read.
+    pub(super) async fn run_query<T: Send + 'static>(
+        &self,
+        board: Option<BoardId>,
+        query: impl Fn(&View, &(dyn StoreReader + Sync)) -> Result<T, StoreError> + Clone + Send + 'static,
+    ) -> Result<T> {
+        let cancellation = self.0.network.shutdown.child_token();
+        let _guard = cancellation.clone().drop_guard();
+        let read = self.read_store(move |published| {
+            if let Some(Err(error)) = board.map(|board| published.view.get_board(board)) {
+                return Ok(Err(error.into()));
+            }
+            let result = query(
+                &published.view,
+                &CancellableReader { reader: &published.reader, cancellation: &cancellation },
+            );
+            // A cancellation must not be reported as an error of the store.
+            if cancellation.is_cancelled() { Ok(Err(Error::ShutDown)) } else { result.map(Ok) }
+        });
+        read.await?
     }
 
     fn add_device_names(&self, changes: &mut [HistoryChange]) {

@@ -224,10 +224,22 @@ impl Node {
         preconditions: Vec<Precondition>,
         request_id: Option<String>,
     ) -> Result<Dot> {
+        self.commit_if_match(operations, preconditions, Vec::new(), request_id).await
+    }
+
+    /// Like [`Node::commit_if`]. The item of each operation must also have the element of `tags` with the same index.
+    pub(crate) async fn commit_if_match(
+        &self,
+        operations: Vec<Operation>,
+        preconditions: Vec<Precondition>,
+        tags: Vec<String>,
+        request_id: Option<String>,
+    ) -> Result<Dot> {
         // The last reference stays with the caller, so that the writer thread does not spend its time freeing them.
         let operations = Arc::new(operations);
         let shared = operations.clone();
         let write = self.writer().write_once(request_id.clone(), move |context| {
+            context.replica.check_item_tags(&shared, &tags, request_id.as_deref())?;
             context.replica.commit_if(&shared, &preconditions, request_id.as_deref(), context.now)
         });
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))

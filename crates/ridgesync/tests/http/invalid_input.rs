@@ -157,3 +157,28 @@ fn the_request_length_and_the_message_length_are_bounded() {
     response.assert_error(400, "invalid_request", "expected 16 hexadecimal digits");
     assert!(response.text.len() < 2000);
 }
+
+#[test]
+fn the_typed_client_refuses_a_number_that_is_not_finite() {
+    use ridgesync::http::types::{ItemsQuery, Operation, Precondition, Value};
+
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let (board, client) = (device.create_sample_board(), &device.client);
+    for number in [f64::INFINITY, f64::NAN] {
+        let build_fields = |name: &str| [(name.to_owned(), Some(Value::Float(number)))].into();
+        let set = Operation::Set { board, item: "line".into(), fields: build_fields("title") };
+        let precondition = Precondition { board, item: "line".into(), fields: build_fields("rate") };
+        let errors = [
+            client.commit(&[set], None).err(),
+            client
+                .commit_if(&[Operation::Delete { board, item: "line".into() }], &[precondition], None)
+                .err(),
+            client
+                .list_items(board, &ItemsQuery { filter: build_fields("rate"), ..Default::default() })
+                .err(),
+        ];
+        assert_eq!(errors.each_ref().map(|error| error.as_ref()?.code()), [Some("invalid_request"); 3]);
+    }
+    assert_eq!(client.get_item(board, "line").unwrap().item.fields.len(), 1);
+}

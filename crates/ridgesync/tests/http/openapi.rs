@@ -93,9 +93,11 @@ fn every_operation_matches_its_description() {
         ("PUT /v1/clock", json!({"offset_s": 1})),
     ];
     let changes = format!("GET /v1/changes?after={cursor}&follow=false&include_cut=true");
+    let tags = device.node.view().boards()[&board].get_slot(b"hose").unwrap().compute_tags(board);
+    let location = format!("GET /v1/boards/{{board}}/item/location?id=hose&identity={}", tags.identity);
     let without_body = [
         "GET /v1/boards",
-        "GET /v1/boards/{board}/items?include_count=true",
+        "GET /v1/boards/{board}/items?include_count=true&include_tags=true",
         "GET /v1/boards/{board}/fields",
         "GET /v1/boards/{board}/item?id=hose",
         "GET /v1/requests?request_id=1",
@@ -112,6 +114,7 @@ fn every_operation_matches_its_description() {
         "GET /openapi.json",
         "POST /v1/compact",
         &changes,
+        &location,
     ];
     requests.extend(without_body.map(|request_line| (request_line, Value::Null)));
 

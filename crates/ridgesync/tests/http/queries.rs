@@ -87,3 +87,15 @@ fn items_sort_and_filter_by_field() {
     );
     assert_eq!(json!(fields[1].values), json!(["done", "open", "Open"]));
 }
+
+#[test]
+fn a_filter_matches_a_count() {
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let board = device.create_sample_board();
+    for (count, expected_length) in [(10, 1), (0, 0)] {
+        let query =
+            ItemsQuery { filter: [("count".into(), Some(count.into()))].into(), ..Default::default() };
+        assert_eq!(device.client.list_items(board, &query).unwrap().items.len(), expected_length);
+    }
+}
