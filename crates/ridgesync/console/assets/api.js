@@ -11,8 +11,10 @@
  * @property {boolean} closed
  * @property {number | null} current_as_of_s
  */
-/** @typedef {{id: string, fields: Fields, counters: Record<string, number | bigint>}} Item */
-/** @typedef {{fields: Fields, missing_fields: string[], waiting_for: string[]}} PendingTask */
+/** @typedef {{identity: string, version: string}} ItemTags */
+/** @typedef {{id: string, fields: Fields, counters: Record<string, number | bigint>, tags: ItemTags}} Item */
+/** @typedef {Item & {board: string, missing_fields: string[]}} ItemLocation */
+/** @typedef {{fields: Fields, missing_fields: string[], waiting_for: string[], tags: ItemTags}} PendingTask */
 /** @typedef {{items: Item[], next: string | null, total_count: number, pending?: Record<string, PendingTask>}} ItemPage */
 /** @typedef {{name: string, is_counter: boolean, item_count: number, values: Value[]}} FieldSummary */
 /**
@@ -114,6 +116,34 @@ export async function listFields(board, kind) {
   return /** @type {{fields: FieldSummary[]}} */ (await getJson(`v1/boards/${board}/fields`, { kind })).fields;
 }
 
+/**
+ * Returns a page in which each item and pending task has its tags.
+ * @param {string} board @param {Record<string, string | number | boolean | undefined>} query @returns {Promise<ItemPage>}
+ */
+export async function listItems(board, query) {
+  /** @type {ItemPage & {tags: Record<string, ItemTags>}} */
+  const page = await getJson(`v1/boards/${board}/items`, { ...query, include_tags: true, skip_generated_ids: true });
+  for (const item of page.items) item.tags = page.tags[item.id];
+  for (const [id, task] of Object.entries(page.pending ?? {})) task.tags = page.tags[id];
+  return page;
+}
+
+/**
+ * Returns the present state of `item`, which `board` has shown, or `null` if no board on this device has it.
+ * @param {string} board @param {Item} item @returns {Promise<ItemLocation | null>}
+ */
+export function locateItem(board, { id, tags }) {
+  return getJson(`v1/boards/${board}/item/location`, { id, identity: tags.identity }).catch((error) => {
+    if (hasErrorCode(error, "item_not_found")) return null;
+    throw error;
+  });
+}
+
+/** Whether a write failed because an item is not what the form showed. @param {unknown} error */
+export function isStaleWrite(error) {
+  return hasErrorCode(error, "precondition_failed", "item_not_found");
+}
+
 /** Like `JSON.stringify`, and writes a `bigint` exactly. @param {unknown} value */
 export function encodeJson(value) {
   const { rawJSON } = /** @type {JSON & {rawJSON: (text: string) => unknown}} */ (JSON);
@@ -149,7 +179,7 @@ function sendRequest(method, path, body, signal) {
 }
 
 /** A reviver makes parsing several times slower, so only a text with a number of 16 digits gets one. @param {string} text */
-function parseJson(text) {
+export function parseJson(text) {
   return JSON.parse(text, /[:,[]\s*-?\d{16}/.test(text) ? preserveLargeInteger : undefined);
 }
 

@@ -1,6 +1,6 @@
 // Forms that create, join, leave, rename and close boards.
 
-import { isOutcomeUnknown, requestJson } from "./api.js";
+import { isOutcomeUnknown, isStaleWrite, requestJson } from "./api.js";
 import { createCheckbox, createNameField, createPair, createSearchBox } from "./controls.js";
 import { labelBoards, listBoards } from "./directory.js";
 import { createButton, createElement, createParagraph, formatError } from "./dom.js";
@@ -23,14 +23,25 @@ export function openCreateBoardForm(onCreated) {
   });
 }
 
-/** Renames, closes or reopens `board`. Writes only what the user changed. @param {Board} board */
+/** Renames, closes or reopens `board`. Writes only what the user changed, over what the user has seen. @param {Board} board */
 export function openBoardSettingsForm(board) {
   const name = createNameField("Name", board.name ?? "");
-  const initialName = name.input.value;
+  let initialName = name.input.value;
   const closed = createCheckbox("Closed", { checked: board.closed });
   const hint = createParagraph(
     "A closed board takes no edits. Archives keep it, and each tablet removes it once an archive has its edits.",
   );
+  /** Takes over the stored properties that the user has not changed, and returns what the user should do. */
+  const reloadBoard = async () => {
+    const [current] = await listBoards({ ids: board.id });
+    if (closed.input.checked === board.closed) closed.input.checked = current.closed;
+    const typedName = name.input.value === initialName ? null : name.input.value;
+    // An input removes line breaks, so `initialName` is what it displays.
+    name.input.value = current.name ?? "";
+    [board, initialName] = [current, name.input.value];
+    name.input.value = typedName ?? initialName;
+    return `The board changed while you were editing: it is named ${getName(board)}, and is ${board.closed ? "closed" : "open"}. Check that, then save again.`;
+  };
   openWriteForm(`Rename or close ${getName(board)}`, [name.element, closed.element, hint], "Save", async (form) => {
     const body = {
       name: name.input.value === initialName ? undefined : name.input.value.trim(),
@@ -38,7 +49,14 @@ export function openBoardSettingsForm(board) {
     };
     if (body.name === undefined && body.closed === undefined) return;
     const description = `${isolateText(name.input.value.trim())}, ${closed.input.checked ? "closed" : "open"}`;
-    await form.sendWrite({ method: "PATCH", path: `v1/boards/${board.id}`, body, description: `board ${description}` });
+    const query = new URLSearchParams({ if_closed: String(board.closed) });
+    if (board.name !== null) query.set("if_name", board.name);
+    const path = `v1/boards/${board.id}?${query}`;
+    try {
+      await form.sendWrite({ method: "PATCH", path, body, description: `board ${description}` });
+    } catch (error) {
+      throw isStaleWrite(error) ? new Error(await reloadBoard()) : error;
+    }
   });
 }
 

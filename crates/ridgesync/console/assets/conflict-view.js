@@ -1,6 +1,6 @@
 // The outcomes of concurrent edits that a user should review.
 
-import { getJson } from "./api.js";
+import { getJson, hasErrorCode } from "./api.js";
 import { findBoard, loadBoardNames } from "./directory.js";
 import {
   createButton,
@@ -85,12 +85,19 @@ function openAcceptForm({ id }, title, details) {
     texts.map((text) => createParagraph(text)),
     "Accept",
     (form) =>
-      form.sendWrite({
-        method: "POST",
-        path: "v1/conflicts/accept",
-        body: { conflicts: [id] },
-        description: `acceptance of the conflict of ${title}`,
-      }),
+      form
+        .sendWrite({
+          method: "POST",
+          path: "v1/conflicts/accept",
+          body: { conflicts: [id] },
+          description: `acceptance of the conflict of ${title}`,
+        })
+        .catch((error) => {
+          if (!hasErrorCode(error, "not_found")) throw error;
+          throw new Error(
+            "The item has changed since this form opened, and nothing was accepted. Close the form and check the list.",
+          );
+        }),
   );
 }
 

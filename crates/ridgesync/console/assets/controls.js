@@ -50,18 +50,19 @@ export function createPair(left, right) {
 
 /**
  * Creates the editor of the field `name`. `getValue` returns a value of the type of `sample`, or `null` if the
- * editor is empty.
- * @param {string} name @param {Value} sample
+ * editor is empty. If `sample` is `null`, the text decides the type.
+ * @param {string} name @param {Value | null} sample
  */
 export function createValueEditor(name, sample) {
   const input =
     typeof sample === "boolean"
       ? createElement("select", {}, ...["", "true", "false"].map((text) => new Option(text, text)))
-      : typeof sample === "string"
+      : typeof sample === "string" || sample === null
         ? createTextInput()
         : createElement("input", { autocomplete: "off" });
   input.ariaLabel = name;
   const getValue = () => {
+    if (sample === null) return inferValue(name, input.value);
     if (typeof sample === "string") return input.value || null;
     if (input.value.trim() === "") return null;
     return typeof sample === "boolean" ? input.value === "true" : parseNumber(name, input.value.trim());
@@ -92,7 +93,8 @@ export function createSearchBox(label, find, show) {
 }
 
 /**
- * Creates a select with a search box. Searching never removes the choice, and never replaces one that the user made.
+ * Creates a select with a search box. Searching never changes a choice that the user made. One that a search made
+ * ends when it no longer matches.
  * @param {string} label
  * @param {(search: string) => Promise<Choice[]>} findChoices
  * @param {() => void} onChange
@@ -109,13 +111,14 @@ export function createPicker(label, findChoices, onChange = () => {}, emptyLabel
   const search = createSearchBox(`Search: ${label}`, findChoices, (matches) => {
     const previous = select.value;
     const choices = matches.slice(0, MAX_CHOICE_COUNT);
-    if (previous && !choices.some(({ value }) => value === previous))
+    const kept = isChosenByUser || matches.some(({ value }) => value === previous) ? previous : "";
+    if (kept && !choices.some(({ value }) => value === kept))
       choices.unshift({ value: previous, label: select.selectedOptions[0].text });
     const emptyOption = new Option(emptyLabel ?? (choices.length ? "Choose" : "No match"), "");
     select.replaceChildren(emptyOption, ...choices.map(createOption));
     if (matches.length > MAX_CHOICE_COUNT) select.add(Object.assign(new Option("Search for more"), { disabled: true }));
     const isSingleMatch = matches.length === 1 && (search.input.value !== "" || select.required);
-    select.value = isSingleMatch && !isChosenByUser ? matches[0].value : previous;
+    select.value = isSingleMatch && !isChosenByUser ? matches[0].value : kept;
     if (select.value !== previous) onChange();
   });
   return { select, element: createElement("div", {}, createPair(element, search.input), search.errorElement) };
@@ -132,8 +135,19 @@ function createTextInput() {
   return input;
 }
 
+/** Reads `2`, `12.5` and `true` as typed values. Text that a number would spell differently, such as `007`, stays text. @param {string} name @param {string} text */
+function inferValue(name, text) {
+  if (text === "true" || text === "false") return text === "true";
+  const isNumber = /^-?[\d.]{1,15}$/.test(text) && String(Number(text)) === text;
+  return isNumber ? parseNumber(name, text) : text || null;
+}
+
 /** @param {string} name @param {string} text */
 function parseNumber(name, text) {
+  if (/^[+-]?0\d/.test(text))
+    throw new Error(
+      `${isolateText(name)} is "${isolateText(text)}": it is a number field, which keeps no leading zeros.`,
+    );
   if (/^[+-]?\d+$/.test(text)) return BigInt(text);
   if (NUMBER_PATTERN.test(text) && Number.isFinite(Number(text))) return Number(text);
   throw new Error(`${isolateText(name)} is "${isolateText(text)}": expected a number, such as 12 or 12.5.`);

@@ -1,13 +1,20 @@
 // The editors of an item's fields, for the forms that create and edit items.
 
+import { listFields } from "./api.js";
 import { createField, createPair, createSelect, createValueEditor } from "./controls.js";
 import { createButton, createElement, createParagraph } from "./dom.js";
 import { isolateText } from "./format.js";
 
 /** @import {Fields, Value} from "./api.js" */
 
-/** @type {Record<string, Value>} A value of each type that a new field can have. */
-const TYPE_SAMPLES = { Text: "", Number: 0, "True or false": false };
+/** @type {Record<string, Value | null>} A value of each type that a new field can have. `null` leaves the type open. */
+const TYPE_SAMPLES = { Automatic: null, Text: "", Number: 0, "True or false": false };
+
+/** @param {Value | null} value */
+function getTypeName(value) {
+  const type = typeof value === "bigint" ? "number" : typeof value;
+  return Object.keys(TYPE_SAMPLES).find((name) => typeof TYPE_SAMPLES[name] === type);
+}
 
 /** The editor of one field, and the stored value that the user has seen. */
 class FieldEditor {
@@ -16,11 +23,24 @@ class FieldEditor {
   #seenText = "";
   #note = createParagraph("", "message warning");
   #editor;
+  #name;
+  typeName;
 
-  /** @param {string} name @param {Value} sample */
+  /** @param {string} name @param {Value | null} sample */
   constructor(name, sample) {
+    this.#name = name;
+    this.typeName = getTypeName(sample);
     this.#editor = createValueEditor(name, sample);
     this.element = createElement("div", { className: "fields" }, this.#editor.element, this.#note);
+  }
+
+  /** Takes the type of `sample`, and keeps the text. @param {Value} sample */
+  setType(sample) {
+    if (getTypeName(sample) === this.typeName) return;
+    const previous = this.#editor;
+    [this.typeName, this.#editor] = [getTypeName(sample), createValueEditor(this.#name, sample)];
+    this.#editor.input.value = previous.input.value;
+    previous.element.replaceWith(this.#editor.element);
   }
 
   /** An input normalizes line ends, so the comparison is with what it displayed. */
@@ -39,6 +59,8 @@ class FieldEditor {
   /** Displays `value`. If the user has typed another, it is displayed beside that. @param {Value | null} value */
   showStoredValue(value) {
     if (value === this.seenValue) return;
+    // The editor of a boolean cannot hold what the user has typed.
+    if (value !== null && !(typeof value === "boolean" && this.isChanged())) this.setType(value);
     const { input } = this.#editor;
     const typedText = this.isChanged() ? input.value : null;
     input.value = String(value ?? "");
@@ -61,7 +83,19 @@ export class FieldEditors {
     Object.keys(TYPE_SAMPLES).map((type) => ({ label: type, value: type })),
   );
 
-  constructor() {
+  #message = createParagraph("", "message warning");
+  /** @type {Map<string, Value | undefined>} The most frequent value of each field on the board. */
+  #boardSamples = new Map();
+  #reservedNames;
+
+  /** @param {string} board @param {string[]} reservedNames The fields that other controls of the form edit. */
+  constructor(board, reservedNames = []) {
+    this.#reservedNames = reservedNames;
+    listFields(board)
+      .catch(() => [])
+      .then((fields) => {
+        for (const { name, values, is_counter } of fields) if (!is_counter) this.#boardSamples.set(name, values[0]);
+      });
     const addButton = createButton("Add field", () => this.#addNewField());
     this.#newName.input.onkeydown = (event) => {
       if (event.key !== "Enter") return;
@@ -69,10 +103,10 @@ export class FieldEditors {
       addButton.click();
     };
     const newField = createPair(this.#newName.element, createPair(this.#newType.element, addButton));
-    this.element = createElement("div", { className: "fields" }, this.#list, newField);
+    this.element = createElement("div", { className: "fields" }, this.#list, newField, this.#message);
   }
 
-  /** Adds an empty editor for `name`, unless it has one. @param {string} name @param {Value} sample */
+  /** Adds an empty editor for `name`, unless it has one. @param {string} name @param {Value | null} sample */
   addEditor(name, sample) {
     const editor = this.#editors.get(name) ?? new FieldEditor(name, sample);
     if (!this.#editors.has(name)) this.#list.append(editor.element);
@@ -89,7 +123,7 @@ export class FieldEditors {
 
   /** Returns the fields that the user changed, with `null` for a removal, and the values that they replace. */
   collectChanges() {
-    if (this.#addNewField()) throw new Error("Enter the value of the new field.");
+    if (this.#addNewField()) throw new Error(this.#message.textContent || "Enter the value of the new field.");
     const changed = [...this.#editors].filter(([, editor]) => editor.isChanged());
     return {
       fields: Object.fromEntries(changed.map(([name, editor]) => [name, editor.getValue()])),
@@ -108,7 +142,20 @@ export class FieldEditors {
   #addNewField() {
     const name = this.#newName.input.value.trim();
     this.#newName.input.value = "";
-    if (name) this.addEditor(name, TYPE_SAMPLES[this.#newType.select.value]).focus();
+    this.#message.textContent = name && this.#addTypedEditor(name, TYPE_SAMPLES[this.#newType.select.value]);
     return name !== "";
+  }
+
+  /** Without `sample`, the field has its type on the board. Returns why it cannot be added, or "". @param {string} name @param {Value | null} sample */
+  #addTypedEditor(name, sample) {
+    if (this.#reservedNames.includes(name)) return `The form already has the field ${isolateText(name)}, at its top.`;
+    const editor = this.addEditor(name, this.#boardSamples.get(name) ?? null);
+    if (sample !== null) {
+      if (editor.seenValue !== null && getTypeName(sample) !== editor.typeName)
+        return `The item already has the field ${isolateText(name)}, with the type ${editor.typeName}.`;
+      editor.setType(sample);
+    }
+    editor.focus();
+    return "";
   }
 }

@@ -1,6 +1,6 @@
 // The form that sorts and filters a board.
 
-import { encodeJson, listFields } from "./api.js";
+import { encodeJson, listFields, parseJson } from "./api.js";
 import { createOption, createPair, createSelect } from "./controls.js";
 import { formatField, isolateText } from "./format.js";
 import { createLoadingElement, Form } from "./forms.js";
@@ -9,10 +9,11 @@ import { createLoadingElement, Form } from "./forms.js";
 
 /** @param {Selection} selection */
 export function describeSelection({ filter, sort, descending }) {
-  const conditions = Object.entries(JSON.parse(filter ?? "{}")).map(([name, value]) => formatField(name, value));
+  const conditions = Object.entries(parseJson(filter ?? "{}")).map(([name, value]) => formatField(name, value));
   return [
     conditions.length > 0 && `Only ${conditions.join(", ")}.`,
-    sort !== undefined && `Sorted by ${isolateText(sort)}, ${descending ? "highest" : "lowest"} first.`,
+    (sort !== undefined || descending) &&
+      `Sorted by ${isolateText(sort ?? "id")}, ${descending ? "highest" : "lowest"} first.`,
   ]
     .filter(Boolean)
     .join(" ");

@@ -18,6 +18,9 @@ const ERROR_TEXTS = {
   board_closed: "The board has been closed.",
 };
 
+/** A form ignores taps for this long after it opens, since they belong to a double tap on the button that opened it. */
+const DOUBLE_TAP_INTERVAL_MS = 500;
+
 /** A modal form. Its controls are disabled while it waits for the node, so what it shows is what it sent. */
 export class Form {
   #fieldset;
@@ -25,6 +28,7 @@ export class Form {
   #submitButton;
   #dialog;
   #hasInput = false;
+  #isWriteForm = false;
 
   /**
    * Opens the form. It closes when `submit` resolves. If `submit` throws, it keeps its input and shows the error.
@@ -43,9 +47,12 @@ export class Form {
     form.oninput = () => {
       this.#hasInput = Boolean(submit);
     };
+    form.className = "opening";
+    setTimeout(() => form.classList.remove("opening"), DOUBLE_TAP_INTERVAL_MS);
+    form.onkeydown = (event) => !(event.key === "Enter" && event.repeat);
     form.onsubmit = (event) => {
       event.preventDefault();
-      if (submit) this.runAction(submit);
+      if (submit && (this.#hasInput || !form.classList.contains("opening"))) this.runAction(submit);
     };
     this.#dialog = createElement("dialog", { ariaLabel: title, onclose: () => this.#dialog.remove() }, form);
     // A browser lets a page cancel only the first of two close requests, but every Escape key press.
@@ -66,11 +73,16 @@ export class Form {
 
   /** Runs `action` like a submission. If the user has closed the form, an error becomes a notice. @param {(form: Form) => unknown} action */
   async runAction(action) {
+    if (this.#fieldset.disabled) return;
+    if (this.#isWriteForm && listUnresolvedWrites().length > 0) return this.waitForEarlierWrites();
     this.#setDisabled(true);
     this.#message.textContent = "";
     try {
       await action(this);
+      const wasOpen = this.#dialog.open;
       this.close();
+      // The focus returns to the button that opened the form, where a further Enter would open it again.
+      if (wasOpen && document.activeElement instanceof HTMLElement) document.activeElement.blur();
     } catch (error) {
       const text = Object.entries(ERROR_TEXTS).find(([code]) => hasErrorCode(error, code))?.[1] ?? formatError(error);
       if (this.#dialog.open) this.showMessage(text, "failure");
@@ -88,14 +100,29 @@ export class Form {
     return id;
   }
 
-  /** @param {string} description @param {Operation[]} ops @param {Precondition[]} preconditions */
-  commit(description, ops, preconditions = []) {
-    return this.sendWrite({ method: "POST", path: "v1/transactions", body: { ops, preconditions }, description });
+  /**
+   * @param {string} description
+   * @param {Operation[]} ops
+   * @param {string[]} tags For each of `ops`, the identity or version that its item must have.
+   * @param {Precondition[]} preconditions
+   */
+  commit(description, ops, tags = [], preconditions = []) {
+    const path = tags.length ? `v1/transactions?if_match=${tags.join()}` : "v1/transactions";
+    return this.sendWrite({ method: "POST", path, body: { ops, preconditions }, description });
+  }
+
+  /** Makes the form wait for each unresolved write, also one that another tab starts later. */
+  followEarlierWrites() {
+    this.#isWriteForm = true;
+    const controller = new AbortController();
+    this.#dialog.addEventListener("close", () => controller.abort());
+    addEventListener("writeunresolved", () => this.waitForEarlierWrites(), { signal: controller.signal });
+    this.waitForEarlierWrites();
   }
 
   /** Disables the form until it can say what became of earlier writes, which the user may be about to repeat. */
   async waitForEarlierWrites() {
-    const writes = listUnresolvedWrites();
+    const writes = this.#fieldset.disabled ? [] : listUnresolvedWrites();
     if (writes.length === 0) return;
     const descriptions = writes.map(({ description }) => description).join("; ");
     this.showMessage(`An earlier change may have been saved: ${descriptions}. Finding out…`, "warning");
@@ -127,7 +154,7 @@ export class Form {
  */
 export function openWriteForm(title, controls, submitLabel, submit) {
   const form = new Form(title, controls, submitLabel, submit);
-  form.waitForEarlierWrites();
+  form.followEarlierWrites();
   return form;
 }
 

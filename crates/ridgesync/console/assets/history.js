@@ -57,7 +57,7 @@ export function createChangeList(subject, loadPage, cursor, exact = false) {
       const button = createButton("More", () => button.replaceWith(createChangeList(subject, loadPage, next)));
       return [...rows, button];
     }
-    const ending = isComplete ? (rows.length ? "" : "No changes.") : "This device lacks some older changes.";
+    const ending = isComplete ? (rows.length ? "" : "No changes.") : "This device may lack some changes.";
     return [...rows, createParagraph(ending)];
   });
   return list;
@@ -85,7 +85,10 @@ function createChangeRow(change, subject, getBoardName) {
     change.is_loss_undetermined ? "It is not known whether a value lost to a concurrent edit." : "",
     describeOtherOperations(change, getBoardName),
   ];
-  const buttons = getStatus()?.is_archive ? [createButton("Who has it?", () => openHolders(change.transaction))] : [];
+  // Only the holders of the board that has the item afterwards show it.
+  const lastOperation = subject === null ? undefined : change.ops.at(-1);
+  const showHolders = () => openHolders(change.transaction, lastOperation?.to ?? lastOperation?.board, getBoardName);
+  const buttons = getStatus()?.is_archive ? [createButton("Who has it?", showHolders)] : [];
   return createRow(`${getDeviceName(change)}, ${formatTime(change.changed_at_s)}`, details, ...buttons);
 }
 
@@ -104,8 +107,8 @@ function describeOperation({ op, board, item, fields, counters, counter, delta =
   return `${isolateText(item)}${op === "move" ? "" : ` on ${getBoardName(board)}`}: ${action}`;
 }
 
-/** @param {string} transaction */
-function openHolders(transaction) {
+/** @param {string} transaction @param {string | undefined} board @param {BoardNamer} getBoardName */
+function openHolders(transaction, board, getBoardName) {
   /** @param {string} title @param {string[]} names */
   const createSection = (title, names) =>
     createElement(
@@ -116,11 +119,13 @@ function openHolders(transaction) {
     );
   const holders = createLoadingElement(async () => {
     /** @type {{shown: string[], unconfirmed: string[]}} */
-    const { shown, unconfirmed } = await getJson(`v1/transactions/${transaction}/holders`);
+    const { shown, unconfirmed } = await getJson(`v1/transactions/${transaction}/holders`, { board });
     return [
       createSection("Not confirmed", unconfirmed),
       createSection("Known to show it", shown),
-      createParagraph("These are the devices that have reported storing one of its boards."),
+      createParagraph(
+        `These are the devices that have reported storing ${board ? getBoardName(board) : "one of its boards"}.`,
+      ),
     ];
   });
   new Form(`Who has edit ${transaction}?`, [holders]);

@@ -1,9 +1,9 @@
 // Forms that create, edit and delete items.
 
-import { generateId, getJson, hasErrorCode, listFields } from "./api.js";
-import { createIntegerField, createNameField, createPair } from "./controls.js";
-import { listBoards } from "./directory.js";
-import { createButton, createParagraph, createToolbar } from "./dom.js";
+import { generateId, getJson, isStaleWrite, listFields, locateItem } from "./api.js";
+import { createIntegerField, createNameField, createPair, createValueEditor } from "./controls.js";
+import { loadBoardNames } from "./directory.js";
+import { createButton, createElement, createParagraph, createToolbar } from "./dom.js";
 import { FieldEditors } from "./field-editors.js";
 import { formatTime, formatTitle, getTitleField, isolateText } from "./format.js";
 import { createLoadingElement, openWriteForm } from "./forms.js";
@@ -12,7 +12,7 @@ import { getDeviceName } from "./status.js";
 
 /** @import {Item, ItemKind} from "./api.js" */
 /** @import {Form} from "./forms.js" */
-/** @typedef {Item & {missing_fields?: string[], last_change: {device: number, device_name: string | null, changed_at_s: number} | null}} ItemDetail */
+/** @typedef {{last_change: {device: number, device_name: string | null, changed_at_s: number} | null}} ItemDetail */
 
 /** A new item's form offers this many of the fields that the board's other items use. */
 const MAX_OFFERED_FIELD_COUNT = 8;
@@ -21,7 +21,7 @@ const MAX_OFFERED_FIELD_COUNT = 8;
 export function openCreateForm(board, kind, onCreated) {
   const title = createNameField("Title");
   const count = createIntegerField("Count", 0, 0);
-  const editors = new FieldEditors();
+  const editors = new FieldEditors(board, ["title"]);
   const offeredFields = createLoadingElement(async () => {
     const fields = (await listFields(board, kind)).filter(({ name, is_counter }) => !is_counter && name !== "title");
     for (const { name, values } of fields.slice(0, MAX_OFFERED_FIELD_COUNT)) editors.addEditor(name, values[0] ?? "");
@@ -43,7 +43,7 @@ export function openCreateForm(board, kind, onCreated) {
  * @param {string} board @param {Item} item
  */
 export function openEditForm(board, item) {
-  const editors = new FieldEditors();
+  const editors = new FieldEditors(board);
   const titleField = getTitleField(item);
   if (titleField in item.fields) editors.addEditor(titleField, item.fields[titleField]);
   editors.showStoredFields(item.fields);
@@ -54,31 +54,37 @@ export function openEditForm(board, item) {
   });
   const copyButton = createButton("Save as a new item", () => editForm.runAction(saveCopy), { hidden: true });
   const historyButton = createButton("History", () => openItemHistory(board, item));
+  const counts = createCountEditors(item);
 
   /** @param {Form} form */
-  const saveCopy = (form) => {
-    const { counters } = item;
-    return form.commit(`new item ${formatTitle(item)}`, [
-      { op: "create", board, item: generateId(), fields: editors.collectFields(), counters },
+  const saveCopy = (form) =>
+    form.commit(`new item ${formatTitle(item)}`, [
+      { op: "create", board, item: generateId(), fields: editors.collectFields(), counters: counts.collectCounts() },
     ]);
-  };
   /** Shows the item as it is now beside the user's input, and returns what the user should do. */
   const reloadItem = async () => {
-    const holders = await listBoards({ item: item.id });
-    const holder = holders.find(({ id }) => id === board) ?? holders.at(0);
-    copyButton.hidden = Boolean(holder);
-    if (!holder) return "The item was deleted, or moved to a board that is not here. You can save it as a new item.";
-    const hasMoved = holder.id !== board;
-    const detail = await loadItem(holder.id, item.id);
-    [board, item] = [holder.id, detail];
+    const current = await locateItem(board, item);
+    copyButton.hidden = counts.element.hidden = Boolean(current);
+    if (!current) return "The item was deleted, or moved to a board that is not here. You can save it as a new item.";
+    const hasMoved = current.board !== board;
+    [board, item] = [current.board, current];
     editors.showStoredFields(item.fields);
-    if (detail.missing_fields)
-      return `This task is pending. These fields cannot be edited until they arrive: ${detail.missing_fields.map(isolateText).join(", ")}.`;
-    return hasMoved
-      ? `The task has moved to ${isolateText(holder.name ?? holder.id)}. Save again to edit it there.`
-      : "A field changed while you were editing. Compare both values, then save again.";
+    const missingNames = current.missing_fields.map(isolateText).join(", ");
+    const sentences = [
+      hasMoved && `The task has moved to ${(await loadBoardNames([board]))(board)}. Save again to edit it there.`,
+      missingNames && `This task is pending. These fields cannot be edited until they arrive: ${missingNames}.`,
+    ];
+    return (
+      sentences.filter(Boolean).join(" ") ||
+      "The item changed while you were editing. Check its values, then save again."
+    );
   };
-  const controls = [editors.element, lastChange, createToolbar(historyButton, deleteButton, copyButton)];
+  const controls = [
+    editors.element,
+    counts.element,
+    lastChange,
+    createToolbar(historyButton, deleteButton, copyButton),
+  ];
   const editForm = openWriteForm(`Edit ${formatTitle(item)}`, controls, "Save", async (form) => {
     const { fields, seenFields } = editors.collectChanges();
     if (Object.keys(fields).length === 0) return;
@@ -87,12 +93,33 @@ export function openEditForm(board, item) {
       await form.commit(
         `edit of ${formatTitle(item)}`,
         [{ op: "set", ...target, fields }],
+        [item.tags.identity],
         [{ ...target, fields: seenFields }],
       );
     } catch (error) {
-      throw hasErrorCode(error, "precondition_failed", "item_not_found") ? new Error(await reloadItem()) : error;
+      throw isStaleWrite(error) ? new Error(await reloadItem()) : error;
     }
   });
+}
+
+/** Creates the hidden editors of the counts that a copy of the deleted `item` starts with. @param {Item} item */
+function createCountEditors(item) {
+  const editors = Object.entries(item.counters).map(([name, count]) => {
+    const editor = createValueEditor(name, 0);
+    editor.input.value = String(count);
+    return { name, ...editor };
+  });
+  const note = editors.length ? "These are the counts from when this form opened. Correct them before you save." : "";
+  const children = [createParagraph(note, "message warning"), ...editors.map(({ element }) => element)];
+  const collectCounts = () =>
+    Object.fromEntries(
+      editors.map(({ name, input, getValue }) => {
+        const count = getValue();
+        if (typeof count === "bigint") return [name, count];
+        throw new Error(`${isolateText(name)} is "${isolateText(input.value)}": expected an integer.`);
+      }),
+    );
+  return { element: createElement("div", { className: "fields", hidden: true }, ...children), collectCounts };
 }
 
 /** @param {string} board @param {Item} item */
@@ -100,11 +127,7 @@ function openDeleteForm(board, item) {
   const warning = createParagraph("The item is deleted on every device.");
   const target = { board, item: item.id };
   openWriteForm(`Delete ${formatTitle(item)}`, [warning], "Delete", (form) =>
-    form.commit(
-      `deletion of ${formatTitle(item)}`,
-      [{ op: "delete", ...target }],
-      [{ ...target, fields: item.fields }],
-    ),
+    form.commit(`deletion of ${formatTitle(item)}`, [{ op: "delete", ...target }], [item.tags.version]),
   );
 }
 

@@ -1,6 +1,6 @@
 // The tasks or the supplies of the selected board, one page at a time.
 
-import { encodeJson, getJson } from "./api.js";
+import { encodeJson, listItems } from "./api.js";
 import { loadBoardNames } from "./directory.js";
 import {
   createButton,
@@ -18,7 +18,7 @@ import { openItemHistory } from "./history.js";
 import { openEditForm } from "./item-forms.js";
 import { openCountForm, openMoveForm } from "./supply-forms.js";
 
-/** @import {Board, Item, ItemKind, ItemPage, PendingTask} from "./api.js" */
+/** @import {Board, Item, ItemKind, PendingTask} from "./api.js" */
 /** @typedef {{search: string, filter?: string, sort?: string, descending?: boolean}} ItemQuery */
 
 const PAGE_SIZE = 25;
@@ -39,8 +39,7 @@ export class ItemList {
   /** Loads the current page, and returns the function that renders it. @param {Board} board @param {ItemQuery} query */
   async loadPage(board, query) {
     const range = { kind: this.#kind, offset: this.pageIndex * PAGE_SIZE, limit: PAGE_SIZE, include_count: true };
-    /** @type {ItemPage} */
-    const page = await getJson(`v1/boards/${board.id}/items`, { ...query, ...range });
+    const page = await listItems(board.id, { ...query, ...range });
     const pendingTasks = Object.entries((this.#kind === "task" && page.pending) || {});
     const getBoardName = await loadBoardNames(pendingTasks.flatMap(([, task]) => task.waiting_for));
     const rows = [
@@ -93,7 +92,11 @@ function createPendingRow(board, id, task, getBoardName) {
   const note = names.length
     ? `Pending: ${names.join(", ")} changed on ${sources.join(", ")}, and the new value has not arrived.`
     : `Pending: this task may have been moved or deleted on ${sources.join(", ")}.`;
-  return createItemRow(board, { id, fields: task.fields, counters: {} }, createParagraph(note, "message warning"));
+  return createItemRow(
+    board,
+    { id, fields: task.fields, counters: {}, tags: task.tags },
+    createParagraph(note, "message warning"),
+  );
 }
 
 /** @param {Item} item */

@@ -7,7 +7,7 @@ import { formatError, getElement, getInput } from "./dom.js";
 import { FleetView } from "./fleet-view.js";
 import { loadStatus } from "./status.js";
 import { renderHeader, renderStatus, renderUnknownStatus } from "./status-view.js";
-import { openSyncForm } from "./sync.js";
+import { openSyncForm, renderSyncAge } from "./sync.js";
 import { resumeUnresolvedWrites } from "./writes.js";
 
 /** Status, board names and sessions change without a change event, so they are polled. */
@@ -44,6 +44,7 @@ async function refreshStatus() {
     throw error;
   });
   renderHeader(status);
+  renderSyncAge(status.current_as_of_s);
   boardView.renderBoardState();
   await renderStatus(status);
 }

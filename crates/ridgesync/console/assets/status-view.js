@@ -54,7 +54,12 @@ export async function renderStatus(status) {
     createSection(
       "Last met",
       status.peers.map((peer) =>
-        createFigure(getDeviceName(peer) + (peer.is_archive ? " (archive)" : ""), formatAge(peer.last_met_s)),
+        createFigure(
+          getDeviceName(peer) + (peer.is_archive ? " (archive)" : ""),
+          status.sessions.some((session) => session.peer === peer.device)
+            ? "connected now"
+            : formatAge(peer.last_met_s),
+        ),
       ),
     ),
     createSection(

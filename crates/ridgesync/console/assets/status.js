@@ -5,6 +5,7 @@ import { isolateText, setNodeTime } from "./format.js";
 
 /**
  * @typedef {object} Session
+ * @property {number} peer
  * @property {string} peer_name
  * @property {string} address
  * @property {"sync" | "peer" | "discovered" | "accepted"} kind

@@ -1,14 +1,18 @@
 // Forms that change counts: draw, restock, and move a task with a draw.
 
-import { encodeJson, getJson } from "./api.js";
+import { encodeJson, isStaleWrite, listItems, locateItem } from "./api.js";
 import { createCheckbox, createIntegerField, createPicker, createSelect, MAX_CHOICE_COUNT } from "./controls.js";
 import { labelBoards, listBoards } from "./directory.js";
 import { createElement, createParagraph } from "./dom.js";
 import { formatField, formatTitle, isolateText } from "./format.js";
 import { openWriteForm } from "./forms.js";
 
-/** @import {Item, ItemPage, Operation} from "./api.js" */
+/** @import {Item, Operation} from "./api.js" */
 /** @typedef {{board: string, supply: Item, counter: string}} Counter */
+/** @typedef {{operation: Operation, tag: string, description: string}} Addition */
+
+/** A draw is sent at most this often while other writes keep changing its supply. */
+const MAX_DRAW_ATTEMPT_COUNT = 5;
 
 /** @param {string} board @param {Item} supply @param {"Draw" | "Restock"} action */
 export function openCountForm(board, supply, action) {
@@ -17,10 +21,9 @@ export function openCountForm(board, supply, action) {
   element.hidden = names.length === 1;
   const amount = createAmountControl(action, () => ({ board, supply, counter: select.value }));
   select.onchange = amount.showResult;
-  openWriteForm(`${action} ${formatTitle(supply)}`, [amount.element, element], action, async (form) => {
-    const { description, operation } = amount.buildOperation();
-    await form.commit(description, [operation]);
-  });
+  openWriteForm(`${action} ${formatTitle(supply)}`, [amount.element, element], action, (form) =>
+    amount.submitAddition(({ description, operation, tag }) => form.commit(description, [operation], [tag])),
+  );
 }
 
 /** Moves `task` and optionally draws from a supply, in one transaction. @param {string} board @param {Item} task */
@@ -31,11 +34,14 @@ export function openMoveForm(board, task) {
   const draw = createDrawControl();
   openWriteForm(`Move ${formatTitle(task)}`, [destination.element, draw.element], "Move", async (form) => {
     const { value: to, text: name } = destination.select.selectedOptions[0];
-    const drawn = draw.buildOperation();
-    await form.commit(`move of ${formatTitle(task)} to ${name}${drawn ? `, with a ${drawn.description}` : ""}`, [
-      { op: "move", board, item: task.id, to },
-      ...(drawn ? [drawn.operation] : []),
-    ]);
+    /** @param {Addition} [drawn] */
+    const commitMove = (drawn) =>
+      form.commit(
+        `move of ${formatTitle(task)} to ${name}${drawn ? `, with a ${drawn.description}` : ""}`,
+        [{ op: "move", board, item: task.id, to }, ...(drawn ? [drawn.operation] : [])],
+        [task.tags.identity, ...(drawn ? [drawn.tag] : [])],
+      );
+    await (draw.getAmountControl()?.submitAddition(commitMove) ?? commitMove());
   });
 }
 
@@ -50,10 +56,10 @@ function createDrawControl() {
   const findCounters = async (board, search) => {
     const supplies = await findSupplies(board, search);
     return supplies.flatMap((supply) =>
-      Object.entries(supply.counters).map(([counter, count]) => {
-        const value = encodeJson([board, supply.id, counter]);
+      Object.keys(supply.counters).map((counter) => {
+        const value = encodeJson([board, supply.tags.identity, counter]);
         counters.set(value, { board, supply, counter });
-        return { value, label: `${formatTitle(supply)} (${formatField(counter, count)})` };
+        return { value, label: labelCounter({ board, supply, counter }) };
       }),
     );
   };
@@ -65,57 +71,103 @@ function createDrawControl() {
     const supply = createPicker(
       "Supply",
       (search) => findCounters(board, search),
-      () => amount?.showResult(),
+      () => amount?.refreshResult(),
     );
-    amount = createAmountControl("Draw", () => counters.get(supply.select.value));
+    amount = createAmountControl(
+      "Draw",
+      () => counters.get(supply.select.value),
+      (counter) => {
+        supply.select.selectedOptions[0].text = labelCounter(counter);
+      },
+    );
     details.append(supply.element, amount.element);
   };
   const boardPicker = createPicker("Draw from board", findWritableBoards, showSupplies, "Draw nothing");
   return {
     element: createElement("div", { className: "fields" }, boardPicker.element, details),
-    buildOperation: () => amount?.buildOperation(),
+    getAmountControl: () => amount,
   };
 }
 
 /**
  * Creates an amount field that shows the count before and after. A draw below zero needs a confirmation.
- * @param {"Draw" | "Restock"} action @param {() => Counter | undefined} getCounter
+ * @param {"Draw" | "Restock"} action
+ * @param {() => Counter | undefined} getChoice
+ * @param {(counter: Counter) => void} onShow Receives the chosen counter in the state that is shown.
  */
-function createAmountControl(action, getCounter) {
+function createAmountControl(action, getChoice, onShow = () => {}) {
   const amount = createIntegerField("Amount", 1, 1);
   const result = createParagraph("");
   const confirmation = createCheckbox("Draw more than there is");
-  /** @type {Map<string, Item>} The supplies that were read again after a change, by id. */
+  /** @type {Map<string, Item>} The supplies that were read again, by identity. */
   const reloaded = new Map();
+  const getCounter = () => {
+    const choice = getChoice();
+    return choice && { ...choice, supply: reloaded.get(choice.supply.tags.identity) ?? choice.supply };
+  };
   const getDelta = () => BigInt(Math.trunc(amount.input.valueAsNumber || 0)) * (action === "Draw" ? -1n : 1n);
   const showResult = () => {
-    const { supply, counter = "" } = getCounter() ?? {};
-    const count = supply && BigInt((reloaded.get(supply.id) ?? supply).counters[counter] ?? 0);
+    const chosen = getCounter();
+    const count = chosen && BigInt(chosen.supply.counters[chosen.counter] ?? 0);
     const isOverdrawn = count !== undefined && action === "Draw" && count + getDelta() < 0n;
     result.textContent = count === undefined ? "" : `${count} now, ${count + getDelta()} afterwards.`;
     result.className = isOverdrawn ? "message warning" : "";
     confirmation.element.hidden = !isOverdrawn;
+    if (!isOverdrawn) confirmation.input.checked = false;
+    if (chosen) onShow(chosen);
   };
-  const reloadSupply = async () => {
-    if (!element.isConnected) return removeEventListener("boardschanged", reloadSupply);
-    const { board, supply } = getCounter() ?? {};
-    const supplies = board && supply ? await findSupplies(board, supply.id).catch(() => []) : [];
-    for (const current of supplies) reloaded.set(current.id, current);
+  /** Returns `null` if the supply is deleted. @param {Counter} counter */
+  const reloadSupply = async ({ board, supply }) => {
+    const current = await locateItem(board, supply);
+    if (current) reloaded.set(supply.tags.identity, current);
     showResult();
+    return current;
   };
-  const buildOperation = () => {
-    const { board, supply, counter } = /** @type {Counter} */ (getCounter());
+  const refreshResult = () => {
+    if (!element.isConnected) return removeEventListener("boardschanged", refreshResult);
+    showResult();
+    const counter = getCounter();
+    // After a failure the count stays as it is, and the tag of a draw detects that it is outdated.
+    if (counter) reloadSupply(counter).catch(() => {});
+  };
+  /** A draw without a confirmation applies only to the count that is shown. @param {Counter} counter @returns {Addition} */
+  const buildAddition = ({ board, supply, counter }) => {
     if (!confirmation.element.hidden && !confirmation.input.checked)
       throw new Error("The count would fall below zero. Confirm that, or change the amount.");
-    /** @type {Operation} */
-    const operation = { op: "add", board, item: supply.id, counter, delta: getDelta() };
-    return { operation, description: `${action.toLowerCase()} of ${amount.input.value} ${formatTitle(supply)}` };
+    return {
+      operation: { op: "add", board, item: supply.id, counter, delta: getDelta() },
+      tag: action === "Draw" && !confirmation.input.checked ? supply.tags.version : supply.tags.identity,
+      description: `${action.toLowerCase()} of ${amount.input.value} ${formatTitle(supply)}`,
+    };
+  };
+  /** Calls `commit` again if the supply has changed and the amount still needs no confirmation. @param {(addition: Addition) => Promise<unknown>} commit */
+  const submitAddition = async (commit) => {
+    for (let attemptCount = 0; attemptCount < MAX_DRAW_ATTEMPT_COUNT; attemptCount += 1) {
+      // A search can have replaced the chosen supply by a later state.
+      showResult();
+      const counter = /** @type {Counter} */ (getCounter());
+      const addition = buildAddition(counter);
+      try {
+        return await commit(addition);
+      } catch (error) {
+        if (!isStaleWrite(error)) throw error;
+        const current = await reloadSupply(counter);
+        if (!current) throw new Error("The supply has been deleted since this form opened.");
+        if (current.id === counter.supply.id && Object.values(current.tags).includes(addition.tag)) throw error;
+      }
+    }
+    throw new Error("The count keeps changing, and this was not saved. Submit it again.");
   };
   amount.input.oninput = showResult;
-  addEventListener("boardschanged", reloadSupply);
+  addEventListener("boardschanged", refreshResult);
   showResult();
   const element = createElement("div", { className: "fields" }, amount.element, result, confirmation.element);
-  return { element, showResult, buildOperation };
+  return { element, showResult, refreshResult, submitAddition };
+}
+
+/** @param {Counter} counter */
+function labelCounter({ supply, counter }) {
+  return `${formatTitle(supply)} (${formatField(counter, supply.counters[counter])})`;
 }
 
 /** @param {string} search */
@@ -126,7 +178,6 @@ async function findWritableBoards(search) {
 
 /** @param {string} board @param {string} search */
 async function findSupplies(board, search) {
-  /** @type {ItemPage} */
-  const { items } = await getJson(`v1/boards/${board}/items`, { kind: "supply", search, limit: MAX_CHOICE_COUNT + 1 });
+  const { items } = await listItems(board, { kind: "supply", search, limit: MAX_CHOICE_COUNT + 1 });
   return items;
 }

@@ -21,13 +21,30 @@ import { showNotice } from "./notices.js";
  * @property {number | null} current_as_of_s
  * @property {string | null} error
  */
-/** @typedef {{isComplete: boolean, text: string, severity: "success" | "warning" | "failure"}} SyncResult */
+/** @typedef {{isComplete: boolean, text: string, severity: "success" | "warning" | "failure", currentAsOfS?: number | null}} SyncResult */
 
 const ADDRESS_KEY = "ridgesync-peer-address";
 const PROGRESS_INTERVAL_MS = 500;
+/** The node's description of a peer's TLS alert, from `describe_error` in net/tls.rs. */
+const REVOCATION_ERROR = "this device is revoked";
+/** @type {SyncResult} */
+const REVOCATION_RESULT = {
+  isComplete: false,
+  text: "This device is revoked, so it cannot sync. Contact the fleet's operator.",
+  severity: "failure",
+};
 
 /** @type {AbortController | null} Each sync holds one of the browser's six connections, so only one runs. */
 let runningSync = null;
+/** @type {{element: HTMLElement, text: string} | null} The notice of the last complete sync, and its text without an age. */
+let successNotice = null;
+
+/** Keeps the boards' age in the notice of a complete sync true. @param {number | null} currentAsOfS */
+export function renderSyncAge(currentAsOfS) {
+  const age = currentAsOfS === null ? "" : ` The boards have all that an archive had ${formatAge(currentAsOfS)}.`;
+  if (successNotice && successNotice.element.textContent !== successNotice.text + age)
+    successNotice.element.textContent = successNotice.text + age;
+}
 
 /** @param {Partial<HTMLInputElement>} properties */
 export function createAddressField(properties = {}) {
@@ -61,7 +78,11 @@ export async function runSync(request) {
   const meeting = requestJson("POST", "v1/sync", { ...request, address }, controller.signal);
   const result = await meeting.then(describeReport, (error) => describeFailure(address, error, controller.signal));
   stopProgress();
-  if (runningSync === controller) showNotice("sync", result.text, result.severity);
+  if (runningSync === controller) {
+    const element = showNotice("sync", result.text, result.severity);
+    successNotice = result.severity === "success" ? { element, text: result.text } : null;
+    renderSyncAge(result.currentAsOfS ?? null);
+  }
   dispatchEvent(new Event("formsubmitted"));
   return result;
 }
@@ -95,6 +116,7 @@ function showProgress(address, controller) {
 /** @param {SyncReport} report @returns {SyncResult} */
 function describeReport(report) {
   const peer = isolateText(report.peer_name);
+  if (report.error?.includes(REVOCATION_ERROR)) return REVOCATION_RESULT;
   if (!report.complete) {
     const text = `The sync with ${peer} ended early. What arrived is saved: sync again to continue. (${report.error})`;
     return { isComplete: false, text, severity: "failure" };
@@ -104,17 +126,21 @@ function describeReport(report) {
     report.joining_board_count > 0 && `${formatCount(report.joining_board_count, "board")} not yet received`,
     report.needs_snapshots && "new copies of the boards",
   ].filter(Boolean);
-  const timeS = report.current_as_of_s;
-  const age = timeS === null ? "" : ` The boards have all that an archive had ${formatAge(timeS)}.`;
   const text = waiting.length
     ? `Met ${peer}. Still waiting: ${waiting.join("; ")}. Sync with another device.`
-    : `Synced with ${peer}: ${formatTraffic(report)}.${age}`;
-  return { isComplete: true, text, severity: waiting.length ? "warning" : "success" };
+    : `Synced with ${peer}: ${formatTraffic(report)}.`;
+  return {
+    isComplete: true,
+    text,
+    severity: waiting.length ? "warning" : "success",
+    currentAsOfS: report.current_as_of_s,
+  };
 }
 
 /** @param {string} address @param {unknown} error @param {AbortSignal} signal @returns {SyncResult} */
 function describeFailure(address, error, signal) {
   if (signal.aborted) return { isComplete: false, text: "Sync cancelled. What arrived is saved.", severity: "warning" };
+  if (formatError(error).includes(REVOCATION_ERROR)) return REVOCATION_RESULT;
   const advice = hasErrorCode(error, "peer_unreachable")
     ? `No device answers at ${address}. Check that it is switched on and in range.`
     : hasErrorCode(error, "peer_rejected")

@@ -1,7 +1,7 @@
 // Writes that always end with a known outcome, also if the response is lost or the page is reloaded.
 
 import { generateId, isOutcomeUnknown, RETRY_DELAY_MS, requestJson, sleep } from "./api.js";
-import { showNotice } from "./notices.js";
+import { addNotice, clearNotices } from "./notices.js";
 
 /** @typedef {{outcome: "committed" | "board_created" | "cancelled", id?: string}} Outcome */
 /** @typedef {{description: string, outcome: Promise<Outcome>}} UnresolvedWrite */
@@ -9,13 +9,19 @@ import { showNotice } from "./notices.js";
 
 /** Local storage holds the description of each write, under this prefix and its `request_id`, until it is resolved. */
 const KEY_PREFIX = "ridgesync-write-";
+/** Setting this key of local storage tells the other tabs of a write whose response was lost. */
+const LOST_WRITE_KEY = "ridgesync-lost-write";
 
-/** @type {Set<UnresolvedWrite>} */
-const unresolvedWrites = new Set();
+/** @type {Map<string, UnresolvedWrite>} By `request_id`. */
+const unresolvedWrites = new Map();
+/** @type {Set<string>} The `request_id` of each write whose outcome this page has found or is finding. */
+const trackedRequestIds = new Set();
 
-/** The writes of this page that may or may not have been saved. */
+/** The writes of all tabs that may or may not have been saved. This page resolves those of other pages too. */
 export function listUnresolvedWrites() {
-  return [...unresolvedWrites];
+  for (const [key, description] of Object.entries(localStorage))
+    if (key.startsWith(KEY_PREFIX)) adoptWrite(key.slice(KEY_PREFIX.length), description);
+  return [...unresolvedWrites.values()];
 }
 
 /**
@@ -25,6 +31,7 @@ export function listUnresolvedWrites() {
  */
 export async function sendWrite({ method, path, body, description }, onResponseLost) {
   const requestId = generateId();
+  clearNotices("write");
   const sendOrResolve = async () => {
     try {
       /** @type {{id: string}} */
@@ -33,6 +40,8 @@ export async function sendWrite({ method, path, body, description }, onResponseL
     } catch (error) {
       if (!isOutcomeUnknown(error)) throw error;
       onResponseLost();
+      localStorage.setItem(LOST_WRITE_KEY, JSON.stringify({ requestId, description }));
+      localStorage.removeItem(LOST_WRITE_KEY);
       return await resolveRequest(requestId, description);
     }
   };
@@ -41,12 +50,15 @@ export async function sendWrite({ method, path, body, description }, onResponseL
   return String(id);
 }
 
-/** Resolves the writes that an earlier page left open. */
+/** Resolves the writes that an earlier page left open, and from now on those whose response another tab loses. */
 export function resumeUnresolvedWrites() {
-  for (const [key, description] of Object.entries(localStorage)) {
-    const requestId = key.slice(KEY_PREFIX.length);
-    if (key.startsWith(KEY_PREFIX)) trackWrite(requestId, description, () => resolveRequest(requestId, description));
-  }
+  listUnresolvedWrites();
+  addEventListener("storage", ({ key, newValue }) => {
+    if (key !== LOST_WRITE_KEY || !newValue) return;
+    const { requestId, description } = JSON.parse(newValue);
+    adoptWrite(requestId, description);
+    dispatchEvent(new Event("writeunresolved"));
+  });
 }
 
 /** @param {string} description @param {Outcome} outcome */
@@ -54,26 +66,33 @@ export function describeOutcome(description, { outcome }) {
   return `${outcome === "cancelled" ? "Not saved" : "Saved"}: ${description}.`;
 }
 
+/** @param {string} requestId @param {string} description */
+function adoptWrite(requestId, description) {
+  if (!trackedRequestIds.has(requestId))
+    trackWrite(requestId, description, () => resolveRequest(requestId, description));
+}
+
 /** @param {string} requestId @param {string} description @param {() => Promise<Outcome>} findOutcome */
 function trackWrite(requestId, description, findOutcome) {
   localStorage.setItem(KEY_PREFIX + requestId, description);
   const outcome = findOutcome().finally(() => {
     localStorage.removeItem(KEY_PREFIX + requestId);
-    unresolvedWrites.delete(write);
+    unresolvedWrites.delete(requestId);
   });
-  const write = { description, outcome };
-  unresolvedWrites.add(write);
+  trackedRequestIds.add(requestId);
+  unresolvedWrites.set(requestId, { description, outcome });
   return outcome;
 }
 
 /** Asks until the node answers, and shows the answer. @param {string} requestId @param {string} description */
 async function resolveRequest(requestId, description) {
-  showNotice("write", `Finding out whether this was saved: ${description}.`, "warning");
+  const notice = addNotice("write", `Finding out whether this was saved: ${description}.`, "warning");
   for (; ; await sleep(RETRY_DELAY_MS)) {
     /** @type {Outcome | null} */
     const outcome = await requestJson("POST", "v1/requests/resolve", { request_id: requestId }).catch(() => null);
     if (!outcome) continue;
-    showNotice("write", describeOutcome(description, outcome), outcome.outcome === "cancelled" ? "failure" : "success");
+    notice.remove();
+    addNotice("write", describeOutcome(description, outcome), outcome.outcome === "cancelled" ? "failure" : "success");
     return outcome;
   }
 }

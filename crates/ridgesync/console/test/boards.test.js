@@ -105,3 +105,32 @@ test("the header counts a new board until a peer has met this device", async (co
   }
   assertClean();
 });
+
+test("search ignores generated ids, and the list keeps line breaks, large numbers and the order of ids", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  const board = await device.createBoard("Division A");
+  await device.commit(
+    {
+      op: "create",
+      board,
+      item: "6b41000000000000000000a0",
+      fields: { title: "Mop up sector 7", note: "Hose 2\n10 pumps" },
+    },
+    { op: "create", board, item: "6b41000000000000000000b0", fields: { title: "Mop up sector 41", serial: 1 } },
+  );
+  const { page, assertClean } = await openBoard(context, device, "Division A");
+  assert.equal(await page.getByText("10 pumps").innerText(), "note: Hose 2\n10 pumps");
+  await tapButton(page, "Sort and filter");
+  await page.getByLabel("Order").selectOption({ label: "Highest first" });
+  await submitForm(page);
+  await page.locator("#task-list .row").first().getByText("sector 41").waitFor();
+  await page.getByLabel("Find an item").fill("Mop up sector 41");
+  await page.getByRole("heading", { name: "Tasks (1 matching)" }).waitFor();
+  await tapButton(page, "Edit");
+  await submitForm(page, { serial: "9007199254740993" });
+  await tapButton(page, "Sort and filter");
+  await page.getByLabel("Filter by").selectOption("serial");
+  await submitForm(page);
+  await page.getByText("Only serial: 9007199254740993.").waitFor();
+  assertClean();
+});

@@ -24,8 +24,9 @@ after(() => browser.close());
  * @param {import("node:test").TestContext} context @param {Device} device @param {string} fragment
  */
 export async function openConsole(context, device, fragment = `#token=${device.token}`) {
-  const page = await browser.newPage({ viewport: VIEWPORTS.landscape, hasTouch: true });
-  context.after(() => page.close());
+  const profile = await browser.newContext({ viewport: VIEWPORTS.landscape, hasTouch: true });
+  const page = await profile.newPage();
+  context.after(() => profile.close());
   /** @type {string[]} */
   const problems = [];
   page.on("pageerror", (error) => problems.push(error.message));

@@ -95,5 +95,28 @@ test("a pending task stays in sight, with what is known of it", async (context) 
   await page.getByText("Last change", { exact: false }).waitFor();
   await submitForm(page, { priority: "7" });
   await findRow(page, "priority: 7").waitFor();
+  await crewLead.commit({ op: "create", board: crew, item: "refuel", fields: { priority: 2 } });
+  await tapButton(page, "Sort and filter");
+  await page.getByLabel("Filter by").selectOption("priority");
+  await submitForm(page);
+  await findRow(page, "Ridge Road").waitFor({ state: "detached" });
+  assertClean();
+});
+
+test("a crew whose move lost sees the task's title, and cannot accept an overdraw that has grown", async (context) => {
+  const [dispatcher, engine] = await startDevices(context, "dispatcher", "engine-12");
+  const { tasks, crew, cache } = await createIncident(dispatcher);
+  await engine.syncWith(dispatcher, [tasks, crew]);
+  const draw = { op: "add", board: tasks, item: "fuel", counter: "count", delta: -20 };
+  await engine.commit({ op: "move", board: tasks, item: "line", to: crew }, draw);
+  await dispatcher.request("PUT", "/v1/clock", { offset_s: 60 });
+  await dispatcher.commit({ op: "move", board: tasks, item: "line", to: cache });
+  for (let round = 0; round < 2; round += 1) await engine.syncWith(dispatcher);
+  const { page, assertClean } = await openConsole(context, engine);
+  await tapButton(page, "Conflicts (2)");
+  await findRow(page, "A move to Engine 12 lost").getByText("Cut line on Ridge Road").waitFor();
+  await tapButton(findRow(page, "Overdrawn"), "Accept");
+  await engine.commit(draw);
+  await (await attemptForm(page)).getByText("has changed since this form opened, and nothing was accepted").waitFor();
   assertClean();
 });

@@ -104,3 +104,22 @@ test("the fleet view pages 4,000 devices, and shows what is unknown as unknown",
   assert.match(text, /^tablet-3999.*Release: unknown.*current as of: unknown/s);
   assertClean();
 });
+
+test("the holders of a task's move are the devices that store its destination", async (context) => {
+  const [archive, engine, supplier] = await startDevices(context, "hq", "engine-12", "supplier");
+  const { tasks, crew, cache } = await createIncident(archive);
+  await engine.syncWith(archive, [tasks, crew, cache]);
+  await engine.commit(
+    { op: "move", board: tasks, item: "line", to: crew },
+    { op: "add", board: cache, item: "hose", counter: "count", delta: -1 },
+  );
+  await engine.syncWith(archive);
+  await supplier.syncWith(archive, [tasks, cache]);
+  const { page } = await openBoard(context, archive, "Engine 12");
+  await tapButton(page, "Edit");
+  await tapButton(page, "History");
+  await tapButton(findRow(page, "moved from"), "Who has it?");
+  const dialog = page.getByRole("dialog").last();
+  await dialog.getByText("engine-12").waitFor();
+  assert.doesNotMatch(await dialog.innerText(), /supplier/);
+});

@@ -74,6 +74,12 @@ export class Device {
     return (await this.request("POST", "/v1/read", { boards: [board] })).boards[board].items;
   }
 
+  /** Submits the revocation of the device `name` to this one. @param {string} name */
+  revokeDevice(name) {
+    const options = ["--fleet-dir", join(this.dataDirectory, "../fleet"), "--data-dir", this.dataDirectory];
+    execFileSync(BINARY, ["revoke", name, ...options], { stdio: "pipe" });
+  }
+
   /** @param {Device} peer @param {string[]} join The boards to join first. */
   async syncWith(peer, join = []) {
     await this.request("PATCH", "/v1/replica-set", { join });

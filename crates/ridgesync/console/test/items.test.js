@@ -190,3 +190,37 @@ test("New task offers the board's fields, refuses a blank title, and can show th
   assert.deepEqual(created.fields, { title: "Fell the snag", status: "open", priority: 4 });
   assertClean();
 });
+
+test("an added field has the chosen type, or else that of the board or of its value", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  const { tasks } = await createIncident(device);
+  const { page, assertClean } = await openBoard(context, device, "Division A");
+  /** @param {string} name */
+  const addField = async (name) => tapButton(await fillForm(page, { "New field": name }), "Add field");
+  await tapButton(page, "New task");
+  await (await attemptForm(page, { Title: "Pump", priority: "00412" })).getByText("keeps no leading zeros").waitFor();
+  await page.getByLabel("Type").selectOption("Text");
+  await addField("title");
+  await page.getByText("The form already has the field title").waitFor();
+  await addField("priority");
+  await submitForm(page);
+  await findRow(page, "Pump").getByText("priority: 00412").waitFor();
+
+  await tapButton(findRow(page, "Saw fuel"), "Edit");
+  for (const name of ["priority", "status", "shelf", "serial"]) await addField(name);
+  await submitForm(page, { priority: "1.50", status: "7", shelf: "9", serial: "007" });
+  const expected = { title: "Saw fuel", unit: "litres", priority: 1.5, status: "7", shelf: 9, serial: "007" };
+  assert.deepEqual((await device.readItems(tasks)).fuel.fields, expected);
+  assertClean();
+});
+
+test("Move drops the destination that a search chose when the search no longer matches it", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  await createIncident(device);
+  const { page } = await openBoard(context, device, "Division A");
+  await tapButton(findRow(page, "Scout"), "Move");
+  for (const [search, hasText] of Object.entries({ "engine 1": "Engine 12", "engine 13": "No match" })) {
+    await page.getByLabel("Search: To board").fill(search);
+    await page.locator("option:checked", { hasText }).waitFor({ state: "attached" });
+  }
+});

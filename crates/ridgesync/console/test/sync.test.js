@@ -88,3 +88,27 @@ test("a board shows its true age after a sync that brings nothing, and a failing
   await findRow(page, archive.listen).getByText("Unreachable").waitFor();
   assertClean();
 });
+
+test("the notice of a sync ages, a live peer is connected, and a revoked device is told so", async (context) => {
+  const [archive, engine] = await startDevices(context, "hq", "engine-12");
+  const { tasks } = await createIncident(archive);
+  await engine.syncWith(archive, [tasks]);
+  const { page, assertClean } = await openConsole(context, engine);
+  await tapButton(findRow(page, "Scout"), "Edit");
+  await tapButton(page, "History");
+  await page.getByText("This device may lack some changes.").waitFor();
+  await page.reload();
+  await startSync(page, archive.listen);
+  await page.getByText("Synced with hq").waitFor();
+  await engine.request("PUT", "/v1/clock", { offset_s: 5 * 3600 + 60 });
+  await page.locator("#sync-notice").getByText("an archive had 5 hours ago").waitFor();
+  await engine.request("PATCH", "/v1/peers", { add: [{ address: archive.listen }] });
+  await tapButton(page, "Status");
+  await findRow(page, "hq (archive)").getByText("connected now").waitFor();
+  await engine.request("PATCH", "/v1/peers", { remove: [archive.listen] });
+  await findRow(page, "hq (archive)").getByText("ago").waitFor();
+  archive.revokeDevice("engine-12");
+  await startSync(page, archive.listen);
+  await page.getByText("This device is revoked, so it cannot sync.").waitFor();
+  assertClean();
+});

@@ -1,0 +1,82 @@
+// Input that repeats a write by accident: double taps, further key presses, and a second tab.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { attemptForm, createIncident, fillForm, findRow, openBoard, submitForm, tapButton } from "./browser.js";
+import { startDevices } from "./fleet.js";
+
+/** @param {import("node:test").TestContext} context */
+async function openCache(context) {
+  const [device] = await startDevices(context, "dispatcher");
+  const { cache } = await createIncident(device);
+  const readCount = async () => (await device.readItems(cache)).hose.counters.count;
+  return { device, readCount, ...(await openBoard(context, device, "Camp cache")) };
+}
+
+test("the second tap of a double tap does not submit the form that the first opened", async (context) => {
+  const { page, readCount } = await openCache(context);
+  await findRow(page, "Hose").waitFor();
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 3_600_000);
+  await tapButton(page, "Draw");
+  const box = await page.locator("dialog button.primary").boundingBox();
+  assert.ok(box);
+  await page.clock.runFor(150);
+  await page.touchscreen.tap(box.x + box.width / 2, box.y + box.height / 2);
+  await page.clock.resume();
+  await submitForm(page, { Amount: "2" });
+  assert.equal(await readCount(), 8);
+});
+
+test("Enter after a submission does not open the form again", async (context) => {
+  const { page, readCount } = await openCache(context);
+  await page.getByRole("button", { name: "Draw" }).press("Enter");
+  const dialog = await fillForm(page, { Amount: "2" });
+  await page.keyboard.press("Enter");
+  await dialog.waitFor({ state: "detached" });
+  await page.keyboard.press("Enter");
+  assert.equal(await dialog.count(), 0);
+  assert.equal(await readCount(), 8);
+});
+
+test("a form in a second tab waits for the first tab's write, and both tabs say what became of it", async (context) => {
+  const { device, page, readCount } = await openCache(context);
+  const secondPage = await page.context().newPage();
+  await secondPage.goto(page.url());
+  await tapButton(secondPage, "Draw");
+  const secondDialog = await fillForm(secondPage, { Amount: "2" });
+  await page.route("**/v1/transactions*", async (route) => {
+    await route.fetch();
+    device.pause();
+    await route.abort();
+  });
+  await tapButton(page, "Draw");
+  await attemptForm(page, { Amount: "2" });
+  await secondDialog.getByText("An earlier change may have been saved: draw of 2 Hose").waitFor();
+  assert.ok(await secondDialog.locator("button.primary").isDisabled());
+  device.resume();
+  await secondDialog.getByText("Earlier change. Saved: draw of 2 Hose.").waitFor();
+  await page.getByText("Saved: draw of 2 Hose.", { exact: true }).waitFor();
+  assert.equal(await readCount(), 8);
+});
+
+test("a page shows the outcome of each write that earlier pages left open", async (context) => {
+  const { page } = await openCache(context);
+  const descriptions = ["draw of 1 Hose", "draw of 2 Hose"];
+  for (const description of descriptions)
+    await page.evaluate((text) => localStorage.setItem(`ridgesync-write-${text}`, text), description);
+  await page.reload();
+  for (const description of descriptions) await page.getByText(`Not saved: ${description}.`).waitFor();
+  assert.equal(await page.getByText("Not saved: ").count(), 2);
+});
+
+test("the notice of an earlier write goes when the next write is sent", async (context) => {
+  const { device, page } = await openCache(context);
+  await tapButton(page, "Draw");
+  await submitForm(page);
+  await page.getByText("Saved: draw of 1 Hose.").waitFor();
+  await tapButton(page, "Draw");
+  device.pause();
+  await (await attemptForm(page)).locator("button.primary:disabled").waitFor();
+  assert.equal(await page.locator(".notice.success").count(), 0);
+});
