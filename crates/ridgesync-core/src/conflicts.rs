@@ -1,11 +1,13 @@
-//! The conflicts that users have yet to review.
+//! The conflicts that users have yet to review, and the records that accept them.
 
-use std::collections::HashSet;
+use std::cell::LazyCell;
+use std::collections::{HashMap, HashSet};
 use std::ops::RangeBounds;
 
-use crate::items::{Conflict, ConflictId};
+use crate::items::{BoardState, Conflict, ConflictId, Slot};
+use crate::serialization::compute_hash;
 use crate::state::State;
-use crate::{BoardId, ReplicaError, View};
+use crate::{BoardId, ReplicaError, Stamp, View};
 
 impl View {
     /// The open conflicts on `board`, ascending by item id.
@@ -14,40 +16,159 @@ impl View {
         Ok(self.list_open_conflicts(board..=board).map(|(.., conflict)| conflict).collect())
     }
 
-    /// The conflicts on the active boards in `boards` that none of those has accepted, ascending by board and item
+    /// The conflicts on the active boards in `boards` that no active board has accepted, ascending by board and item
     /// id. Each board that was involved records a superseded move, and only the first lists it.
     pub fn list_open_conflicts(
         &self,
         boards: impl RangeBounds<BoardId> + Clone,
     ) -> impl Iterator<Item = (ConflictId, BoardId, Conflict)> {
-        let accepted =
-            self.boards().range(boards.clone()).flat_map(|(_, slots)| slots.list_accepted_conflicts());
-        let mut omitted: HashSet<_> = accepted.collect();
-        self.0.list_recorded_conflicts(boards).filter(move |(id, ..)| omitted.insert(*id))
+        let acceptances = LazyCell::new(|| Acceptances::from_boards(self.boards().values()));
+        let mut listed = HashSet::new();
+        (self.0.list_recorded_conflicts(boards))
+            .filter(move |record| !acceptances.accepts(record) && listed.insert(record.identity))
+            .map(|record| (record.compute_id(), record.board, record.conflict))
+    }
+}
+
+/// A conflict as one board records it.
+pub(crate) struct ConflictRecord<'a> {
+    board: BoardId,
+    /// Unlike the id, it is derived from the item's key, so a suffix does not change it.
+    identity: u64,
+    slot: &'a Slot,
+    conflict: Conflict,
+}
+
+impl<'a> ConflictRecord<'a> {
+    fn new(board: BoardId, slot: &'a Slot, conflict: Conflict) -> Self {
+        let record = Self { board, identity: 0, slot, conflict };
+        Self {
+            identity: compute_hash(&(record.compute_id_with(false), slot.key().birth.compute_hash())),
+            ..record
+        }
+    }
+
+    pub fn compute_id(&self) -> ConflictId {
+        self.conflict.compute_id(self.board)
+    }
+
+    /// The id that the conflict has while its item has a suffix, or has none.
+    fn compute_id_with(&self, has_suffix: bool) -> ConflictId {
+        let mut conflict = self.conflict.clone();
+        let (Conflict::SupersededMove { item, .. }
+        | Conflict::DuplicateId { item, .. }
+        | Conflict::NegativeCount { item, .. }
+        | Conflict::EditAfterClose { item, .. }) = &mut conflict;
+        self.slot.with_suffix(has_suffix).id().clone_into(item);
+        conflict.compute_id(self.board)
+    }
+
+    /// The stamp of the latest write that has led to the conflict. A later write with the same outcome is a new conflict.
+    fn find_stamp(&self) -> Stamp {
+        let data = self.slot.parse();
+        let stamp = match &self.conflict {
+            Conflict::SupersededMove { .. } => None,
+            Conflict::NegativeCount { counter: name, .. } => data
+                .counters
+                .iter()
+                .find(|counter| counter.name == name.as_bytes())
+                .map(|counter| counter.changed),
+            Conflict::EditAfterClose { .. } if self.slot.is_located() => data.list_stamps().max(),
+            // The winning key of a departed task also follows its moves between other boards.
+            Conflict::EditAfterClose { .. } | Conflict::DuplicateId { .. } => {
+                data.locations.iter().find(|key| key.board == Some(self.board)).map(|key| key.stamp)
+            }
+        };
+        stamp.unwrap_or_default()
+    }
+
+    /// The boards, stored here or not, that are known to be involved.
+    pub fn list_involved_boards(&self) -> Vec<BoardId> {
+        let mut boards = vec![self.board];
+        if matches!(self.conflict, Conflict::SupersededMove { .. }) {
+            let data = self.slot.parse();
+            boards.extend(data.locations.iter().filter_map(|key| key.board).chain(data.birth.board()));
+        }
+        boards
+    }
+
+    /// The keys and values of the acceptances that close this conflict. Release 0.4.0 reads only the one whose key is the
+    /// id, and ignores its value.
+    pub fn build_acceptances(&self) -> [(String, bool); 2] {
+        [
+            (format!("{:016x} {:x}", self.identity, self.find_stamp().0), true),
+            (self.compute_id().to_string(), false),
+        ]
+    }
+}
+
+/// The stamps up to which conflicts are accepted.
+#[derive(Default)]
+struct Acceptances {
+    by_identity: HashMap<u64, Stamp>,
+    /// Release 0.4.0 stored only the id, so these have the stamp of the acceptance itself.
+    by_id: HashMap<ConflictId, Stamp>,
+}
+
+impl Acceptances {
+    fn from_boards<'a>(boards: impl Iterator<Item = &'a BoardState>) -> Self {
+        let mut acceptances = Self::default();
+        let parse_key = |key: &str| {
+            let (identity, stamp) = key.split_once(' ')?;
+            Some((u64::from_str_radix(identity, 16).ok()?, Stamp(u64::from_str_radix(stamp, 16).ok()?)))
+        };
+        for (key, write_stamp) in boards.flat_map(BoardState::list_acceptances) {
+            let (latest, stamp) = match (parse_key(key), key.parse()) {
+                (Some((identity, stamp)), _) => (acceptances.by_identity.entry(identity).or_default(), stamp),
+                (_, Ok(id)) => (acceptances.by_id.entry(id).or_default(), write_stamp),
+                _ => continue,
+            };
+            *latest = stamp.max(*latest);
+        }
+        acceptances
+    }
+
+    fn accepts(&self, record: &ConflictRecord<'_>) -> bool {
+        let ids = match record.conflict {
+            Conflict::SupersededMove { .. } => {
+                [false, true].map(|has_suffix| record.compute_id_with(has_suffix))
+            }
+            _ => [record.compute_id(); 2],
+        };
+        let stamps =
+            ids.iter().filter_map(|id| self.by_id.get(id)).chain(self.by_identity.get(&record.identity));
+        stamps.max().is_some_and(|&stamp| record.find_stamp() <= stamp)
     }
 }
 
 impl State {
-    /// The conflicts on the active boards in `boards`, accepted or not. A board keeps its record of a superseded
-    /// move for good, so the move is left out once the task is known to have left the board that won.
+    /// The conflicts on the active boards in `boards`, accepted or not.
     pub fn list_recorded_conflicts(
         &self,
         boards: impl RangeBounds<BoardId>,
-    ) -> impl Iterator<Item = (ConflictId, BoardId, Conflict)> {
+    ) -> impl Iterator<Item = ConflictRecord<'_>> {
         let shown = self.boards.range(boards).filter(|(board, _)| !self.hidden.contains(**board));
         shown.flat_map(move |(&board, slots)| {
-            let mut conflicts = slots.list_conflicts(board);
-            conflicts.retain(|conflict| match conflict {
-                Conflict::SupersededMove { item, winner: Some(winner), .. } => {
-                    self.boards.get(winner).is_none_or(|other| other.get_slot(item.as_bytes()).is_some())
-                }
-                _ => true,
-            });
+            let mut conflicts = slots.list_slot_conflicts(board);
+            conflicts.retain_mut(|(slot, conflict)| self.follow_winner(slot, conflict));
             if self.get_label(board).has_edits_after_close {
                 conflicts.extend(slots.list_edits_after_close());
-                conflicts.sort_by(|left, right| left.item().cmp(right.item()));
+                conflicts.sort_by(|(_, left), (_, right)| left.item().cmp(right.item()));
             }
-            conflicts.into_iter().map(move |conflict| (conflict.compute_id(board), board, conflict))
+            conflicts.into_iter().map(move |(slot, conflict)| ConflictRecord::new(board, slot, conflict))
         })
+    }
+
+    /// Gives a superseded move the id that its task has on the board that won. Returns false if the task is known to have
+    /// left that board since, which closes the conflict although `slot` keeps its record for good.
+    fn follow_winner(&self, slot: &Slot, conflict: &mut Conflict) -> bool {
+        let Conflict::SupersededMove { item, winner: Some(winner), .. } = conflict else { return true };
+        let Some(slots) = self.boards.get(winner) else { return true };
+        let Some(task) = slots.get_slot_by_key(slot.key()).filter(|task| task.is_located()) else {
+            return false;
+        };
+        task.id().clone_into(item);
+        let [arrival, recorded] = [task, slot].map(|slot| slot.parse().location().map(|key| key.stamp));
+        arrival <= recorded
     }
 }

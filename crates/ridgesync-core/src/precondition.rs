@@ -26,13 +26,13 @@ pub struct Precondition {
 impl Precondition {
     pub(crate) fn check(&self, state: &State) -> Result<(), ReplicaError> {
         let Self { board, item, fields } = self;
-        let Some(slot) = state.get_board(*board)?.get_slot(item.as_bytes()) else {
+        let slots = state.get_board(*board)?;
+        let Some(slot) = slots.get_slot(item.as_bytes()) else {
             return Err(OperationError::ItemNotFound { board: *board, item: item.clone() }.into());
         };
-        let data = slot.parse();
-        let shown = data.to_item();
+        let (shown, missing_fields) = (slot.parse().to_item(), slots.list_missing_fields(item));
         for (name, expected) in fields {
-            if data.content.absent.iter().any(|field| field.name == name.as_bytes()) {
+            if missing_fields.binary_search(name).is_ok() {
                 return Err(ReplicaError::PreconditionFailed(format!(
                     "field {name:?} of item {item:?} on board {board} has a value that has not arrived yet"
                 )));

@@ -141,6 +141,11 @@ impl View {
         self.0.get_current_age().map(|age| age.time_s)
     }
 
+    /// Whether an archive is known to have had transactions that this device does not show.
+    pub fn lacks_archived_entries(&self) -> bool {
+        self.0.lacks_archived_entries()
+    }
+
     /// Whether both are the same flushed state.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.0, &other.0)

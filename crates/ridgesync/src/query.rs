@@ -153,10 +153,8 @@ pub fn list_items(view: &View, board: BoardId, query: &ItemsQuery) -> Result<Ite
         .collect();
     Ok(ItemPage {
         tags,
-        next: items
-            .last()
-            .filter(|_| matches.len() > offset.saturating_add(limit))
-            .map(|item| item.id.clone()),
+        next: (matches.len() > offset.saturating_add(limit))
+            .then(|| state.format_cursor(matches[offset + limit - 1])),
         items,
         pending,
         total_count: query.include_count.then_some(matches.len()),

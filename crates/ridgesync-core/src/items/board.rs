@@ -95,6 +95,12 @@ impl BoardState {
         slots.map(|slot| (slot.id(), slot.parse().to_pending_task()))
     }
 
+    /// The names of the fields of the item `id` whose latest values have not arrived, ascending.
+    pub(crate) fn list_missing_fields(&self, id: &str) -> Vec<String> {
+        let slot = self.get_slot(id.as_bytes()).filter(|slot| slot.is_pending());
+        slot.map(|slot| slot.parse().to_pending_task().missing_fields).unwrap_or_default()
+    }
+
     /// The board to which the last task with `id` has left `board`, unless that task is known to be deleted.
     pub fn find_departure(&self, board: BoardId, id: &str) -> Option<BoardId> {
         let winners = self.slots_with_id(id.as_bytes()).filter_map(|slot| slot.parse().location());
@@ -133,13 +139,17 @@ impl BoardState {
 
     /// The superseded moves, duplicate ids and counts below zero, ascending by item id.
     pub fn list_conflicts(&self, board: BoardId) -> Vec<Conflict> {
-        let mut conflicts = Vec::new();
-        self.slots
-            .iter()
-            .filter(|slot| slot.may_have_conflict())
-            .take(self.conflict_count)
-            .for_each(|slot| slot.collect_conflicts(board, &mut conflicts));
-        conflicts
+        self.list_slot_conflicts(board).into_iter().map(|(_, conflict)| conflict).collect()
+    }
+
+    /// Like [`BoardState::list_conflicts`], with the slot of each.
+    pub(crate) fn list_slot_conflicts(&self, board: BoardId) -> Vec<(&Slot, Conflict)> {
+        let (mut pairs, mut conflicts) = (Vec::new(), Vec::new());
+        for slot in self.slots.iter().filter(|slot| slot.may_have_conflict()).take(self.conflict_count) {
+            slot.collect_conflicts(board, &mut conflicts);
+            pairs.extend(conflicts.drain(..).map(|conflict| (slot, conflict)));
+        }
+        pairs
     }
 
     /// The ids of the slots that need a repair, ascending.
@@ -162,9 +172,16 @@ impl BoardState {
         self.slots.iter_from(start.as_bytes())
     }
 
-    /// The slots that follow the item which clients see as `id`, or would follow it.
+    /// The argument with which [`BoardState::slots_after`] continues after `slot`, whichever item keeps their shared id.
+    pub fn format_cursor(&self, slot: &Slot) -> String {
+        let is_id_shared = self.slots_with_id(slot.id_bytes()).any(Slot::has_suffix);
+        slot.with_suffix(is_id_shared).id().to_owned()
+    }
+
+    /// The slots that follow the item which clients see as `id`, or would follow it. An id with a suffix names its item
+    /// also after that has lost the suffix, or has left.
     pub fn slots_after(&self, id: &str) -> impl Iterator<Item = &Slot> + use<'_> {
-        let slot = self.get_slot(id.as_bytes());
+        let slot = self.get_slot(id.as_bytes()).or_else(|| self.find_by_suffixed_id(id.as_bytes()));
         let start = slot.map_or(id.as_bytes(), Slot::id_bytes);
         let is_passed =
             |other: &&Slot| slot.map_or(other.id_bytes() == start, |slot| other.key() <= slot.key());
@@ -181,10 +198,17 @@ impl BoardState {
                     && (!has_suffix || slot.id().as_bytes() == id)
             })
         };
-        find(id, false).or_else(|| {
-            let length = id.len().checked_sub(SUFFIX_LENGTH).filter(|&length| id[length] == b'~')?;
-            find(&id[..length], true)
-        })
+        find(id, false).or_else(|| find(strip_suffix(id)?, true))
+    }
+
+    /// The slot that clients see as `id` while it has a suffix.
+    fn find_by_suffixed_id(&self, id: &[u8]) -> Option<&Slot> {
+        self.slots_with_id(strip_suffix(id)?).find(|slot| slot.with_suffix(true).id().as_bytes() == id)
+    }
+
+    /// Whether an item is shown as `id` through its suffix. An item that was created with that text then needs one too.
+    fn is_taken_by_suffix(&self, id: &[u8]) -> bool {
+        self.find_by_suffixed_id(id).is_some_and(Slot::has_suffix)
     }
 
     /// The slot of `key`, shown or not.
@@ -215,7 +239,10 @@ impl BoardState {
         Ok(())
     }
 
-    fn push_last_slot(&mut self, slot: Slot) {
+    fn push_last_slot(&mut self, mut slot: Slot) {
+        if slot.is_located() && self.is_taken_by_suffix(slot.id_bytes()) {
+            slot = slot.with_suffix(true);
+        }
         if slot.is_due() {
             self.due_ids.insert(to_str(slot.id_bytes()).into());
         }
@@ -302,7 +329,8 @@ impl BoardState {
 
     #[inline]
     fn put_slot(&mut self, position: Position, slot: Slot) {
-        let has_namesake = self.slots.has_neighbor_with_id(position, slot.id_bytes());
+        let has_namesake = self.slots.has_neighbor_with_id(position, slot.id_bytes())
+            || self.is_taken_by_suffix(slot.id_bytes());
         let was_due = self.slots.get(position).is_some_and(Slot::is_due);
         let changed = (has_namesake || was_due != slot.is_due()).then(|| slot.clone());
         self.replace_slot(position, slot);
@@ -331,10 +359,19 @@ impl BoardState {
     fn assign_suffixes(&mut self, id: &[u8]) {
         let located = self.slots_with_id(id).filter(|slot| slot.is_located());
         let first = located.min_by_key(|slot| slot.parse().location().map(|key| key.stamp)).map(Slot::key);
+        let first = first.filter(|_| !self.is_taken_by_suffix(id));
         let needs_suffix = |slot: &Slot| slot.is_located() && Some(slot.key()) != first;
         let outdated = self.slots_with_id(id).filter(|slot| slot.has_suffix() != needs_suffix(slot));
         for slot in outdated.map(|slot| slot.with_suffix(!slot.has_suffix())).collect::<Vec<_>>() {
             self.replace_slot(self.slots.find(slot.key()), slot);
+        }
+        let prefix = [id, b"~"].concat();
+        let longer_ids =
+            self.slots.iter_from(&prefix).map(Slot::id_bytes).take_while(|other| other.starts_with(&prefix));
+        for other in
+            longer_ids.filter(|other| strip_suffix(other) == Some(id)).map(<[u8]>::to_vec).collect::<Vec<_>>()
+        {
+            self.assign_suffixes(&other);
         }
     }
 
@@ -348,6 +385,13 @@ impl BoardState {
             self.push_slot(slot.clone()).ok();
         }
     }
+}
+
+/// `id` without its last bytes, if those have the form of a suffix.
+#[inline]
+pub(super) fn strip_suffix(id: &[u8]) -> Option<&[u8]> {
+    let length = id.len().checked_sub(SUFFIX_LENGTH).filter(|&length| id[length] == b'~')?;
+    Some(&id[..length])
 }
 
 impl PartialEq for BoardState {

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::{
     AbsentField, BoardMap, BoardState, Difference, Effect, Location, SliceOperation, Slot, SlotDifference,
-    find_wall_s, parse_slice,
+    parse_slice,
 };
 use crate::{BoardId, Entry, Stamp};
 
@@ -17,23 +17,13 @@ type StampedOperation<'a> = (Option<Stamp>, SliceOperation<'a>);
 
 /// The net effect of `entries`, which are in causal order, on those of their boards that `boards` has.
 ///
-/// `boards` is the result of applying a base, `entries` and `later_entries`. Every addition to a counter takes the
-/// latest time of `entries`, since no merge depends on its own.
+/// `boards` is the result of applying a base, `entries` and `later_entries`.
 pub fn coalesce_entries<'a>(
     entries: impl IntoIterator<Item = &'a Entry>,
     later_entries: impl IntoIterator<Item = &'a Entry>,
     boards: &BoardMap,
 ) -> Difference {
-    let mut latest = Stamp(0);
-    let entries = entries.into_iter().map(|entry| {
-        let wall_s = find_wall_s(entry.as_ref());
-        latest = latest.max(if wall_s == entry.stamp.seconds() {
-            entry.stamp
-        } else {
-            Stamp::from_seconds(wall_s)
-        });
-        (Some(entry.stamp), entry)
-    });
+    let entries = entries.into_iter().map(|entry| (Some(entry.stamp), entry));
     let mut slices = Vec::new();
     for (stamp, entry) in entries.chain(later_entries.into_iter().map(|entry| (None, entry))) {
         slices.extend(entry.as_ref().slices().map(|(board, slice)| (board, stamp, slice)));
@@ -48,7 +38,7 @@ pub fn coalesce_entries<'a>(
             operations.extend(parse_slice(slice).map(|operation| (stamp, operation)));
         }
         output.clear();
-        coalesce_board(board, state, &operations, latest, &mut output);
+        coalesce_board(board, state, &operations, &mut output);
         difference.push((board, Bytes::copy_from_slice(&output)));
     }
     difference
@@ -63,7 +53,6 @@ fn coalesce_board(
     board: BoardId,
     state: &BoardState,
     operations: &[StampedOperation<'_>],
-    latest: Stamp,
     output: &mut Vec<u8>,
 ) {
     if operations.len() * MAX_PREFETCH_FACTOR >= state.slot_count() {
@@ -73,12 +62,7 @@ fn coalesce_board(
     operations.sort_by_key(|(_, operation)| operation.key());
     for operations in operations.chunk_by(|left, right| left.1.key() == right.1.key()) {
         if let (Some(_), first) = operations[0] {
-            let mut difference = coalesce_slot(board, state.get_slot_by_key(first.key()), operations);
-            let counters = difference.change.counters.iter_mut();
-            counters
-                .filter(|counter| counter.changed != counter.initial_stamp)
-                .for_each(|counter| counter.changed = counter.changed.max(latest));
-            difference.write(board, output);
+            coalesce_slot(board, state.get_slot_by_key(first.key()), operations).write(board, output);
         }
     }
 }
@@ -126,6 +110,15 @@ fn coalesce_slot<'a>(
         && slot.map(Slot::parse).is_some_and(|slot| !slot.content.absent.iter().any(is_here))
     {
         change.content.absent.retain(|field| !is_here(field));
+    }
+    // Without the base's moves between them, a key that led on to the winner looks like one that lost to it.
+    if let Some(sender) =
+        slot.filter(|_| change.locations.iter().any(|key| key.is_superseded)).map(Slot::parse)
+    {
+        for key in &mut change.locations {
+            key.is_superseded &=
+                sender.locations.iter().any(|other| other.is_superseded && other.rank() == key.rank());
+        }
     }
     change.merge_locations(&settled);
     // A board's own key matters only while it wins.

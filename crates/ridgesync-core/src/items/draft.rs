@@ -162,6 +162,11 @@ impl<'a> Draft<'a> {
         index.is_ok_and(|index| self.content.fields[index].stamp == self.stamp)
     }
 
+    /// Whether the transaction has added to the counter `name`.
+    pub fn adds_to(&self, name: &[u8]) -> bool {
+        self.counters.get(name).is_some_and(|counter| counter.delta.is_some())
+    }
+
     /// The source half and the destination half of a move to `board` that writes `stamp`. Absent fields keep their
     /// addresses.
     pub fn to_move(&self, board: BoardId, stamp: Stamp) -> [Effect<'a>; 2] {
@@ -194,8 +199,12 @@ impl<'a> Draft<'a> {
         let mut size = Size { counter_count: self.counters.len(), ..Size::default() };
         for field in &self.content.fields {
             size.field_count += usize::from(field.value != ValueRef::Null);
-            size.length +=
-                field.name.len() + if let ValueRef::Text(text) = field.value { text.len() } else { 8 };
+            size.length += field.name.len()
+                + match field.value {
+                    ValueRef::Null => 0,
+                    ValueRef::Text(text) => text.len(),
+                    _ => 8,
+                };
         }
         size
     }

@@ -21,8 +21,8 @@ pub struct Item {
     pub fields: BTreeMap<String, Value>,
     /// Empty for a task.
     pub counters: BTreeMap<String, i64>,
-    /// The stamp of the latest operation whose effect is shown. An addition that arrived in a state transfer
-    /// has the latest stamp of that step. After a wrong clock, a stamp can be ahead of its time.
+    /// The stamp of the latest operation whose effect is shown.
+    /// After a wrong clock, a stamp can be ahead of its time.
     #[serde(skip)]
     pub changed: Stamp,
 }

@@ -3,7 +3,7 @@
 //! They are the fields of the slot with the empty id, which clients cannot name. Entries only update that slot, and
 //! never create it, so no board shows it. The last writer wins per field, as for any item.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -11,8 +11,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::limits::MAX_VALUE_LENGTH;
 use super::value::to_str;
 use super::{
-    Birth, BoardState, Conflict, ConflictId, Effect, Field, SliceOperation, Slot, StampedField, ValueRef,
-    WriteTime,
+    Birth, BoardState, Conflict, Effect, Field, SliceOperation, Slot, StampedField, ValueRef, WriteTime,
 };
 use crate::Stamp;
 
@@ -23,7 +22,7 @@ const NAME_FIELD: &[u8] = b"name";
 const CLOSED_FIELD: &[u8] = b"closed";
 /// With a part's index appended, names a field that lists the fingerprints of the items that the closer showed.
 const FINGERPRINTS_PREFIX: &str = "closed items ";
-/// With a [`ConflictId`] appended, names a field whose presence accepts that conflict.
+/// With a key of the module `conflicts` appended, names a field that accepts a conflict.
 const ACCEPTED_PREFIX: &str = "accepted ";
 
 /// The hexadecimal digits of a fingerprint. The first half depends on an item's id, and the second on its values.
@@ -58,14 +57,19 @@ impl<'a> BoardUpdate<'a> {
         })
     }
 
-    /// The slice that makes this update on a board whose state is `state`. Closing a closed board again keeps
-    /// its fingerprints, so that the edits after the first closing stay listed.
+    /// The slice that makes this update on a board whose state is `state`. Closing a closed board again repeats
+    /// its fingerprints: the edits after the first closing stay listed, also if this beats a concurrent reopening.
     pub(crate) fn build_slice(self, state: &BoardState, stamp: Stamp, wall_s: u64) -> Vec<u8> {
-        let is_closing = self.closed == Some(true) && !state.is_closed();
-        let fingerprints = if is_closing { state.encode_fingerprints() } else { String::new() };
+        let fingerprints = match self.closed {
+            Some(true) if state.is_closed() => encode_fingerprints(state.list_closed_fingerprints()),
+            Some(true) => {
+                encode_fingerprints(state.slots().filter(|slot| slot.is_located()).map(compute_fingerprint))
+            }
+            _ => String::new(),
+        };
         let part_length = MAX_VALUE_LENGTH - MAX_VALUE_LENGTH % FINGERPRINT_LENGTH;
         let mut parts: Vec<_> = fingerprints.as_bytes().chunks(part_length).map(ValueRef::Text).collect();
-        if is_closing || self.closed == Some(false) {
+        if self.closed.is_some() {
             parts.resize(parts.len().max(state.list_properties(FINGERPRINTS_PREFIX).count()), ValueRef::Null);
         }
         let names: Vec<_> = (0..parts.len()).map(|index| format!("{FINGERPRINTS_PREFIX}{index}")).collect();
@@ -76,10 +80,17 @@ impl<'a> BoardUpdate<'a> {
     }
 }
 
-/// The slice that accepts the conflicts `ids` on a board.
-pub(crate) fn build_acceptance(state: &BoardState, ids: &[ConflictId], stamp: Stamp, wall_s: u64) -> Vec<u8> {
-    let names: Vec<_> = ids.iter().map(|id| format!("{ACCEPTED_PREFIX}{id}")).collect();
-    let fields = names.iter().map(|name| Field { name: name.as_bytes(), value: ValueRef::Bool(true) });
+/// The slice that writes the keys and values of `acceptances` on a board.
+pub(crate) fn build_acceptance(
+    state: &BoardState,
+    acceptances: &[(String, bool)],
+    stamp: Stamp,
+    wall_s: u64,
+) -> Vec<u8> {
+    let named: Vec<_> =
+        acceptances.iter().map(|(key, value)| (format!("{ACCEPTED_PREFIX}{key}"), *value)).collect();
+    let fields =
+        named.iter().map(|(name, value)| Field { name: name.as_bytes(), value: ValueRef::Bool(*value) });
     build_slice(state, fields, stamp, wall_s)
 }
 
@@ -129,46 +140,42 @@ impl BoardState {
         self.list_updates().any(|(_, update)| update.closed == Some(true))
     }
 
-    /// The conflicts that users have accepted on this board.
-    pub(crate) fn list_accepted_conflicts(&self) -> impl Iterator<Item = ConflictId> {
-        let fields = self.list_properties(ACCEPTED_PREFIX);
-        fields.filter_map(|field| to_str(&field.name[ACCEPTED_PREFIX.len()..]).parse().ok())
+    /// The keys of the acceptances whose value is true, each with the stamp of its write.
+    pub(crate) fn list_acceptances(&self) -> impl Iterator<Item = (&str, Stamp)> {
+        let fields =
+            self.list_properties(ACCEPTED_PREFIX).filter(|field| field.value == ValueRef::Bool(true));
+        fields.map(|field| (to_str(&field.name[ACCEPTED_PREFIX.len()..]), field.stamp))
     }
 
     /// The items of a closed board that differ from what the closer showed. It hashes every item.
-    pub(crate) fn list_edits_after_close(&self) -> Vec<Conflict> {
+    pub(crate) fn list_edits_after_close(&self) -> Vec<(&Slot, Conflict)> {
+        let mut unmatched = HashCounts::from_iter(self.list_closed_fingerprints());
+        let located = self.slots().filter(|slot| slot.is_located());
+        let mut edited: Vec<_> =
+            located.filter(|slot| !unmatched.take_match(slot, compute_fingerprint)).collect();
+        // The remaining fingerprints that no changed item explains are of items that were moved away or deleted.
+        let mut removed =
+            HashCounts::from_iter(unmatched.list_hashes().map(|hash| hash >> HALF_FINGERPRINT_BITS));
+        edited.iter().for_each(|slot| _ = removed.take_match(slot, hash_id));
+        // Of several earlier items with one id, the closer has shown the last to leave.
+        let mut others: Vec<_> =
+            self.slots().filter(|slot| !slot.is_located() && slot.id_bytes() != PROPERTIES_ID).collect();
+        others.sort_by_cached_key(|slot| slot.parse().location().map(|key| key.stamp));
+        edited.extend(others.into_iter().rev().filter(|slot| removed.take_match(slot, hash_id)));
+        let describe_edit = |slot: &Slot| Conflict::EditAfterClose {
+            item: slot.id().to_owned(),
+            version: if slot.is_located() { compute_fingerprint(&slot.with_suffix(false)) } else { 0 },
+        };
+        edited.into_iter().map(|slot| (slot, describe_edit(slot))).collect()
+    }
+
+    /// The fingerprints of the items that the closer showed.
+    fn list_closed_fingerprints(&self) -> impl Iterator<Item = u64> {
         let parts = self.list_properties(FINGERPRINTS_PREFIX).filter_map(|field| match field.value {
             ValueRef::Text(digits) => Some(digits.chunks(FINGERPRINT_LENGTH)),
             _ => None,
         });
-        // Items with equal values can have equal fingerprints, so each is counted.
-        let mut unmatched_counts: HashMap<u64, i64> = HashMap::new();
-        for fingerprint in parts.flatten().filter_map(|digits| u64::from_str_radix(to_str(digits), 16).ok()) {
-            *unmatched_counts.entry(fingerprint).or_default() += 1;
-        }
-        let mut edits = Vec::new();
-        for slot in self.slots().filter(|slot| slot.is_located()) {
-            let fingerprint = compute_fingerprint(slot);
-            match unmatched_counts.get_mut(&fingerprint) {
-                Some(count @ 1..) => *count -= 1,
-                _ => edits.push((slot.id(), fingerprint)),
-            }
-        }
-        let unmatched = unmatched_counts.into_iter().filter(|(_, count)| *count > 0);
-        // The remaining fingerprints that no changed item explains are of items that were moved away or deleted.
-        let mut removed: HashSet<u64> = unmatched.map(|(other, _)| other >> HALF_FINGERPRINT_BITS).collect();
-        edits.iter().for_each(|(id, _)| _ = removed.remove(&hash_id(id)));
-        let others = self.slots().filter(|slot| !slot.is_located() && slot.id_bytes() != PROPERTIES_ID);
-        edits.extend(others.filter(|slot| removed.remove(&hash_id(slot.id()))).map(|slot| (slot.id(), 0)));
-        edits
-            .into_iter()
-            .map(|(id, version)| Conflict::EditAfterClose { item: id.to_owned(), version })
-            .collect()
-    }
-
-    fn encode_fingerprints(&self) -> String {
-        let located = self.slots().filter(|slot| slot.is_located());
-        located.map(|slot| format!("{:0FINGERPRINT_LENGTH$x}", compute_fingerprint(slot))).collect()
+        parts.flatten().filter_map(|digits| u64::from_str_radix(to_str(digits), 16).ok())
     }
 
     fn list_properties(&self, prefix: &'static str) -> impl Iterator<Item = StampedField<'_>> {
@@ -178,12 +185,42 @@ impl BoardState {
     }
 }
 
-fn hash_id(id: &str) -> u64 {
-    xxh3_64(id.as_bytes()) >> (64 - HALF_FINGERPRINT_BITS)
+/// Different items can have equal hashes, so each is counted.
+struct HashCounts(HashMap<u64, usize>);
+
+impl HashCounts {
+    fn list_hashes(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().flat_map(|(&hash, &count)| std::iter::repeat_n(hash, count))
+    }
+
+    /// Removes one hash of `slot`, and returns whether there was one. The closer has hashed the id that it showed, and a
+    /// suffix may have come or gone since.
+    fn take_match(&mut self, slot: &Slot, compute_hash: fn(&Slot) -> u64) -> bool {
+        [true, false].into_iter().any(|has_suffix| {
+            let count = self.0.get_mut(&compute_hash(&slot.with_suffix(has_suffix)));
+            count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
+        })
+    }
+}
+
+impl FromIterator<u64> for HashCounts {
+    fn from_iter<I: IntoIterator<Item = u64>>(hashes: I) -> Self {
+        let mut counts = HashMap::new();
+        hashes.into_iter().for_each(|hash| *counts.entry(hash).or_default() += 1);
+        Self(counts)
+    }
+}
+
+fn encode_fingerprints(fingerprints: impl Iterator<Item = u64>) -> String {
+    fingerprints.map(|fingerprint| format!("{fingerprint:0FINGERPRINT_LENGTH$x}")).collect()
+}
+
+fn hash_id(slot: &Slot) -> u64 {
+    xxh3_64(slot.id().as_bytes()) >> (64 - HALF_FINGERPRINT_BITS)
 }
 
 fn compute_fingerprint(slot: &Slot) -> u64 {
     let mut values = Vec::new();
     slot.parse().write_values(&mut values);
-    hash_id(slot.id()) << HALF_FINGERPRINT_BITS | xxh3_64(&values) >> (64 - HALF_FINGERPRINT_BITS)
+    hash_id(slot) << HALF_FINGERPRINT_BITS | xxh3_64(&values) >> (64 - HALF_FINGERPRINT_BITS)
 }

@@ -173,9 +173,18 @@ impl<'a> Transaction<'a> {
         }
     }
 
+    /// If that frees an id, the earliest item with that id and a suffix gets it. Later operations may name it either way.
     fn remove_item(&mut self, index: usize, board: BoardId, id: &'a str) {
         self.indices.insert((board, id), None);
         self.items[index].board = None;
+        let (boards, key_id) = (self.boards, self.items[index].id);
+        let slots = boards.get(&board).into_iter().flat_map(|state| state.slots_with_id(key_id.as_bytes()));
+        let mut suffixed: Vec<_> = slots.filter(|slot| slot.has_suffix()).collect();
+        if !suffixed.is_empty() && self.find_item(board, key_id).is_none() {
+            suffixed.sort_by_key(|slot| slot.parse().location().map(|key| key.stamp));
+            let successor = suffixed.into_iter().find_map(|slot| self.find_item(board, slot.id()));
+            self.indices.insert((board, key_id), successor);
+        }
     }
 
     /// Follows each task with `id` that was on `start`, through the boards stored here, to a board that has it.
@@ -270,8 +279,17 @@ impl<'a> Transaction<'a> {
             }
             let fields =
                 data.content.registers(source).filter(|field| !is_staying || item.draft.writes(field.name));
-            let keys = data.locations.iter().filter(|_| !is_staying).map(|key| key.stamp);
-            fields.map(|field| field.stamp).chain(keys).max().unwrap_or_default()
+            // A board orders the departures of all tasks with one id by their stamps.
+            let namesakes = self.boards[&source].slots_with_id(data.id).filter(|_| !is_staying);
+            let keys = namesakes.flat_map(|slot| slot.parse().locations).map(|key| key.stamp);
+            // A count below zero may be accepted up to the stamp of its last addition.
+            let counters = data
+                .counters
+                .iter()
+                .filter(|counter| counter.value() < 0 && item.draft.adds_to(counter.name));
+            (fields.map(|field| field.stamp).chain(keys).chain(counters.map(|counter| counter.changed)))
+                .max()
+                .unwrap_or_default()
         });
         Some(WriteTime { wall_s, stamp: overwritten.follow_at(wall_s).min(self.stamp) })
     }

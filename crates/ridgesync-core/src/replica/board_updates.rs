@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
 use super::local_writes::MAX_BOARD_NAME_LENGTH;
+use crate::entry::MAX_ENTRY_LENGTH;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
 use crate::items::{BoardUpdate, ConflictId, build_acceptance};
@@ -35,7 +36,7 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    /// Stages a transaction that accepts the conflicts `ids` on each active board that lists them.
+    /// Stages a transaction that accepts the conflicts `ids` on each board that they involve, stored here or not.
     pub fn accept_conflicts(
         &mut self,
         ids: &[ConflictId],
@@ -44,26 +45,34 @@ impl<S: Store> Replica<S> {
     ) -> Result<Dot, ReplicaError> {
         self.commit_slices(request_id, now, |state, stamp| {
             check_limit("conflict count", ids.len(), MAX_OPERATION_COUNT)?;
-            let requested: BTreeSet<_> = ids.iter().copied().collect();
-            let (mut unknown, mut ids_by_board) = (requested.clone(), BTreeMap::<_, Vec<_>>::new());
-            for (id, board, _) in state.list_recorded_conflicts(..).filter(|(id, ..)| requested.contains(id))
-            {
-                unknown.remove(&id);
-                ids_by_board.entry(board).or_default().push(id);
-            }
-            if let Some(id) = unknown.first() {
-                return Err(ReplicaError::ConflictNotFound(*id));
-            }
             if ids.is_empty() {
                 return Err(ReplicaError::InvalidRequest(
                     "conflicts is empty: expected at least 1 id".to_owned(),
                 ));
             }
-            check_limit("board count", ids_by_board.len(), MAX_BOARD_COUNT)?;
-            Ok(ids_by_board
-                .into_iter()
-                .map(|(board, ids)| (board, build_acceptance(&state.boards[&board], &ids, stamp, now.wall_s)))
-                .collect())
+            let requested: BTreeSet<_> = ids.iter().copied().collect();
+            let (mut unknown, mut acceptances) = (requested.clone(), BTreeMap::<_, Vec<_>>::new());
+            for record in
+                state.list_recorded_conflicts(..).filter(|record| requested.contains(&record.compute_id()))
+            {
+                unknown.remove(&record.compute_id());
+                for board in record.list_involved_boards() {
+                    acceptances.entry(board).or_default().extend(record.build_acceptances());
+                }
+            }
+            if let Some(id) = unknown.first() {
+                return Err(ReplicaError::ConflictNotFound(*id));
+            }
+            let active_count = acceptances.keys().filter(|&&board| state.get_board(board).is_ok()).count();
+            check_limit("board count", active_count, MAX_BOARD_COUNT)?;
+            let build_slice = |(board, acceptances): (BoardId, Vec<_>)| {
+                let slots = state.boards.get(&board).cloned().unwrap_or_default();
+                (board, build_acceptance(&slots, &acceptances, stamp, now.wall_s))
+            };
+            let slices: Vec<_> = acceptances.into_iter().map(build_slice).collect();
+            let length = slices.iter().map(|(_, slice)| slice.len()).sum();
+            check_limit("length of the acceptances", length, MAX_ENTRY_LENGTH / 2)?;
+            Ok(slices)
         })
     }
 
@@ -77,7 +86,7 @@ impl<S: Store> Replica<S> {
             // Without an update here, a label that came from relay data is ahead of the board, and is reset.
             let (mut label, mut name) = (BoardLabel::default(), None);
             for (stamp, update) in slots.list_updates() {
-                name = label.apply_update(stamp, update).or(name);
+                name = label.apply_update(stamp, update, None).or(name);
             }
             label.has_edits_after_close = label.is_closed && !slots.list_edits_after_close().is_empty();
             let was_open = || self.flushed.0.boards.get(&board).is_some_and(|earlier| !earlier.is_closed());
@@ -114,7 +123,8 @@ impl<S: Store> Replica<S> {
                     .filter(|_| self.state.get_board(board).is_err())
                 {
                     let mut label = self.state.get_label(board);
-                    let name = label.apply_update(stamp, update);
+                    let name =
+                        label.apply_update(stamp, update, self.state.names.get(&board).map(AsRef::as_ref));
                     self.record_label(board, label, name.map(str::to_owned))?;
                 }
             }

@@ -42,6 +42,11 @@ impl State {
         self.ages.iter().rfind(|(_, cut)| cut.is_subset(&self.visible)).map(|(age, _)| *age)
     }
 
+    /// Whether an archive is known to have had entries that this device does not show.
+    pub fn lacks_archived_entries(&self) -> bool {
+        !self.archived.is_subset(&self.visible)
+    }
+
     /// The latest time of an archive that this device has heard of.
     pub fn get_latest_news_s(&self) -> Option<u64> {
         self.ages.last().map(|(age, _)| age.time_s)
@@ -56,6 +61,9 @@ impl State {
     ) -> Result<Option<Age>, StoreError> {
         if !self.is_archive {
             return Ok(self.ages.iter().rfind(|(_, known)| known.is_subset(cut)).map(|(age, _)| *age));
+        }
+        if !self.archived.difference(&self.visible).is_subset(cut) {
+            return Ok(None);
         }
         // Only for its own entries does an archive know since when it has had them.
         let (missing, mut time_s) = (self.visible.difference(cut), wall_s);
@@ -82,12 +90,21 @@ impl State {
     pub fn accepts_age(&self, age: Age, cut: &DotSet) -> bool {
         let implies_it = |(known_age, known_cut): &(Age, DotSet)| {
             known_age.get_order() >= age.get_order()
-                && (known_cut.is_subset(&self.visible) || known_cut.is_subset(cut))
+                && (known_cut.is_subset(&self.visible)
+                    || known_cut.is_subset(&self.add_earlier_cuts(age, cut)))
         };
         !self.is_archive && !self.ages.iter().any(implies_it)
     }
 
+    /// `cut` with all that the archive of `age` is known to have had before. A restored archive does not know what it has lost.
+    fn add_earlier_cuts(&self, age: Age, cut: &DotSet) -> DotSet {
+        let earlier =
+            self.ages.iter().filter(|(known, _)| known.archive == age.archive && known.time_s < age.time_s);
+        earlier.fold(cut.clone(), |union, (_, known_cut)| union.union(known_cut))
+    }
+
     pub(super) fn learn_age(&mut self, age: Age, cut: DotSet) {
+        let cut = self.add_earlier_cuts(age, &cut);
         self.ages.retain(|(known_age, known_cut)| {
             known_age.get_order() > age.get_order() || !cut.is_subset(known_cut)
         });

@@ -19,12 +19,23 @@ pub(crate) struct BoardLabel {
 }
 
 impl BoardLabel {
-    /// Takes the parts of `update` that are not older than this label's, and returns the name if it is one of them.
-    pub fn apply_update<'a>(&mut self, stamp: Stamp, update: BoardUpdate<'a>) -> Option<&'a str> {
-        if let Some(is_closed) = update.closed.filter(|_| stamp >= self.closed_stamp) {
+    /// Takes the parts of `update` that win against this label and its `known_name`, and returns the name if it is one of
+    /// them. As in a slot, the greater value wins among equal stamps.
+    pub fn apply_update<'a>(
+        &mut self,
+        stamp: Stamp,
+        update: BoardUpdate<'a>,
+        known_name: Option<&str>,
+    ) -> Option<&'a str> {
+        if let Some(is_closed) =
+            update.closed.filter(|&closed| (stamp, closed) >= (self.closed_stamp, self.is_closed))
+        {
             (self.closed_stamp, self.is_closed) = (stamp, is_closed);
         }
-        update.name.filter(|_| stamp >= self.name_stamp).inspect(|_| self.name_stamp = stamp)
+        update
+            .name
+            .filter(|&name| (stamp, Some(name)) >= (self.name_stamp, known_name))
+            .inspect(|_| self.name_stamp = stamp)
     }
 }
 

@@ -1,5 +1,6 @@
 //! Directed cases of the protocol, played as complete meetings in memory.
 
+mod acceptances;
 mod budgets;
 mod clocks;
 mod coalescing;

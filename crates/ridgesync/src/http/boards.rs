@@ -49,7 +49,7 @@ pub(super) async fn list_boards(
             None => view.list_boards(),
             Some(ids) => ids.into_iter().map(|board| view.get_board_info(board)).collect(),
         };
-        if view.is_archive() {
+        if view.is_archive() && !view.lacks_archived_entries() {
             let now_s = node.get_wall_s();
             let active = boards.iter_mut().filter(|board| board.state == BoardStatus::Active);
             active.for_each(|board| board.current_as_of_s = Some(now_s));
