@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Write};
 #[cfg(unix)]
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 /// Creates `path` and its missing parents with mode 0700.
@@ -34,6 +34,16 @@ pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
     };
     write_and_rename().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
     sync_parent_directory(path)
+}
+
+/// False only if `path` is known to be missing, or to name another file than the open `file`.
+pub(crate) fn is_file_at(file: &File, path: &Path) -> bool {
+    match (file.metadata(), fs::metadata(path)) {
+        #[cfg(unix)]
+        (Ok(opened), Ok(named)) => (opened.dev(), opened.ino()) == (named.dev(), named.ino()),
+        (_, Err(error)) => error.kind() != io::ErrorKind::NotFound,
+        _ => true,
+    }
 }
 
 /// Makes the creation or renaming of `path` durable.

@@ -1,9 +1,9 @@
 //! Keeps the mirror complete and bounded, and reads it back for a recovery.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
-use ridgesync_core::{BoardId, BoardStatus, Dot, DotSet, Entry, EntryRef, ReplicaConfig, View};
+use ridgesync_core::{Dot, DotSet, Entry, EntryRef, Membership, RecoveryRecord, RecoveryState, View};
 
 use crate::DiskStore;
 use crate::store::{MirrorRecord, decode_mirror, read_mirror};
@@ -18,29 +18,36 @@ const KEPT_LENGTH: usize = 4 << 20;
 #[derive(Default)]
 pub(crate) struct MirrorContents<'a> {
     entries: Vec<EntryRef<'a>>,
-    pub requests: Vec<(&'a [u8], &'a [u8])>,
-    /// Whether each board is in the replica set.
-    pub memberships: BTreeMap<BoardId, bool>,
-    pub created_boards: BTreeMap<BoardId, &'a str>,
+    pub requests: BTreeMap<&'a [u8], &'a [u8]>,
+    pub state: RecoveryState,
 }
 
 impl<'a> MirrorContents<'a> {
     pub(crate) fn decode(bytes: &'a [u8]) -> Self {
-        let mut contents = Self::default();
+        let (mut contents, mut records) = (Self::default(), Vec::new());
         for record in decode_mirror(bytes) {
             match record {
                 MirrorRecord::Entry { dot, stamp, body } => {
                     contents.entries.push(EntryRef { dot, stamp, body })
                 }
-                MirrorRecord::Request { key, value } => contents.requests.push((key, value)),
+                MirrorRecord::Request { key, value } => drop(contents.requests.insert(key, value)),
                 MirrorRecord::Joined { board, name } => {
-                    contents.memberships.insert(board, true);
-                    contents.created_boards.extend(name.map(|name| (board, name)));
+                    records.extend(name.map(|name| RecoveryRecord::Name {
+                        board,
+                        name: name.into(),
+                        is_new: true,
+                    }));
+                    records.push(RecoveryRecord::Membership(board, Membership::Member));
                 }
-                MirrorRecord::Left { board } => drop(contents.memberships.insert(board, false)),
+                // The record does not say whether an archive has the board.
+                MirrorRecord::Left { board } => {
+                    records.push(RecoveryRecord::Membership(board, Membership::Retained))
+                }
+                MirrorRecord::State(record) => records.push(record),
+                MirrorRecord::Commit { .. } => {}
             }
         }
-        contents
+        Self { state: records.into_iter().collect(), ..contents }
     }
 
     pub(crate) fn copy_entries(&self) -> Vec<Entry> {
@@ -48,79 +55,50 @@ impl<'a> MirrorContents<'a> {
     }
 }
 
-/// Appends what the mirror lacks of the unarchived own entries, their request ids and the replica set.
+/// Appends what the mirror lacks of the unarchived own entries, the request outcomes and the [`RecoveryState`].
 ///
-/// A kill or a power loss can fall between a commit and its mirror record, an append can fail, and tools
-/// change the replica set of a stopped node.
-pub(crate) fn complete_mirror(
-    store: &DiskStore,
-    view: &View,
-    config: &ReplicaConfig,
-) -> Result<(), StoreError> {
+/// A kill or a power loss can fall between a commit and its mirror records, the file can be damaged, and earlier
+/// releases wrote fewer kinds of record.
+pub(crate) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
+    store.borrow_mirror().reopen_if_changed();
     if store.borrow_mirror().is_complete() {
         return Ok(());
     }
     // If the mirror is unreadable, every record is appended again.
     let content = read_mirror(&store.directory_lock().path).unwrap_or_default();
-    let records = encode_missing_records(&content, store, view, config)?;
-    store.borrow_mirror().append_missing(&content, &records);
+    let content = store.borrow_mirror().remove_failed_append(content);
+    store.complete_mirror(&content, &encode_missing_records(&content, store, view)?);
     Ok(())
 }
 
 /// Drops the older records of a long mirror, once an archive has all of this device's entries.
-pub(crate) fn trim_mirror(store: &DiskStore, view: &View, config: &ReplicaConfig) -> Result<(), StoreError> {
+pub(crate) fn trim_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
     if store.borrow_mirror().appended_length <= TRIM_LENGTH || view.count_unarchived() > 0 {
         return Ok(());
     }
     // Decoding skips the partial record at the start.
     let mut bytes = read_mirror(&store.directory_lock().path).unwrap_or_default();
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));
-    bytes.extend(encode_missing_records(&bytes, store, view, config)?);
+    bytes.extend(encode_missing_records(&bytes, store, view)?);
     store.replace_mirror(&bytes)
 }
 
-fn encode_missing_records(
-    mirror: &[u8],
-    store: &DiskStore,
-    view: &View,
-    config: &ReplicaConfig,
-) -> Result<Vec<u8>, StoreError> {
-    let contents = MirrorContents::decode(mirror);
-    let mut records = encode_replica_set(view, config, &contents);
-    let unarchived = view.find_unarchived_own_dots();
-    if unarchived.is_empty() {
-        return Ok(records);
+fn encode_missing_records(mirror: &[u8], store: &DiskStore, view: &View) -> Result<Vec<u8>, StoreError> {
+    let (contents, mut records) = (MirrorContents::decode(mirror), Vec::new());
+    for record in view.list_recovery_records(&contents.state) {
+        MirrorRecord::State(record).encode(&mut records);
     }
-    let missing = unarchived.difference(&contents.entries.iter().map(|entry| entry.dot).collect::<DotSet>());
-    store.scan_dots(&missing, &mut |EntryRef { dot, stamp, body }| {
-        MirrorRecord::Entry { dot, stamp, body }.encode(&mut records)
-    })?;
-    let mirrored_keys: HashSet<&[u8]> = contents.requests.iter().map(|(key, _)| *key).collect();
+    let mirrored: DotSet = contents.entries.iter().map(|entry| entry.dot).collect();
+    store.scan_dots(
+        &view.find_unarchived_own_dots().difference(&mirrored),
+        &mut |EntryRef { dot, stamp, body }| MirrorRecord::Entry { dot, stamp, body }.encode(&mut records),
+    )?;
+    // An archived entry returns with the hash of its request id. The sequence number 0 marks a board.
+    let is_archived = |dot: Dot| dot.is_valid() && view.archived_cut().contains(dot);
     store.scan_table(Table::Requests, &mut |key, value| {
-        if postcard::from_bytes::<Dot>(value).is_ok_and(|dot| unarchived.contains(dot))
-            && !mirrored_keys.contains(key)
-        {
+        if contents.requests.get(key) != Some(&value) && !postcard::from_bytes(value).is_ok_and(is_archived) {
             MirrorRecord::Request { key, value }.encode(&mut records);
         }
     })?;
     Ok(records)
-}
-
-/// Encodes the records that bring `contents` to the replica set of `view`.
-fn encode_replica_set(view: &View, config: &ReplicaConfig, contents: &MirrorContents<'_>) -> Vec<u8> {
-    let mut records = Vec::new();
-    for board in view.list_boards().iter().filter(|board| board.state != BoardStatus::Absent) {
-        let name = board.name.as_deref().filter(|_| board.id.creator() == config.device);
-        let is_recorded = contents.memberships.get(&board.id) == Some(&true)
-            && (name.is_none() || contents.created_boards.contains_key(&board.id));
-        if !is_recorded && (name.is_some() || !config.is_archive) {
-            MirrorRecord::Joined { board: board.id, name }.encode(&mut records);
-        }
-    }
-    for (&board, &is_member) in &contents.memberships {
-        if is_member && view.get_board_info(board).state == BoardStatus::Absent {
-            MirrorRecord::Left { board }.encode(&mut records);
-        }
-    }
-    records
 }

@@ -7,8 +7,8 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use ridgesync_core::store::{Store, StoreError, Table};
-use ridgesync_core::{Delivery, Entry, Replica, ReplicaConfig, Time};
+use ridgesync_core::store::{StoreError, Table};
+use ridgesync_core::{Delivery, Entry, RecoveryState, Replica, ReplicaConfig, Time, View};
 
 use crate::clock::Clock;
 use crate::files::{create_private_directory, sync_parent_directory};
@@ -19,8 +19,14 @@ use crate::{DiskStore, Error, Result, read_device_info};
 const SALVAGE_DIRECTORY_NAME: &str = "salvage";
 const QUARANTINE_DIRECTORY_NAME: &str = "quarantine";
 
-/// The salvaged entries that are written in one commit.
-const SALVAGE_BATCH_LENGTH: usize = 50_000;
+/// The bytes of recovered entries that are written in one commit. The write-ahead log needs as much space again.
+const BATCH_LENGTH: usize = 4 << 20;
+const FULL_DISK_BATCH_LENGTH: usize = 128 << 10;
+
+/// The request outcomes that are written in one commit.
+const REQUEST_BATCH_COUNT: usize = 2_048;
+
+type RequestRows = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// Opens the replica of a stopped node, for work without a runtime or sockets.
 ///
@@ -62,6 +68,14 @@ pub(crate) fn open_or_recover(
             }
             _ => Err(error),
         });
+        let result = match result {
+            Err(Error::Store(StoreError::Unreadable(_)))
+                if DiskStore::truncate_unreadable_log(&lock.path) =>
+            {
+                open_intact(lock, config, now).map(|(replica, _)| (replica, true))
+            }
+            result => result,
+        };
         match result {
             Err(Error::Store(error @ (StoreError::Damaged(_) | StoreError::DamagedEntries(_)))) => {
                 error.to_string()
@@ -74,20 +88,22 @@ pub(crate) fn open_or_recover(
             result => return result,
         }
     };
-    Ok((rebuild_replica(lock, config, &cause, now)?, true))
+    Ok((rebuild_replica(lock, config, &cause, None, now)?, true))
 }
 
-/// Replaces the store, which must be closed, with a new one that holds what can be read of it.
+/// Replaces the store, which must be closed, with a new one that holds what can be read of it. A running node
+/// passes its `last_view`, whose state and boards the damage has not reached.
 pub(crate) fn rebuild_replica(
     lock: &DirectoryLock,
     config: &ReplicaConfig,
     cause: &str,
+    last_view: Option<&View>,
     now: Time,
 ) -> Result<Replica<DiskStore>> {
     let [store_path, salvage_path, quarantine_path] =
         [STORE_DIRECTORY_NAME, SALVAGE_DIRECTORY_NAME, QUARANTINE_DIRECTORY_NAME]
             .map(|name| lock.path.join(name));
-    tracing::error!(cause, quarantine = %quarantine_path.display(), "rebuilding the store; boards rejoin from peers");
+    tracing::error!(cause, quarantine = %quarantine_path.display(), "rebuilding the store");
     let set_aside = || {
         remove_directory(&quarantine_path)?;
         if salvage_path.try_exists()? {
@@ -98,20 +114,55 @@ pub(crate) fn rebuild_replica(
     };
     set_aside().map_err(Error::for_path("set aside", &store_path))?;
 
-    let damaged_store = DamagedStore::open(&salvage_path);
-    let mut store = DiskStore::open_locked(lock.clone(), config.device)?;
-    damaged_store
-        .scan_table(Table::Requests as u8, |key, value| store.put_value(Table::Requests, key, Some(value)))?;
-    let mut replica = open_with_mirror(store, config, true, now)?;
-    match salvage_entries(&mut replica, &damaged_store, now) {
-        Err(StoreError::Full) => {
-            tracing::warn!("the disk is full; the remaining entries must come from peers")
-        }
-        result => result?,
-    }
-    drop(damaged_store);
+    let (damaged_store, mut requests) = (DamagedStore::open(&salvage_path)?, RequestRows::new());
+    damaged_store.scan_table(Table::Requests as u8, |key, value| {
+        requests.push((key.to_vec(), value.to_vec()));
+        Ok(())
+    })?;
+    let begin_recovery = |last_view| {
+        remove_directory(&store_path).map_err(Error::for_path("remove", &store_path))?;
+        let store = DiskStore::open_locked(lock.clone(), config.device)?;
+        Ok::<_, Error>(Recovery::begin(store, config, last_view, &requests, now)?)
+    };
+    let result = begin_recovery(last_view).and_then(|mut recovery| {
+        damaged_store.scan_entries(|entries| recovery.add_entries(entries))?;
+        Ok(recovery.finish()?)
+    });
+    // An archive keeps `salvage` until an operator adds space. A tablet must start, so it reuses that store's space.
+    let replica = if is_full(&result) && !config.is_archive {
+        tracing::warn!("the disk has no space for two stores; replacing the damaged one");
+        let mut entries = Vec::new();
+        damaged_store.scan_entries(|row_entries| {
+            entries.extend(row_entries);
+            Ok(())
+        })?;
+        drop(damaged_store);
+        remove_files(&salvage_path).map_err(Error::for_path("remove the files in", &salvage_path))?;
+        let recover = |last_view| {
+            let mut recovery = begin_recovery(last_view)?;
+            match recovery.add_entries(entries.iter().cloned()).and_then(|()| recovery.commit_batch()) {
+                Err(StoreError::Full) => {
+                    tracing::warn!("the disk is full; the remaining entries must come from peers")
+                }
+                result => result?,
+            }
+            Ok(recovery.finish()?)
+        };
+        let result = recover(last_view);
+        if is_full(&result) && last_view.is_some() { recover(None)? } else { result? }
+    } else {
+        drop(damaged_store);
+        result?
+    };
     rename_durably(&salvage_path, &quarantine_path).map_err(Error::for_path("rename", &salvage_path))?;
     Ok(replica)
+}
+
+/// Frees the space of the store that the last rebuild has replaced.
+pub(crate) fn remove_quarantine(data_directory: &Path) {
+    if let Err(error) = remove_directory(&data_directory.join(QUARANTINE_DIRECTORY_NAME)) {
+        tracing::warn!(%error, "cannot remove the quarantined store");
+    }
 }
 
 /// Stages again the mirror's entries that the log lacks, if the replica has dropped any of its own.
@@ -129,67 +180,110 @@ fn open_intact(
     now: Time,
 ) -> Result<(Replica<DiskStore>, bool)> {
     let store = DiskStore::open_locked(lock.clone(), config.device)?;
-    let lost_commit_count = store.lost_commit_count();
-    if lost_commit_count == 0 {
+    if !store.has_lost_commits() {
         return Ok((Replica::open(reseed(config), store)?, false));
     }
-    tracing::error!(
-        lost_commit_count,
-        "the write-ahead log is damaged; restoring local writes from the mirror"
-    );
+    tracing::error!("the write-ahead log is damaged; restoring local writes from the mirror");
     store.check_integrity()?;
-    Ok((open_with_mirror(store, config, false, now)?, true))
+    Ok((Recovery::begin(store, config, None, &RequestRows::new(), now)?.finish()?, true))
 }
 
-/// Opens a replica on `store`, and adds what the mirror holds in one commit.
-fn open_with_mirror(
-    mut store: DiskStore,
-    config: &ReplicaConfig,
-    is_store_empty: bool,
+/// A replica that is being filled from the mirror and from a damaged store. A restart repeats it until it has finished.
+struct Recovery {
+    replica: Replica<DiskStore>,
+    /// What the mirror has of the state, unless the replica continues from a view.
+    mirrored_state: Option<RecoveryState>,
+    batch: Vec<Entry>,
+    batch_length: usize,
     now: Time,
-) -> Result<Replica<DiskStore>> {
-    let bytes = read_mirror(&store.directory_lock().path)?;
-    let mirror = MirrorContents::decode(&bytes);
-    for (key, value) in &mirror.requests {
-        store.put_value(Table::Requests, key, Some(value))?;
-    }
-    let mut replica = Replica::open(reseed(config), store)?;
-    let (joined, left): (Vec<_>, Vec<_>) =
-        mirror.memberships.keys().partition(|board| mirror.memberships[board]);
-    if !config.is_archive {
-        replica.change_replica_set(&joined, &left)?;
-    }
-    let created_boards = mirror.created_boards.iter().filter(|(board, _)| mirror.memberships[board]);
-    let (boards, names): (Vec<_>, _) =
-        created_boards.map(|(&board, &name)| (board, (board, name.to_owned()))).unzip();
-    replica.ingest(Delivery::Names(names), now)?;
-    // No peer may have a board that this device created. Every board is empty at the empty cut, so it
-    // starts there and its entries are applied again.
-    if is_store_empty && !config.is_archive {
-        replica.restore_boards(&boards)?;
-    }
-    replica.ingest(Delivery::Recovered(mirror.copy_entries()), now)?;
-    while replica.advance(now)? {}
-    replica.flush()?;
-    Ok(replica)
 }
 
-/// Ingests the whole entries of `damaged_store`. Trimmed ones mean nothing without the lost state.
-fn salvage_entries(
+impl Recovery {
+    /// Opens a replica on `store`, and adds the `salvaged_requests` and what the mirror holds.
+    fn begin(
+        store: DiskStore,
+        config: &ReplicaConfig,
+        last_view: Option<&View>,
+        salvaged_requests: &RequestRows,
+        now: Time,
+    ) -> Result<Self, StoreError> {
+        let bytes = read_mirror(&store.directory_lock().path)?;
+        let mut mirror = MirrorContents::decode(&bytes);
+        store.begin_recovery().or_else(|error| match error {
+            StoreError::Full => store.release_reserve().and_then(|()| store.begin_recovery()),
+            _ => Err(error),
+        })?;
+        let (replica, mirrored_state) = match last_view {
+            Some(view) => (Replica::open_from_view(reseed(config), store, view)?, None),
+            None => {
+                let mut replica = Replica::open(reseed(config), store)?;
+                commit_change(&mut replica, |replica| replica.begin_recovery(&mirror.state, now))?;
+                (replica, Some(std::mem::take(&mut mirror.state)))
+            }
+        };
+        let mut recovery = Self { replica, mirrored_state, batch: Vec::new(), batch_length: 0, now };
+        let entries = mirror.copy_entries();
+        // The mirror can lack the last commit of the damaged store.
+        let mut requests = mirror.requests;
+        requests.extend(salvaged_requests.iter().map(|(key, value)| (&key[..], &value[..])));
+        for rows in Vec::from_iter(requests).chunks(REQUEST_BATCH_COUNT) {
+            commit_change(&mut recovery.replica, |replica| replica.store().restore_requests(rows))?;
+        }
+        recovery.add_entries(entries)?;
+        recovery.commit_batch()?;
+        Ok(recovery)
+    }
+
+    /// Adds the whole ones of `entries`. Trimmed ones mean nothing without their coverage, which lost rows void.
+    fn add_entries(&mut self, entries: impl IntoIterator<Item = Entry>) -> Result<(), StoreError> {
+        for entry in entries.into_iter().filter(|entry| entry.as_ref().is_whole()) {
+            self.batch_length += entry.as_ref().body.len();
+            self.batch.push(entry);
+            let max_length =
+                if self.replica.store().is_full() { FULL_DISK_BATCH_LENGTH } else { BATCH_LENGTH };
+            if self.batch_length >= max_length {
+                self.commit_batch()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn commit_batch(&mut self) -> Result<(), StoreError> {
+        let batch = std::mem::take(&mut self.batch);
+        self.batch_length = 0;
+        commit_change(&mut self.replica, |replica| {
+            replica.ingest(Delivery::Recovered(batch.clone()), self.now)
+        })
+    }
+
+    fn finish(mut self) -> Result<Replica<DiskStore>, StoreError> {
+        self.commit_batch()?;
+        commit_change(&mut self.replica, |replica| {
+            replica.finish_recovery(self.mirrored_state.as_ref(), self.now)
+        })?;
+        self.replica.store().end_recovery();
+        Ok(self.replica)
+    }
+}
+
+/// Stages `change` and flushes. On a full disk, does so again with the space of the reserve and the write-ahead log.
+fn commit_change(
     replica: &mut Replica<DiskStore>,
-    damaged_store: &DamagedStore,
-    now: Time,
+    change: impl Fn(&mut Replica<DiskStore>) -> Result<(), StoreError>,
 ) -> Result<(), StoreError> {
-    let mut batch = Vec::new();
-    let mut commit_batch = |batch: &mut Vec<Entry>| {
-        replica.ingest(Delivery::Recovered(std::mem::take(batch)), now)?;
-        replica.flush().map(drop)
-    };
-    damaged_store.scan_entries(|entries| {
-        batch.extend(entries.into_iter().filter(|entry| entry.as_ref().is_whole()));
-        if batch.len() < SALVAGE_BATCH_LENGTH { Ok(()) } else { commit_batch(&mut batch) }
-    })?;
-    commit_batch(&mut batch)
+    let commit = |replica: &mut Replica<DiskStore>| change(replica).and_then(|()| replica.flush().map(drop));
+    if !replica.store().is_full() {
+        match commit(replica) {
+            Err(StoreError::Full) => {}
+            result => return result,
+        }
+    }
+    replica.store().release_reserve()?;
+    commit(replica)
+}
+
+fn is_full<T>(result: &Result<T>) -> bool {
+    matches!(result, Err(Error::Store(StoreError::Full)))
 }
 
 /// Each replica that is opened must get a writer id of its own.
@@ -200,6 +294,10 @@ fn reseed(config: &ReplicaConfig) -> ReplicaConfig {
 fn remove_directory(path: &Path) -> io::Result<()> {
     fs::remove_dir_all(path)
         .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}
+
+fn remove_files(directory: &Path) -> io::Result<()> {
+    fs::read_dir(directory)?.try_for_each(|entry| fs::remove_file(entry?.path()))
 }
 
 fn rename_durably(from: &Path, to: &Path) -> io::Result<()> {

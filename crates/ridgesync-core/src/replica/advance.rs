@@ -102,7 +102,9 @@ impl<S: Store> Replica<S> {
                 self.store.scan_dots(&unchecked.difference(&state.archived), &mut |entry| {
                     touching.extend(state.volatile.active_filter.is_touched_by(entry).then_some(entry.dot));
                 })?;
-                let required = state.find_required_dots().union(&DotSet::from_prefixes(touching));
+                // The next commit must follow the own entries that a recovery or a peer has returned, on any board.
+                let own = state.select_own_dots(&reachable).difference(&state.visible);
+                let required = state.find_required_dots().union(&DotSet::from_prefixes(touching)).union(&own);
                 state.select_needed_cut(&self.store, &state.visible, &reachable, &required)?
             }
         }

@@ -5,11 +5,13 @@ mod backlog;
 mod board_updates;
 mod downloads;
 mod eviction;
+mod full_disk;
 mod gateway;
 mod hidden_boards;
 mod ingest;
 mod local_writes;
 mod persistence;
+mod recovery;
 mod repair;
 mod reports;
 mod requests;
@@ -129,6 +131,12 @@ impl<S: Store> Replica<S> {
         debug_assert_eq!(state.check_invariants(&state), Ok(()), "after recovery");
         let mut replica = Self::from_state(config, store, state);
         if replica.state.needs_upgrade() {
+            replica.convert_store()?;
+        }
+        if replica.state.needs_upgrade() && replica.state.volatile.needs_first_save_point {
+            replica.state.volatile.is_first_save_point_deferred = true;
+            replica.unconverted_boards = None;
+            replica.publish_state();
             replica.convert_store()?;
         }
         Ok(replica)

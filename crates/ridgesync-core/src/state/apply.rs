@@ -6,10 +6,10 @@ use super::cuts::MAX_BOARD_HEAD_COUNT;
 use super::slice_batch::SliceBatch;
 use super::{Piece, PreparedBoards, State};
 use crate::board_set::BoardFilter;
-use crate::causality::DependencyGraph;
+use crate::causality::{DependencyGraph, close_cut};
 use crate::items::BoardState;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, Dot, DotSet, Stamp};
+use crate::{BoardId, BoardSet, Change, Cut, Dot, DotRange, DotSet, Stamp};
 
 /// Entries that have been read from the log, and wait to be applied. Local commits keep it valid.
 #[derive(Debug)]
@@ -20,7 +20,9 @@ pub(crate) struct LoadedStep {
     graph: DependencyGraph,
     custody_bytes: u64,
     /// Own entries that the authors of these store.
-    forwarded: Vec<Dot>,
+    forwarded: DotSet,
+    /// Own entries that have no slice on the active boards.
+    own_entries: Vec<(Stamp, Dot)>,
     prepared: PreparedBoards,
 }
 
@@ -55,15 +57,22 @@ impl State {
     pub fn read_step(&self, added: &DotSet, store: &dyn StoreReader) -> Result<LoadedStep, StoreError> {
         let (mut batch, mut graph) = (SliceBatch::default(), DependencyGraph::default());
         let (unarchived, unforwarded) = (added.difference(&self.archived), self.collect_unforwarded());
-        let (mut custody_bytes, mut forwarded) = (0, Vec::new());
+        let (mut custody_bytes, mut forwarded, mut own_entries) = (0, Vec::new(), Vec::new());
         let shown_reissues = self.list_shown_reissues();
-        let scanned = if self.active.is_empty() && !self.is_archive { &unarchived } else { added };
+        let scanned = if self.active.is_empty() && !self.is_archive {
+            &unarchived.union(&self.select_own_dots(added))
+        } else {
+            added
+        };
         store.scan_dots(scanned, &mut |entry| {
             graph.insert(entry);
             let is_applied =
                 !shown_reissues.contains(entry.dot) && batch.insert(entry, &self.volatile.active_filter);
             if (!is_applied || self.is_gateway()) && unarchived.contains(entry.dot) {
                 custody_bytes += self.count_foreign_bytes(entry);
+            }
+            if !is_applied && entry.dot.writer.device() == self.device {
+                own_entries.push((entry.stamp, entry.dot));
             }
             // The author of an entry stores its unarchived causal past.
             if !unforwarded.is_empty() && !unforwarded.contains(entry.dot) {
@@ -73,6 +82,12 @@ impl State {
             }
         })?;
         batch.sort();
+        let mut forwarded = DotSet::from_prefixes(forwarded);
+        if !forwarded.is_empty() {
+            // After a recovery, an own entry need not follow all earlier ones.
+            let base = Cut::find_within(self.visible.union(added).difference(&unforwarded));
+            forwarded = close_cut(store, &base, &forwarded)?.intersection(&unforwarded);
+        }
         Ok(LoadedStep {
             inputs: self.collect_step_inputs(added),
             boards: batch.list_boards().collect(),
@@ -80,6 +95,7 @@ impl State {
             graph,
             custody_bytes,
             forwarded,
+            own_entries,
             prepared: PreparedBoards::default(),
         })
     }
@@ -106,11 +122,24 @@ impl State {
     }
 
     fn apply_step(&mut self, step: LoadedStep) -> Option<Change> {
-        let LoadedStep { inputs, mut batch, boards, graph, custody_bytes, forwarded, prepared } = step;
+        let LoadedStep { inputs, mut batch, boards, graph, custody_bytes, forwarded, own_entries, prepared } =
+            step;
         self.visible = self.visible.extend(&inputs.added);
         self.counters.custody_bytes += custody_bytes;
-        forwarded.into_iter().for_each(|dot| self.mark_forwarded(dot));
+        if !forwarded.is_empty() {
+            let subtract = |range: &DotRange| {
+                Vec::from_iter(DotSet::from_iter([*range]).difference(&forwarded).ranges())
+            };
+            self.unforwarded = self.unforwarded.iter().flat_map(subtract).collect();
+        }
         self.archive_visible_entries();
+        if !own_entries.is_empty() {
+            let own = DotSet::from_prefixes(own_entries.iter().map(|(_, dot)| *dot));
+            self.own_dependencies
+                .iter_mut()
+                .for_each(|dependencies| *dependencies = dependencies.union(&own));
+            self.add_dependencies(&own_entries, &DotSet::new(), &graph);
+        }
         if boards.is_empty() {
             return None;
         }
@@ -122,7 +151,7 @@ impl State {
             batch.update_heads(board, self.board_heads.entry(board).or_default());
             self.volatile.unsaved_boards.insert(board);
         }
-        self.add_dependencies(&batch.entries, &DotSet::new(), graph);
+        self.add_dependencies(&batch.entries, &DotSet::new(), &graph);
         self.shorten_board_heads(&boards);
         batch.remove_entries_within(&self.hidden);
         batch.entries.sort_unstable();
@@ -180,7 +209,7 @@ impl State {
                 origin.has_fewer_dependencies(&heads) && origin.dependencies.is_subset(&self.visible);
             all_heads = all_heads.union(if is_replaced { &origin.dependencies } else { &heads });
         }
-        self.add_dependencies(&replayed, &all_heads, DependencyGraph::default());
+        self.add_dependencies(&replayed, &all_heads, &DependencyGraph::default());
         if self.active.is_subset(&installed) {
             self.written_off = DotSet::new();
         }
@@ -202,7 +231,7 @@ impl State {
     }
 
     /// Makes the next commit follow `entries` and `heads`.
-    fn add_dependencies(&mut self, entries: &[(Stamp, Dot)], heads: &DotSet, graph: DependencyGraph) {
+    fn add_dependencies(&mut self, entries: &[(Stamp, Dot)], heads: &DotSet, graph: &DependencyGraph) {
         let applied = DotSet::from_prefixes(entries.iter().map(|(_, dot)| *dot));
         let (heads, stamp) =
             self.summarize_heads(self.dependencies.union(&applied).union(heads), &self.visible);

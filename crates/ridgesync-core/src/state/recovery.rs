@@ -55,6 +55,7 @@ pub struct RecoveryState {
     pub(crate) members: BoardSet,
     pub(crate) hidden: BoardSet,
     pub(crate) retained: BoardSet,
+    pub(crate) absent: BoardSet,
     pub(crate) pinned_dots: DotSet,
 }
 
@@ -91,6 +92,7 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
             members: select_boards(Membership::Member),
             hidden: select_boards(Membership::Hidden),
             retained: select_boards(Membership::Retained),
+            absent: select_boards(Membership::Absent),
             pinned_dots: pinned.into_iter().collect(),
         }
     }

@@ -32,7 +32,7 @@ use crate::history::HistoryIndex;
 use crate::identity::Identity;
 use crate::net::{Discovery, Endpoint, Listener, list_peer_addresses};
 use crate::session::SessionHost;
-use crate::store::{DirectoryLock, MirrorRecord};
+use crate::store::DirectoryLock;
 use crate::writer::Writer;
 use crate::{
     CursorExpired, DeviceInfo, Error, NodeConfig, NodeStatus, PeerConfig, PeerFailure, Result, SessionStatus,
@@ -189,10 +189,7 @@ impl Node {
         let name = name.into();
         let write = self.writer().write_once(request_id.clone(), move |mut context| {
             let board = context.replica.create_board_once(&name, request_id.as_deref())?;
-            // After a repeated request, the flushed view has the board, with its membership already mirrored.
-            if context.replica.view().get_board_info(board).name.is_none() {
-                context.record_membership(MirrorRecord::Joined { board, name: Some(&name) });
-            }
+            context.schedule_advance();
             Ok(board)
         });
         write.await
@@ -202,9 +199,7 @@ impl Node {
     pub async fn change_replica_set(&self, join: Vec<BoardId>, leave: Vec<BoardId>) -> Result<()> {
         let write = self.writer().write(move |mut context| {
             context.replica.change_replica_set(&join, &leave)?;
-            let joins = join.iter().map(|&board| MirrorRecord::Joined { board, name: None });
-            let leaves = leave.iter().map(|&board| MirrorRecord::Left { board });
-            joins.chain(leaves).for_each(|record| context.record_membership(record));
+            context.schedule_advance();
             Ok(())
         });
         write.await

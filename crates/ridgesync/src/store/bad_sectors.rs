@@ -1,6 +1,8 @@
 //! Tells bad sectors, which only a rebuild gets past, from an outage of the disk, which leaves the data intact.
 
+use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
+use std::path::Path;
 
 use super::database::PAGE_SIZE;
 
@@ -8,7 +10,32 @@ use super::database::PAGE_SIZE;
 const ATTEMPT_COUNT: usize = 8;
 
 /// Whether some of the first `length` bytes of `file` fail every read, while most of them can be read.
-pub(super) fn has_bad_sectors(mut file: impl Read + Seek, length: u64) -> bool {
+pub(super) fn has_bad_sectors(file: impl Read + Seek, length: u64) -> bool {
+    !find_bad_pages(file, length).is_empty()
+}
+
+/// The content of the file, with zeros for its bad sectors. `None` if any other read fails.
+pub(super) fn read_intact_pages(path: &Path) -> Option<Vec<u8>> {
+    let mut file = File::open(path).ok()?;
+    let length = file.metadata().ok()?.len();
+    let (bad_pages, mut content) = (find_bad_pages(&file, length), vec![0; length as usize]);
+    for (page, bytes) in (0..).zip(content.chunks_mut(PAGE_SIZE as usize)) {
+        if bad_pages.binary_search(&page).is_err() {
+            file.seek(SeekFrom::Start(page * PAGE_SIZE)).and_then(|_| file.read_exact(bytes)).ok()?;
+        }
+    }
+    Some(content)
+}
+
+/// Truncates the file at its first bad sector, and returns whether it had one.
+pub(super) fn truncate_at_bad_sector(path: &Path) -> std::io::Result<bool> {
+    let file = File::options().read(true).write(true).open(path)?;
+    let Some(&page) = find_bad_pages(&file, file.metadata()?.len()).first() else { return Ok(false) };
+    file.set_len(page * PAGE_SIZE).map(|()| true)
+}
+
+/// The indexes of the pages that fail every read, ascending. Empty unless most pages can be read.
+fn find_bad_pages(mut file: impl Read + Seek, length: u64) -> Vec<u64> {
     let mut buffer = [0; PAGE_SIZE as usize];
     let mut is_readable =
         |page: u64| file.seek(SeekFrom::Start(page * PAGE_SIZE)).and_then(|_| file.read(&mut buffer)).is_ok();
@@ -16,13 +43,14 @@ pub(super) fn has_bad_sectors(mut file: impl Read + Seek, length: u64) -> bool {
     let (mut bad_pages, readable_pages): (Vec<_>, Vec<_>) =
         (0..page_count).partition(|&page| !is_readable(page));
     let Some(&control_page) = readable_pages.last().filter(|_| bad_pages.len() < readable_pages.len()) else {
-        return false;
+        return Vec::new();
     };
     // `control_page` fails too if an outage began during the scan.
-    (1..ATTEMPT_COUNT).all(|_| {
+    let is_confirmed = (1..ATTEMPT_COUNT).all(|_| {
         bad_pages.retain(|&page| !is_readable(page));
         !bad_pages.is_empty() && is_readable(control_page)
-    })
+    });
+    if is_confirmed { bad_pages } else { Vec::new() }
 }
 
 #[cfg(test)]

@@ -57,6 +57,12 @@ impl Checkpointer {
         }
     }
 
+    /// Follows a commit in place of [`Checkpointer::checkpoint_if_due`], and copies the log whatever its length.
+    pub(super) fn run_now(&mut self, connection: &Connection) {
+        self.is_deferred = true;
+        self.run_deferred(connection);
+    }
+
     pub(super) fn get_error(&self) -> Option<StoreError> {
         self.failure.as_ref().map(|(error, _)| error.clone())
     }

@@ -5,7 +5,8 @@ use std::io::{Read, Seek};
 use std::path::Path;
 
 pub use ridgesync_core::STORE_FORMAT_VERSION;
-use rusqlite::{Connection, OpenFlags, Row};
+use rusqlite::config::DbConfig;
+use rusqlite::{Connection, MAIN_DB, OpenFlags, Row};
 
 use super::error::{DiskError, DiskResult};
 
@@ -17,8 +18,9 @@ const APPLICATION_ID: u32 = 0x5264_6773;
 
 pub(super) const PAGE_SIZE: u64 = 4096;
 
-/// A byte of the header of a SQLite file.
+/// Fields of the header of a SQLite file.
 const WRITE_VERSION_OFFSET: usize = 18;
+const PAGE_COUNT_OFFSET: usize = 28;
 
 const SCHEMA: &str = "
     CREATE TABLE blocks(start BLOB PRIMARY KEY, block BLOB);
@@ -26,11 +28,19 @@ const SCHEMA: &str = "
     CREATE TABLE pairs(key BLOB, checksum INTEGER, value BLOB);
     CREATE INDEX pairs_by_key ON pairs(key, checksum);";
 
+/// Where the first connection of the process puts the index of the write-ahead log. Later ones share it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum LogIndex {
+    File,
+    /// It needs no disk space, but locks out every other process.
+    Memory,
+}
+
 /// Opens the connection that writes. Each commit syncs the write-ahead log.
 ///
 /// A transaction may keep 4 MiB of changed pages. If a spilled page changes again, SQLite reads the whole
 /// transaction back to recompute its checksums.
-pub(super) fn connect_writer(path: &Path, mut file: &File) -> DiskResult<Connection> {
+pub(super) fn connect_writer(path: &Path, mut file: &File, log_index: LogIndex) -> DiskResult<Connection> {
     let mut header = Vec::new();
     file.rewind()?;
     file.take(WRITE_VERSION_OFFSET as u64 + 1).read_to_end(&mut header)?;
@@ -38,7 +48,7 @@ pub(super) fn connect_writer(path: &Path, mut file: &File) -> DiskResult<Connect
     if let Some(version @ 3..) = header.get(WRITE_VERSION_OFFSET) {
         return Err(DiskError::damaged(format!("the header's write version {version} exceeds 2")));
     }
-    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE, log_index)?;
     connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;
@@ -50,21 +60,46 @@ pub(super) fn connect_writer(path: &Path, mut file: &File) -> DiskResult<Connect
 
 /// Opens a connection that only copies the write-ahead log to the database.
 pub(super) fn connect_checkpointer(path: &Path) -> DiskResult<Connection> {
-    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE)?;
+    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE, LogIndex::File)?;
     connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON;")?;
     Ok(connection)
 }
 
 /// Opens a connection that sees only committed writes.
 pub(super) fn connect_reader(path: &Path) -> DiskResult<Connection> {
-    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY)?;
+    configure_reader(connect(path, OpenFlags::SQLITE_OPEN_READ_ONLY, LogIndex::File)?)
+}
+
+/// Opens the only connection to a damaged database. It writes nothing, so it needs no disk space.
+pub(super) fn connect_salvager(path: &Path) -> DiskResult<Connection> {
+    let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE, LogIndex::Memory)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    configure_reader(connection)
+}
+
+/// The header and the schema, whose root pages are the same in every store. SQLite takes the page count from the file.
+pub(super) fn build_first_page() -> DiskResult<Vec<u8>> {
+    let mut connection = Connection::open_in_memory()?;
+    connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;
+    create_schema(&connection)?;
+    let mut page = connection.serialize(MAIN_DB)?[..PAGE_SIZE as usize].to_vec();
+    page[WRITE_VERSION_OFFSET..][..2].fill(2);
+    page[PAGE_COUNT_OFFSET..][..4].fill(0);
+    Ok(page)
+}
+
+fn configure_reader(connection: Connection) -> DiskResult<Connection> {
     // `writable_schema` lets a truncated file be read up to its end instead of being refused.
     connection.execute_batch("PRAGMA writable_schema = ON; PRAGMA cache_size = -256;")?;
     Ok(connection)
 }
 
-fn connect(path: &Path, access: OpenFlags) -> DiskResult<Connection> {
-    let connection = Connection::open_with_flags(path, access | OpenFlags::SQLITE_OPEN_NO_MUTEX)?;
+fn connect(path: &Path, access: OpenFlags, log_index: LogIndex) -> DiskResult<Connection> {
+    let flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let connection = match log_index {
+        LogIndex::Memory if cfg!(unix) => Connection::open_with_flags_and_vfs(path, flags, c"unix-excl")?,
+        _ => Connection::open_with_flags(path, flags)?,
+    };
     connection.set_prepared_statement_cache_capacity(32);
     connection.execute_batch("PRAGMA cell_size_check = ON;")?;
     Ok(connection)

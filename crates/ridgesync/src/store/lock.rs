@@ -6,14 +6,16 @@ use std::sync::Arc;
 
 use fs4::{FileExt, TryLockError};
 
-use crate::files::open_private_file;
+use crate::files::{is_file_at, open_private_file};
 use crate::{Error, Result};
+
+const LOCK_FILE_NAME: &str = "lock";
 
 /// Exclusive access to a data directory, until the last clone is dropped or the process ends.
 #[derive(Clone, Debug)]
 pub(crate) struct DirectoryLock {
     pub path: PathBuf,
-    _file: Arc<LockedFile>,
+    file: Arc<LockedFile>,
 }
 
 #[derive(Debug)]
@@ -21,13 +23,18 @@ struct LockedFile(File);
 
 impl DirectoryLock {
     pub(crate) fn acquire(data_directory: &Path) -> Result<Self> {
-        let path = data_directory.join("lock");
+        let path = data_directory.join(LOCK_FILE_NAME);
         let file = open_private_file(&path).map_err(Error::for_path("open", &path))?;
         match FileExt::try_lock(&file) {
-            Ok(()) => Ok(Self { path: data_directory.to_owned(), _file: Arc::new(LockedFile(file)) }),
+            Ok(()) => Ok(Self { path: data_directory.to_owned(), file: Arc::new(LockedFile(file)) }),
             Err(TryLockError::WouldBlock) => Err(Error::DirectoryInUse(data_directory.to_owned())),
             Err(TryLockError::Error(cause)) => Err(Error::for_path("lock", &path)(cause)),
         }
+    }
+
+    /// Whether `path` still names the locked directory.
+    pub(super) fn is_in_place(&self) -> bool {
+        is_file_at(&self.file.0, &self.path.join(LOCK_FILE_NAME))
     }
 }
 

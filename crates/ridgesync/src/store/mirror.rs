@@ -1,7 +1,8 @@
-//! A second copy of what no peer may have: this device's unarchived entries, and its replica set.
+//! A second copy of what no peer may have: this device's unarchived entries, and the state that entries do not determine.
 //!
-//! It is appended to after the database commit and is not synced with it, so it adds no latency. A torn
-//! record is skipped, and the next start appends what is missing. A [`MirrorDigest`] tells a start that nothing is.
+//! Space for a commit's records is allocated before the database commit. They are written and synced after it, so the
+//! mirror never has a refused transaction, and has each one that is acknowledged. A torn record is skipped, and the
+//! next start appends what is missing. A [`MirrorDigest`] tells a start that nothing is.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
@@ -9,11 +10,12 @@ use std::path::{Path, PathBuf};
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::varint::Reader;
-use ridgesync_core::{BoardId, Dot, Stamp};
+use ridgesync_core::{BoardId, Dot, RecoveryRecord, Stamp};
 use serde::{Deserialize, Serialize};
 
+use super::bad_sectors::read_intact_pages;
 use super::checksum::{read_checksummed, write_checksummed};
-use crate::files::{open_private_file, replace_file};
+use crate::files::{is_file_at, open_private_file, replace_file, sync_parent_directory};
 
 const MIRROR_FILE_NAME: &str = "mirror";
 
@@ -30,10 +32,14 @@ pub(crate) enum MirrorRecord<'a> {
     Entry { dot: Dot, stamp: Stamp, body: &'a [u8] },
     /// A row of the table of request ids.
     Request { key: &'a [u8], value: &'a [u8] },
-    /// A board entered the replica set. `name` is given if this device created it.
+    /// Up to release 0.4: a board entered the replica set. `name` is given if this device created it.
     Joined { board: BoardId, name: Option<&'a str> },
-    /// A board left the replica set.
+    /// Up to release 0.4: a board left the replica set.
     Left { board: BoardId },
+    /// A change of the state that entries do not determine.
+    State(RecoveryRecord),
+    /// Starts each append. The database had synced this many commits.
+    Commit { commit_count: u64 },
 }
 
 impl MirrorRecord<'_> {
@@ -63,7 +69,16 @@ pub(crate) fn read_mirror(data_directory: &Path) -> Result<Vec<u8>, StoreError> 
     let path = data_directory.join(MIRROR_FILE_NAME);
     fs::read(&path).or_else(|error| match error.kind() {
         io::ErrorKind::NotFound => Ok(Vec::new()),
-        _ => Err(StoreError::Io(format!("cannot read {}: {error}", path.display()))),
+        _ => read_intact_pages(&path)
+            .ok_or_else(|| StoreError::Io(format!("cannot read {}: {error}", path.display()))),
+    })
+}
+
+/// The commit count at the last append, or 0 if the mirror has none.
+pub(super) fn find_commit_count(content: &[u8]) -> u64 {
+    decode_mirror(content).fold(0, |last_count, record| match record {
+        MirrorRecord::Commit { commit_count } => commit_count,
+        _ => last_count,
     })
 }
 
@@ -86,10 +101,14 @@ impl MirrorDigest {
 pub(crate) struct Mirror {
     path: PathBuf,
     file: File,
+    /// The offset of the next append.
+    length: u64,
+    /// The records whose append has failed. The next one repeats them.
+    pending_records: Vec<u8>,
     /// The file's length, less that of its last replacement in this run.
     pub appended_length: u64,
-    /// `None` until the mirror is known to be complete, and after a failed append.
-    pub(super) digest: Option<MirrorDigest>,
+    /// `None` until the mirror is known to be complete but for `pending_records`.
+    digest: Option<MirrorDigest>,
     /// The digest after the last commit of the previous run, if the file has its length.
     recorded_digest: Option<MirrorDigest>,
 }
@@ -103,6 +122,10 @@ impl Mirror {
         Self { recorded_digest: digest.filter(|digest| digest.length == self.appended_length), ..self }
     }
 
+    pub(super) fn has_recorded_digest(&self) -> bool {
+        self.recorded_digest.is_some()
+    }
+
     /// Takes the mirror as complete if the previous run left it so. The caller must then run the verifier, which
     /// detects damage.
     pub(crate) fn adopt_recorded_digest(&mut self) -> Option<MirrorVerifier> {
@@ -113,32 +136,77 @@ impl Mirror {
     }
 
     pub(crate) fn is_complete(&self) -> bool {
-        self.digest.is_some()
+        self.get_digest().is_some()
+    }
+
+    /// The digest, if the file lacks nothing.
+    pub(super) fn get_digest(&self) -> Option<MirrorDigest> {
+        self.digest.filter(|_| self.pending_records.is_empty())
+    }
+
+    /// Opens the file again, as incomplete, if another program has removed, replaced or truncated it.
+    pub(crate) fn reopen_if_changed(&mut self) {
+        let is_truncated = self.file.metadata().is_ok_and(|metadata| metadata.len() < self.length);
+        if (is_truncated || !is_file_at(&self.file, &self.path))
+            && let Ok(mirror) = Self::open_path(self.path.clone())
+        {
+            *self = mirror;
+        }
     }
 
     pub(crate) fn mark_incomplete(&mut self) {
         self.digest = None;
     }
 
+    /// The file's `content` without what a failed append has left, which the next one overwrites.
+    pub(crate) fn remove_failed_append(&self, mut content: Vec<u8>) -> Vec<u8> {
+        content.truncate(self.length as usize);
+        content
+    }
+
     /// Appends the encoded `records` that the present `content` lacks.
-    pub(crate) fn append_missing(&mut self, content: &[u8], records: &[u8]) {
+    pub(super) fn append_missing(&mut self, content: &[u8], records: &[u8]) {
         self.digest = Some(MirrorDigest::default().extend(content));
+        self.pending_records.clear();
         self.append(records);
     }
 
-    /// Appends encoded records. A failure loses only the redundancy, so it is logged and not returned.
+    /// Takes the disk space for an append of `record_length` bytes. Unlike `fallocate`, a write meets every kind of limit.
+    pub(super) fn allocate_space(&mut self, record_length: usize) -> io::Result<()> {
+        self.write_at_end(&vec![0; self.pending_records.len() + record_length])
+    }
+
+    /// Undoes [`Mirror::allocate_space`]. A failure leaves zeros, which decoding skips.
+    pub(super) fn release_space(&mut self) {
+        let _ = self.file.set_len(self.length);
+    }
+
+    /// Appends and syncs encoded records. The database has them already, so a failure is logged and not returned.
     pub(super) fn append(&mut self, records: &[u8]) {
         self.recorded_digest = None;
-        match self.file.write_all(records) {
-            Ok(()) => {
-                self.appended_length += records.len() as u64;
-                self.digest = self.digest.map(|digest| digest.extend(records));
-            }
-            Err(error) => {
-                tracing::debug!(%error, "cannot append to the mirror");
-                self.mark_incomplete();
-            }
+        self.pending_records.extend_from_slice(records);
+        if self.pending_records.is_empty() {
+            return;
         }
+        // A failed sync marks the pages as clean, so the second attempt writes them again.
+        let write_and_sync = || self.write_at_end(&self.pending_records).and_then(|()| self.file.sync_data());
+        match write_and_sync().or_else(|_| write_and_sync()) {
+            Ok(()) => {
+                let records = std::mem::take(&mut self.pending_records);
+                self.length += records.len() as u64;
+                self.appended_length += records.len() as u64;
+                self.digest = self.digest.map(|digest| digest.extend(&records));
+            }
+            Err(error) if self.pending_records.len() == records.len() => {
+                tracing::warn!(%error, "cannot append to the mirror; each commit tries again");
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn write_at_end(&self, bytes: &[u8]) -> io::Result<()> {
+        (&self.file).seek(SeekFrom::Start(self.length))?;
+        (&self.file).write_all(bytes)
     }
 
     /// Replaces the content with encoded records that lack nothing.
@@ -153,8 +221,19 @@ impl Mirror {
 
     fn open_path(path: PathBuf) -> io::Result<Self> {
         let mut file = open_private_file(&path)?;
-        let appended_length = file.seek(SeekFrom::End(0))?;
-        Ok(Self { path, file, appended_length, digest: None, recorded_digest: None })
+        let length = file.seek(SeekFrom::End(0))?;
+        if length == 0 {
+            sync_parent_directory(&path)?;
+        }
+        Ok(Self {
+            path,
+            file,
+            length,
+            pending_records: Vec::new(),
+            appended_length: length,
+            digest: None,
+            recorded_digest: None,
+        })
     }
 }
 

@@ -7,6 +7,7 @@ mod checksum;
 mod counter;
 mod database;
 mod error;
+mod free_pages;
 mod lock;
 mod log;
 mod mirror;
@@ -22,10 +23,11 @@ mod writer;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::fs::File;
+use std::io::Seek;
 use std::path::Path;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
-use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef};
+use ridgesync_core::{DeviceId, DotRange, Entry, EntryRef, RecoveryRecord};
 use rusqlite::Connection;
 
 pub(crate) use self::checksum::{read_checksummed, write_checksummed};
@@ -37,11 +39,14 @@ pub(crate) use self::mirror::{MirrorRecord, MirrorVerifier, decode_mirror, read_
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;
 use self::writer::{Contents, StoreWriter};
+use crate::files::{create_private_directory, is_file_at, open_private_file};
 use crate::{Error, Result};
 
 /// The subdirectory of a data directory that holds the database.
 pub(crate) const STORE_DIRECTORY_NAME: &str = "store";
 const DATABASE_FILE_NAME: &str = "store.db";
+const LOG_FILE_NAME: &str = "store.db-wal";
+const RESERVE_FILE_NAME: &str = "reserve";
 
 /// The key prefix of the names of the peers met, after those of [`Table`].
 const PEER_NAME_TABLE: u8 = 128;
@@ -81,6 +86,36 @@ impl DiskStore {
     /// Like [`DiskStore::has_bad_sectors_in`], for this store.
     pub(crate) fn has_bad_sectors(&self) -> bool {
         scan_sectors(&self.writer.borrow().database_file)
+    }
+
+    /// Ends the write-ahead log of a store that is not open at its first bad sector. Returns whether it had one.
+    pub(crate) fn truncate_unreadable_log(data_directory: &Path) -> bool {
+        let path = data_directory.join(STORE_DIRECTORY_NAME).join(LOG_FILE_NAME);
+        bad_sectors::truncate_at_bad_sector(&path).unwrap_or(false)
+    }
+
+    /// Whether another program has removed or replaced the open database, and has left the data directory.
+    pub(crate) fn is_database_removed(&self) -> bool {
+        let path = self.lock.path.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME);
+        !is_file_at(&self.writer.borrow().database_file, &path) && self.lock.is_in_place()
+    }
+
+    /// Closes the store. If its database has been removed, copies the open file back for a rebuild to salvage.
+    pub(crate) fn close_for_rebuild(self) -> std::io::Result<()> {
+        if !self.is_database_removed() {
+            return Ok(());
+        }
+        // The write-ahead log may have been removed too.
+        let _ = self.release_reserve();
+        let directory = self.lock.path.join(STORE_DIRECTORY_NAME);
+        let mut source = self.writer.borrow().database_file.try_clone()?;
+        drop(self);
+        create_private_directory(&directory)?;
+        let mut target = open_private_file(&directory.join(DATABASE_FILE_NAME))?;
+        target.set_len(0)?;
+        source.rewind()?;
+        std::io::copy(&mut source, &mut target)?;
+        target.sync_all()
     }
 
     pub(crate) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {
@@ -143,9 +178,31 @@ impl DiskStore {
         self.writer.borrow().committed.recent.get_commit_count()
     }
 
-    /// How many acknowledged commits the database had lost when it was opened.
-    pub(crate) fn lost_commit_count(&self) -> u64 {
-        self.writer.borrow().lost_commit_count
+    /// Whether the database lacked acknowledged commits when it was opened.
+    pub(crate) fn has_lost_commits(&self) -> bool {
+        self.writer.borrow().has_lost_commits
+    }
+
+    /// Until [`DiskStore::end_recovery`], commits leave the mirror unchanged, and a restart finds lost commits.
+    pub(crate) fn begin_recovery(&self) -> Result<(), StoreError> {
+        Ok(self.writer.borrow_mut().begin_recovery()?)
+    }
+
+    /// The mirror stays incomplete.
+    pub(crate) fn end_recovery(&self) {
+        self.writer.borrow_mut().end_recovery();
+    }
+
+    /// Stores rows of [`Table::Requests`] that a recovery has found, and commits. Nothing may be staged.
+    pub(crate) fn restore_requests(&self, rows: &[(&[u8], &[u8])]) -> Result<(), StoreError> {
+        self.write_and_commit(|connection, Contents { pair_digest, .. }| {
+            for &(key, value) in rows {
+                if pairs::get_value(connection, Table::Requests as u8, key)?.as_deref() != Some(value) {
+                    pairs::put_value(connection, pair_digest, Table::Requests as u8, key, Some(value))?;
+                }
+            }
+            Ok(())
+        })
     }
 
     /// Whether entries of this device were removed since the last call. Only damage causes that.
@@ -167,6 +224,11 @@ impl DiskStore {
         Ok(self.writer.borrow_mut().release_reserve()?)
     }
 
+    /// Gives the space of the database's free pages to the other files. Nothing may be staged.
+    pub(crate) fn deallocate_free_pages(&self) -> Result<(), StoreError> {
+        Ok(self.writer.borrow_mut().deallocate_free_pages()?)
+    }
+
     /// Takes the reserve again if there is space for it.
     pub(crate) fn restore_reserve(&self) {
         self.writer.borrow_mut().grow_reserve();
@@ -176,14 +238,14 @@ impl DiskStore {
         RefMut::map(self.writer.borrow_mut(), |writer| &mut writer.mirror)
     }
 
-    /// Adds `record` to the mirror with the next commit.
-    pub(crate) fn stage_mirror_record(&self, record: MirrorRecord<'_>) {
-        record.encode(&mut self.writer.borrow_mut().staged_mirror_records);
+    /// Appends the encoded `records` that the mirror's `content` lacks.
+    pub(crate) fn complete_mirror(&self, content: &[u8], records: &[u8]) {
+        self.writer.borrow_mut().complete_mirror(content, records);
     }
 
     /// Replaces the mirror with encoded [`MirrorRecord`]s.
     pub(crate) fn replace_mirror(&self, records: &[u8]) -> Result<(), StoreError> {
-        Ok(self.writer.borrow_mut().mirror.replace(records).map_err(DiskError::from)?)
+        Ok(self.writer.borrow_mut().replace_mirror(records)?)
     }
 
     /// The stored names of the peers met.
@@ -281,6 +343,11 @@ impl Store for DiskStore {
         writer.write(|connection, contents| {
             pairs::clear_table(connection, &mut contents.pair_digest, table as u8)
         })
+    }
+
+    fn mirror_state(&mut self, records: Vec<RecoveryRecord>) {
+        let staged = &mut self.writer.get_mut().staged_mirror_records;
+        records.into_iter().for_each(|record| MirrorRecord::State(record).encode(staged));
     }
 
     fn commit(&mut self) -> Result<(), StoreError> {

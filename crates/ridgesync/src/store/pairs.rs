@@ -1,10 +1,10 @@
 //! The `pairs` table, which holds every key-value table under a one-byte key prefix.
 //!
 //! Each row has a checksum. Their wrapping sum, the *digest*, is stored with every commit, so a lost row
-//! is detected as well.
+//! is detected as well. A long value has several rows with one key, in the order of their row ids.
 
 use rusqlite::blob::ZeroBlob;
-use rusqlite::{Connection, MAIN_DB, OptionalExtension, Row};
+use rusqlite::{Connection, MAIN_DB, Params, Row};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::database::get_blob;
@@ -13,10 +13,13 @@ use super::error::{DiskError, DiskResult};
 /// A value of this length is written straight to its pages. SQLite would first copy a bound parameter twice.
 const MIN_STREAMED_LENGTH: usize = 128 << 10;
 
+/// The longest part of a value in one row. SQLite refuses a row above 1,000,000,000 bytes.
+const MAX_PART_LENGTH: usize = if cfg!(test) { 200_000 } else { 256 << 20 };
+
 pub(super) fn get_value(connection: &Connection, table: u8, key: &[u8]) -> DiskResult<Option<Vec<u8>>> {
-    let mut statement = connection.prepare_cached("SELECT key, checksum, value FROM pairs WHERE key = ?1")?;
-    let mut rows = statement.query([prefix_key(table, key)])?;
-    rows.next()?.map(|row| Ok(verify_row(row)?.1.to_vec())).transpose()
+    let (sql, mut result) = ("SELECT key, checksum, value, rowid FROM pairs WHERE key = ?1", None);
+    visit_values(connection, sql, [prefix_key(table, key)], |_, value| result = Some(value))?;
+    Ok(result)
 }
 
 /// Sets or removes `key`, and updates `digest`.
@@ -28,17 +31,18 @@ pub(super) fn put_value(
     value: Option<&[u8]>,
 ) -> DiskResult<()> {
     let key = prefix_key(table, key);
-    let old_row: Option<(i64, i64)> = connection
+    let old_rows: Vec<(i64, i64)> = connection
         .prepare_cached("SELECT rowid, checksum FROM pairs WHERE key = ?1")?
-        .query_row([&key], |row| Ok((row.get(0)?, row.get(1)?)))
-        .optional()?;
-    if let Some((row_id, checksum)) = old_row {
+        .query_map([&key], |row| Ok((row.get(0)?, row.get(1)?)))?
+        .collect::<Result<_, _>>()?;
+    for (row_id, checksum) in old_rows {
         connection.prepare_cached("DELETE FROM pairs WHERE rowid = ?1")?.execute([row_id])?;
         *digest = digest.wrapping_sub(get_digest_term(&key, checksum));
     }
-    if let Some(value) = value {
-        let checksum = compute_checksum(&key, value);
-        insert_row(connection, &key, checksum, value)?;
+    let Some(value) = value else { return Ok(()) };
+    for part in value.chunks(MAX_PART_LENGTH).chain(value.is_empty().then_some(value)) {
+        let checksum = compute_checksum(&key, part);
+        insert_row(connection, &key, checksum, part)?;
         *digest = digest.wrapping_add(get_digest_term(&key, checksum));
     }
     Ok(())
@@ -50,14 +54,8 @@ pub(super) fn scan_table(
     table: u8,
     mut visit: impl FnMut(&[u8], &[u8]),
 ) -> DiskResult<()> {
-    let mut statement = connection
-        .prepare_cached("SELECT key, checksum, value FROM pairs WHERE key >= ?1 AND key < ?2 ORDER BY key")?;
-    let mut rows = statement.query(([table], [table + 1]))?;
-    while let Some(row) = rows.next()? {
-        let (key, value) = verify_row(row)?;
-        visit(&key[1..], value);
-    }
-    Ok(())
+    let sql = "SELECT key, checksum, value, rowid FROM pairs WHERE key >= ?1 AND key < ?2 ORDER BY key";
+    visit_values(connection, sql, ([table], [table + 1]), |key, value| visit(&key[1..], &value))
 }
 
 /// Removes every key of `table`, and updates `digest`.
@@ -91,6 +89,36 @@ pub(super) fn verify_row<'a>(row: &'a Row<'_>) -> DiskResult<(&'a [u8], &'a [u8]
         return Err(DiskError::damaged(format!("the value of key {} fails its checksum", hex::encode(key))));
     }
     Ok((key, value))
+}
+
+/// Visits the prefixed keys and the values of the rows of `sql`, which are ordered by key.
+fn visit_values(
+    connection: &Connection,
+    sql: &str,
+    parameters: impl Params,
+    mut visit: impl FnMut(&[u8], Vec<u8>),
+) -> DiskResult<()> {
+    let mut statement = connection.prepare_cached(sql)?;
+    let mut rows = statement.query(parameters)?;
+    let (mut current_key, mut parts) = (Vec::new(), Vec::<(i64, Vec<u8>)>::new());
+    let mut visit_parts = |key: &[u8], parts: &mut Vec<(i64, Vec<u8>)>| {
+        parts.sort_unstable_by_key(|(row_id, _)| *row_id);
+        let mut parts = parts.drain(..).map(|(_, part)| part);
+        if let Some(mut value) = parts.next() {
+            parts.for_each(|part| value.extend_from_slice(&part));
+            visit(key, value);
+        }
+    };
+    while let Some(row) = rows.next()? {
+        let (key, part) = verify_row(row)?;
+        if key != current_key {
+            visit_parts(&current_key, &mut parts);
+            current_key = key.to_vec();
+        }
+        parts.push((row.get(3)?, part.to_vec()));
+    }
+    visit_parts(&current_key, &mut parts);
+    Ok(())
 }
 
 fn insert_row(connection: &Connection, key: &[u8], checksum: i64, value: &[u8]) -> DiskResult<()> {

@@ -40,13 +40,22 @@ impl Reserve {
             return Err(io::ErrorKind::StorageFull.into());
         }
         // The available space shows neither a file size limit nor a quota, so both are probed.
-        let size_probe = self.file.set_len(previous_length.max(database_length + CHECKPOINT_LENGTH));
-        self.file.set_len(previous_length)?;
-        size_probe
-            .or_else(|error| if error.kind() == io::ErrorKind::FileTooLarge { Err(error) } else { Ok(()) })?;
+        self.check_size_limit(database_length + CHECKPOINT_LENGTH)?;
         self.allocate(length + CHECKPOINT_LENGTH)?;
         self.length = length;
         self.file.set_len(length)
+    }
+
+    /// Fails if the process or the file system limits a file to less than `length` bytes.
+    pub(super) fn check_size_limit(&mut self, length: u64) -> io::Result<()> {
+        if length <= self.length {
+            return Ok(());
+        }
+        match self.file.set_len(length) {
+            Ok(()) => self.file.set_len(self.length),
+            Err(error) if error.kind() == io::ErrorKind::FileTooLarge => Err(error),
+            Err(_) => Ok(()),
+        }
     }
 
     fn allocate(&mut self, length: u64) -> io::Result<()> {

@@ -1,24 +1,47 @@
 //! Reading what is left of a damaged database, row by row, without its indexes.
 
+use std::cell::Cell;
+use std::fs::{self, File};
+use std::io::Write;
 use std::path::Path;
 
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{Entry, EntryRef};
-use rusqlite::{Connection, Row};
+use rusqlite::{Connection, OptionalExtension, Row};
 
 use super::block::Block;
-use super::database::{connect_reader, get_blob};
-use super::error::DiskResult;
+use super::database::{build_first_page, connect_salvager, get_blob};
+use super::error::{DiskError, DiskResult};
 use super::recent::CommitRecord;
 use super::run::decode_run;
-use super::{DATABASE_FILE_NAME, pairs};
+use super::{DATABASE_FILE_NAME, RESERVE_FILE_NAME, pairs, scan_sectors};
+use crate::files::open_private_file;
 
-/// A damaged database. Every method skips what it cannot read or verify.
-pub(crate) struct DamagedStore(Option<Connection>);
+/// How often a read is tried before its error counts.
+const READ_ATTEMPT_COUNT: usize = 3;
+
+/// A damaged database. Every method skips the rows that are damaged or on bad sectors, and fails on any other error.
+pub(crate) struct DamagedStore {
+    /// `None` if the schema is damaged.
+    connection: Option<Connection>,
+    file: File,
+    has_bad_sectors: Cell<bool>,
+}
 
 impl DamagedStore {
-    pub(crate) fn open(store_directory: &Path) -> Self {
-        Self(connect_reader(&store_directory.join(DATABASE_FILE_NAME)).ok())
+    /// Frees the reserve, and replaces the header and the schema, so that damage to them hides no row.
+    pub(crate) fn open(store_directory: &Path) -> Result<Self, StoreError> {
+        let _ = fs::remove_file(store_directory.join(RESERVE_FILE_NAME));
+        let path = store_directory.join(DATABASE_FILE_NAME);
+        let mut file = open_private_file(&path).map_err(DiskError::from)?;
+        if let Err(error) = file.write_all(&build_first_page()?)
+            && !scan_sectors(&file)
+        {
+            return Err(DiskError::from(error).into());
+        }
+        let mut store = Self { connection: None, file, has_bad_sectors: Cell::new(false) };
+        store.connection = store.read_unless_damaged(|| connect_salvager(&path))?;
+        Ok(store)
     }
 
     /// Visits the intact entries, one row's worth at a time, in no particular order.
@@ -64,31 +87,56 @@ impl DamagedStore {
         mut visit: impl FnMut(T) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let sql = format!("SELECT {columns}, rowid FROM {table} WHERE rowid >= ?1 ORDER BY rowid LIMIT 1");
-        let Some(Ok(mut statement)) = self.0.as_ref().map(|connection| connection.prepare(&sql)) else {
+        let Some(connection) = &self.connection else { return Ok(()) };
+        let Some(mut statement) = self.read_unless_damaged(|| Ok(connection.prepare(&sql)?))? else {
             return Ok(());
         };
         let row_id_index = statement.column_count() - 1;
-        let (mut next_row_id, mut failure_count) = (Some(0i64), 0i64);
+        let (mut next_row_id, mut failure_count, mut failed_row_id) = (Some(0i64), 0i64, None);
         while let Some(row_id) = next_row_id {
-            let mut read_row =
-                || statement.query_row([row_id], |row| Ok((row.get::<_, i64>(row_id_index)?, decode(row))));
-            // One failed read does not show that the row is lost.
-            let result = read_row().or_else(|_| read_row());
-            let step = match result {
-                Err(rusqlite::Error::QueryReturnedNoRows) => break,
-                Ok((found_row_id, value)) if found_row_id >= row_id => {
+            let result = self.read_unless_damaged(|| {
+                let read_row = |row: &Row<'_>| Ok((row.get::<_, i64>(row_id_index)?, decode(row)));
+                Ok(statement.query_row([row_id], read_row).optional()?)
+            })?;
+            let result =
+                result.filter(|row| row.as_ref().is_none_or(|(found_row_id, _)| *found_row_id >= row_id));
+            failure_count = if result.is_some() { 0 } else { failure_count + 1 };
+            next_row_id = match (result, failed_row_id.take()) {
+                // Steps over a damaged page row by row, and over a damaged table ever faster.
+                (None, _) => {
+                    failed_row_id = Some(row_id);
+                    row_id.checked_add(1 << (failure_count / 512).min(62))
+                }
+                // A long step can have passed intact rows.
+                (Some(_), Some(failed_row_id)) if failed_row_id + 1 < row_id => Some(failed_row_id + 1),
+                (Some(Some((found_row_id, value))), _) => {
                     value.map_or(Ok(()), &mut visit)?;
-                    failure_count = 0;
-                    (found_row_id - row_id).saturating_add(1)
+                    found_row_id.checked_add(1)
                 }
-                // Steps over an unreadable page row by row, and over an unreadable table ever faster.
-                _ => {
-                    failure_count += 1;
-                    1 << (failure_count / 512).min(62)
-                }
+                (Some(None), _) => None,
             };
-            next_row_id = row_id.checked_add(step);
         }
         Ok(())
+    }
+
+    /// Returns `None` only if what `read` needs is damaged or on a bad sector.
+    fn read_unless_damaged<T>(
+        &self,
+        mut read: impl FnMut() -> DiskResult<T>,
+    ) -> Result<Option<T>, StoreError> {
+        let mut attempt = || {
+            // The `EIO` of an earlier read would make damage look like a failed read.
+            errno::set_errno(errno::Errno(0));
+            read().map_err(StoreError::from)
+        };
+        let first_result = attempt();
+        match (1..READ_ATTEMPT_COUNT).fold(first_result, |result, _| result.or_else(|_| attempt())) {
+            Err(StoreError::Damaged(_)) => Ok(None),
+            Err(StoreError::Unreadable(_)) if self.has_bad_sectors.get() || scan_sectors(&self.file) => {
+                self.has_bad_sectors.set(true);
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
     }
 }

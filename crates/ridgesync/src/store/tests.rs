@@ -264,6 +264,46 @@ fn a_torn_commit_is_whole_or_absent() {
 }
 
 #[test]
+fn a_value_that_exceeds_one_row_is_split_and_joined_in_order() {
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let mut model = Model::default();
+    for (key, length) in [(1, 1_900_001), (2, 400_000), (1, 600_001), (3, 0)] {
+        let (mut store, value) =
+            (open_store(&directory), Vec::from_iter((0..length).map(|_| random.random::<u8>())));
+        store.put_value(Table::Boards, &[key], Some(&value)).unwrap();
+        store.commit().unwrap();
+        assert!(store.get_value(Table::Boards, &[key]).unwrap().as_ref() == Some(&value));
+        model.values.insert((Table::Boards, vec![key]), value);
+        assert!(Model::read(&store).unwrap() == model);
+    }
+    let connection = Connection::open(get_database_path(&directory)).unwrap();
+    assert_eq!(connection.query_row("SELECT count(*) FROM pairs", [], |row| row.get(0)), Ok(4 + 2 + 1));
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn deallocating_free_pages_frees_their_space_and_keeps_the_content() {
+    use std::os::unix::fs::MetadataExt;
+
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let (mut store, mut model) = (open_store(&directory), Model::default());
+    for _ in 0..5 {
+        for value in [Some(&vec![1; 6 << 20][..]), None] {
+            store.put_value(Table::Journal, b"large", value).unwrap();
+            (0..3).for_each(|_| model.write_randomly(&mut store, &mut random));
+            store.commit().unwrap();
+        }
+        store.deallocate_free_pages().unwrap();
+        let metadata = fs::metadata(get_database_path(&directory)).unwrap();
+        let free_bytes = store.reader().measure_usage().unwrap().free_bytes;
+        assert!(metadata.blocks() * 512 <= metadata.len() - free_bytes / 2 + (64 << 10));
+        store.check_integrity().unwrap();
+    }
+    drop(store);
+    assert!(Model::read(&open_store(&directory)).unwrap() == model);
+}
+
+#[test]
 fn a_newer_format_is_refused_and_left_unchanged() {
     let directory = tempdir().unwrap();
     drop(open_store(&directory));
@@ -350,7 +390,7 @@ fn run_mutation_campaign(seed: u64, mutation_count: usize) {
             Err(error) => panic!("{context}: {error}"),
         }
         if mutation_index % 10 == 0 {
-            let damaged_store = DamagedStore::open(path.parent().unwrap());
+            let damaged_store = DamagedStore::open(path.parent().unwrap()).unwrap();
             let check_entries = |entries: Vec<Entry>| {
                 assert!(
                     entries

@@ -8,12 +8,15 @@ use rusqlite::Connection;
 
 use super::checkpoint::Checkpointer;
 use super::counter::CommitCounter;
-use super::database::{self, STORE_FORMAT_VERSION};
-use super::error::{DiskError, DiskResult, is_commit_recoverable};
-use super::mirror::Mirror;
+use super::database::{self, LogIndex, STORE_FORMAT_VERSION};
+use super::error::{DiskError, DiskResult, is_commit_recoverable, is_space_error};
+use super::free_pages::deallocate_free_pages;
+use super::mirror::{Mirror, MirrorRecord, find_commit_count, read_mirror};
 use super::recent::RecentEntries;
 use super::reserve::Reserve;
-use super::{DATABASE_FILE_NAME, DiskReader, STORE_DIRECTORY_NAME, log, pairs};
+use super::{
+    DATABASE_FILE_NAME, DiskReader, LOG_FILE_NAME, RESERVE_FILE_NAME, STORE_DIRECTORY_NAME, log, pairs,
+};
 use crate::files::{create_private_directory, open_private_file, sync_parent_directory};
 use crate::{Error, Result};
 
@@ -32,8 +35,15 @@ pub(super) struct StoreWriter {
     pub mirror: Mirror,
     counter: CommitCounter,
     reserve: Reserve,
+    /// The length of the database after the last commit and a checkpoint.
+    database_length: u64,
     pub is_full: bool,
-    pub lost_commit_count: u64,
+    /// The commit count when the free pages were last deallocated.
+    deallocated_commit_count: u64,
+    /// Whether the database lacked acknowledged commits when it was opened.
+    pub has_lost_commits: bool,
+    /// During a recovery, commits change neither the mirror, which is its source, nor the counter.
+    is_recovering: bool,
     /// Whether the next commit must raise the format version, so that an older release refuses the store.
     has_old_format: bool,
 }
@@ -63,16 +73,20 @@ impl StoreWriter {
         let directory = data_directory.join(STORE_DIRECTORY_NAME);
         let path = directory.join(DATABASE_FILE_NAME);
         create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
-        let (mut reserve, mirror, (counter, recorded_commit_count, mirror_digest)) = (|| {
+        let (reserve, mirror, (counter, recorded_commit_count, mirror_digest)) = (|| {
             let counter = CommitCounter::open(&directory.join("commit-count"))?;
-            Ok((Reserve::open(&directory.join("reserve"))?, Mirror::open(data_directory)?, counter))
+            Ok((Reserve::open(&directory.join(RESERVE_FILE_NAME))?, Mirror::open(data_directory)?, counter))
         })()
         .map_err(Error::for_path("open the files in", data_directory))?;
         // Creates the file, whose mode SQLite also gives to the write-ahead log.
         let database_file = open_private_file(&path).map_err(DiskError::from)?;
-        let connect = || database::connect_writer(&path, &database_file);
-        let connection = connect().or_else(|error| match error.0 {
-            StoreError::Full => reserve.release().map_err(DiskError::from).and_then(|()| connect()),
+        // SQLite would delete the write-ahead log of an empty file, from which a rebuild can salvage rows.
+        if recorded_commit_count > 0 && database_file.metadata().map_err(DiskError::from)?.len() == 0 {
+            return Err(DiskError::damaged("the database is empty").into());
+        }
+        let connect = |log_index| database::connect_writer(&path, &database_file, log_index);
+        let connection = connect(LogIndex::File).or_else(|error| match error.0 {
+            StoreError::Full => connect(LogIndex::Memory),
             _ => Err(error),
         })?;
         let format_version = database::read_format_version(&connection)?;
@@ -80,6 +94,9 @@ impl StoreWriter {
             Some(database::MIN_STORE_FORMAT_VERSION..=STORE_FORMAT_VERSION) => {
                 let (recent, pair_digest) = RecentEntries::load(&connection)?;
                 pairs::check_digest(&connection, pair_digest)?;
+                // A killed process can have written a commit without syncing it.
+                let log_path = directory.join(LOG_FILE_NAME);
+                sync_log(&log_path).map_err(Error::for_path("sync", &log_path))?;
                 Contents { recent, pair_digest }
             }
             Some(found) => {
@@ -96,23 +113,30 @@ impl StoreWriter {
                 contents
             }
         };
-        let lost_commit_count = recorded_commit_count.saturating_sub(contents.recent.get_commit_count());
-        let mirror_digest =
-            mirror_digest.filter(|_| recorded_commit_count == contents.recent.get_commit_count());
+        let commit_count = contents.recent.get_commit_count();
+        let mirror =
+            mirror.with_recorded_digest(mirror_digest.filter(|_| recorded_commit_count == commit_count));
+        // After a power loss the counter can be stale, and so differs from the mirror.
+        let has_lost_commits = recorded_commit_count > commit_count
+            || !mirror.has_recorded_digest()
+                && find_commit_count(&read_mirror(data_directory).unwrap_or_default()) > commit_count;
         let reader = DiskReader::new(path.clone(), contents.recent.clone());
         let mut writer = Self {
             checkpointer: Checkpointer::new(path),
+            database_length: database::get_database_length(&connection)?,
             connection,
             database_file,
             transaction: DatabaseTransaction::Idle,
             staged: contents.clone(),
             committed: contents,
             staged_mirror_records: Vec::new(),
-            mirror: mirror.with_recorded_digest(mirror_digest),
+            mirror,
             counter,
             reserve,
             is_full: false,
-            lost_commit_count,
+            deallocated_commit_count: 0,
+            has_lost_commits,
+            is_recovering: false,
             has_old_format: format_version.is_some_and(|version| version < STORE_FORMAT_VERSION),
         };
         writer.grow_reserve();
@@ -163,6 +187,7 @@ impl StoreWriter {
             self.write(|connection, _| database::write_format_version(connection))?;
         }
         if let Err(failure) = self.commit_transaction(reader) {
+            self.mirror.release_space();
             return Err(if failure.is_recoverable {
                 self.revoke_commit(failure.error, reader)
             } else {
@@ -170,28 +195,87 @@ impl StoreWriter {
             });
         }
         self.has_old_format = false;
-        self.checkpointer.checkpoint_if_due(&self.connection);
-        if !self.is_full {
+        if self.is_full {
+            // Without a reserve, a growing write-ahead log would take the space that its checkpoint needs.
+            self.checkpointer.run_now(&self.connection);
+        } else {
+            self.checkpointer.checkpoint_if_due(&self.connection);
             self.grow_reserve();
         }
         Ok(())
     }
 
     fn commit_transaction(&mut self, reader: &DiskReader) -> Result<(), CommitFailure> {
+        let mut records = Vec::new();
+        if !self.staged_mirror_records.is_empty() && !self.is_recovering {
+            records =
+                prefix_commit_count(self.staged.recent.get_commit_count() + 1, &self.staged_mirror_records);
+        }
+        let database_length = self
+            .prepare_commit(records.len())
+            .map_err(|error| CommitFailure { error, is_recoverable: false })?;
         let mut is_recoverable = false;
-        let result = self.write(|connection, contents| {
-            contents.recent.write_row(connection, contents.pair_digest)?;
+        let result = self.write(|connection, _| {
             let result = connection.prepare_cached("COMMIT")?.execute([]);
             is_recoverable = result.as_ref().is_err_and(is_commit_recoverable);
             Ok(result.map(drop)?)
         });
         result.map_err(|error| CommitFailure { error, is_recoverable })?;
         self.transaction = DatabaseTransaction::Idle;
-        self.committed = self.staged.clone();
+        (self.committed, self.database_length) = (self.staged.clone(), database_length);
         reader.publish(self.staged.recent.clone());
-        self.mirror.append(&std::mem::take(&mut self.staged_mirror_records));
-        self.counter.write(self.staged.recent.get_commit_count(), self.mirror.digest);
+        self.staged_mirror_records = Vec::new();
+        if !self.is_recovering {
+            self.mirror.append(&records);
+            self.write_counter();
+        }
         Ok(())
+    }
+
+    /// Writes the commit's row, and checks that the files can take what follows the commit. Returns the database's length.
+    fn prepare_commit(&mut self, mirror_record_length: usize) -> Result<u64, StoreError> {
+        self.write(|connection, contents| contents.recent.write_row(connection, contents.pair_digest))?;
+        // Beyond a file size limit no checkpoint could succeed, and so no later removal either.
+        let database_length = database::get_database_length(&self.connection)?;
+        if database_length > self.database_length {
+            self.reserve.check_size_limit(database_length).map_err(DiskError::from)?;
+        }
+        // Any other error means that the mirror is the damaged file, which must not stop the writes.
+        if mirror_record_length > 0
+            && self.mirror.allocate_space(mirror_record_length).is_err_and(|error| is_space_error(&error))
+        {
+            return Err(StoreError::Full);
+        }
+        Ok(database_length)
+    }
+
+    pub(super) fn begin_recovery(&mut self) -> DiskResult<()> {
+        self.is_recovering = true;
+        Ok(self.counter.mark_recovery()?)
+    }
+
+    pub(super) fn end_recovery(&mut self) {
+        self.is_recovering = false;
+        self.mirror.append(&prefix_commit_count(self.committed.recent.get_commit_count(), &[]));
+        self.write_counter();
+    }
+
+    pub(super) fn complete_mirror(&mut self, content: &[u8], records: &[u8]) {
+        self.mirror
+            .append_missing(content, &prefix_commit_count(self.committed.recent.get_commit_count(), records));
+        self.write_counter();
+    }
+
+    pub(super) fn replace_mirror(&mut self, records: &[u8]) -> DiskResult<()> {
+        self.mirror.replace(
+            &[records, &prefix_commit_count(self.committed.recent.get_commit_count(), &[])].concat(),
+        )?;
+        self.write_counter();
+        Ok(())
+    }
+
+    fn write_counter(&mut self) {
+        self.counter.write(self.committed.recent.get_commit_count(), self.mirror.get_digest());
     }
 
     /// Makes an empty commit after one that failed with `error`. Its frames overwrite the first of the failed
@@ -219,10 +303,34 @@ impl StoreWriter {
 
     pub(super) fn release_reserve(&mut self) -> DiskResult<()> {
         self.is_full = true;
+        self.reserve.release()?;
+        match self.truncate_log().map(drop) {
+            // The write-ahead log may still have room for a removal.
+            Err(DiskError(StoreError::Full)) => Ok(()),
+            result => result,
+        }
+    }
+
+    pub(super) fn deallocate_free_pages(&mut self) -> DiskResult<()> {
+        let commit_count = self.committed.recent.get_commit_count();
+        if self.deallocated_commit_count == commit_count
+            || database::get_free_length(&self.connection)? == 0
+            || !self.truncate_log()?
+        {
+            return Ok(());
+        }
+        self.deallocated_commit_count = commit_count;
+        database::check_pages(&self.connection)?;
+        Ok(deallocate_free_pages(&self.database_file)?)
+    }
+
+    /// Copies the write-ahead log to the database and empties it. Returns false if a reader prevented that.
+    fn truncate_log(&mut self) -> DiskResult<bool> {
         self.checkpointer.wait_for_thread();
         self.checkpointer.log_length = 0;
-        self.reserve.release()?;
-        Ok(self.connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?)
+        let is_busy: bool =
+            self.connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+        Ok(!is_busy)
     }
 
     pub(super) fn grow_reserve(&mut self) {
@@ -240,6 +348,22 @@ impl Drop for StoreWriter {
             let _ = self.reserve.shrink(database_length);
         }
     }
+}
+
+fn prefix_commit_count(commit_count: u64, records: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    MirrorRecord::Commit { commit_count }.encode(&mut bytes);
+    bytes.extend_from_slice(records);
+    bytes
+}
+
+/// SQLite holds no lock on the write-ahead log, so closing a second descriptor of it releases none.
+fn sync_log(path: &Path) -> std::io::Result<()> {
+    let file = open_private_file(path)?;
+    if file.metadata()?.len() == 0 {
+        return Ok(());
+    }
+    file.sync_all().and_then(|()| sync_parent_directory(path))
 }
 
 fn create_database(connection: &Connection) -> DiskResult<Contents> {

@@ -110,10 +110,15 @@ impl Writer {
             self.requests.send(Request::Maintain(MaintenanceRequest { is_compaction: false, reply: None }));
     }
 
-    /// Starts recovery if `error`, from a reader of the store of `generation`, can be damage.
+    /// Starts recovery if `error`, from a reader of the store of `generation`, can be damage or a removed file.
     pub(crate) fn report_read_error(&self, error: &StoreError, generation: u64) {
-        if matches!(error, StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_))
-        {
+        if matches!(
+            error,
+            StoreError::Damaged(_)
+                | StoreError::DamagedEntries(_)
+                | StoreError::Unreadable(_)
+                | StoreError::Io(_)
+        ) {
             let _ = self.requests.send(Request::Recover { error: error.clone(), generation });
         }
     }

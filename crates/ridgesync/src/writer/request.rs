@@ -6,7 +6,6 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{Delivery, DeviceId, Replica, ReplicaError, Time};
 use tokio::sync::oneshot;
 
-use crate::store::MirrorRecord;
 use crate::{DiskStore, Result};
 
 /// The entries that are ingested without a check for local writes in between, about 1 ms of work.
@@ -40,9 +39,8 @@ pub(crate) struct WriteContext<'a> {
 }
 
 impl WriteContext<'_> {
-    /// Mirrors a staged change of the replica set, and schedules an advance, since a snapshot may now be usable.
-    pub(crate) fn record_membership(&mut self, record: MirrorRecord<'_>) {
-        self.replica.store().stage_mirror_record(record);
+    /// Schedules an advance after a change of the replica set, since a snapshot may now be usable.
+    pub(crate) fn schedule_advance(&mut self) {
         *self.needs_advance = true;
     }
 }

@@ -6,6 +6,7 @@ mod damage;
 mod identity;
 mod lifecycle;
 mod links;
+mod recoveries;
 mod released_formats;
 mod repairs;
 #[cfg(target_os = "linux")]

@@ -35,6 +35,11 @@ pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Optio
             request_entries(added.difference(&state.archived).difference(&state.whole), u64::MAX)
                 .filter(keep_if_new)
         }
+        // Only damage removes a visible entry that no archive has.
+        CUSTODY if round.is_due(stream) => {
+            let lost = state.visible.difference(&state.archived).difference(&state.whole);
+            request_entries(lost.intersection(&peer.inventory.as_ref()?.stored), u64::MAX)
+        }
         GAPS if has_snapshots => request_gaps(state, &peer.visible).filter(keep_if_new),
         // A gateway takes snapshots from tablets as relay data.
         SNAPSHOTS if !state.is_gateway() || situation.inputs.config.is_peer_archive => {

@@ -282,6 +282,9 @@ impl<'a> Plan<'a> {
         let state = self.inputs.state;
         if self.active.is_none() && !state.is_archive {
             state.archive_expired.to_dots()
+        } else if state.is_archive && self.active.is_some() && !state.visible.is_subset(&state.whole) {
+            // Damage has left a gap in the log that steps cannot pass.
+            state.find_evictable().to_dots()
         } else if state.is_archive
             || state.volatile.relay_budget_bytes == 0 && !self.scope.is_subset(&state.active)
         {

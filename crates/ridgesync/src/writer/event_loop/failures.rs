@@ -1,10 +1,10 @@
 //! The writer thread's response to a full disk, to failed reads and to damage.
 
-use ridgesync_core::Delivery;
 use ridgesync_core::store::StoreError;
+use ridgesync_core::{BoardId, Delivery};
 
 use super::EventLoop;
-use crate::recovery::rebuild_replica;
+use crate::recovery::{rebuild_replica, remove_quarantine};
 use crate::{Error, Result};
 
 /// The database is scanned for bad sectors at this many failed reads, and at each doubling.
@@ -17,7 +17,14 @@ impl EventLoop {
         let replies = self.staged_replies.drain(..).chain(self.current_jobs.drain(..).map(|job| job.reply));
         let replies: Vec<_> = replies.collect();
         (self.needs_advance, self.needs_merge) = (false, false);
-        let result = match self.remove_cause(error) {
+        // Dropping damaged entries can need space, and dropping relay data can find damage.
+        let result = self.remove_cause(error).or_else(|second_error| match second_error {
+            StoreError::Full | StoreError::DamagedEntries(_) if second_error != *error => {
+                self.remove_cause(&second_error).and_then(|()| self.remove_cause(error))
+            }
+            _ => Err(second_error),
+        });
+        let result = match result {
             Err(StoreError::Damaged(cause)) => self.rebuild(&cause),
             Err(error) => {
                 tracing::error!(%error, "an operation on the store failed");
@@ -33,23 +40,16 @@ impl EventLoop {
     }
 
     fn remove_cause(&mut self, error: &StoreError) -> Result<(), StoreError> {
+        self.check_database_file()?;
         match *error {
-            StoreError::Full => {
-                if !self.store().is_full() {
-                    tracing::warn!("the disk is full; dropping relay data");
-                }
-                self.store().release_reserve()?;
-                self.replica().release_space()?;
-                self.flush()?;
-                self.store().release_reserve()
-            }
+            StoreError::Full => self.release_space(),
             StoreError::DamagedEntries(range) => {
                 self.ingest(Delivery::Damaged(range))?;
                 self.flush()?;
                 self.needs_advance = true;
                 Ok(())
             }
-            // A rebuild drops a tablet's boards, so the damage must be found twice.
+            // A rebuild drops the trimmed entries and ends every session, so the damage must be found twice.
             StoreError::Damaged(_)
                 if self.unconfirmed_damage.replace(error.clone()).as_ref() != Some(error) =>
             {
@@ -73,12 +73,54 @@ impl EventLoop {
         }
     }
 
+    /// Frees what a full disk allows, in commits that each fit in the space of the reserve.
+    fn release_space(&mut self) -> Result<(), StoreError> {
+        if !self.store().is_full() {
+            tracing::warn!("the disk is full; dropping relay data");
+        }
+        self.store().release_reserve()?;
+        if self.config.is_archive {
+            return Ok(());
+        }
+        remove_quarantine(&self.lock.path);
+        self.replica().drop_cached_values()?;
+        self.flush()?;
+        for dots in self.replica().list_droppable_entries()? {
+            self.replica().drop_entries(&dots)?;
+            self.flush()?;
+        }
+        // The rest takes a save point, whose boards go first.
+        if self.replica().has_relay_data() {
+            let mut next_board = Some(BoardId(0));
+            while let Some(first_board) = next_board {
+                next_board = self.replica().save_boards(first_board)?;
+                self.flush()?;
+            }
+            self.replica().release_space()?;
+            self.flush()?;
+        }
+        self.store().release_reserve()
+    }
+
+    /// The writer can go on with a removed database, but no reader and no later start can open it.
+    pub(super) fn check_database_file(&self) -> Result<(), StoreError> {
+        match self.store().is_database_removed() {
+            true => Err(StoreError::Damaged("the database is missing".into())),
+            false => Ok(()),
+        }
+    }
+
     fn rebuild(&mut self, cause: &str) -> Result<()> {
         self.counts.count_damage();
-        self.replica = None;
-        self.replica = Some(rebuild_replica(&self.lock, &self.config, cause, self.clock.now())?);
+        let view = self.replica().view();
+        if let Some(Err(error)) = self.replica.take().map(|replica| replica.into_store().close_for_rebuild())
+        {
+            tracing::warn!(%error, "cannot copy the removed database");
+        }
+        self.replica = Some(rebuild_replica(&self.lock, &self.config, cause, Some(&view), self.clock.now())?);
+        self.mirror_verifier = None;
         self.generation += 1;
-        self.reported_errors.clear();
+        self.reported_errors = Vec::from_iter(self.complete_mirror().err());
         (self.unconfirmed_damage, self.read_failure_count) = (None, 0);
         self.needs_advance = true;
         Ok(())

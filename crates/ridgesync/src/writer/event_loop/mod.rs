@@ -72,6 +72,8 @@ impl EventLoop {
         let (replica, was_damaged) = open_or_recover(&lock, &config, clock.now())?;
         let counts = WriterCounts { damage_count: u64::from(was_damaged).into(), ..WriterCounts::default() };
         let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
+        // Whatever the first view shows must have its second copy. `run` handles a failure.
+        let _ = complete_mirror(replica.store(), &replica.view());
         Ok(Self {
             publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
@@ -124,6 +126,9 @@ impl EventLoop {
         {
             tracing::warn!(%error, "cannot write a save point");
         }
+        if let Err(error) = self.complete_mirror() {
+            tracing::warn!(%error, "cannot complete the mirror");
+        }
         Ok(())
     }
 
@@ -171,22 +176,32 @@ impl EventLoop {
         if self.local_writes.is_empty() {
             return Ok(());
         }
-        let mut writes: Vec<_> =
-            self.local_writes.drain(..self.local_writes.len().min(MAX_GROUP_LENGTH)).collect();
-        let mut result = Ok(());
-        let mut has_released_space = false;
+        let writes = self.local_writes.drain(..self.local_writes.len().min(MAX_GROUP_LENGTH)).collect();
+        self.run_write_group(writes)
+    }
+
+    fn run_write_group(&mut self, mut writes: Vec<Box<dyn LocalWrite>>) -> Result<()> {
+        let (mut result, mut full_count) = (Ok(()), 0);
         for _ in 0..MAX_ATTEMPT_COUNT {
             result = self.commit_local_writes(&mut writes);
             let Err(error) = &result else { break };
-            let is_final = match error {
-                StoreError::Full => std::mem::replace(&mut has_released_space, true),
-                StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_) => false,
-                _ => true,
-            };
             self.handle_failure(error)?;
-            if is_final {
-                break;
+            full_count += usize::from(*error == StoreError::Full);
+            match error {
+                StoreError::Full if full_count == 1 => {}
+                // This comes last, because the free space lets relaying resume and fill the disk again.
+                StoreError::Full if full_count == 2 => {
+                    if let Err(error) = self.store().deallocate_free_pages() {
+                        tracing::debug!(%error, "cannot deallocate the database's free pages");
+                    }
+                }
+                StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_) => {}
+                _ => break,
             }
+        }
+        // A write that does not fit must not fail the others.
+        if result == Err(StoreError::Full) && writes.len() > 1 {
+            return writes.into_iter().try_for_each(|write| self.run_write_group(vec![write]));
         }
         for mut write in writes {
             let result = result.clone().or_else(|error| self.repeat_known_request(&mut *write).ok_or(error));
@@ -284,11 +299,12 @@ impl EventLoop {
         self.staged_replies.extend(requests.into_iter().filter_map(|request| request.reply));
         self.store().restore_reserve();
         self.store().reader().release_memory();
+        self.check_database_file()?;
+        self.complete_mirror()?;
         if !self.store().is_full() {
             self.save_peer_names()?;
-            self.complete_mirror()?;
             let view = self.replica().view();
-            trim_mirror(self.store(), &view, &self.config)?;
+            trim_mirror(self.store(), &view)?;
             self.needs_merge = self.store().get_replay_length() > IDLE_REPLAY_LENGTH;
         }
         self.needs_advance = true;
@@ -298,7 +314,7 @@ impl EventLoop {
 
     fn complete_mirror(&mut self) -> Result<(), StoreError> {
         let view = self.replica().view();
-        complete_mirror(self.store(), &view, &self.config)
+        complete_mirror(self.store(), &view)
     }
 
     fn save_peer_names(&mut self) -> Result<(), StoreError> {

@@ -1,0 +1,85 @@
+//! Restores a replica whose store has lost commits or has been replaced.
+//!
+//! The host calls [`Replica::begin_recovery`] or [`Replica::open_from_view`], ingests each entry that it can still read as
+//! [`Delivery::Recovered`], and calls [`Replica::finish_recovery`] before any other write.
+
+use super::{Replica, ReplicaConfig};
+use crate::coverage::Coverage;
+use crate::state::{Event, RecoveryState, State, Volatile};
+use crate::store::{Store, StoreError};
+use crate::{BoardSet, Delivery, DotSet, Time, View};
+
+impl<S: Store> Replica<S> {
+    /// A replica on the empty `store` that has the state and the boards of `view`, and an empty log.
+    pub fn open_from_view(config: ReplicaConfig, store: S, view: &View) -> Result<Self, StoreError> {
+        let volatile = Volatile { needs_first_save_point: true, ..Volatile::default() };
+        let mut state =
+            State { whole: DotSet::new(), coverage: Coverage::default(), volatile, ..State::clone(&view.0) };
+        (state.counters.foreign_bytes, state.counters.custody_bytes) = (0, 0);
+        super::persistence::configure_state(&mut state, &config, &store);
+        while let Some(extension) = state.find_table_extension() {
+            state.extend_writer_table(extension)?;
+        }
+        Ok(Self::from_state(config, store, state))
+    }
+
+    /// Stages the parts of `copy` that decide how entries are stored: notices, pinned dots and joined boards.
+    pub fn begin_recovery(&mut self, copy: &RecoveryState, now: Time) -> Result<(), StoreError> {
+        self.ingest(Delivery::Notices(copy.notices.values().cloned().collect()), now)?;
+        self.run_staged(|replica| {
+            replica.record(Event::Pinned(copy.pinned_dots.difference(&replica.state.pinned_dots)))?;
+            let state = replica.state.collect_recovery_state();
+            let join = copy.members.union(&copy.hidden.difference(&state.hidden)).difference(&state.members);
+            if replica.state.is_archive || join.is_empty() {
+                return Ok(());
+            }
+            replica.drop_gateway_boards()?;
+            replica.record(Event::ReplicaSetChanged { join, leave: BoardSet::default() })
+        })
+    }
+
+    /// Stages the boards of `copy`, if the recovery began with one, and shows all that the log allows.
+    pub fn finish_recovery(&mut self, copy: Option<&RecoveryState>, now: Time) -> Result<(), StoreError> {
+        let Some(copy) = copy else { return self.run_staged(Self::finish_removal) };
+        self.run_staged(|replica| replica.restore_created_boards(copy))?;
+        while self.advance(now)? {}
+        self.run_staged(|replica| {
+            // An archive would show any other named board as empty, although it has only lost its entries.
+            replica.restore_names(copy, &copy.directory.intersection(&replica.state.active))?;
+            let state = replica.state.collect_recovery_state();
+            let hidden = copy.hidden.intersection(&state.members);
+            if !hidden.is_empty() {
+                replica.record(Event::BoardsHidden(hidden))?;
+            }
+            let leave = copy.retained.union(&copy.absent).intersection(&state.members.union(&state.hidden));
+            replica.record(Event::ReplicaSetChanged { join: BoardSet::default(), leave })
+        })
+    }
+
+    /// No peer may have a board that this device created. It starts empty if no visible entry can touch it, and its
+    /// entries are then applied again.
+    fn restore_created_boards(&mut self, copy: &RecoveryState) -> Result<(), StoreError> {
+        let state = &self.state;
+        let created: BoardSet =
+            copy.directory.iter().filter(|board| board.creator() == state.device).collect();
+        let untouched = if state.visible.is_empty() {
+            created.clone()
+        } else {
+            copy.new_boards.difference(&state.directory)
+        };
+        let boards = untouched.intersection(&copy.collect_stored_boards()).difference(&state.active);
+        self.restore_names(copy, &created)?;
+        if self.state.is_archive || boards.is_empty() {
+            return Ok(());
+        }
+        self.drop_gateway_boards()?;
+        self.record(Event::BoardsRestored(boards))
+    }
+
+    fn restore_names(&mut self, copy: &RecoveryState, boards: &BoardSet) -> Result<(), StoreError> {
+        let unnamed = boards.difference(&self.state.directory);
+        self.record(Event::BoardsNamed(
+            unnamed.iter().map(|board| (board, copy.names[&board].to_string())).collect(),
+        ))
+    }
+}

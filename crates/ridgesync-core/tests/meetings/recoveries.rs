@@ -1,0 +1,177 @@
+//! Replicas that are filled from what a damaged store has left, and relay data that a full disk drops.
+
+use ridgesync_core::local::apply_deliveries;
+use ridgesync_core::store::StoreReader;
+use ridgesync_core::{
+    BoardStatus, Delivery, DeviceId, Entry, MemoryStore, Notice, RecoveryState, Replica, ReplicaConfig,
+    SignedNotice, TransactionState,
+};
+use serde_json::json;
+
+use crate::fleet::Fleet;
+
+fn copy_entries(fleet: &Fleet, device: usize) -> Vec<Entry> {
+    let (replica, mut entries) = (&fleet.replicas[device], Vec::new());
+    let mut copy_entry = |entry: ridgesync_core::EntryRef<'_>| entries.extend(entry.is_whole().then(|| entry.to_entry()));
+    replica.store().scan_dots(replica.view().visible_cut(), &mut copy_entry).unwrap();
+    entries
+}
+
+fn copy_state(fleet: &Fleet, device: usize) -> RecoveryState {
+    fleet.replicas[device].view().list_recovery_records(&RecoveryState::default()).into_iter().collect()
+}
+
+/// Replaces the store of the tablet `device` by `store`, and recovers with all of its visible entries.
+fn recover_tablet(fleet: &mut Fleet, device: usize, store: MemoryStore) {
+    let (entries, state) = (copy_entries(fleet, device), copy_state(fleet, device));
+    let mut replica = fleet.open_replica(device, false, store);
+    replica.begin_recovery(&state, fleet.now).unwrap();
+    replica.ingest(Delivery::Recovered(entries), fleet.now).unwrap();
+    replica.finish_recovery(Some(&state), fleet.now).unwrap();
+    fleet.replicas[device] = replica;
+    fleet.flush(device);
+    fleet.restart(device);
+}
+
+fn submit_notice(fleet: &mut Fleet, device: usize, notice: Notice) {
+    let notices = Delivery::Notices(vec![SignedNotice { notice, signature: Vec::new() }]);
+    apply_deliveries(&mut fleet.replicas[device], vec![notices], fleet.now).unwrap();
+}
+
+#[test]
+fn a_recovery_keeps_revocations_and_counts_a_reissue_once() {
+    let mut fleet = Fleet::new(&["X"]);
+    let (earlier_store, dot) = (fleet.replicas[0].store().clone(), fleet.add(0, "X"));
+    submit_notice(&mut fleet, 0, Notice::WriteOff { range: dot.into() });
+    submit_notice(&mut fleet, 0, Notice::Revocation { device: DeviceId(9) });
+    fleet.add(0, "X");
+    for store in [earlier_store, MemoryStore::new()] {
+        recover_tablet(&mut fleet, 0, store);
+        assert_eq!((fleet.get_count(0, 'X'), fleet.replicas[0].view().notices().count()), (Some(2), 2));
+    }
+}
+
+#[test]
+fn a_reissue_without_its_write_off_is_not_recovered() {
+    let mut fleet = Fleet::new(&["X"]);
+    let (earlier_store, dot) = (fleet.replicas[0].store().clone(), fleet.add(0, "X"));
+    submit_notice(&mut fleet, 0, Notice::WriteOff { range: dot.into() });
+    let entries = copy_entries(&fleet, 0);
+    fleet.replicas[0] = fleet.open_replica(0, false, earlier_store);
+    apply_deliveries(&mut fleet.replicas[0], vec![Delivery::Recovered(entries)], fleet.now).unwrap();
+    assert_eq!(fleet.get_count(0, 'X'), Some(1));
+}
+
+#[test]
+fn a_board_that_was_created_and_left_in_lost_commits_can_be_joined() {
+    for is_store_lost in [false, true] {
+        let mut fleet = Fleet::new(&["X", "X"]);
+        let store = if is_store_lost { MemoryStore::new() } else { fleet.replicas[0].store().clone() };
+        let board = fleet.replicas[0].create_board("Y").unwrap();
+        fleet.boards.insert('Y', board);
+        fleet.commit(0, json!([{"op": "create", "board": board, "item": "supply", "counters": {"count": 7}}]));
+        fleet.change_replica_set(0, "", "Y");
+        recover_tablet(&mut fleet, 0, store);
+        assert_eq!(fleet.replicas[0].view().get_board_info(board).state, BoardStatus::Absent);
+        fleet.change_replica_set(1, "Y", "");
+        fleet.meet_all();
+        assert_eq!(fleet.get_count(1, 'Y'), Some(7));
+    }
+}
+
+#[test]
+fn a_commit_after_a_rebuild_follows_own_entries_on_joining_boards() {
+    let (mut fleet, [author, observer, courier]) = (Fleet::new(&["X", "XY", "X"]), [0, 1, 2]);
+    fleet.change_replica_set(author, "Y", "");
+    fleet.meet_all();
+    fleet.add(author, "Y");
+    recover_tablet(&mut fleet, author, MemoryStore::new());
+    fleet.add(author, "X");
+    fleet.run_meeting(courier, author, false);
+    fleet.run_meeting(observer, courier, true);
+    assert_eq!(['X', 'Y'].map(|board| fleet.get_count(observer, board)), [Some(1); 2]);
+}
+
+#[test]
+fn an_own_entry_whose_past_is_lost_is_not_forwarded_with_a_later_one() {
+    let (mut fleet, [author, courier]) = (Fleet::new(&["X", "X"]), [0, 1]);
+    let earlier_store = fleet.replicas[author].store().clone();
+    fleet.add(courier, "X");
+    fleet.meet_all();
+    let earlier = fleet.add(author, "X");
+    let entries = copy_entries(&fleet, author).into_iter().filter(|entry| entry.dot == earlier).collect();
+    fleet.replicas[author] = fleet.open_replica(author, false, earlier_store);
+    apply_deliveries(&mut fleet.replicas[author], vec![Delivery::Recovered(entries)], fleet.now).unwrap();
+    let later = fleet.add(author, "X");
+    fleet.copy_entry(later, author, courier);
+    let reply = fleet.add(courier, "X");
+    // The courier's two entries make both own ones visible, but follow only the later.
+    for sequence in [reply.sequence - 1, reply.sequence] {
+        fleet.copy_entry(ridgesync_core::Dot { sequence, ..reply }, courier, author);
+    }
+    let states = [earlier, later].map(|dot| fleet.replicas[author].view().get_transaction_state(dot));
+    assert_eq!(states, [Some(TransactionState::Saved), Some(TransactionState::Forwarded)]);
+}
+
+#[test]
+fn a_rebuilt_tablet_still_keeps_the_second_copy_of_an_archives_entry() {
+    let (mut fleet, [tablet, archive]) = (Fleet::new(&["X", "*"]), [0, 1]);
+    let dot = fleet.add(archive, "X");
+    fleet.meet_all();
+    recover_tablet(&mut fleet, tablet, MemoryStore::new());
+    fleet.meet_all();
+    fleet.compact(tablet);
+    assert!(copy_entries(&fleet, tablet).iter().any(|entry| entry.dot == dot));
+}
+
+/// Replaces the store of `device` by an empty one, as a running node does whose whole log is damaged.
+fn lose_log(fleet: &mut Fleet, device: usize) {
+    let view = fleet.replicas[device].view();
+    let config = ReplicaConfig::new(DeviceId(device as u32), view.is_archive(), 99);
+    fleet.replicas[device] = Replica::open_from_view(config, MemoryStore::new(), &view).unwrap();
+    fleet.replicas[device].finish_recovery(None, fleet.now).unwrap();
+    fleet.flush(device);
+    fleet.restart(device);
+}
+
+#[test]
+fn a_tablet_that_loses_its_log_keeps_its_boards_and_regains_custody() {
+    let mut fleet = Fleet::new(&["X", "X", "X"]);
+    fleet.add(0, "X");
+    fleet.run_meeting(1, 0, false);
+    lose_log(&mut fleet, 1);
+    fleet.add(1, "X");
+    assert_eq!(fleet.get_count(1, 'X'), Some(2));
+    fleet.run_meeting(1, 0, false);
+    fleet.run_meeting(2, 1, false);
+    assert_eq!(fleet.get_count(2, 'X'), Some(2));
+}
+
+#[test]
+fn an_archive_that_loses_its_log_serves_snapshots_in_place_of_it() {
+    let (mut fleet, [author, tablet, archive]) = (Fleet::new(&["X", "X", "*"]), [0, 1, 2]);
+    fleet.add(author, "X");
+    fleet.run_meeting(author, archive, false);
+    lose_log(&mut fleet, archive);
+    (0..2).for_each(|_| _ = fleet.run_meeting(tablet, archive, true));
+    assert_eq!([archive, tablet].map(|device| fleet.get_count(device, 'X')), [Some(1); 2]);
+}
+
+#[test]
+fn a_journal_replays_without_the_relay_data_that_a_full_disk_has_dropped() {
+    let (mut fleet, [author, tablet, archive]) = (Fleet::new(&["XYZ", "XY", "*"]), [0, 1, 2]);
+    ["X", "Z", "Y", "XZ", "Z"].into_iter().for_each(|boards| _ = fleet.add(author, boards));
+    fleet.run_meeting(author, archive, true);
+    fleet.run_meeting(tablet, archive, true);
+    fleet.add(tablet, "Y");
+    fleet.change_replica_set(tablet, "", "Y");
+    let relay_bytes = fleet.get_status(tablet).relay_bytes;
+    for dots in fleet.replicas[tablet].list_droppable_entries().unwrap() {
+        fleet.replicas[tablet].drop_entries(&dots).unwrap();
+    }
+    fleet.flush(tablet);
+    fleet.restart(tablet);
+    assert!(fleet.get_status(tablet).relay_bytes < relay_bytes);
+    fleet.change_replica_set(tablet, "Y", "");
+    assert_eq!(['X', 'Y'].map(|board| fleet.get_count(tablet, board)), [Some(2); 2]);
+}
