@@ -23,6 +23,8 @@ pub(crate) enum CacheKey {
     HasArrivals,
     /// A device's earlier arrivals, by the block's index.
     ArrivalBlock(DeviceId, u32),
+    /// Present from an upload ahead of a request until a catch-up from an archive has ended.
+    UnconfirmedUpload,
 }
 
 impl CacheKey {

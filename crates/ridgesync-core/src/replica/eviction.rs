@@ -6,9 +6,9 @@ use std::ops::RangeBounds;
 use super::{Frontier, Replica};
 use crate::board_set::Scope;
 use crate::peer_cache::CacheKey;
-use crate::state::{Age, Event};
+use crate::state::{Age, Event, RefillRequest};
 use crate::store::{Store, StoreError, Table};
-use crate::{Cut, DotSet, Time};
+use crate::{BoardSet, Cut, Dot, DotSet, Notice, Stamp, Time};
 
 /// History expires in this many parts per retention period.
 const CHECKPOINTS_PER_RETENTION: u64 = 10;
@@ -19,11 +19,15 @@ const CACHE_LIFETIME_S: u64 = 14 * 86_400;
 /// A state transfer is kept this long after it was made, for the tablets of the crew that come a little later.
 const APPLIED_TRANSFER_LIFETIME_S: u64 = 600;
 
+/// A refill request ends if it is not renewed for this long, which is far more than a courier's round trip.
+const REFILL_REQUEST_LIFETIME_S: u64 = 14 * 86_400;
+
 impl<S: Store> Replica<S> {
     /// Stages the periodic work: expiry, eviction, delayed repairs and save points.
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
+            replica.close_refill_requests(wall_s)?;
             // A checkpoint from before a clock jump expires early, which costs bytes but is safe.
             let retention_checkpoints = &replica.state.retention_checkpoints;
             if let Some(index) = retention_checkpoints
@@ -92,6 +96,23 @@ impl<S: Store> Replica<S> {
         })
     }
 
+    /// Replaces each refill request whose device is revoked, or has not renewed it, by a later empty one. Other relays
+    /// would send a removed one back.
+    fn close_refill_requests(&mut self, wall_s: u64) -> Result<(), StoreError> {
+        for (device, time_s) in Vec::from_iter(self.state.neighborhood.list_open_refill_requests()) {
+            let arrival_s = self.state.added.refill_arrivals_s.get(&device);
+            if self.state.notices.contains_key(&Notice::Revocation { device })
+                || arrival_s.is_some_and(|arrival_s| arrival_s.abs_diff(wall_s) >= REFILL_REQUEST_LIFETIME_S)
+            {
+                let request = RefillRequest { time_s: time_s.saturating_add(1), dots: DotSet::new() };
+                self.record(Event::RefillRequested(device, request))?;
+            } else if arrival_s.is_none() {
+                self.record(Event::RefillRequestDated(device, wall_s))?;
+            }
+        }
+        Ok(())
+    }
+
     /// Frees what only the sessions of the last minutes needed.
     fn release_transient_state(&mut self, wall_s: u64) {
         let state = &mut self.state;
@@ -120,7 +141,7 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
-    fn measure_undelivered_bytes(&mut self) -> Result<(), StoreError> {
+    pub(super) fn measure_undelivered_bytes(&mut self) -> Result<(), StoreError> {
         let dots =
             self.state.collect_unarchived_relay_dots().union(&self.state.collect_carried_refill_dots());
         self.state.volatile.undelivered_bytes = self.sum_foreign_bytes(&dots)?;
@@ -133,11 +154,16 @@ impl<S: Store> Replica<S> {
 
     /// Removes those of the whole entries `dots` that are not visible and touch no board of the replica set.
     pub(super) fn forget_relay_data(&mut self, dots: &DotSet) -> Result<(), StoreError> {
+        self.forget_entries(&self.find_foreign_entries(&dots.difference(&self.state.visible))?)
+    }
+
+    /// Those of the stored entries `dots` that add to `foreign_bytes`.
+    fn find_foreign_entries(&self, dots: &DotSet) -> Result<DotSet, StoreError> {
         let mut foreign = Vec::new();
-        self.store.scan_dots(&dots.difference(&self.state.visible), &mut |entry| {
+        self.store.scan_dots(dots, &mut |entry| {
             foreign.extend((self.state.count_foreign_bytes(entry) > 0).then_some(entry.dot));
         })?;
-        self.forget_entries(&foreign.into_iter().collect())
+        Ok(foreign.into_iter().collect())
     }
 
     /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
@@ -145,7 +171,7 @@ impl<S: Store> Replica<S> {
         if self.fits_relay_budget(needed_bytes) {
             return Ok(());
         }
-        for cut in self.state.list_eviction_cuts() {
+        for cut in self.state.list_eviction_cuts(self.state.find_evictable()) {
             if self.fits_relay_budget(needed_bytes) {
                 break;
             }
@@ -153,7 +179,65 @@ impl<S: Store> Replica<S> {
                 self.trim_to_active_boards(&cut)?;
             }
         }
+        // A device that is behind on its own boards also has other boards' history above its visible cut.
+        for cut in self.state.list_eviction_cuts(self.state.archived.clone()) {
+            if self.fits_relay_budget(needed_bytes) {
+                break;
+            }
+            self.evict_foreign_entries(
+                &self.state.select_foreign_dots(&cut.difference(&self.state.visible)),
+            )?;
+        }
         Ok(())
+    }
+
+    /// Evicts the latest entries that are carried for a refill, until `needed_bytes` more fit in the budget. Their
+    /// holders keep them, and the device that asked for them may never return. Half of the budget stays theirs, since
+    /// the new entries may be waiting for them.
+    pub(super) fn evict_refill_entries(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
+        let (state, budget_bytes) = (&self.state, self.config.relay_budget_bytes);
+        if needed_bytes == 0 || self.fits_relay_budget(needed_bytes) {
+            return Ok(());
+        }
+        let mut headers = Vec::new();
+        self.store.scan_dots(
+            &state.collect_carried_refill_dots().intersection(&state.archived),
+            &mut |entry| {
+                headers.push((entry.stamp, entry.dot, state.count_foreign_bytes(entry)));
+            },
+        )?;
+        headers.sort_unstable();
+        let mut excess_bytes = state.count_relay_bytes().saturating_add(needed_bytes) - budget_bytes;
+        let mut kept_bytes: u64 = headers.iter().map(|(_, _, byte_count)| byte_count).sum();
+        let is_excess = |(_, _, byte_count): &(Stamp, Dot, u64)| {
+            let remaining_bytes = excess_bytes.saturating_sub(*byte_count);
+            kept_bytes -= byte_count;
+            std::mem::replace(&mut excess_bytes, remaining_bytes) > 0 && kept_bytes >= budget_bytes / 2
+        };
+        self.evict_foreign_entries(
+            &headers.into_iter().rev().take_while(is_excess).map(|(_, dot, _)| dot).collect(),
+        )
+    }
+
+    /// Removes those of the archived entries `dots` that count against the relay budget. On a tablet they have no slice
+    /// on the replica set, whose coverage therefore stays.
+    fn evict_foreign_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
+        let (state, removed) = (&self.state, self.find_foreign_entries(dots)?);
+        if removed.is_empty() {
+            return Ok(());
+        }
+        let own_boards =
+            if state.is_gateway() { BoardSet::default() } else { state.active.union(&state.joining) };
+        let classes = state.coverage.partition(&own_boards, &state.whole);
+        self.remove_entries(&removed)?;
+        for (boards, covered) in classes {
+            self.state.coverage.insert(
+                Scope::Only(boards),
+                &covered.intersection(&removed),
+                &self.state.whole,
+            );
+        }
+        self.finish_removal()
     }
 
     pub(super) fn forget_damaged_entries(&mut self) -> Result<(), StoreError> {

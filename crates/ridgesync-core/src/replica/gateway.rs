@@ -1,13 +1,35 @@
 //! A device without boards of its own that meets an archive is a gateway. It keeps the boards of the tablets that it
 //! meets as hidden active boards, so that it can serve them as an archive does.
 //!
-//! Those boards are a cache within the relay budget. A gateway writes no repairs, and where a tablet would replace its
-//! boards by snapshots, it drops them and joins each again.
+//! Those boards are a cache within the relay budget, and a gateway writes no repairs. A stale gateway goes on serving its
+//! boards until snapshots replace them.
 
 use super::Replica;
-use crate::state::Event;
+use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardSet, Time};
+
+impl State {
+    /// Whether this is a gateway whose boards wait for snapshots.
+    pub fn is_stale_gateway(&self) -> bool {
+        self.is_gateway() && !self.active.is_empty() && self.needs_rebase()
+    }
+
+    /// Those of the `needed` boards that a stale gateway keeps or joins.
+    fn select_stale_gateway_boards(&self, needed: &BoardSet) -> BoardSet {
+        // A later snapshot cannot become active beside the stale boards. The gateway carries it like any relay for the
+        // device that has requested it.
+        let replaced = self.snapshots.get_complete_boards().difference(&self.find_stale_snapshots());
+        let carried =
+            self.neighborhood.collect_requested_boards().difference(&self.active.difference(&replaced));
+        // The replacements of the active boards need as much memory again.
+        if self.volatile.cached_bytes <= self.get_max_cached_bytes() / 2 {
+            needed.difference(&carried)
+        } else {
+            needed.difference(&carried).intersection(&self.hidden)
+        }
+    }
+}
 
 impl<S: Store> Replica<S> {
     /// Makes a gateway's boards those that its neighbors need. Returns whether that changed any.
@@ -25,8 +47,12 @@ impl<S: Store> Replica<S> {
         };
         let mut needed =
             state.neighborhood.get_boards(0).union(&state.neighborhood.collect_requested_boards());
-        if state.needs_rebase() || !state.meetings.values().any(is_recent_archive) {
+        // Activation would consume the snapshot of a board that this device has left, which can be the last one.
+        needed = needed.difference(&state.snapshots.retained.keys().copied().collect());
+        if state.shows_written_off() || !state.meetings.values().any(is_recent_archive) {
             needed = BoardSet::default();
+        } else if state.needs_rebase() {
+            needed = state.select_stale_gateway_boards(&needed);
         }
         let leave = cached.difference(&needed).union(&state.select_excess_boards());
         let join = needed.difference(&cached);

@@ -84,7 +84,13 @@ impl<S: Store> Replica<S> {
                 self.record(Event::RefillRequested(archive, request))?;
                 self.recount_undelivered_bytes()
             }
-            Delivery::Met { peer, is_archive } => self.record(Event::Met { peer, is_archive, wall_s }),
+            Delivery::Met { peer, is_archive } => {
+                // The archive has not been able to replace every board, so the gateway joins each on its own.
+                if is_archive && state.is_stale_gateway() {
+                    self.drop_gateway_boards()?;
+                }
+                self.record(Event::Met { peer, is_archive, wall_s })
+            }
             Delivery::Report(report, profile) => self.learn_report(report, profile, wall_s),
             Delivery::ReportConfirmed { report, is_archive, has_profile } => {
                 self.confirm_report(&report, is_archive, has_profile)
@@ -111,15 +117,33 @@ impl<S: Store> Replica<S> {
             let (state, dots) = (&self.state, entries.iter().map(|entry| entry.dot).collect::<DotSet>());
             let refill = state.neighborhood.collect_refill_dots(state.device);
             let delivered = state.archived.difference(&refill).union(&state.upstream_dots);
-            if foreign_bytes > state.count_free_relay_bytes() && !dots.is_subset(&delivered) {
+            let is_displacing = foreign_bytes > state.count_free_relay_bytes() && !dots.is_subset(&delivered);
+            if is_displacing {
                 self.forget_relay_data(&state.collect_displaceable_dots())?;
+                // Entries that no archive has go first, and displace those of a refill.
+                let stored = delivered.union(&refill);
+                entries.sort_by_key(|entry| (delivered.contains(entry.dot), refill.contains(entry.dot)));
+                let new = entries.iter().take_while(|entry| !stored.contains(entry.dot));
+                self.evict_refill_entries(
+                    new.map(|entry| self.state.count_foreign_bytes(entry.as_ref())).sum(),
+                )?;
             }
-            let mut free_bytes = self.state.count_free_relay_bytes();
+            let (state, mut relay_bytes) = (&self.state, self.state.count_relay_bytes());
+            let mut undelivered_bytes = 0;
             entries.retain(|entry| {
-                let remaining = free_bytes.checked_sub(self.state.count_foreign_bytes(entry.as_ref()));
-                free_bytes = remaining.unwrap_or(0);
-                remaining.is_some()
+                let (byte_count, is_delivered) =
+                    (state.count_foreign_bytes(entry.as_ref()), delivered.contains(entry.dot));
+                // Cached boards and snapshots give way to an entry that an archive lacks.
+                let displaced_bytes = if is_delivered { 0 } else { state.volatile.cached_bytes };
+                relay_bytes += byte_count;
+                let fits = relay_bytes - displaced_bytes <= self.config.relay_budget_bytes;
+                undelivered_bytes += if fits && !is_delivered { byte_count } else { 0 };
+                fits || byte_count == 0
             });
+            if is_displacing {
+                self.measure_undelivered_bytes()?;
+                self.state.volatile.undelivered_bytes += undelivered_bytes;
+            }
         }
         Ok(entries)
     }

@@ -58,6 +58,8 @@ pub(super) struct Peer {
     /// Counts the reasons to ask it again, and the inventories that reported steps.
     pub news_count: u64,
     pub steps_count: u64,
+    /// On standby, when its last news counts. The other link has that long to bring the same.
+    pub delayed_news_ms: Option<u64>,
     pub is_gateway: bool,
     pub is_unsubscribed: bool,
     /// The number of its claim, until this side has confirmed it.

@@ -28,7 +28,7 @@ pub(super) struct Components {
     pub channel: Channel,
     pub peer: Peer,
     opening: Opening,
-    crew: CrewRole,
+    pub crew: CrewRole,
     fetch: Fetch,
     /// The requests that wait for the end of an upload, and the view from which they were made.
     unsent_requests: Option<(View, VecDeque<(Stream, Request)>)>,
@@ -93,7 +93,7 @@ impl Components {
             Message::Notices(notices) => channel.deliveries.push(Delivery::Notices(notices)),
             Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
             Message::BaseRejected(mismatch) => {
-                self.opening.receive_rejection(mismatch.as_ref(), channel)?;
+                self.opening.receive_rejection(mismatch.as_ref(), inputs, channel)?;
                 channel.has_base_mismatch |= mismatch.is_some();
                 (self.fetch, self.announce, self.gossip, channel.sent_dots) = Default::default();
                 (self.is_unsubscribed, self.unsent_requests) = (false, None);
@@ -128,7 +128,11 @@ impl Components {
                 receive_inventory(inventory, inputs, peer, channel);
             }
             Message::Baseline(sets) => {
-                channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer));
+                channel.deliveries.extend(Baseline::from(&sets).store(
+                    inputs.store,
+                    inputs.config.peer,
+                    None,
+                ));
                 self.crew.baseline = Some(sets);
             }
             Message::Neighbors(boards) => receive_neighbors(boards.map(|boards| boards.set), inputs, channel),
@@ -226,6 +230,8 @@ impl Components {
         channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
         inputs.hub.lock_scheduler().is_gateway = inputs.state.is_gateway();
         self.opening.send_notices(inputs.state, channel);
+        let due_news = peer.delayed_news_ms.take_if(|due_ms| !channel.wait_until(*due_ms, inputs.now));
+        peer.news_count += u64::from(due_news.is_some());
         let may_fetch = self.crew.poll_start(inputs, channel);
         // On an uplink the first sets are named as late as possible, when the least differs.
         if !self.opening.has_sets
@@ -338,7 +344,7 @@ impl Components {
         };
         if channel.progress.is_current
             && !self.fetch.is_awaiting_urgent()
-            && self.last_meeting.is_none_or(is_due)
+            && (self.last_meeting.is_none_or(is_due) || config.is_peer_archive && state.is_stale_gateway())
         {
             self.last_meeting = Some((now.wall_s, name_count));
             deliver_peer_boards(inputs, &self.peer, channel);

@@ -67,7 +67,7 @@ impl Session {
     /// Starts a session on a new connection. `hub` is the same for all sessions of the device.
     pub fn new(config: SessionConfig, hub: &Hub, context: &Context<'_>) -> Self {
         let (state, now_ms) = (&context.view.0, context.now.monotonic_ms);
-        let hub = hub.register(state.is_archive && config.is_peer_archive);
+        let hub = hub.register();
         let encoding = if config.has_common_codec { Encoding::Compact } else { Encoding::Plain };
         let mut channel =
             Channel::new(Link::new(&config, state.is_archive, now_ms), encoding, Arc::new(WireCodec));
@@ -164,14 +164,24 @@ impl Session {
         true
     }
 
-    /// Returns the next bytes to send, if any.
-    pub fn poll_transmit(&mut self, context: &Context<'_>) -> Result<Option<Vec<u8>>, SessionError> {
-        let (inputs, components) = (create_inputs(&self.config, &self.hub, context), &mut self.components);
-        check_revocation(&inputs)?;
-        let (timeout_ms, silence_ms) = components.channel.link.get_timeout_ms();
+    /// Acts on the peer's silence, and returns the monotonic time at which to check again. It sends nothing. A host
+    /// calls it in place of [`Session::poll_transmit`] while the link takes no more output.
+    pub fn check_timeouts(&mut self, context: &Context<'_>) -> Result<u64, SessionError> {
+        let Components { channel, crew, .. } = &mut self.components;
+        let (timeout_ms, silence_ms) = channel.link.get_timeout_ms();
         if context.now.monotonic_ms >= timeout_ms {
             return Err(SessionError::Timeout(silence_ms));
         }
+        let claim_deadline_ms =
+            crew.check_silence(&create_inputs(&self.config, &self.hub, context), &channel.link);
+        Ok(timeout_ms.min(claim_deadline_ms.unwrap_or(u64::MAX)))
+    }
+
+    /// Returns the next bytes to send, if any.
+    pub fn poll_transmit(&mut self, context: &Context<'_>) -> Result<Option<Vec<u8>>, SessionError> {
+        self.check_timeouts(context)?;
+        let (inputs, components) = (create_inputs(&self.config, &self.hub, context), &mut self.components);
+        check_revocation(&inputs)?;
         components.channel.wake_ms = u64::MAX;
         let result = components.poll_components(&inputs);
         self.handle_damage(result, context.now)?;

@@ -21,6 +21,8 @@ pub(super) struct Opening {
     /// The digest of the notices that the peer is known to have.
     peer_notice_digest: Option<u32>,
     next_baseline_ms: u64,
+    /// On the listener, the baseline of the accepted base, until the first renewal.
+    proposed_baseline_id: Option<u32>,
     /// The round trip of an earlier session with the peer, if that was measured as an uplink.
     remembered_round_trip_ms: Option<u64>,
 }
@@ -122,6 +124,7 @@ impl Opening {
             Ok(sets) => {
                 channel.start_sets(sets, inputs.get_tuning());
                 self.has_sets = true;
+                self.proposed_baseline_id = base.baseline.map(|(_, id)| id);
             }
             Err(mismatch) => {
                 inputs.hub.count_path(if mismatch.is_some() {
@@ -139,9 +142,14 @@ impl Opening {
     pub fn receive_rejection(
         &mut self,
         mismatch: Option<&Mismatch>,
-        channel: &Channel,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let proposer = self.proposer.as_mut().filter(|_| std::mem::take(&mut self.has_sets));
+        let owner = proposer.as_ref().and_then(|proposer| proposer.get_baseline_owner());
+        if mismatch.is_none() && owner == Some(inputs.state.device) {
+            channel.deliveries.push(CacheKey::Baselines(inputs.config.peer).remove_value());
+        }
         match proposer.map(|proposer| proposer.record_rejection(mismatch, channel.encoding)).transpose()? {
             Some(true) => Ok(()),
             _ => Err(SessionError::Unexpected {
@@ -165,7 +173,8 @@ impl Opening {
         let directory =
             peer.inventory.as_ref().and_then(|inventory| inventory.directory.clone()).unwrap_or_default();
         let sets = BaselineSets { cut: cut.into(), scope: peer.active.clone().into(), directory };
-        channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer));
+        let proposed_id = self.proposed_baseline_id.take();
+        channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer, proposed_id));
         channel.send(Message::Baseline(sets));
     }
 }

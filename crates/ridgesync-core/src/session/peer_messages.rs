@@ -1,6 +1,7 @@
 //! Turns what the peer says about itself and about other devices into deliveries.
 
 use super::channel::{Channel, Inputs, Peer};
+use super::hub::STALL_MS;
 use super::wire::{CatchUp, Inventory, Purpose, Request, Stream};
 use crate::{BoardSet, Delivery, DotSet};
 
@@ -28,7 +29,13 @@ pub(super) fn receive_inventory(
     record_stored_entries(inventory.stored.set.clone(), inputs, channel);
     record_upstream_entries(&inventory, inputs, channel);
     // An archive chooses its requests from the inventory alone.
-    peer.news_count += u64::from(peer.inventory.is_some() && (inventory.has_news || state.is_archive));
+    if peer.inventory.is_some() && (inventory.has_news || state.is_archive) {
+        if inputs.is_standby() {
+            peer.delayed_news_ms.get_or_insert(inputs.now.monotonic_ms + STALL_MS);
+        } else {
+            peer.news_count += 1;
+        }
+    }
     peer.steps_count += u64::from(inventory.has_steps);
     peer.known_dots = inventory.stored.union(&peer.known_dots);
     peer.visible = inventory.visible.union(&peer.visible);

@@ -12,6 +12,8 @@ pub const STORE_FORMAT_VERSION: u32 = 5;
 pub(crate) struct AddedState {
     /// [`STORE_FORMAT_VERSION`], or 0 until the first flush of a store that an earlier release wrote.
     pub saved_format: u32,
+    /// The wall time from which the lifetime of each device's open refill request counts.
+    pub refill_arrivals_s: imbl::OrdMap<crate::DeviceId, u64>,
 }
 
 impl State {

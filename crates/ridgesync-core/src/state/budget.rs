@@ -58,9 +58,9 @@ impl State {
     }
 
     /// The cuts up to which history is evicted, roughly ascending. After the last retention checkpoint, each leaves half
-    /// of the known cuts that the one before left, so that what has just arrived can still be passed on.
-    pub fn list_eviction_cuts(&self) -> Vec<Cut> {
-        let evictable = self.find_evictable();
+    /// of the known cuts that the one before left, so that what has just arrived can still be passed on. The last is
+    /// `evictable`.
+    pub fn list_eviction_cuts(&self, evictable: Cut) -> Vec<Cut> {
         let mut cuts = vec![self.relay_floor.meet(&evictable)];
         cuts.extend(self.retention_checkpoints.iter().map(|(_, cut)| cut.clone()));
         let start = cuts[0].join(&cuts[cuts.len() - 1]);
@@ -80,7 +80,8 @@ impl State {
 
     /// The bytes that the history of other tablets' boards may take. Older history is evicted for it.
     pub fn count_claimable_bytes(&self) -> u64 {
-        let can_evict = self.has_history_within(&self.find_evictable());
+        let can_evict =
+            self.has_history_within(&self.find_evictable()) || !self.archived.is_subset(&self.visible);
         self.count_free_relay_bytes().max(if can_evict { self.get_relay_reserve_bytes() } else { 0 })
     }
 

@@ -107,6 +107,8 @@ pub(crate) enum Event {
     BoardsRestored(BoardSet),
     /// A full disk has removed these relay entries from the log.
     EntriesDropped(DotSet),
+    /// Maintenance has first seen the present version of the device's refill request at this wall time.
+    RefillRequestDated(DeviceId, u64),
 }
 
 impl State {
@@ -178,7 +180,10 @@ impl State {
                 self.volatile.is_floor_trimmed = false;
                 self.archive_expired = self.archive_expired.join(&cut);
             }
-            TransferStarted(transfer) => self.transfer = Some(transfer.into()),
+            TransferStarted(transfer) => {
+                // A peer that cannot continue the staged transfer starts another.
+                self.lost_transfer_count += u32::from(self.transfer.replace(transfer.into()).is_some())
+            }
             TransferExtended(difference, next) => self.extend_transfer(difference, next),
             TransferApplied(prepared) => return self.apply_transfer(&prepared, store),
             TransferDropped => {
@@ -190,8 +195,10 @@ impl State {
             DotsLearned(dots) => self.known_dots = self.known_dots.union(&dots),
             RefillRequested(archive, request) => {
                 self.neighborhood.insert_refill_request(archive, request);
+                self.added.refill_arrivals_s.remove(&archive);
                 self.volatile.is_floor_trimmed = false;
             }
+            RefillRequestDated(device, wall_s) => drop(self.added.refill_arrivals_s.insert(device, wall_s)),
             BoardsSaved(boards) => {
                 boards.iter().for_each(|board| _ = self.volatile.unsaved_boards.remove(&board))
             }
@@ -206,8 +213,7 @@ impl State {
                 }
             }
             RetentionCheckpointSet { wall_s } => {
-                self.retention_checkpoints.push((wall_s, self.find_evictable()));
-                self.lost_transfer_count = 0;
+                self.retention_checkpoints.push((wall_s, self.find_evictable()))
             }
             NoticeLearned(signed) => drop(self.notices.insert(signed.notice, signed)),
             BoardsHidden(boards) => {
@@ -340,7 +346,7 @@ impl State {
         self.unshared_boards = BoardSet::default();
         let previous = self.meetings.insert(peer, (wall_s, is_archive));
         self.update_lag(previous.map(|(previous_s, _)| previous_s), wall_s);
-        if is_archive {
+        if is_archive || self.archived.is_subset(&self.visible) {
             self.lost_transfer_count = 0;
         }
         if self.meetings.len() > MAX_MEETING_COUNT {

@@ -22,6 +22,12 @@ const MAX_HOP_COUNT: u8 = 16;
 /// The most archives whose requests a device keeps.
 const MAX_REFILL_REQUEST_COUNT: usize = 16;
 
+/// A refill request with the same entries is news if it is this much later.
+const REFILL_RENEWAL_S: u64 = 86_400;
+
+/// The most boards in all sets and requests together. With any replica set, a peer still decodes their union.
+const MAX_NEIGHBORHOOD_BOARD_COUNT: usize = 750_000;
+
 /// Index `n` has the boards of the tablets that are `n + 1` meetings away.
 pub(crate) type BoardsByDistance = [BoardSet; 3];
 
@@ -76,15 +82,37 @@ impl Neighborhood {
     }
 
     pub fn insert_boards(&mut self, boards: &BoardsByDistance) {
-        self.current.iter_mut().zip(boards).for_each(|(known, new)| *known = known.union(new));
+        for (index, new) in boards.iter().enumerate() {
+            if self.has_room_for(new) {
+                self.current[index] = self.current[index].union(new);
+            }
+        }
+    }
+
+    /// Whether `boards` take at most half of the free room, so that large sets leave some for those of usual tablets.
+    fn has_room_for(&self, boards: &BoardSet) -> bool {
+        let requested = self.requests.values().map(|(request, _)| &request.boards);
+        let sets: Vec<&BoardSet> = self.current.iter().chain(&self.previous).chain(requested).collect();
+        let fits = |known_count: usize, added_count: usize| {
+            known_count + 2 * added_count <= MAX_NEIGHBORHOOD_BOARD_COUNT
+        };
+        fits(sets.iter().map(|known| known.len()).sum(), boards.len()) || {
+            let known = BoardSet::union_all(sets.into_iter().cloned());
+            fits(known.len(), boards.difference(&known).len())
+        }
     }
 
     pub fn is_expiry_due(&self, wall_s: u64) -> bool {
         self.period_start_s.abs_diff(wall_s) >= PERIOD_S
+            || !self.has_room_for(&BoardSet::default())
             || self.requests.values().any(|(_, arrival_s)| arrival_s.abs_diff(wall_s) >= REQUEST_LIFETIME_S)
     }
 
     pub fn expire(&mut self, wall_s: u64) {
+        // This device's own request can exceed the limit, and so can a store of release 0.4.
+        if !self.has_room_for(&BoardSet::default()) {
+            (self.current, self.previous, self.requests) = Default::default();
+        }
         if self.period_start_s.abs_diff(wall_s) >= PERIOD_S {
             self.previous = std::mem::take(&mut self.current);
             self.period_start_s = wall_s;
@@ -97,14 +125,15 @@ impl Neighborhood {
 
     /// Whether `insert_request` would keep `request`.
     pub fn accepts_request(&self, request: &JoinRequest) -> bool {
-        match self.requests.get(&request.device) {
+        let is_news = match self.requests.get(&request.device) {
             Some((known, _)) => request.version > known.version,
             None => {
                 let has_room = self.requests.len() < MAX_REQUEST_COUNT
                     || self.requests.values().any(|(known, _)| rank_request(known) > rank_request(request));
                 !request.boards.is_empty() && request.hop_count <= MAX_HOP_COUNT && has_room
             }
-        }
+        };
+        is_news && self.has_room_for(&request.boards)
     }
 
     pub fn insert_request(&mut self, request: JoinRequest, wall_s: u64) {
@@ -117,7 +146,7 @@ impl Neighborhood {
         }
     }
 
-    /// Whether `request` is news. One that comes directly from `archive` is, whatever its time.
+    /// Whether `request` is news. One that comes directly from `archive` may have an earlier time.
     pub fn accepts_refill_request(
         &self,
         archive: DeviceId,
@@ -125,8 +154,15 @@ impl Neighborhood {
         is_direct: bool,
     ) -> bool {
         match self.refill_requests.get(&archive) {
-            Some(known) => known.dots != request.dots && (is_direct || request.time_s > known.time_s),
-            None => !request.dots.is_empty() && self.refill_requests.len() < MAX_REFILL_REQUEST_COUNT,
+            Some(known) => {
+                let is_renewed =
+                    !request.dots.is_empty() && request.time_s.abs_diff(known.time_s) >= REFILL_RENEWAL_S;
+                (known.dots != request.dots || is_renewed) && (is_direct || request.time_s > known.time_s)
+            }
+            None => {
+                !request.dots.is_empty()
+                    && self.list_open_refill_requests().count() < MAX_REFILL_REQUEST_COUNT
+            }
         }
     }
 
@@ -134,6 +170,18 @@ impl Neighborhood {
         let min_time_s = self.refill_requests.get(&archive).map_or(0, |known| known.time_s.saturating_add(1));
         self.refill_requests
             .insert(archive, RefillRequest { time_s: request.time_s.max(min_time_s), ..request });
+        let closed = self.refill_requests.iter().filter(|(_, request)| request.dots.is_empty());
+        if self.refill_requests.len() > MAX_REFILL_REQUEST_COUNT
+            && let Some((&device, _)) = closed.min_by_key(|(_, request)| request.time_s)
+        {
+            self.refill_requests.remove(&device);
+        }
+    }
+
+    /// The device and the time of each refill request that names any entry.
+    pub fn list_open_refill_requests(&self) -> impl Iterator<Item = (DeviceId, u64)> {
+        let open = self.refill_requests.iter().filter(|(_, request)| !request.dots.is_empty());
+        open.map(|(device, request)| (*device, request.time_s))
     }
 
     /// The entries that archives other than `excluded` ask for.

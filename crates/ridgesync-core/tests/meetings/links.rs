@@ -18,6 +18,8 @@ pub struct Network {
     /// Changes the settings of each new session.
     pub configure: fn(SessionConfig) -> SessionConfig,
     pub archive: usize,
+    /// The name under which every device reports, if any does.
+    pub device_name: Option<&'static str>,
 }
 
 pub struct Link {
@@ -63,6 +65,7 @@ impl Network {
             relay: false,
             configure: |config| config,
             archive,
+            device_name: None,
         }
     }
 
@@ -73,7 +76,8 @@ impl Network {
             let config = SessionConfig::new(DeviceId(peer as u32), is_peer_archive, side == 0);
             let config = (self.configure)(SessionConfig { relay: self.relay, round_trip_ms, ..config });
             let context = Context { view: &replica.view(), store: replica.store(), now: self.fleet.now };
-            Session::new(config, &self.hubs[devices[side]], &context)
+            let session = Session::new(config, &self.hubs[devices[side]], &context);
+            self.device_name.into_iter().fold(session, Session::with_device_name)
         });
         self.links.push(Link {
             devices,

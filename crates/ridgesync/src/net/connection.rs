@@ -1,12 +1,14 @@
 //! Dialing and accepting: socket options, and the handshake with its limits.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures_util::stream::{FuturesUnordered, StreamExt};
 use tokio::io::{ReadHalf, WriteHalf};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
@@ -31,6 +33,9 @@ const TCP_KEEPALIVE: socket2::TcpKeepalive = socket2::TcpKeepalive::new()
     .with_time(Duration::from_secs(12))
     .with_interval(Duration::from_secs(5))
     .with_retries(30);
+
+/// A host's next address is dialed after this long without a connection: more than both handshakes take by satellite.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_secs(3);
 
 /// How long a closed connection waits for the peer to close it too.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -70,15 +75,46 @@ impl Endpoint {
         Ok(Self { connector, acceptor, trust: identity.trust.clone(), handshake_timeout })
     }
 
-    /// Dials `address`, which is `HOST:PORT`. `connect_timeout` covers the TCP handshake, and again the peer's first
-    /// byte, since a proxy can accept a connection while its link is down.
+    /// Dials `address`, which is `HOST:PORT`. The host's socket addresses are tried in order, and an attempt stays open
+    /// while the next ones start.
     pub(crate) async fn connect(&self, address: &str, connect_timeout: Duration) -> Result<Connection> {
         validate_address(address)?;
-        let connect_error = |reason| Error::Connect { address: address.to_owned(), reason };
-        let socket = timeout(connect_timeout, TcpStream::connect(address))
-            .await
-            .map_err(|_| connect_error(format!("no answer in {} s", connect_timeout.as_secs())))?
-            .map_err(|cause| connect_error(cause.to_string()))?;
+        let socket_addresses = limit_duration(lookup_host(address), address, connect_timeout).await?;
+        self.connect_to_any(socket_addresses.collect(), address, connect_timeout).await
+    }
+
+    async fn connect_to_any(
+        &self,
+        mut socket_addresses: VecDeque<SocketAddr>,
+        address: &str,
+        connect_timeout: Duration,
+    ) -> Result<Connection> {
+        let mut attempts = FuturesUnordered::new();
+        let mut error =
+            Error::Connect { address: address.to_owned(), reason: "the host has no address".into() };
+        loop {
+            attempts.extend(
+                socket_addresses.pop_front().map(|next| self.connect_to(next, address, connect_timeout)),
+            );
+            match timeout(NEXT_ADDRESS_DELAY, attempts.next()).await {
+                Ok(Some(Ok(connection))) => return Ok(connection),
+                // A refused handshake explains more than an unreachable address.
+                Ok(Some(Err(cause))) if !matches!(error, Error::Handshake { .. }) => error = cause,
+                Ok(None) => return Err(error),
+                Ok(Some(Err(_))) | Err(_) => {}
+            }
+        }
+    }
+
+    /// `connect_timeout` covers the TCP handshake, and again the peer's first byte, since a proxy can accept a
+    /// connection while its link is down.
+    async fn connect_to(
+        &self,
+        socket_address: SocketAddr,
+        address: &str,
+        connect_timeout: Duration,
+    ) -> Result<Connection> {
+        let socket = limit_duration(TcpStream::connect(socket_address), address, connect_timeout).await?;
         self.run_handshake(socket, address, async |stream: MeteredStream, address: SocketAddr| {
             let start = Instant::now();
             let counts = stream.counts.clone();
@@ -151,6 +187,19 @@ impl Endpoint {
     }
 }
 
+/// Awaits one `step` of dialing `address`.
+async fn limit_duration<T>(
+    step: impl Future<Output = io::Result<T>>,
+    address: &str,
+    connect_timeout: Duration,
+) -> Result<T> {
+    let connect_error = |reason| Error::Connect { address: address.to_owned(), reason };
+    timeout(connect_timeout, step)
+        .await
+        .map_err(|_| connect_error(format!("no answer in {} s", connect_timeout.as_secs())))?
+        .map_err(|cause| connect_error(cause.to_string()))
+}
+
 /// Ends the TCP stream after what has been flushed. Frames delimit themselves, so the 24 bytes of a
 /// TLS `close_notify` would add nothing.
 pub(crate) async fn close_stream(reader: ReadHalf<Stream>, writer: WriteHalf<Stream>) {
@@ -201,18 +250,35 @@ mod tests {
 
     use super::*;
 
-    /// Both ends share one task, so the acceptor finds the data behind the last handshake message.
-    #[tokio::test]
-    async fn long_first_flight_does_not_count_as_handshake() {
+    fn create_endpoints() -> [Endpoint; 2] {
         let directory = tempfile::tempdir().unwrap();
         let fleet_directory = directory.path().join("fleet");
         crate::init_fleet(&fleet_directory).unwrap();
-        let [dialer, acceptor] = ["dialer", "acceptor"].map(|name| {
+        ["dialer", "acceptor"].map(|name| {
             let data_directory = directory.path().join(name);
             crate::enroll_device(&fleet_directory, &data_directory, name, false).unwrap();
             let identity = Identity::load(&data_directory).unwrap();
             Endpoint::new(&identity, Box::new(|_| false), Duration::MAX).unwrap()
-        });
+        })
+    }
+
+    #[tokio::test]
+    async fn a_silent_address_does_not_prevent_the_next() {
+        let [dialer, acceptor] = create_endpoints();
+        let listeners = [0; 2].map(|port| bind_listener(([127, 0, 0, 1], port).into()).unwrap());
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        let dial = async { dialer.connect_to_any(addresses.into(), "host:1", Duration::MAX).await.unwrap() };
+        let accept = async {
+            let (socket, address) = listeners[1].accept().await.unwrap();
+            acceptor.accept(socket, address).await.unwrap()
+        };
+        assert_eq!(tokio::join!(dial, accept).0.address, addresses[1]);
+    }
+
+    /// Both ends share one task, so the acceptor finds the data behind the last handshake message.
+    #[tokio::test]
+    async fn long_first_flight_does_not_count_as_handshake() {
+        let [dialer, acceptor] = create_endpoints();
         let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
         let (address, sent) = (listener.local_addr().unwrap().to_string(), vec![7; 100_000]);
         let dial = async {

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 
 use super::Network;
@@ -13,21 +14,33 @@ use crate::{SessionKind, SyncOptions};
 pub(super) async fn accept_connections(network: Arc<Network>, listener: Listener, relay: bool) {
     let (limits, registry) = (ConnectionLimits::read_from_process(), &network.host.registry);
     let mut listener = BoundedListener::new(listener, limits.handshake_count, Duration::ZERO);
+    let session_limit = Arc::new(Mutex::new(limits.session_count));
     loop {
         let (socket, address) = listener.accept(|| registry.count_rejection()).await;
         if registry.count_sessions() >= limits.session_count {
             registry.count_rejection();
         } else {
-            let handshake = start_session(network.clone(), socket, address, relay);
+            let handshake = start_session(network.clone(), (socket, address), relay, session_limit.clone());
             listener.track_authentication(network.spawn_task(network.shutdown.clone(), handshake));
         }
     }
 }
 
-async fn start_session(network: Arc<Network>, socket: TcpStream, address: SocketAddr, relay: bool) {
+/// Handshakes run in parallel, so each compares the number of sessions with `session_limit` again, and holds its lock
+/// until the new session counts.
+async fn start_session(
+    network: Arc<Network>,
+    (socket, address): (TcpStream, SocketAddr),
+    relay: bool,
+    session_limit: Arc<Mutex<usize>>,
+) {
     let start = Instant::now();
     match network.endpoint.accept(socket, address).await {
         Ok(connection) => {
+            let session_limit = session_limit.lock();
+            if network.host.registry.count_sessions() >= *session_limit {
+                return network.host.registry.count_rejection();
+            }
             let (options, cancellation) =
                 (SyncOptions { relay, live: true, ..SyncOptions::default() }, network.shutdown.child_token());
             network.host.spawn_session(connection, SessionKind::Accepted, options, start, cancellation);

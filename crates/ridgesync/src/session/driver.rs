@@ -189,7 +189,7 @@ impl<'a> Driver<'a> {
             tokio::select! {
                 () = self.input.wait_for_batch(MAX_BATCH_GAP, |bytes| shared_engine.lock().postpone_input(bytes)) => {}
                 () = self.output.wait_for_backlog_below(backlog_limit), if !is_drained => {}
-                () = sleep(self.host.clock.get_duration_until(outcome.deadline_ms)), if is_drained => {}
+                () = sleep(self.host.clock.get_duration_until(outcome.deadline_ms)) => {}
                 () = sleep_until(silence_deadline) => {}
                 () = completion.wait_for_deadline() => {}
                 () = wait_for_update, if follows_updates => {}
@@ -207,7 +207,12 @@ impl<'a> Driver<'a> {
         let (host, generation) = (self.host, self.generation);
         let ingest = async |outcome: &mut CallOutcome| {
             let deliveries = std::mem::take(&mut outcome.deliveries);
-            host.writer.ingest(deliveries, Some(generation)).await.map_err(|error| error.to_string())
+            // An upload starts with a cached value, and must go on although the disk is full.
+            let is_optional = deliveries.iter().all(|delivery| matches!(delivery, Delivery::Cache(..)));
+            match host.writer.ingest(deliveries, Some(generation)).await {
+                Err(error) if !is_optional => Err(error.to_string()),
+                _ => Ok(()),
+            }
         };
         let (mut engine, mut outcome) = self.call_session(engine, true).await?;
         let has_delivered = !outcome.deliveries.is_empty();

@@ -39,6 +39,7 @@ pub(super) struct CallOutcome {
     /// What the session waits to be allowed.
     pub postponed_work: Option<PendingWork>,
     pub progress: Progress,
+    /// The monotonic time of the next call, unless something else causes one earlier.
     pub deadline_ms: u64,
 }
 
@@ -128,6 +129,14 @@ impl Engine {
                 break;
             }
         }
+        let mut deadline_ms = session.next_deadline_ms();
+        // A peer that has stopped reading keeps the output queue full, and then no poll occurs.
+        if may_transmit && result == Ok(false) {
+            match session.check_timeouts(&context) {
+                Ok(timeout_ms) => deadline_ms = timeout_ms,
+                Err(error) => result = Err(error),
+            }
+        }
         if !may_transmit
             && result.is_ok()
             && let Some(frame) = session.poll_keep_alive(context.now)
@@ -147,7 +156,7 @@ impl Engine {
             has_urgent_frames: session.has_urgent_frames(),
             postponed_work: session.get_postponed_work(),
             progress: session.progress(),
-            deadline_ms: session.next_deadline_ms(),
+            deadline_ms,
         }
     }
 

@@ -32,7 +32,7 @@ use crate::{DeviceInfo, NodeConfig, SessionKind, SyncOptions};
 /// Each thread keeps an allocator arena, and a tablet has few busy sessions.
 const MAX_TABLET_PLANNER_COUNT: usize = 3;
 
-/// Planning a 48-hour catch-up takes about 100 MB, so this bounds an archive's or a gateway's memory on any machine.
+/// Planning a 48-hour catch-up takes about 100 MB, so this bounds an archive's memory on any machine.
 const MAX_SERVER_PLANNER_COUNT: usize = 8;
 
 /// The writer applies all uploads that it has before it answers any. This many take it under a second, so the planners
@@ -68,10 +68,11 @@ impl SessionHost {
         config: &NodeConfig,
         info: &DeviceInfo,
     ) -> std::io::Result<Self> {
-        // A device without boards of its own is a gateway or a courier, which serves a camp.
-        let is_server = info.is_archive || !writer.publisher.get_state().view.has_own_boards();
-        let planner_count =
-            get_core_count().min(if is_server { MAX_SERVER_PLANNER_COUNT } else { MAX_TABLET_PLANNER_COUNT });
+        let planner_count = get_core_count().min(if info.is_archive {
+            MAX_SERVER_PLANNER_COUNT
+        } else {
+            MAX_TABLET_PLANNER_COUNT
+        });
         Ok(Self {
             writer,
             clock,

@@ -19,7 +19,11 @@ pub(super) struct ParallelCodec {
 
 impl EntryCodec for ParallelCodec {
     fn encode_bulk(&self, entries: &[Entry]) -> Vec<u8> {
-        encode_bulk_with(entries, |plain| self.map_parts(plain, plain.len(), compress_bulk_part))
+        encode_bulk_with(entries, |plain| match entries {
+            // The frame of a large entry resumes by its hash, so it must not depend on `thread_count`.
+            [_] => vec![compress_bulk_part(plain)],
+            _ => self.map_parts(plain, plain.len(), compress_bulk_part),
+        })
     }
 
     fn decode_bulk(&self, bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
@@ -86,6 +90,12 @@ mod tests {
             assert_eq!(WireCodec.decode_bulk(&frame).unwrap(), entries);
             assert_eq!(CODEC.decode_bulk(&frame).unwrap(), entries);
         }
+    }
+
+    #[test]
+    fn the_frame_of_one_entry_is_equal_for_any_thread_count() {
+        let entries = [build_entry(1, &vec![7; 8 * MIN_PART_LENGTH])];
+        assert_eq!(CODEC.encode_bulk(&entries), WireCodec.encode_bulk(&entries));
     }
 
     #[test]

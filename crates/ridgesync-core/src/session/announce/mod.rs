@@ -101,6 +101,7 @@ impl Announce {
         if self.sent_inventory.is_none() {
             self.send_inventory(false, inputs, channel)?;
         }
+        self.pushes.confirm_upload(inputs, channel);
         self.acknowledge_entries(inputs, peer, channel)?;
         if is_serving_urgent || (!inputs.config.is_live && channel.progress.is_complete) {
             return Ok(());
@@ -117,7 +118,8 @@ impl Announce {
         }
         let intervals_ms = if channel.link.is_uplink() { UPLINK_INTERVALS_MS } else { LOCAL_INTERVALS_MS };
         let interval_ms = match self.due {
-            Some(_) if peer.is_unsubscribed => Some(AGE_INTERVAL_MS),
+            // News on the peer's boards is not delayed, since its other link can be silent without its knowledge.
+            Some(Urgency::Relay | Urgency::Background) if peer.is_unsubscribed => Some(AGE_INTERVAL_MS),
             // Only data can measure the link.
             Some(Urgency::Background) if !channel.link.is_known_uplink() => {
                 Some(intervals_ms[Urgency::Relay as usize])

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Claim, Message};
 use crate::view::ViewId;
-use crate::{BoardSet, Delivery, DeviceId, DotSet, ProtocolPath, Stamp};
+use crate::{BoardSet, Delivery, DeviceId, ProtocolPath, Stamp};
 
 /// Unless they have grown, the boards of neighbors are sent only to a peer that has not been met for this long.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
 
-/// An archive tells a peer what it has lost at most this often.
+/// An archive repeats an open refill request this often.
 const REFILL_INTERVAL_MS: u64 = 60_000;
 
 #[derive(Default)]
@@ -22,8 +22,8 @@ pub struct NeighborGossip {
     /// The versions of the requests that the peer has sent or been sent.
     join_versions: BTreeMap<DeviceId, Stamp>,
     refill_times_s: BTreeMap<DeviceId, u64>,
-    /// On an archive, the lost entries that the peer has been told about, and when.
-    sent_refill: Option<(DotSet, u64)>,
+    /// On an archive, whether its last refill request named any entry, and when that was sent.
+    sent_refill: Option<(bool, u64)>,
     sent_claim: Option<Claim>,
 }
 
@@ -32,17 +32,15 @@ impl NeighborGossip {
         if inputs.config.is_peer_archive {
             return self.request_completion(inputs, channel);
         }
-        if !peer.is_relaying()
-            || peer.inventory.is_none()
-            || self
-                .checked_view
-                .replace(ViewId::new(inputs.view))
-                .is_some_and(|view| view.is_same(inputs.view))
-        {
+        if !peer.is_relaying() || peer.inventory.is_none() {
             return;
         }
+        let is_checked =
+            self.checked_view.replace(ViewId::new(inputs.view)).is_some_and(|view| view.is_same(inputs.view));
         if inputs.state.is_archive {
-            return self.send_lost_entries(inputs, channel);
+            return self.send_lost_entries(is_checked, inputs, channel);
+        } else if is_checked {
+            return;
         }
         self.send_neighbors(inputs, channel);
         let neighborhood = &inputs.state.neighborhood;
@@ -142,26 +140,19 @@ impl NeighborGossip {
         }
     }
 
-    /// Asks relays for the entries that this archive knows to be archived and lacks, unless another archive is there
-    /// to supply them.
-    fn send_lost_entries(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+    /// Asks relays for the entries that this archive knows to be archived and lacks. Another archive may lack them too.
+    /// `is_checked` says that the view is that of the last call.
+    fn send_lost_entries(&mut self, is_checked: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
         let Inputs { state, now, .. } = *inputs;
-        let dots = if inputs.hub.has_archive_session() {
-            DotSet::new()
-        } else {
-            state.archived.difference(&state.whole)
-        };
-        let is_due = match &self.sent_refill {
-            Some((sent, sent_ms)) => {
-                *sent != dots
-                    && (sent.is_empty()
-                        || dots.is_empty()
-                        || now.monotonic_ms >= sent_ms + REFILL_INTERVAL_MS)
-            }
-            None => true,
-        };
-        if is_due {
-            self.sent_refill = Some((dots.clone(), now.monotonic_ms));
+        let is_renewal_due = matches!(self.sent_refill, Some((true, sent_ms))
+            if !channel.wait_until(sent_ms + REFILL_INTERVAL_MS, now));
+        if is_checked && !is_renewal_due {
+            return;
+        }
+        let dots = state.archived.difference(&state.whole);
+        let is_open = !dots.is_empty();
+        if is_renewal_due || self.sent_refill.is_none_or(|(was_open, _)| was_open != is_open) {
+            self.sent_refill = Some((is_open, now.monotonic_ms));
             channel.send(Message::RefillRequest(wire::RefillRequest {
                 archive: state.device,
                 time_s: now.wall_s,

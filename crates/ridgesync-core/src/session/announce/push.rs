@@ -3,6 +3,7 @@
 use super::Urgency;
 use crate::board_set::BoardFilter;
 use crate::codec::References;
+use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::frames::{EntryReader, EntryWriter, is_large};
 use crate::session::wire::{Message, Push};
@@ -16,6 +17,11 @@ const MAX_EARLY_UPLOAD_COUNT: u64 = 8_192;
 /// A response can start only once the archive has them. It has most of a longer upload from other tablets, so asking
 /// for the rest is faster, although that takes a round trip.
 const MAX_SPECULATIVE_UPLOAD_LENGTH: usize = 96 << 10;
+
+/// After a meeting that ended before its catch-up, entries with this many bytes of bodies go ahead, without slot hashes.
+/// The archive may have discarded the last upload or stored it already, and would do so in every meeting that is too
+/// short for the inventory that follows.
+const MAX_REPEATED_UPLOAD_LENGTH: usize = 2 << 10;
 
 /// The link carries each part of an upload while the next is encoded. The parts grow by this factor, since an archive
 /// flushes and repairs once for each TLS record.
@@ -35,6 +41,7 @@ struct Upload {
 #[derive(Default)]
 pub struct Pushes {
     upload: Option<Upload>,
+    has_confirmed_upload: bool,
     writer: EntryWriter,
     /// From the first frame of the peer's encoder on.
     reader: Option<EntryReader>,
@@ -63,6 +70,17 @@ impl Pushes {
         }
         self.upload = Some(upload).filter(|upload| !upload.entries.is_empty());
         Ok(self.upload.is_none())
+    }
+
+    /// Allows a long upload again, once the boards are current with an archive.
+    pub fn confirm_upload(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        if inputs.config.is_peer_archive
+            && channel.progress.is_current
+            && !std::mem::replace(&mut self.has_confirmed_upload, true)
+            && has_unconfirmed_upload(inputs)
+        {
+            channel.deliveries.push(CacheKey::UnconfirmedUpload.remove_value());
+        }
     }
 
     /// Pushes those of the `new` entries that the peer wants and lacks, if they are few and it knows of their causal
@@ -171,7 +189,7 @@ impl Pushes {
 }
 
 impl Upload {
-    fn new(from: &DotSet, inputs: &Inputs<'_>, channel: &Channel) -> Result<Self, StoreError> {
+    fn new(from: &DotSet, inputs: &Inputs<'_>, channel: &mut Channel) -> Result<Self, StoreError> {
         let Inputs { state, store, config, .. } = *inputs;
         let read_entries = |dots: &DotSet| {
             let mut entries = Vec::new();
@@ -188,7 +206,8 @@ impl Upload {
             || !state.find_covered(&state.active).difference(&state.whole).is_subset(from);
         let (unarchived, mut entries) =
             (unarchived.filter_devices(|device| device != config.peer), Vec::new());
-        if channel.link.is_uplink() && !is_resumed {
+        let is_repeated = has_unconfirmed_upload(inputs);
+        if channel.link.is_uplink() && !is_resumed && !is_repeated {
             entries = read_entries(&unarchived.union(&unforwarded))?;
         }
         if entries.is_empty()
@@ -197,16 +216,26 @@ impl Upload {
             entries = read_entries(&unforwarded)?;
         }
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
-        entries.truncate(entries.iter().take_while(|entry| !is_large(entry)).count());
+        let mut length = 0;
+        let is_early = |entry: &&Entry| {
+            length += entry.body.len();
+            if is_repeated { length <= MAX_REPEATED_UPLOAD_LENGTH } else { !is_large(entry) }
+        };
+        entries.truncate(entries.iter().take_while(is_early).count());
+        let is_first = !is_repeated && !entries.is_empty();
+        channel.deliveries.extend(is_first.then(|| CacheKey::UnconfirmedUpload.store_value(&true)));
         // The archive then shows the causal past of the entries, and so has the slots that they change.
-        let has_slot_hashes = !channel.has_base_mismatch
-            && !entries.is_empty()
-            && unarchived.is_subset(&entries.iter().map(|entry| entry.dot).collect())
-            && !std::mem::replace(&mut inputs.hub.lock_scheduler().has_unconfirmed_upload, true);
+        let has_slot_hashes = is_first
+            && !channel.has_base_mismatch
+            && unarchived.is_subset(&entries.iter().map(|entry| entry.dot).collect());
         let references =
             if has_slot_hashes { References::SlotHashes(state.boards.clone()) } else { References::None };
         Ok(Self { entries, writer: EntryWriter::new(references), has_slot_hashes, sent_length: 0 })
     }
+}
+
+fn has_unconfirmed_upload(inputs: &Inputs<'_>) -> bool {
+    CacheKey::UnconfirmedUpload.load_value(inputs.store) == Some(true)
 }
 
 fn send_push(push: Push, channel: &mut Channel) {

@@ -26,6 +26,9 @@ const IDLE_INTERVAL_S: u64 = 600;
 const MIN_UPLINK_BYTES: u64 = 512;
 const UPLINK_SHARE_DIVISOR: u64 = 64;
 
+/// A live session gets another `MIN_UPLINK_BYTES` this often.
+const UPLINK_BUDGET_INTERVAL_MS: u64 = 30_000;
+
 /// Up to this round trip, a meeting also waits until the peer has stored this device's own report.
 const MAX_AWAITED_ROUND_TRIP_MS: u64 = 50;
 
@@ -43,6 +46,8 @@ pub struct ReportExchange {
     /// The reports that the peer has not confirmed, oldest first.
     unconfirmed: Vec<Report>,
     relayed_bytes: u64,
+    /// When other devices' reports were first due.
+    relay_start_ms: Option<u64>,
     /// The device and the profile hash of each report that has arrived since the last poll.
     received: Vec<(DeviceId, u32)>,
 }
@@ -170,9 +175,9 @@ impl ReportExchange {
         }
     }
 
-    /// The oldest contacts go first, so that a limit on bytes starves no device.
+    /// The devices that the peer has heard of least recently go first, so that a limit on bytes starves none.
     fn send_carried_reports(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
-        let Inputs { state, store, config, .. } = *inputs;
+        let Inputs { state, store, config, now, .. } = *inputs;
         let mut carried: Vec<_> = (state.reports.values())
             .filter(|stored| !stored.is_delivered && stored.report.path.len() < MAX_PATH_LENGTH)
             .filter(|stored| {
@@ -180,14 +185,19 @@ impl ReportExchange {
             })
             .filter(|stored| self.is_due(&stored.report))
             .collect();
-        carried.sort_by_key(|stored| stored.report.contact_s);
+        carried.sort_by_key(|stored| {
+            let sent_contact_s = self.sent.get(&stored.report.device).map(|sent| sent.contact_s);
+            (sent_contact_s, stored.archived_profile_hash.is_some(), stored.report.contact_s)
+        });
+        let duration_ms = now.monotonic_ms - *self.relay_start_ms.get_or_insert(now.monotonic_ms);
+        let min_bytes = MIN_UPLINK_BYTES * (1 + duration_ms / UPLINK_BUDGET_INTERVAL_MS);
         let share = channel.link.received_bytes / UPLINK_SHARE_DIVISOR;
-        let max_bytes =
-            if state.is_gateway() { 2 * (MIN_UPLINK_BYTES + share) } else { MIN_UPLINK_BYTES.max(share) };
+        let max_bytes = if state.is_gateway() { 2 * (min_bytes + share) } else { min_bytes.max(share) };
         // A report's length is known only once it is sent, so the previous one's stands for it.
         let mut report_bytes = 0;
         for stored in carried {
             if channel.link.is_uplink() && self.relayed_bytes + report_bytes >= max_bytes {
+                self.checked_view.take_if(|_| config.is_live);
                 break;
             }
             let report = &stored.report;

@@ -41,13 +41,21 @@ impl CrewRole {
             self.has_started = true;
         } else if !self.has_started {
             self.has_started = self.elect_leader(inputs, channel);
-        } else if let Some((Phase::Downloading, since_ms)) = self.phase
-            && !channel
-                .wait_until(channel.link.get_last_received_ms().max(since_ms) + LEADER_SILENCE_MS, inputs.now)
-        {
-            self.set_phase(None, inputs);
+        } else if let Some(deadline_ms) = self.check_silence(inputs, &channel.link) {
+            channel.wait_until(deadline_ms, inputs.now);
         }
         self.has_started
+    }
+
+    /// Withdraws the claim of a leader whose uplink is silent. Returns when to check again, while it leads.
+    pub fn check_silence(&mut self, inputs: &Inputs<'_>, link: &Link) -> Option<u64> {
+        let (_, since_ms) = self.phase.filter(|(phase, _)| *phase == Phase::Downloading)?;
+        let deadline_ms = link.get_last_received_ms().max(since_ms) + LEADER_SILENCE_MS;
+        if inputs.now.monotonic_ms < deadline_ms {
+            return Some(deadline_ms);
+        }
+        self.set_phase(None, inputs);
+        None
     }
 
     /// Lets the followers go on.

@@ -363,9 +363,7 @@ impl Fetch {
         let is_repeated = asked.is_repeated;
         if stream == ACTIVE && !is_repeated && !state.needs_rebase() {
             channel.progress.is_current = true;
-            let mut scheduler = inputs.hub.lock_scheduler();
-            scheduler.is_dictionary_suspect = false;
-            scheduler.has_unconfirmed_upload &= !inputs.config.is_peer_archive;
+            inputs.hub.lock_scheduler().is_dictionary_suspect = false;
         }
         // Snapshots from any session can end the staleness at an older cut than the peer has.
         if before.needs_rebase() && !state.needs_rebase() && stream != ACTIVE && stream.is_urgent() {

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use crate::BoardSet;
 use crate::session::channel::{Inputs, Peer};
 use crate::session::hub::LinkState;
 use crate::session::link::Link;
 use crate::session::wire::{Request, Stream};
 use crate::state::State;
+use crate::{BoardSet, DotSet};
 
 /// The steps or the state transfer on the active boards.
 pub const ACTIVE: Stream = Stream(0);
@@ -92,6 +92,8 @@ pub struct Demand {
     requested_boards: BoardSet,
     /// The boards of the tablets that it has met.
     one_hop_boards: BoardSet,
+    /// The entries of the open refill requests.
+    refill_dots: DotSet,
 }
 
 impl Demand {
@@ -110,6 +112,7 @@ impl Demand {
                 .collect_requested_boards()
                 .union(&state.neighborhood.collect_history_boards());
             demand.one_hop_boards = state.neighborhood.get_boards(0);
+            demand.refill_dots = state.neighborhood.collect_refill_dots(state.device);
         }
         demand
     }

@@ -47,11 +47,15 @@ pub fn is_history_metered(inputs: &Inputs<'_>, link: &Link) -> bool {
     !inputs.state.is_archive && !inputs.config.is_courier && (link.is_known_uplink() || inputs.is_standby())
 }
 
-/// Asks for those of `dots`, which an archive lacks, that fit in the budget or in place of upstream entries.
+/// Asks for those of `dots`, which an archive lacks, that fit in the budget or in place of upstream entries. Unarchived
+/// ones also displace those of a refill.
 fn request_undelivered_entries(state: &State, dots: DotSet) -> Option<Request> {
     let dots = Some(dots.difference(&state.whole)).filter(|dots| !dots.is_empty())?;
     let (byte_limit, reserve_bytes) = (state.count_claimable_bytes(), state.get_relay_reserve_bytes());
-    let can_displace = byte_limit < reserve_bytes && !state.collect_displaceable_dots().is_empty();
+    let can_displace_refill =
+        || !dots.is_subset(&state.archived) && !state.collect_carried_refill_dots().is_empty();
+    let can_displace = byte_limit < reserve_bytes
+        && (!state.collect_displaceable_dots().is_empty() || can_displace_refill());
     can_displace
         .then(|| request_entries(dots.difference(&state.upstream_dots), reserve_bytes))
         .flatten()

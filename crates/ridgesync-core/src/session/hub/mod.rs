@@ -16,7 +16,7 @@ pub(super) use self::repair_claims::RepairClaims;
 use self::reported_boards::ReportedBoards;
 use self::reservation::PlannedBytes;
 pub(super) use self::reservation::Reservation;
-pub(super) use self::scheduler::{Crew, LinkState, Scheduler};
+pub(super) use self::scheduler::{Crew, LinkState, STALL_MS, Scheduler};
 use self::transfer_groups::TransferGroups;
 pub(super) use self::transfer_groups::{EncodedTransfer, TransferGroup};
 use self::unarchived_index::UnarchivedIndex;
@@ -29,8 +29,6 @@ pub struct Hub(Arc<Shared>);
 #[derive(Debug, Default)]
 struct Shared {
     last_session_id: AtomicU64,
-    /// On an archive, its sessions with other archives.
-    archive_session_count: AtomicU64,
     scheduler: Mutex<Scheduler>,
     history: Mutex<SharedHistory>,
     unarchived_index: Mutex<UnarchivedIndex>,
@@ -52,10 +50,9 @@ impl Hub {
         self.0.path_counts[path as usize].load(Ordering::Relaxed)
     }
 
-    pub(super) fn register(&self, is_between_archives: bool) -> Registration {
-        self.0.archive_session_count.fetch_add(is_between_archives.into(), Ordering::Relaxed);
+    pub(super) fn register(&self) -> Registration {
         let id = self.0.last_session_id.fetch_add(1, Ordering::Relaxed) + 1;
-        Registration { hub: self.clone(), id, is_between_archives }
+        Registration { hub: self.clone(), id }
     }
 }
 
@@ -64,7 +61,6 @@ impl Hub {
 pub(super) struct Registration {
     hub: Hub,
     pub id: u64,
-    is_between_archives: bool,
 }
 
 impl Registration {
@@ -96,10 +92,6 @@ impl Registration {
         &self.hub.0.planned_bytes
     }
 
-    pub fn has_archive_session(&self) -> bool {
-        self.hub.0.archive_session_count.load(Ordering::Relaxed) > 0
-    }
-
     pub fn count_path(&self, path: ProtocolPath) {
         self.hub.0.path_counts[path as usize].fetch_add(1, Ordering::Relaxed);
     }
@@ -116,7 +108,6 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
-        self.hub.0.archive_session_count.fetch_sub(self.is_between_archives.into(), Ordering::Relaxed);
         self.lock_scheduler().remove_link(self.id);
         self.lock_repair_claims().remove_session(self.id);
     }

@@ -10,7 +10,7 @@ use crate::{BoardSet, DeviceId, DotSet};
 
 /// A session with an open request loses its turn after this long and two round trips without a byte, which is more than
 /// the retransmission of a lost packet takes.
-const STALL_MS: u64 = 4_000;
+pub const STALL_MS: u64 = 4_000;
 
 /// A waiting session keeps its position for this long after its last poll, or after the turn became free.
 const WAITER_LIFETIME_MS: u64 = 500;
@@ -34,9 +34,6 @@ pub struct Scheduler {
     /// Set after a dictionary failed its checksum, until a catch-up without one completes.
     pub is_dictionary_suspect: bool,
     pub is_gateway: bool,
-    /// Whether no catch-up from an archive has ended since an upload with slot hashes. The archive may have
-    /// skipped that upload, and would do so again in every meeting that is too short for the fallback.
-    pub has_unconfirmed_upload: bool,
 }
 
 /// What one session tells the others.

@@ -284,7 +284,9 @@ impl Link {
         let silence_ms = self.get_keep_alive_interval_ms() + SILENCE_MARGIN_MS;
         let start_ms =
             self.busy_since_ms.filter(|_| self.is_uplink()).unwrap_or(0).max(self.last_received_ms);
-        (start_ms + silence_ms, silence_ms)
+        // A request that starts late in a silence does not extend it.
+        let max_silence_ms = IDLE_KEEP_ALIVE_INTERVAL_MS + SILENCE_MARGIN_MS;
+        (start_ms + silence_ms, silence_ms).min((self.last_received_ms + max_silence_ms, max_silence_ms))
     }
 
     pub fn get_keep_alive_ms(&self) -> u64 {

@@ -7,10 +7,12 @@ use std::sync::{Arc, LazyLock};
 use super::plan::{Plan, Selection};
 use super::source::Source;
 use crate::board_set::BoardFilter;
-use crate::codec::{References, SlotPosition, TransferContext, encode_dot_set};
+use crate::codec::{PieceSplitter, References, SlotPosition, TransferContext, encode_dot_set};
 use crate::items::{BoardMap, Difference, coalesce_entries, compress_paths};
 use crate::session::channel::{Channel, Inputs};
-use crate::session::frames::{EntryWriter, SlotWriter, choose_bulk_length, read_references};
+use crate::session::frames::{
+    EntryWriter, LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length, read_references,
+};
 use crate::session::hub::EncodedTransfer;
 use crate::session::sets::{Encoding, encode_heads};
 use crate::session::wire::{Frame, Response, Transfer, TransferSets};
@@ -56,7 +58,7 @@ impl TransferSource {
         (std::iter::from_fn(|| Some(self.slot_frames.take_frame()?.0)).collect(), self.has_more)
     }
 
-    /// A transfer of `selection`, unless it would save too little. Then `selection` is as it was.
+    /// A transfer of `selection`, unless it would save too little or has a large item. Then `selection` is as it was.
     pub fn start(
         plan: &Plan<'_>,
         selection: &mut Selection,
@@ -72,6 +74,7 @@ impl TransferSource {
         let writer_bits = (cut.difference(&plan.base).count_ranges() as f64).log2();
         if writer_bits + OVERWRITTEN_ENTRY_BITS * overwritten_share
             < plan.inputs.get_tuning().min_transfer_gain_bits.into()
+            || has_large_item(&difference, &SlotPosition::default())
         {
             return Ok(None);
         }
@@ -138,6 +141,9 @@ impl TransferSource {
         }
         let selection = plan.select_entries(&sets.archived, &state.applied_write_offs, true)?;
         let (difference, entry_count, _) = compute_difference(&plan, &selection, &sets.archived);
+        if has_large_item(&difference, start) {
+            return Ok(None);
+        }
         let (heads, stamp) = if *start == SlotPosition::default() {
             plan.find_heads(&selection, &sets.cut)
         } else {
@@ -289,6 +295,15 @@ fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transf
         referenced_dots: Vec::new(),
         shared: None,
     }
+}
+
+/// Whether the slots of any id from `start` on exceed `LARGE_VALUE_LENGTH`. Their frame would depend on the sender's
+/// later entries, so its chunks would not resume as those of steps do.
+fn has_large_item(difference: &Difference, start: &SlotPosition) -> bool {
+    let long_boards = difference.clone().into_iter().filter(|(_, slots)| slots.len() > LARGE_VALUE_LENGTH);
+    let mut splitter = PieceSplitter::new(long_boards, start);
+    std::iter::from_fn(|| splitter.take_piece(1))
+        .any(|piece| piece.difference.iter().any(|(_, slots)| slots.len() > LARGE_VALUE_LENGTH))
 }
 
 /// The target, or a lower cut if the entries up to that are more than the requester should stage at once.

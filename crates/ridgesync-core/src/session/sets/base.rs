@@ -44,10 +44,19 @@ impl Baseline<DeviceCounts> {
         CacheKey::Baselines(peer).load_value(store).unwrap_or_default()
     }
 
-    /// The delivery that makes this the latest baseline for `peer`, unless it is that already.
-    pub fn store(self, store: &dyn StoreReader, peer: DeviceId) -> Option<Delivery> {
+    /// The delivery that makes this the latest baseline for `peer`, unless it is that already. The baseline `proposed_id`
+    /// stays, since `peer` may have no later one.
+    pub fn store(
+        self,
+        store: &dyn StoreReader,
+        peer: DeviceId,
+        proposed_id: Option<u32>,
+    ) -> Option<Delivery> {
         let mut baselines = Self::load_all(store, peer);
         (baselines.first() != Some(&self)).then(|| {
+            if let Some(id) = proposed_id {
+                baselines.sort_by_cached_key(|baseline| baseline.compute_id() != id);
+            }
             baselines.insert(0, self);
             baselines.truncate(BASELINE_COUNT);
             CacheKey::Baselines(peer).store_value(&baselines)
@@ -83,6 +92,11 @@ impl Proposer {
         let is_summarized =
             cut.count_ranges() >= known.count_ranges() + state.volatile.tuning.min_summary_writer_count;
         Self { baseline, cut: if is_summarized { cut } else { known }, mismatch_count: 0 }
+    }
+
+    /// The device for which the listener is to have stored the proposed baseline.
+    pub fn get_baseline_owner(&self) -> Option<DeviceId> {
+        self.baseline.as_ref().map(|(owner, _)| *owner)
     }
 
     /// The message, and the sets that the tables start with if it is accepted.

@@ -1,0 +1,92 @@
+//! Every short window stores progress, whatever preceded it.
+
+use ridgesync_core::{DeviceId, ProtocolPath, Replica, ReplicaConfig};
+use serde_json::json;
+
+use crate::fleet::Fleet;
+use crate::links::Network;
+
+const ARCHIVE: usize = 0;
+const TABLET: usize = 1;
+const WINDOW_BYTES: usize = 8_000;
+
+/// Commits about three windows of entries on board A.
+fn create_tasks(fleet: &mut Fleet, device: usize, prefix: &str) {
+    (0..200).for_each(|index| fleet.create_large_item(device, 'A', &format!("{prefix}-{index}"), 1, 200));
+}
+
+/// The tablet restarts before each window.
+fn assert_converges_in_windows(network: &mut Network, window_count: usize) {
+    for _ in 0..window_count {
+        network.fleet.restart(TABLET);
+        network.hubs[TABLET] = Default::default();
+        network.interrupt_meeting([TABLET, ARCHIVE], WINDOW_BYTES);
+    }
+    assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+}
+
+#[test]
+fn interrupted_downloads_do_not_displace_the_baseline_of_the_dialer() {
+    let mut network = Network::new(Fleet::new(&["*", "A"]), ARCHIVE);
+    network.meet_archive(TABLET);
+    for prefix in ["first", "second", "third"] {
+        create_tasks(&mut network.fleet, ARCHIVE, prefix);
+        network.interrupt_meeting([TABLET, ARCHIVE], WINDOW_BYTES);
+    }
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::BaselineUnknown), 0);
+}
+
+#[test]
+fn an_upload_reaches_an_archive_that_has_lost_the_baseline_and_the_causal_past() {
+    let mut network = Network::new(Fleet::new(&["*", "A"]), ARCHIVE);
+    network.meet_archive(TABLET);
+    network.fleet.replicas[ARCHIVE] = network.fleet.open_replica(ARCHIVE, true, Default::default());
+    create_tasks(&mut network.fleet, TABLET, "report");
+    assert_converges_in_windows(&mut network, 10);
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::BaselineUnknown), 1);
+}
+
+/// Each of the tablet's catch-ups from one of `archives` is a state transfer, unless something forbids that.
+fn allow_transfers(fleet: &mut Fleet, archives: &[usize]) {
+    fleet.tuning.min_transfer_gain_bits = 0;
+    archives.iter().for_each(|&archive| fleet.restart(archive));
+    let config = ReplicaConfig::new(DeviceId(TABLET as u32), false, 99);
+    let store = fleet.replicas[TABLET].store().clone();
+    fleet.replicas[TABLET] =
+        Replica::open(ReplicaConfig { min_coalesced_count: Some(1), ..config }, store).unwrap();
+}
+
+#[test]
+fn an_item_that_many_small_entries_have_made_large_arrives_in_short_windows() {
+    let (mut fleet, author) = (Fleet::new(&["*", "A", "A"]), 2);
+    allow_transfers(&mut fleet, &[ARCHIVE]);
+    for index in 0..60 {
+        let text = fleet.describe_large_item('A', "supply", 1, 1_000)["fields"]["0"].clone();
+        let (board, fields) = (fleet.boards[&'A'], json!({index.to_string(): text}));
+        fleet.commit(author, json!([{"op": "set", "board": board, "item": "supply", "fields": fields}]));
+    }
+    let mut network = Network::new(fleet, ARCHIVE);
+    for index in 0..10 {
+        network.fleet.create_large_item(author, 'A', &index.to_string(), 1, 100);
+        network.fleet.run_meeting(author, ARCHIVE, false);
+        network.interrupt_meeting([TABLET, ARCHIVE], WINDOW_BYTES);
+    }
+    assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+}
+
+#[test]
+fn a_transfer_that_is_overtaken_once_a_day_gives_way_to_steps() {
+    let (mut fleet, author, mate) = (Fleet::new(&["*", "A", "A", "A"]), 2, 3);
+    allow_transfers(&mut fleet, &[ARCHIVE]);
+    create_tasks(&mut fleet, author, "order");
+    fleet.run_meeting(author, ARCHIVE, false);
+    let mut network = Network::new(fleet, ARCHIVE);
+    for _ in 0..6 {
+        let dot = network.fleet.add(mate, "A");
+        network.fleet.copy_entry(dot, mate, ARCHIVE);
+        network.interrupt_meeting([TABLET, ARCHIVE], 2 * WINDOW_BYTES);
+        network.fleet.copy_entry(dot, mate, TABLET);
+        network.fleet.pass_day();
+    }
+    assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+}
