@@ -1,4 +1,5 @@
-"""Expected: a damaged tablet without free space starts, shows its intact transactions and accepts a write (S11, S17, B6).
+"""Expected: a damaged tablet without free space starts, shows its intact transactions and accepts a write (S11, S17,
+B6).
 0.4.0: the old store keeps its reserve and its space, so the new one does not fit.
 """
 

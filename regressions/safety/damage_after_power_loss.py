@@ -1,5 +1,7 @@
-"""Expected: one damaged file loses no acknowledged transaction, also before the first start after a power loss (S12, B1).
-0.4.0: neither the mirror nor `commit-count` is synced, so the draws are gone, and damage to the log is not even noticed.
+"""Expected: one damaged file loses no acknowledged transaction, also before the first start after a power loss (S12,
+B1).
+0.4.0: neither the mirror nor `commit-count` is synced, so the draws are gone, and damage to the log is not even
+noticed.
 """
 
 import signal

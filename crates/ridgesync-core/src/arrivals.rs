@@ -50,7 +50,7 @@ pub(crate) fn record_arrivals(
     if added.is_empty() {
         return Ok(());
     }
-    if CacheKey::HasArrivals.load_value::<bool>(store).is_none() {
+    if !load_row::<bool>(store, CacheKey::HasArrivals)? {
         store_row(store, CacheKey::HasArrivals, &true)?;
         record_dots(store, previous, Arrival { entry_count: previous.count_dots(), wall_s })?;
     }
@@ -100,8 +100,11 @@ fn append_records(
     store_row(store, CacheKey::ArrivalTail(device), &tail)
 }
 
-/// A damaged row reads as empty, which leaves its entries without an arrival.
-fn load_row<T: DeserializeOwned + Default>(store: &dyn StoreReader, key: CacheKey) -> Result<T, StoreError> {
+/// A damaged row reads as empty, which leaves its entries without an arrival. A failed read is an error.
+pub(crate) fn load_row<T: DeserializeOwned + Default>(
+    store: &dyn StoreReader,
+    key: CacheKey,
+) -> Result<T, StoreError> {
     let Some(bytes) = store.get_value(Table::Baselines, &key.to_bytes())? else { return Ok(T::default()) };
     postcard::from_bytes(&bytes).map_err(crate::store::describe_damage)
 }

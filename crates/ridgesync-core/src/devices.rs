@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::arrivals::find_arrival;
+use crate::arrivals::{find_arrival, load_row};
 use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::state::{Age, Profile, Report};
@@ -123,7 +123,12 @@ impl View {
         let Some(touched) = touched else { return Ok(None) };
         let (arrival, mut holders) = (find_arrival(store, transaction)?, Holders::default());
         for (&device, stored) in state.reports.iter().filter(|(device, _)| !self.is_revoked(**device)) {
-            let boards: BoardSet = CacheKey::ReportedBoards(device).load_value(store).unwrap_or_default();
+            let boards: BoardSet = load_row(store, CacheKey::ReportedBoards(device))?;
+            // The row is damaged, so the device may store any board until its next report.
+            if stored.profile.as_ref().is_some_and(|profile| profile.board_count != boards.len() as u64) {
+                holders.unconfirmed.push(device);
+                continue;
+            }
             if boards.intersection(&touched).is_empty() {
                 continue;
             }

@@ -158,15 +158,16 @@ impl View {
         if state.applied_write_offs.contains(dot) {
             return self.get_transaction_state(derive_reissued_dot(dot));
         }
-        (dot.writer.device() == state.device && state.visible.contains(dot)).then(|| {
-            if state.archived.contains(dot) {
-                TransactionState::Archived
-            } else if state.collect_unforwarded().contains(dot) {
-                TransactionState::Saved
-            } else {
-                TransactionState::Forwarded
-            }
-        })
+        (dot.writer.device() == state.device && (state.visible.contains(dot) || state.whole.contains(dot)))
+            .then(|| {
+                if state.archived.contains(dot) {
+                    TransactionState::Archived
+                } else if state.collect_unforwarded().contains(dot) {
+                    TransactionState::Saved
+                } else {
+                    TransactionState::Forwarded
+                }
+            })
     }
 
     /// The operator's notices that have reached this device.

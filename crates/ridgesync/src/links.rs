@@ -1,6 +1,6 @@
 //! The bytes of each link and day, and the daily quota of the uplinks. See `docs/fleet-status.md`.
 //!
-//! Each UTC day is one JSON file in `links/` of the data directory. One that cannot be read counts as empty.
+//! Each UTC day is one JSON file in `links/` of the data directory. One that is damaged counts as empty.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -58,6 +58,8 @@ pub(crate) struct LinkLog {
 struct Today {
     /// Days since 1970.
     index: u64,
+    /// Whether `ended` includes the day's file. Until then, the file is not replaced.
+    is_loaded: bool,
     /// The sessions that have ended, with one element per link.
     ended: Vec<LinkUsage>,
     /// By session id: the session's counts at the start of the day, and at present. Its link is measured while it
@@ -97,18 +99,25 @@ impl LinkLog {
     }
 
     /// The days with traffic among the last `day_count`, the latest first.
-    pub fn list_days(&self, day_count: u64, now_s: u64) -> Vec<LinkDay> {
-        let (last_index, today) = (now_s / DAY_S, self.lock_day(now_s).list_links());
-        let earlier = (1..day_count)
-            .map_while(|age| last_index.checked_sub(age))
-            .map(|index| (index, self.read_day(index)));
-        let days = [(last_index, today)].into_iter().chain(earlier).filter(|(_, links)| !links.is_empty());
-        days.map(|(index, links)| LinkDay { start_s: index * DAY_S, links }).collect()
+    pub fn list_days(&self, day_count: u64, now_s: u64) -> io::Result<Vec<LinkDay>> {
+        let mut today = self.lock_day(now_s);
+        self.load_day(&mut today)?;
+        let last_index = today.index;
+        let mut days = vec![LinkDay { start_s: last_index * DAY_S, links: today.list_links() }];
+        drop(today);
+        for index in (1..day_count).map_while(|age| last_index.checked_sub(age)) {
+            days.push(LinkDay { start_s: index * DAY_S, links: self.read_day(index)? });
+        }
+        days.retain(|day| !day.links.is_empty());
+        Ok(days)
     }
 
     /// Writes the counts of the day on which they last changed. Sessions do not wait for the disk sync.
     pub fn save(&self) {
-        let today = self.today.lock();
+        let mut today = self.today.lock();
+        if self.load_day(&mut today).is_err() {
+            return;
+        }
         let (index, links, file_lock) = (today.index, today.list_links(), self.file_lock.lock());
         drop(today);
         self.write_day(index, &links, file_lock);
@@ -119,19 +128,33 @@ impl LinkLog {
     fn lock_day(&self, now_s: u64) -> MutexGuard<'_, Today> {
         let (mut today, index) = (self.today.lock(), now_s / DAY_S);
         if today.index != index {
-            self.write_day(today.index, &today.list_links(), self.file_lock.lock());
-            (today.index, today.ended) = (index, self.read_day(index));
+            if self.load_day(&mut today).is_ok() {
+                self.write_day(today.index, &today.list_links(), self.file_lock.lock());
+            }
+            (today.index, today.is_loaded, today.ended) = (index, false, Vec::new());
             today
                 .open
                 .values_mut()
                 .for_each(|(start, usage)| *start = (usage.bytes_sent, usage.bytes_received));
         }
+        // The next call repeats a failed read.
+        let _ = self.load_day(&mut today);
         today
     }
 
-    fn read_day(&self, index: u64) -> Vec<LinkUsage> {
-        let content = fs::read(self.directory.join(index.to_string())).unwrap_or_default();
-        serde_json::from_slice(&content).unwrap_or_default()
+    fn load_day(&self, today: &mut Today) -> io::Result<()> {
+        if !today.is_loaded {
+            self.read_day(today.index)?.into_iter().for_each(|usage| add_usage(&mut today.ended, usage));
+            today.is_loaded = true;
+        }
+        Ok(())
+    }
+
+    fn read_day(&self, index: u64) -> io::Result<Vec<LinkUsage>> {
+        match fs::read(self.directory.join(index.to_string())) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+            content => Ok(serde_json::from_slice(&content?).unwrap_or_default()),
+        }
     }
 
     fn write_day(&self, index: u64, links: &[LinkUsage], _file_lock: MutexGuard<'_, ()>) {
@@ -211,6 +234,6 @@ mod tests {
             LinkDay { start_s: now_s + DAY_S, links: vec![create_usage(true, 30)] },
             LinkDay { start_s: now_s, links: vec![create_usage(true, 100), create_usage(false, 500)] },
         ];
-        assert_eq!(LinkLog::new(directory.path(), None).list_days(7, now_s + DAY_S), expected);
+        assert_eq!(LinkLog::new(directory.path(), None).list_days(7, now_s + DAY_S).unwrap(), expected);
     }
 }

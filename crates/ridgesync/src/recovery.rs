@@ -23,10 +23,13 @@ const QUARANTINE_DIRECTORY_NAME: &str = "quarantine";
 const BATCH_LENGTH: usize = 4 << 20;
 const FULL_DISK_BATCH_LENGTH: usize = 128 << 10;
 
-/// The request outcomes that are written in one commit.
-const REQUEST_BATCH_COUNT: usize = 2_048;
+/// The key-value rows that are written in one commit.
+const ROW_BATCH_COUNT: usize = 2_048;
 
-type RequestRows = Vec<(Vec<u8>, Vec<u8>)>;
+/// Longer cached values are baselines and interrupted frames, whose loss costs only bytes.
+const MAX_SALVAGED_VALUE_LENGTH: usize = 32 << 10;
+
+type Rows = Vec<(Vec<u8>, Vec<u8>)>;
 
 /// Opens the replica of a stopped node, for work without a runtime or sockets.
 ///
@@ -114,17 +117,19 @@ pub(crate) fn rebuild_replica(
     };
     set_aside().map_err(Error::for_path("set aside", &store_path))?;
 
-    let (damaged_store, mut requests) = (DamagedStore::open(&salvage_path)?, RequestRows::new());
-    damaged_store.scan_table(Table::Requests as u8, |key, value| {
-        requests.push((key.to_vec(), value.to_vec()));
-        Ok(())
-    })?;
+    let damaged_store = DamagedStore::open(&salvage_path)?;
+    let requests = salvage_rows(&damaged_store, Table::Requests)?;
     let begin_recovery = |last_view| {
         remove_directory(&store_path).map_err(Error::for_path("remove", &store_path))?;
         let store = DiskStore::open_locked(lock.clone(), config.device)?;
         Ok::<_, Error>(Recovery::begin(store, config, last_view, &requests, now)?)
     };
     let result = begin_recovery(last_view).and_then(|mut recovery| {
+        // The reported boards and the arrivals describe the state of `last_view`.
+        if last_view.is_some() {
+            recovery
+                .add_rows(Table::Baselines, borrow_rows(&salvage_rows(&damaged_store, Table::Baselines)?))?;
+        }
         damaged_store.scan_entries(|entries| recovery.add_entries(entries))?;
         Ok(recovery.finish()?)
     });
@@ -185,7 +190,7 @@ fn open_intact(
     }
     tracing::error!("the write-ahead log is damaged; restoring local writes from the mirror");
     store.check_integrity()?;
-    Ok((Recovery::begin(store, config, None, &RequestRows::new(), now)?.finish()?, true))
+    Ok((Recovery::begin(store, config, None, &Rows::new(), now)?.finish()?, true))
 }
 
 /// A replica that is being filled from the mirror and from a damaged store. A restart repeats it until it has finished.
@@ -204,7 +209,7 @@ impl Recovery {
         store: DiskStore,
         config: &ReplicaConfig,
         last_view: Option<&View>,
-        salvaged_requests: &RequestRows,
+        salvaged_requests: &Rows,
         now: Time,
     ) -> Result<Self, StoreError> {
         let bytes = read_mirror(&store.directory_lock().path)?;
@@ -225,13 +230,21 @@ impl Recovery {
         let entries = mirror.copy_entries();
         // The mirror can lack the last commit of the damaged store.
         let mut requests = mirror.requests;
-        requests.extend(salvaged_requests.iter().map(|(key, value)| (&key[..], &value[..])));
-        for rows in Vec::from_iter(requests).chunks(REQUEST_BATCH_COUNT) {
-            commit_change(&mut recovery.replica, |replica| replica.store().restore_requests(rows))?;
-        }
+        requests.extend(borrow_rows(salvaged_requests));
+        recovery.add_rows(Table::Requests, requests)?;
         recovery.add_entries(entries)?;
         recovery.commit_batch()?;
         Ok(recovery)
+    }
+
+    fn add_rows<'a>(
+        &mut self,
+        table: Table,
+        rows: impl IntoIterator<Item = (&'a [u8], &'a [u8])>,
+    ) -> Result<(), StoreError> {
+        Vec::from_iter(rows).chunks(ROW_BATCH_COUNT).try_for_each(|rows| {
+            commit_change(&mut self.replica, |replica| replica.store().restore_rows(table, rows))
+        })
     }
 
     /// Adds the whole ones of `entries`. Trimmed ones mean nothing without their coverage, which lost rows void.
@@ -264,6 +277,19 @@ impl Recovery {
         self.replica.store().end_recovery();
         Ok(self.replica)
     }
+}
+
+fn salvage_rows(damaged_store: &DamagedStore, table: Table) -> Result<Rows, StoreError> {
+    let mut rows = Rows::new();
+    damaged_store.scan_table(table as u8, |key, value| {
+        rows.extend((value.len() <= MAX_SALVAGED_VALUE_LENGTH).then(|| (key.to_vec(), value.to_vec())));
+        Ok(())
+    })?;
+    Ok(rows)
+}
+
+fn borrow_rows(rows: &Rows) -> impl Iterator<Item = (&[u8], &[u8])> {
+    rows.iter().map(|(key, value)| (&key[..], &value[..]))
 }
 
 /// Stages `change` and flushes. On a full disk, does so again with the space of the reserve and the write-ahead log.

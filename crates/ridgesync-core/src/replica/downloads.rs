@@ -77,6 +77,12 @@ impl Downloads {
 }
 
 impl<S: Store> Replica<S> {
+    /// The monotonic time after `now` at which an open response times out, and [`Replica::advance`] may have work again.
+    pub fn find_download_deadline_ms(&self, now: Time) -> Option<u64> {
+        let deadlines_ms = self.downloads.open.values().map(|(_, deadline_ms)| *deadline_ms);
+        deadlines_ms.filter(|deadline_ms| now.monotonic_ms < *deadline_ms).min()
+    }
+
     /// Stages `piece` if it continues the staged transfer. Two sessions can deliver the same one.
     pub(super) fn stage_transfer_piece(
         &mut self,

@@ -4,10 +4,10 @@
 //! other entries it finds no fewer dependencies, and no more forwarded entries.
 
 use super::Replica;
-use crate::DotSet;
 use crate::board_set::{BoardFilter, Scope};
 use crate::state::Event;
 use crate::store::{Store, StoreError, Table};
+use crate::{BoardSet, DotSet};
 
 /// One call of [`Replica::drop_entries`] rewrites the blocks of about this many bytes of the log.
 const BATCH_BYTES: u64 = 1 << 20;
@@ -61,6 +61,18 @@ impl<S: Store> Replica<S> {
     /// Stages the removal of the peers' baselines and interrupted frames.
     pub fn drop_cached_values(&mut self) -> Result<(), StoreError> {
         self.run_staged(|replica| replica.store.clear_table(Table::Baselines))
+    }
+
+    /// Stages the removal of the boards and the snapshots that only other devices need.
+    pub fn drop_cached_boards(&mut self) -> Result<(), StoreError> {
+        self.run_staged(|replica| {
+            replica.drop_gateway_boards()?;
+            let staged = replica.state.collect_cached_boards();
+            replica.record(Event::SnapshotsDropped { staged, retained: BoardSet::default() })?;
+            replica.measured_update_count = None;
+            replica.measure_cached_boards();
+            Ok(())
+        })
     }
 
     /// Whether any data counts against the relay budget, so that [`Replica::release_space`] may free some.

@@ -1,6 +1,7 @@
 //! Stores the reports of other devices, and what has become of them.
 
 use super::Replica;
+use crate::arrivals::load_row;
 use crate::peer_cache::CacheKey;
 use crate::serialization::serialize;
 use crate::state::{Event, Profile, ProfileSummary, Report, StoredReport};
@@ -31,6 +32,9 @@ impl<S: Store> Replica<S> {
             archived_profile_hash: known.and_then(|known| known.archived_profile_hash),
             report,
         };
+        // If the row of the boards is damaged, the profile counts as missing, so that it is sent and stored again.
+        let stored_boards: BoardSet = load_row(&self.store, CacheKey::ReportedBoards(device))?;
+        stored.profile.take_if(|profile| profile.board_count != stored_boards.len() as u64);
         if let Some(Profile { name, release, boards }) = profile.filter(|_| !stored.has_profile()) {
             let (hash, board_count) = (stored.report.profile_hash, boards.len() as u64);
             stored.profile = Some(ProfileSummary { hash, name, release, board_count });

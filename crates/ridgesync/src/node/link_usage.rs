@@ -21,7 +21,8 @@ impl Node {
         }
         let host = self.0.network.host.clone();
         let read = move || host.links.list_days(day_count, host.clock.now().wall_s);
-        self.0.network.runtime.spawn_blocking(read).await.map_err(|_| Error::Panicked)
+        let result = self.0.network.runtime.spawn_blocking(read).await.map_err(|_| Error::Panicked)?;
+        result.map_err(|cause| Error::Io { action: "read the bytes per link".into(), cause })
     }
 }
 

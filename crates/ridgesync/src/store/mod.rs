@@ -83,9 +83,11 @@ impl DiskStore {
             .is_ok_and(|file| scan_sectors(&file))
     }
 
-    /// Like [`DiskStore::has_bad_sectors_in`], for this store.
+    /// Like [`DiskStore::has_bad_sectors_in`], for this store and its write-ahead log.
     pub(crate) fn has_bad_sectors(&self) -> bool {
+        let log_path = self.lock.path.join(STORE_DIRECTORY_NAME).join(LOG_FILE_NAME);
         scan_sectors(&self.writer.borrow().database_file)
+            || File::open(log_path).is_ok_and(|file| scan_sectors(&file))
     }
 
     /// Ends the write-ahead log of a store that is not open at its first bad sector. Returns whether it had one.
@@ -193,12 +195,12 @@ impl DiskStore {
         self.writer.borrow_mut().end_recovery();
     }
 
-    /// Stores rows of [`Table::Requests`] that a recovery has found, and commits. Nothing may be staged.
-    pub(crate) fn restore_requests(&self, rows: &[(&[u8], &[u8])]) -> Result<(), StoreError> {
+    /// Stores rows of `table` that a recovery has found, and commits. Nothing may be staged.
+    pub(crate) fn restore_rows(&self, table: Table, rows: &[(&[u8], &[u8])]) -> Result<(), StoreError> {
         self.write_and_commit(|connection, Contents { pair_digest, .. }| {
             for &(key, value) in rows {
-                if pairs::get_value(connection, Table::Requests as u8, key)?.as_deref() != Some(value) {
-                    pairs::put_value(connection, pair_digest, Table::Requests as u8, key, Some(value))?;
+                if pairs::get_value(connection, table as u8, key)?.as_deref() != Some(value) {
+                    pairs::put_value(connection, pair_digest, table as u8, key, Some(value))?;
                 }
             }
             Ok(())

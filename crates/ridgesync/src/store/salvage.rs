@@ -9,12 +9,13 @@ use ridgesync_core::store::StoreError;
 use ridgesync_core::{Entry, EntryRef};
 use rusqlite::{Connection, OptionalExtension, Row};
 
+use super::bad_sectors::truncate_at_bad_sector;
 use super::block::Block;
 use super::database::{build_first_page, connect_salvager, get_blob};
 use super::error::{DiskError, DiskResult};
 use super::recent::CommitRecord;
 use super::run::decode_run;
-use super::{DATABASE_FILE_NAME, RESERVE_FILE_NAME, pairs, scan_sectors};
+use super::{DATABASE_FILE_NAME, LOG_FILE_NAME, RESERVE_FILE_NAME, pairs, scan_sectors};
 use crate::files::open_private_file;
 
 /// How often a read is tried before its error counts.
@@ -32,6 +33,7 @@ impl DamagedStore {
     /// Frees the reserve, and replaces the header and the schema, so that damage to them hides no row.
     pub(crate) fn open(store_directory: &Path) -> Result<Self, StoreError> {
         let _ = fs::remove_file(store_directory.join(RESERVE_FILE_NAME));
+        let _ = truncate_at_bad_sector(&store_directory.join(LOG_FILE_NAME));
         let path = store_directory.join(DATABASE_FILE_NAME);
         let mut file = open_private_file(&path).map_err(DiskError::from)?;
         if let Err(error) = file.write_all(&build_first_page()?)

@@ -91,6 +91,7 @@ impl EventLoop {
         }
         // The rest takes a save point, whose boards go first.
         if self.replica().has_relay_data() {
+            self.replica().drop_cached_boards()?;
             let mut next_board = Some(BoardId(0));
             while let Some(first_board) = next_board {
                 next_board = self.replica().save_boards(first_board)?;

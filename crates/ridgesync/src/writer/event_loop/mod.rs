@@ -62,6 +62,8 @@ pub(super) struct EventLoop {
     next_saved_board: Option<BoardId>,
     mirror_verifier: Option<MirrorVerifier>,
     needs_advance: bool,
+    /// The monotonic time at which `needs_advance` is set again.
+    advance_deadline_ms: Option<u64>,
     needs_merge: bool,
     is_stopping: bool,
     next_maintenance: Instant,
@@ -95,6 +97,7 @@ impl EventLoop {
             next_saved_board: Some(BoardId(0)),
             mirror_verifier,
             needs_advance: true,
+            advance_deadline_ms: None,
             needs_merge: false,
             is_stopping: false,
             next_maintenance: Instant::now() + FIRST_MAINTENANCE_DELAY,
@@ -142,6 +145,10 @@ impl EventLoop {
                 && self.reported_errors.is_empty())
             || !self.maintenance_requests.is_empty();
         let mut timeout = self.next_maintenance.saturating_duration_since(Instant::now());
+        if let Some(deadline_ms) = self.advance_deadline_ms {
+            timeout =
+                timeout.min(Duration::from_millis(deadline_ms.saturating_sub(self.clock.now().monotonic_ms)));
+        }
         if is_busy {
             timeout = Duration::ZERO;
         } else if self.store().is_full() {
@@ -166,6 +173,9 @@ impl EventLoop {
                 Request::Stop => self.is_stopping = true,
             }
         }
+        let now_ms = self.clock.now().monotonic_ms;
+        self.needs_advance |=
+            self.advance_deadline_ms.take_if(|deadline_ms| *deadline_ms <= now_ms).is_some();
         if Instant::now() >= self.next_maintenance {
             self.next_maintenance = Instant::now() + MAINTENANCE_INTERVAL;
             self.maintenance_requests.push(MaintenanceRequest { is_compaction: false, reply: None });
@@ -259,6 +269,7 @@ impl EventLoop {
             if !self.replica().advance(now)? {
                 self.flush()?;
                 self.needs_advance = false;
+                self.advance_deadline_ms = self.replica().find_download_deadline_ms(now);
                 self.staged_replies.drain(..).for_each(|reply| drop(reply.send(Ok(()))));
             }
         } else if !self.maintenance_requests.is_empty() {
