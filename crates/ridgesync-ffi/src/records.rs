@@ -29,6 +29,8 @@ pub struct HistoryChange {
     pub other_op_count: Count,
     pub lost: Vec<LostOperation>,
     pub is_loss_undetermined: bool,
+    #[uniffi(default)]
+    pub board_ops: Vec<Operation>,
 }
 
 /// A write that lost to one whose author had not seen it.

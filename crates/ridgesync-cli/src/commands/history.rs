@@ -53,7 +53,12 @@ enum HistoryCommand {
 
 pub fn print_history(arguments: HistoryArguments, client: &Client, output: Output) -> Result<()> {
     let load_names = |changes: &[HistoryChange]| {
-        Directory::load_boards(client, changes.iter().flat_map(|change| list_named_boards(&change.ops)))
+        Directory::load_boards(
+            client,
+            changes.iter().flat_map(|change| {
+                list_named_boards(&change.ops).chain(list_named_boards(&change.board_ops))
+            }),
+        )
     };
     let (continuation, is_complete) = match arguments.command {
         HistoryCommand::Item { item, board, limit, before, exact } => {
@@ -79,7 +84,9 @@ pub fn print_history(arguments: HistoryArguments, client: &Client, output: Outpu
         print_warning(&format!("there are more changes; repeat the command with {option}"));
     }
     if !is_complete {
-        print_warning("this device's log has only part of the history; an archive keeps all of it");
+        print_warning(
+            "this device's log has only part of the history; an archive keeps all that has reached it",
+        );
     }
     Ok(())
 }
@@ -91,7 +98,12 @@ fn format_changes(changes: &[HistoryChange], directory: &Directory) -> String {
         let device = change.device_name.clone().unwrap_or_else(|| format!("#{}", change.device.0));
         let mut header = [format_time(change.changed_at_s), device, change.transaction.to_string()];
         let losses = change.lost.iter().map(|lost| (&lost.op, format!("LOST to {}: ", lost.winner)));
-        for (operation, prefix) in change.ops.iter().map(|operation| (operation, String::new())).chain(losses)
+        for (operation, prefix) in change
+            .ops
+            .iter()
+            .chain(&change.board_ops)
+            .map(|operation| (operation, String::new()))
+            .chain(losses)
         {
             let ([time, device, transaction], (board, item)) =
                 (std::mem::take(&mut header), operation.target());
@@ -143,7 +155,9 @@ fn parse_time(text: &str) -> Result<u64> {
             .or_else(|_| parse_utc().or_else(|_| subtract_span()).map(|time| time.timestamp()))
             .ok()
     };
-    let time_s = text.parse().ok().or_else(|| Some(parse_timestamp()?.as_second().max(0).unsigned_abs()));
+    // A date comes first, since `20260801` is also a number.
+    let time_s =
+        parse_timestamp().map(|time| time.as_second().max(0).unsigned_abs()).or_else(|| text.parse().ok());
     time_s.context("expected a time such as 2026-08-01T14:00, a duration such as 48h, or Unix seconds")
 }
 
@@ -153,7 +167,7 @@ mod tests {
 
     #[test]
     fn times_are_utc_unless_they_have_an_offset() {
-        for text in ["86400", "1970-01-02", "1970-01-02T00:00", "1970-01-02T02:00+02:00"] {
+        for text in ["86400", "19700102", "1970-01-02", "1970-01-02T00:00", "1970-01-02T02:00+02:00"] {
             assert_eq!(parse_time(text).unwrap(), 86_400, "{text}");
         }
         assert!(parse_time("2d").unwrap() < parse_time("24h").unwrap());

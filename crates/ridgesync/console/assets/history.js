@@ -15,6 +15,7 @@ import { getDeviceName, getStatus } from "./status.js";
  * @property {string | null} device_name
  * @property {number} changed_at_s
  * @property {Operation[]} ops
+ * @property {Operation[]} [board_ops]
  * @property {Operation[]} other_ops
  * @property {number} other_op_count
  * @property {{op: Operation}[]} lost
@@ -65,7 +66,7 @@ export function createChangeList(subject, loadPage, cursor, exact = false) {
 
 /** @param {Change} change */
 export function listChangedBoards(change) {
-  return [...change.ops, ...change.other_ops].flatMap(({ board, to }) => [board, to]);
+  return [...change.ops, ...(change.board_ops ?? []), ...change.other_ops].flatMap(({ board, to }) => [board, to]);
 }
 
 /** Says what else the transaction of `change` did. @param {Change} change @param {BoardNamer} getBoardName */
@@ -80,7 +81,7 @@ function createChangeRow(change, subject, getBoardName) {
   /** @param {Operation} operation */
   const describe = (operation) => describeOperation(operation, subject, getBoardName);
   const details = [
-    ...change.ops.map(describe),
+    ...[...change.ops, ...(change.board_ops ?? [])].map(describe),
     ...change.lost.map(({ op }) => createParagraph(`Lost to a concurrent edit: ${describe(op)}`, "message warning")),
     change.is_loss_undetermined ? "It is not known whether a value lost to a concurrent edit." : "",
     describeOtherOperations(change, getBoardName),

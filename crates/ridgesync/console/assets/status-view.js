@@ -122,9 +122,9 @@ function createFailureRow({ address, code, message, since_s: sinceS }) {
   return createRow(address, [createParagraph(`${state} since ${formatAge(sinceS)}`, "message failure"), message]);
 }
 
-/** The high 32 bits of a transaction id's writer are the device. @param {string} transaction */
+/** Bits 32 to 55 of a transaction id's writer are the device. @param {string} transaction */
 function getAuthorName(transaction) {
-  return getDeviceName({ device: Number(BigInt(`0x${transaction.split("-")[0]}`) >> 32n) });
+  return getDeviceName({ device: Number(BigInt.asUintN(24, BigInt(`0x${transaction.split("-")[0]}`) >> 32n)) });
 }
 
 /** @param {string} title @param {HTMLElement[]} rows */

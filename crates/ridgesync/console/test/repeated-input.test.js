@@ -32,6 +32,8 @@ test("Enter after a submission does not open the form again", async (context) =>
   const { page, readCount } = await openCache(context);
   await page.getByRole("button", { name: "Draw" }).press("Enter");
   const dialog = await fillForm(page, { Amount: "2" });
+  // The key presses come before the page has replaced the row and its button.
+  await page.route("**/items?*", (route) => route.abort());
   await page.keyboard.press("Enter");
   await dialog.waitFor({ state: "detached" });
   await page.keyboard.press("Enter");

@@ -112,3 +112,15 @@ test("the notice of a sync ages, a live peer is connected, and a revoked device 
   await page.getByText("This device is revoked, so it cannot sync.").waitFor();
   assertClean();
 });
+
+test("Status names the author of a held-back edit", async (context) => {
+  const [dispatcher, engine] = await startDevices(context, "dispatcher", "engine-12");
+  const { id } = await engine.commit({ op: "create", board: await engine.createBoard("Engine 12"), item: "line" });
+  await engine.syncWith(dispatcher);
+  const { page } = await openConsole(context, dispatcher);
+  const status = await dispatcher.request("GET", "/v1/status");
+  const json = { ...status, blocked: [{ waiting: id, missing: id, since_s: status.now_s }] };
+  await page.route("**/v1/status?*", (route) => route.fulfill({ json }));
+  await tapButton(page, "Status");
+  await findRow(page, "Edit by engine-12").getByText(`Waits for edit ${id} by engine-12`).waitFor();
+});

@@ -28,6 +28,10 @@ pub(crate) fn read_device_changes(
     })?;
     cursors.sort();
     let (entries, next) = read_page(reader, &cursors, limit)?;
-    let changes = entries.iter().map(|entry| describe_entry(view, entry.as_ref(), |_, _| true).0).collect();
+    let mut changes =
+        Vec::from_iter(entries.iter().map(|entry| describe_entry(view, entry.as_ref(), |_, _| true).0));
+    for change in &mut changes {
+        change.board_ops = change.ops.extract_if(.., |operation| operation.target().1.is_empty()).collect();
+    }
     Ok(DeviceChanges { changes, next, is_complete: has_complete_log(view) })
 }

@@ -1,20 +1,22 @@
 //! The history of an item: one page of its changes.
 
+use ridgesync_core::items::Birth;
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, Entry, View};
 
 use super::causality::CausalSearch;
 use super::index::HistoryIndex;
 use super::lineage::Lineages;
-use super::losses::{ItemChange, mark_losses};
-use super::operations::hash_birth;
+use super::losses::{Coverage, mark_losses};
+use super::overrides::OverridingEntries;
+use super::registers::ItemChange;
 use super::scan::{has_complete_log, read_page};
-use super::types::{ItemHistory, ItemHistoryQuery};
+use super::types::{HistoryCursor, ItemHistory, ItemHistoryQuery};
 
 /// The reads of the log that one query spends on finding lost values, about 80 ms.
 const MAX_SEARCH_READ_COUNT: usize = 1200;
 
-/// The changes after a page among which the winners over its values are looked for.
+/// Without `exact`, the changes on each side of a page among which the winners over its values are looked for.
 const LOOKAHEAD_COUNT: usize = 200;
 
 /// Reads the history of every item that has had the id `query.id` on `board`, on all boards that it has visited.
@@ -35,15 +37,35 @@ pub(crate) fn read_item_history(
     earlier.reverse();
     let (mut entries, previous) = read_page(reader, earlier, limit)?;
     entries.reverse();
-    let (later_entries, next) = read_page(reader, later, LOOKAHEAD_COUNT)?;
-
     let describe = |entry: &Entry| ItemChange::new(view, entry.as_ref(), id, &lineages);
-    let mut changes: Vec<_> = entries.iter().chain(&later_entries).map(describe).collect();
+    let mut changes: Vec<_> = entries.iter().map(describe).collect();
+
+    let mut overriding = OverridingEntries::new(&changes);
+    // Returns whether it has read all of `cursors`.
+    let mut search_entries = |mut cursors: &[HistoryCursor]| -> Result<bool, StoreError> {
+        loop {
+            let (entries, last_read) = read_page(reader, cursors, LOOKAHEAD_COUNT)?;
+            entries.iter().for_each(|entry| overriding.observe_entry(entry, describe(entry)));
+            cursors = skip_cursors(cursors, last_read);
+            if cursors.is_empty() || !query.exact {
+                return Ok(cursors.is_empty());
+            }
+        }
+    };
+    let (has_earlier, has_later) = (search_entries(skip_cursors(earlier, previous))?, search_entries(later)?);
+    let first_key = entries.first().map(|entry| (entry.stamp, entry.dot));
+    let (before, after): (Vec<_>, Vec<_>) =
+        overriding.into_entries().partition(|entry| Some((entry.stamp, entry.dot)) < first_key);
+    changes.splice(..0, before.iter().map(describe));
+    changes.extend(after.iter().map(describe));
+
     let has_first =
         previous.is_none() && view.is_archive() && view.visible_cut().is_subset(view.whole_dots());
+    let coverage =
+        Coverage { page: before.len()..before.len() + entries.len(), has_first, has_earlier, has_later };
     let mut search = CausalSearch::new(reader, if query.exact { usize::MAX } else { MAX_SEARCH_READ_COUNT });
-    mark_losses(&mut changes, &lineages, entries.len(), has_first, next.is_none(), &mut search)?;
-    let changes = changes.into_iter().take(entries.len()).map(|change| change.change);
+    mark_losses(&mut changes, &lineages, &coverage, &mut search)?;
+    let changes = changes.drain(coverage.page).map(|change| change.change);
     Ok(ItemHistory {
         changes: changes.filter(|change| !change.ops.is_empty()).collect(),
         previous,
@@ -51,9 +73,14 @@ pub(crate) fn read_item_history(
     })
 }
 
-/// The id that slices have for the item that clients see as `id`, and the birth hashes of the items with that id which
+/// The rest of `cursors` after the call of [`read_page`] that returned `last_read`.
+fn skip_cursors(cursors: &[HistoryCursor], last_read: Option<HistoryCursor>) -> &[HistoryCursor] {
+    cursors.iter().position(|cursor| Some(*cursor) == last_read).map_or(&[], |index| &cursors[index + 1..])
+}
+
+/// The id that slices have for the item that clients see as `id`, and the births of the items with that id which
 /// are not meant. An id with a suffix names one item. One without names all that are not shown with a suffix.
-fn resolve_id<'a>(view: &View, board: BoardId, id: &'a str) -> (&'a [u8], Vec<u16>) {
+fn resolve_id<'a>(view: &View, board: BoardId, id: &'a str) -> (&'a [u8], Vec<Birth>) {
     let list_slots = |id: &str| {
         Vec::from_iter(
             view.boards().get(&board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes())),
@@ -69,5 +96,5 @@ fn resolve_id<'a>(view: &View, board: BoardId, id: &'a str) -> (&'a [u8], Vec<u1
     } else {
         slots.retain(|slot| slot.id() != id);
     }
-    (key_id.as_bytes(), slots.iter().map(|slot| hash_birth(slot.key().birth)).collect())
+    (key_id.as_bytes(), slots.iter().map(|slot| slot.key().birth).collect())
 }

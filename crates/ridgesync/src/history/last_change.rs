@@ -8,7 +8,7 @@ use ridgesync_core::{BoardId, Dot, DotSet, Stamp, View};
 
 use super::index::HistoryIndex;
 use super::lineage::Lineages;
-use super::operations::{hash_birth, list_edits, list_moved_fields};
+use super::operations::{list_edits, list_moved_fields};
 use super::scan::read_page;
 
 /// The entries that are read at once. The first usually decides.
@@ -38,7 +38,7 @@ pub(crate) fn find_last_change(
     };
     let data = slot.parse();
     let lineages = Lineages::find(view, reader, index, (board, data.id), &[])?;
-    let lineage = lineages.get_lineage((board, hash_birth(data.birth)));
+    let lineage = lineages.get_lineage((board, data.birth));
     let mut cursors = lineages.list_cursors(|other| Some(other) == lineage);
     cursors.reverse();
     let has_later_entries = |dot| -> Result<bool, StoreError> {
@@ -57,7 +57,7 @@ pub(crate) fn find_last_change(
         for entry in &entries {
             let edits = list_edits(entry.as_ref(), |board| view.boards().contains_key(&board));
             for (board, mut operation) in edits.filter(|(_, edit)| edit.item == data.id) {
-                if lineages.get_lineage((board, hash_birth(operation.birth))) != lineage {
+                if lineages.get_lineage((board, operation.birth)) != lineage {
                     continue;
                 }
                 // A task that a move has given a birth shows the edits from before that too.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use ridgesync_core::items::{Birth, Slot};
+use ridgesync_core::items::{Birth, ItemKey, Slot};
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, View};
 
@@ -14,19 +14,19 @@ use super::scan::collect_in_parallel;
 use super::segment::{PageCache, Segment};
 use super::types::HistoryCursor;
 
-/// A slot among those with one id: its board and its birth hash.
-pub(super) type SlotKey = (BoardId, u16);
+/// A slot among those with one id: its board and its birth.
+pub(super) type SlotKey = (BoardId, Birth);
 
-/// A *lineage* is the set of slots of one item, which its moves link. The birth hash of one of them names it.
+/// A *lineage* is the set of slots of one item, which its moves link. The birth of one of them names it.
 ///
 /// Births alone do not tell items apart: supplies on different boards and all items of releases before 0.4 have equal
 /// births, and a move can give such a task another.
 #[derive(Default)]
 pub(super) struct Lineages<'a> {
-    by_slot: BTreeMap<SlotKey, u16>,
-    postings: Vec<(u16, Posting)>,
+    by_slot: BTreeMap<SlotKey, Birth>,
+    postings: Vec<(Birth, Posting)>,
     /// The slots on active boards, with their lineages.
-    slots: Vec<(u16, &'a Slot)>,
+    slots: Vec<(Birth, &'a Slot)>,
 }
 
 impl<'a> Lineages<'a> {
@@ -36,7 +36,7 @@ impl<'a> Lineages<'a> {
         reader: &(dyn StoreReader + Sync),
         index: &HistoryIndex,
         (board, id): (BoardId, &[u8]),
-        excluded_births: &[u16],
+        excluded_births: &[Birth],
     ) -> Result<Self, StoreError> {
         loop {
             let contents = index.get_contents();
@@ -61,16 +61,21 @@ impl<'a> Lineages<'a> {
         }
     }
 
-    pub(super) fn get_lineage(&self, slot: SlotKey) -> Option<u16> {
+    pub(super) fn get_lineage(&self, slot: SlotKey) -> Option<Birth> {
         self.by_slot.get(&slot).copied()
     }
 
-    pub(super) fn list_slots(&self, lineage: u16) -> impl Iterator<Item = &'a Slot> {
+    pub(super) fn list_slots(&self, lineage: Birth) -> impl Iterator<Item = &'a Slot> {
         self.slots.iter().filter(move |(other, _)| *other == lineage).map(|(_, slot)| *slot)
     }
 
+    /// The slot that shows the item of `lineage`, or lists it as pending.
+    pub(super) fn find_located_slot(&self, lineage: Birth) -> Option<&'a Slot> {
+        self.list_slots(lineage).find(|slot| slot.is_located())
+    }
+
     /// The entries of the lineages that satisfy `is_selected`, ascending.
-    pub(super) fn list_cursors(&self, is_selected: impl Fn(u16) -> bool) -> Vec<HistoryCursor> {
+    pub(super) fn list_cursors(&self, is_selected: impl Fn(Birth) -> bool) -> Vec<HistoryCursor> {
         let postings = self.postings.iter().filter(|(lineage, _)| is_selected(*lineage));
         let mut cursors =
             Vec::from_iter(postings.map(|&(_, Posting { stamp, dot, .. })| HistoryCursor { stamp, dot }));
@@ -85,7 +90,7 @@ impl<'a> Lineages<'a> {
         segments: &[Arc<Segment>],
         unindexed: &[Posting],
         (first_board, id): (BoardId, &[u8]),
-        excluded_births: &[u16],
+        excluded_births: &[Birth],
     ) -> Result<Self, Arc<Segment>> {
         let mut caches = vec![PageCache::new(); segments.len()];
         let mut read_postings = |board: BoardId| -> Result<_, Arc<Segment>> {
@@ -103,37 +108,41 @@ impl<'a> Lineages<'a> {
             }
             Ok(by_birth)
         };
-        let index_slots = |board: BoardId| {
-            let slots = view.boards().get(&board).into_iter().flat_map(|state| state.slots_with_id(id));
-            let mut by_birth = BTreeMap::<_, Vec<_>>::new();
-            slots.for_each(|slot| by_birth.entry(hash_birth(slot.key().birth)).or_default().push(slot));
-            by_birth
+        let list_births = |board: BoardId| {
+            view.boards()
+                .get(&board)
+                .into_iter()
+                .flat_map(|state| state.slots_with_id(id))
+                .map(|slot| slot.key().birth)
         };
-        let unknown_birth = hash_birth(Birth::Unknown);
-        let (mut lineages, mut boards) = (Self::default(), BTreeMap::new());
-        for lineage in index_slots(first_board).into_keys().filter(|hash| !excluded_births.contains(hash)) {
+        let (mut lineages, mut postings_by_board) = (Self::default(), BTreeMap::new());
+        for lineage in list_births(first_board).filter(|birth| !excluded_births.contains(birth)) {
             let mut pending = vec![(first_board, lineage)];
-            while let Some(key @ (board, birth_hash)) = pending.pop() {
+            while let Some(key @ (board, birth)) = pending.pop() {
                 if lineages.by_slot.contains_key(&key) {
                     continue;
                 }
                 lineages.by_slot.insert(key, lineage);
-                let (postings, slots) = match boards.get_mut(&board) {
-                    Some(content) => content,
-                    None => boards.entry(board).or_insert((read_postings(board)?, index_slots(board))),
+                let postings = match postings_by_board.get(&board) {
+                    Some(postings) => postings,
+                    None => postings_by_board.entry(board).or_insert(read_postings(board)?),
                 };
-                for posting in postings.remove(&birth_hash).unwrap_or_default() {
+                // After a collision of birth hashes, a posting names an entry that has no edit of the lineage.
+                for &posting in postings.get(&hash_birth(birth)).into_iter().flatten() {
                     lineages.postings.push((lineage, posting));
-                    pending.push((posting.linked_board, birth_hash));
+                    pending.push((posting.linked_board, birth));
                 }
-                let is_successor = |slot: &&Slot| slot.key().birth.is_successor_on(board);
-                let own_slots = slots.get(&birth_hash).map_or(&[][..], Vec::as_slice);
-                lineages.slots.extend(own_slots.iter().map(|slot| (lineage, *slot)));
-                if own_slots.iter().any(is_successor) {
-                    pending.push((board, unknown_birth));
-                } else if birth_hash == unknown_birth {
-                    let successors = slots.iter().filter(|(_, slots)| slots.iter().any(is_successor));
-                    pending.extend(successors.map(|(hash, _)| (board, *hash)));
+                let slot =
+                    view.boards().get(&board).and_then(|state| state.get_slot_by_key(ItemKey { id, birth }));
+                lineages.slots.extend(slot.map(|slot| (lineage, slot)));
+                if birth.is_successor_on(board) {
+                    pending.push((board, Birth::Unknown));
+                } else if birth == Birth::Unknown {
+                    pending.extend(
+                        list_births(board)
+                            .filter(|birth| birth.is_successor_on(board))
+                            .map(|birth| (board, birth)),
+                    );
                 }
             }
         }

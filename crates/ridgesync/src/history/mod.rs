@@ -14,7 +14,9 @@ mod lineage;
 mod losses;
 mod moves;
 mod operations;
+mod overrides;
 mod posting;
+mod registers;
 mod scan;
 mod segment;
 #[cfg(test)]

@@ -8,9 +8,7 @@ use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, DotSet, EntryRef, Stamp, View};
 
 use super::index::HistoryIndex;
-use super::operations::{
-    build_change, copy_text, hash_birth, list_edits, list_moved_fields, list_operations,
-};
+use super::operations::{build_change, copy_text, list_edits, list_moved_fields, list_operations};
 use super::posting::hash_id;
 use super::scan::collect_in_parallel;
 use super::segment::{PageCache, Segment};
@@ -104,7 +102,7 @@ fn push_causes(
     let (mut indexes_by_slot, mut titles) = (HashMap::new(), HashMap::new());
     for (board, edit) in list_edits(entry, |board| view.boards().contains_key(&board)) {
         if let Some(index) = find_index(board, &edit) {
-            indexes_by_slot.insert((edit.item, (board, hash_birth(edit.birth))), index);
+            indexes_by_slot.insert((edit.item, (board, edit.birth)), index);
             titles.extend(find_title(list_moved_fields(&edit)).map(|title| (index, title)));
         }
     }

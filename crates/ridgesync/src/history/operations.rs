@@ -11,7 +11,7 @@ use super::lineage::SlotKey;
 use super::types::{HistoryChange, MAX_OTHER_OPERATION_COUNT};
 
 /// The source board of each move of one entry, by destination, item id and birth.
-pub(super) type MoveSources<'a> = HashMap<(BoardId, &'a [u8], u16), BoardId>;
+pub(super) type MoveSources<'a> = HashMap<(BoardId, &'a [u8], Birth), BoardId>;
 
 /// The names of the board properties that hold the fingerprints of a closing start with this.
 const FINGERPRINTS_PREFIX: &[u8] = b"closed items ";
@@ -24,7 +24,13 @@ pub(super) fn list_edits<'a>(
     let slices = entry.slices().filter(move |(board, _)| is_board_selected(*board));
     let operations =
         slices.flat_map(|(board, slice)| parse_slice(slice).map(move |operation| (board, operation)));
-    operations.filter(|(_, operation)| !operation.effect.is_maintenance())
+    operations.filter(|(_, operation)| !operation.effect.is_maintenance() && !is_substitute_create(operation))
+}
+
+/// Whether an archive wrote `operation` in place of a written-off create. Its stamp is below that of any clock.
+fn is_substitute_create(operation: &SliceOperation<'_>) -> bool {
+    matches!(operation.effect, Effect::Create { .. })
+        && operation.time.is_some_and(|time| time.stamp.seconds() == 0 && time.wall_s > 0)
 }
 
 pub(super) fn hash_birth(birth: Birth) -> u16 {
@@ -46,17 +52,16 @@ pub(super) fn find_linked_board<'a>(
 ) -> Option<BoardId> {
     let list_sources = || {
         let sources = list_edits(entry, |_| true).filter_map(|(source, operation)| match operation.effect {
-            Effect::MoveOut { to, .. } => Some(((to, operation.item, hash_birth(operation.birth)), source)),
+            Effect::MoveOut { to, .. } => Some(((to, operation.item, operation.birth), source)),
             _ => None,
         });
         sources.collect()
     };
     match operation.effect {
         Effect::MoveOut { to, .. } => Some(to),
-        Effect::MoveIn { .. } => sources
-            .get_or_insert_with(list_sources)
-            .get(&(board, operation.item, hash_birth(operation.birth)))
-            .copied(),
+        Effect::MoveIn { .. } => {
+            sources.get_or_insert_with(list_sources).get(&(board, operation.item, operation.birth)).copied()
+        }
         _ => None,
     }
 }
@@ -95,7 +100,7 @@ pub(super) fn list_operations(
         if !is_omitted {
             let output = if is_selected(board, &operation) { &mut ops } else { &mut other_ops };
             push_operations(entry, board, linked_board, &operation, output);
-            slots.resize_with(ops.count, || (board, hash_birth(operation.birth)));
+            slots.resize_with(ops.count, || (board, operation.birth));
         }
     }
     (ops.operations.into_iter().zip(slots).collect(), other_ops)
@@ -132,6 +137,7 @@ pub(super) fn build_change(
         device_name: None,
         changed_at_s: find_wall_s(entry),
         ops,
+        board_ops: Vec::new(),
         other_ops,
         other_op_count,
         lost: Vec::new(),

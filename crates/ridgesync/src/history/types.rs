@@ -92,9 +92,14 @@ pub struct HistoryChange {
     pub device_name: Option<String>,
     /// When it was written, in Unix seconds.
     pub changed_at_s: u64,
-    /// The operations on the item. Among a device's changes, all operations.
+    /// The operations on the item. Among a device's changes, those on all items.
     #[schema(value_type = Vec<schemas::Operation>)]
     pub ops: Vec<Operation>,
+    /// Among a device's changes, each `set` of a board's own properties, whose `item` is empty: `name`, `closed`, or
+    /// `accepted` and a conflict's id. Absent if there are none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<schemas::Operation>)]
+    pub board_ops: Vec<Operation>,
     /// The first 20 operations on other items.
     #[schema(value_type = Vec<schemas::Operation>)]
     pub other_ops: Vec<Operation>,

@@ -50,5 +50,5 @@ fn the_change_that_closes_a_board_has_no_internal_fields() {
     let board = archive.create_sample_board();
     archive.send(&format!("PATCH /v1/boards/{board}"), json!({"name": "B", "closed": true}));
     let page = archive.send("GET /v1/devices/archive/changes", "").parse_json();
-    assert_eq!(page["changes"][1]["ops"][0]["fields"], json!({"name": "B", "closed": true}));
+    assert_eq!(page["changes"][1]["board_ops"][0]["fields"], json!({"name": "B", "closed": true}));
 }

@@ -1,0 +1,65 @@
+//! Selects, among the entries outside a page of history, the few that decide which writes of the page lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ridgesync_core::items::Birth;
+use ridgesync_core::{Entry, Stamp};
+
+use super::registers::{ItemChange, Register, collect_registers};
+
+/// Why an entry is selected. Of the entries with one reason, one is kept.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Reason {
+    /// It has the next write of the register after the page's write with this stamp.
+    NextWrite((Birth, Register), Stamp),
+    /// It has the last delete of the lineage, or with `false` its last create or move.
+    LastLocation(Birth, bool),
+}
+
+pub(super) struct OverridingEntries {
+    page_stamps: BTreeMap<(Birth, Register), BTreeSet<Stamp>>,
+    /// Each with the stamp that it writes.
+    by_reason: BTreeMap<Reason, (Stamp, Entry)>,
+    /// Those that write a register with the same stamp as the page.
+    ties: Vec<Entry>,
+}
+
+impl OverridingEntries {
+    pub(super) fn new(page: &[ItemChange]) -> Self {
+        let page_stamps = collect_registers(page).into_iter().map(|(key, writes)| {
+            (key, writes.iter().map(|write| page[write.change_index].write_stamp).collect())
+        });
+        Self { page_stamps: page_stamps.collect(), by_reason: BTreeMap::new(), ties: Vec::new() }
+    }
+
+    /// Considers `entry`, which `change` describes.
+    pub(super) fn observe_entry(&mut self, entry: &Entry, change: ItemChange) {
+        let stamp = change.write_stamp;
+        let mut select_entry = |reason, is_better: fn(&Stamp, &Stamp) -> bool| {
+            if self.by_reason.get(&reason).is_none_or(|(other, _)| is_better(&stamp, other)) {
+                self.by_reason.insert(reason, (stamp, entry.clone()));
+            }
+        };
+        for (key, writes) in collect_registers(&[change]) {
+            if key.1 == Register::Location {
+                select_entry(
+                    Reason::LastLocation(key.0, writes.iter().any(|write| write.value.is_none())),
+                    Stamp::gt,
+                );
+            }
+            match self.page_stamps.get(&key).and_then(|stamps| stamps.range(..=stamp).next_back()) {
+                Some(&page_stamp) if page_stamp < stamp => {
+                    select_entry(Reason::NextWrite(key, page_stamp), Stamp::lt)
+                }
+                Some(_) => self.ties.push(entry.clone()),
+                None => {}
+            }
+        }
+    }
+
+    /// The selected entries, ascending by stamp.
+    pub(super) fn into_entries(self) -> impl Iterator<Item = Entry> {
+        let entries = self.by_reason.into_values().map(|(_, entry)| entry).chain(self.ties);
+        BTreeMap::from_iter(entries.map(|entry| ((entry.stamp, entry.dot), entry))).into_values()
+    }
+}
