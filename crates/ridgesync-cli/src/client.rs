@@ -20,6 +20,9 @@ pub struct WithClient<A: clap::Args> {
 #[derive(clap::Args)]
 #[command(next_help_heading = "Common options")]
 pub struct ClientOptions {
+    // It comes first, since parsing a field removes its value and source from the matches.
+    #[command(flatten)]
+    overridden: OverriddenVariables,
     /// The data directory of a running node, which holds its API address and token
     #[arg(long = "data-dir", value_name = "DIR", global = true, env = "RIDGESYNC_DATA_DIR")]
     data_directory: Option<PathBuf>,
@@ -33,6 +36,34 @@ pub struct ClientOptions {
     output: Output,
 }
 
+/// Which of `RIDGESYNC_API` and `RIDGESYNC_TOKEN` yield to a `--data-dir` flag, since they may name another node.
+struct OverriddenVariables {
+    api_address: bool,
+    token: bool,
+}
+
+impl clap::FromArgMatches for OverriddenVariables {
+    fn from_arg_matches(matches: &clap::ArgMatches) -> Result<Self, clap::Error> {
+        let is_flag = |id| matches.value_source(id) == Some(clap::parser::ValueSource::CommandLine);
+        let is_overridden = |id| is_flag("data_directory") && !is_flag(id);
+        Ok(Self { api_address: is_overridden("api_address"), token: is_overridden("token") })
+    }
+
+    fn update_from_arg_matches(&mut self, matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+        Self::from_arg_matches(matches).map(|updated| *self = updated)
+    }
+}
+
+impl clap::Args for OverriddenVariables {
+    fn augment_args(command: clap::Command) -> clap::Command {
+        command
+    }
+
+    fn augment_args_for_update(command: clap::Command) -> clap::Command {
+        command
+    }
+}
+
 impl<A: clap::Args> WithClient<A> {
     /// Runs `command` with its arguments and a client.
     pub fn run(self, command: impl FnOnce(A, &Client, Output) -> Result<()>) -> Result<()> {
@@ -43,7 +74,9 @@ impl<A: clap::Args> WithClient<A> {
 impl ClientOptions {
     /// Runs `command` with a client.
     pub fn run(self, command: impl FnOnce(&Client, Output) -> Result<()>) -> Result<()> {
-        let client = match (&self.api_address, &self.token, &self.data_directory) {
+        let address = self.api_address.filter(|_| !self.overridden.api_address);
+        let token = self.token.filter(|_| !self.overridden.token);
+        let client = match (&address, &token, &self.data_directory) {
             (Some(address), Some(token), _) => Client::new(address, token.trim()),
             (Some(address), None, Some(directory)) => {
                 Client::new(address, &ridgesync::read_api_token(directory)?)

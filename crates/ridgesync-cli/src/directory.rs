@@ -54,6 +54,13 @@ impl Directory {
         Self { boards, ids_by_key }
     }
 
+    /// The same directory, in which the boards of `names` have those names.
+    pub fn replace_names(self, names: Vec<(BoardId, Option<String>)>) -> Self {
+        let renamed =
+            Vec::from_iter(names.into_iter().map(|(id, name)| BoardInfo { name, ..self.get_summary(id) }));
+        Self::new(self.boards.into_values().chain(renamed).collect())
+    }
+
     pub fn get_board(&self, id: BoardId) -> Option<&BoardInfo> {
         self.boards.get(&id)
     }
@@ -84,9 +91,14 @@ impl Directory {
         self.get_board(id).and_then(|board| board.name.clone()).unwrap_or_else(|| id.to_string())
     }
 
+    /// The boards whose name has the same [`fold_name`] as `name`, ascending by id.
+    pub fn find_spellings(&self, name: &str) -> &[BoardId] {
+        self.ids_by_key.get(&fold_name(name)).map_or(&[], Vec::as_slice)
+    }
+
     /// The boards named exactly `name` or, if there are none, the boards whose name has its key. Ascending by id.
     pub fn find_boards(&self, name: &str) -> Vec<BoardId> {
-        let ids = self.ids_by_key.get(&fold_name(name)).map_or(&[][..], Vec::as_slice);
+        let ids = self.find_spellings(name);
         let is_exact = |id: &BoardId| self.boards[id].name.as_deref() == Some(name);
         let has_exact = ids.iter().any(is_exact);
         ids.iter().copied().filter(|id| !has_exact || is_exact(id)).collect()

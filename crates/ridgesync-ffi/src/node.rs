@@ -79,7 +79,7 @@ impl Node {
 
     /// Lists every board that this device knows of.
     pub fn list_boards(&self) -> Vec<BoardInfo> {
-        self.node.view().list_boards()
+        self.node.list_boards()
     }
 
     /// Joins and leaves boards. Works offline, and is durable on return.
@@ -125,8 +125,13 @@ impl Node {
             Ok((board, items.collect()))
         };
         let boards = boards.unwrap_or_else(|| view.boards().keys().copied().collect());
+        let pending = (boards.iter().filter_map(|board| view.boards().get_key_value(board)))
+            .map(|(&board, state)| {
+                (board, state.pending_tasks().map(|(id, task)| (id.to_owned(), task)).collect())
+            })
+            .collect();
         let boards = boards.into_iter().map(read_board).collect::<Result<_, RidgesyncError>>()?;
-        Ok(Snapshot { boards, cursor: view.cursor() })
+        Ok(Snapshot { boards, cursor: view.cursor(), pending })
     }
 
     /// Returns the items of `board` that `query` selects, in its order, and how many match.
@@ -134,7 +139,7 @@ impl Node {
         Ok(ridgesync::query::list_items(&self.node.view(), board, &query.into())?.into())
     }
 
-    /// Lists the superseded moves and the counts below zero on `board`.
+    /// Lists the open conflicts of `board`.
     pub fn list_conflicts(&self, board: BoardId) -> Result<Vec<Conflict>, RidgesyncError> {
         Ok(self.node.view().list_conflicts(board)?)
     }
@@ -153,16 +158,17 @@ impl Node {
     }
 
     /// Reads the latest `limit` changes of `item`, or those before the `previous` of a later page. A tablet has the
-    /// changes that its log still holds.
-    #[uniffi::method(default(limit = 100, before = None))]
+    /// changes that its log still holds. `exact` removes the bound on the search for lost values.
+    #[uniffi::method(default(limit = 100, before = None, exact = false))]
     pub fn read_item_history(
         &self,
         board: BoardId,
         item: String,
         limit: u32,
         before: Option<HistoryCursor>,
+        exact: bool,
     ) -> Result<ItemHistory, RidgesyncError> {
-        let query = ItemHistoryQuery { id: item, limit: Some(limit as usize), before, exact: false };
+        let query = ItemHistoryQuery { id: item, limit: Some(limit as usize), before, exact };
         Ok(self.runtime.block_on(self.node.read_item_history(board, query))?)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use ridgesync::query::{ItemPage, ItemsQuery};
-use ridgesync_core::items::{ItemKind, Value};
+use ridgesync_core::items::{ItemKind, PendingTask, Value};
 
 use crate::types::Item;
 
@@ -47,6 +47,9 @@ pub struct FoundItems {
     pub items: Vec<FoundItem>,
     /// The matching items on all pages.
     pub total_count: u64,
+    /// On the first page, by id, the pending tasks whose known values match. `total_count` does not include them.
+    #[uniffi(default)]
+    pub pending: HashMap<String, PendingTask>,
 }
 
 /// An item with its id.
@@ -73,6 +76,10 @@ impl From<ItemPage> for FoundItems {
             id: found.id,
             item: Item { fields: found.item.fields, counters: found.item.counters },
         });
-        Self { items: items.collect(), total_count: page.total_count.unwrap_or(0) as u64 }
+        Self {
+            items: items.collect(),
+            total_count: page.total_count.unwrap_or(0) as u64,
+            pending: page.pending.into_iter().collect(),
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use ridgesync::history::HistoryCursor;
 use ridgesync::{CursorExpired, NodeStatus, SyncReport, WaitingCounts};
-use ridgesync_core::items::{Conflict, Operation, Value};
+use ridgesync_core::items::{Conflict, Operation, PendingTask, Value};
 use ridgesync_core::{
     BoardId, BoardInfo, BoardStatus, Cursor, DeviceId, Dot, Precondition, ReplicaError, RequestOutcome,
     Stamp, TransactionState,
@@ -214,6 +214,15 @@ pub struct Item {
     pub counters: Counters,
 }
 
+/// A task that is on a board, but withheld from its items until its `missing_fields` arrive from the boards
+/// `waiting_for`. It can still be set, moved and deleted.
+#[uniffi::remote(Record)]
+pub struct PendingTask {
+    pub fields: Fields,
+    pub missing_fields: Vec<String>,
+    pub waiting_for: Vec<BoardId>,
+}
+
 /// One atomic snapshot.
 #[derive(uniffi::Record)]
 pub struct Snapshot {
@@ -221,6 +230,9 @@ pub struct Snapshot {
     pub boards: HashMap<BoardId, HashMap<String, Item>>,
     /// The position of this snapshot in the change stream.
     pub cursor: Cursor,
+    /// The pending tasks of each of `boards`, by item id.
+    #[uniffi(default)]
+    pub pending: HashMap<BoardId, HashMap<String, PendingTask>>,
 }
 
 /// One atomic step of the visible state.

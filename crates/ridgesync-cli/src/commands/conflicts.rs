@@ -75,7 +75,11 @@ fn describe_conflict(conflict: &Conflict, directory: &Directory) -> String {
 
 fn describe_cause(cause: &HistoryChange, directory: &Directory) -> String {
     let author = cause.device_name.clone().unwrap_or_else(|| format!("device {}", cause.device.0));
-    cause.other_ops.iter().fold(format!(" by {author}"), |text, operation| {
+    let text = cause.other_ops.iter().fold(format!(" by {author}"), |text, operation| {
         format!("{text}; with {}: {}", operation.target().1, describe_operation(operation, directory))
-    })
+    });
+    match cause.other_op_count - cause.other_ops.len() {
+        0 => text,
+        unlisted_count => format!("{text}; and {unlisted_count} more"),
+    }
 }

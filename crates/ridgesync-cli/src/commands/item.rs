@@ -138,7 +138,11 @@ fn warn_about_count_field(fields: &[(String, Value)], advice: &str) {
 }
 
 fn format_item(detail: &ItemDetail, board_name: String) -> String {
-    let kind = if detail.item.counters.is_empty() { "Task" } else { "Supply" };
+    let kind = match (detail.item.counters.is_empty(), detail.waiting_for.is_empty()) {
+        (false, _) => "Supply",
+        (true, true) => "Task",
+        (true, false) => "Pending task",
+    };
     let last_change =
         detail.last_change.as_ref().map_or("no longer in this device's history".to_owned(), |change| {
             let device = change.device_name.clone().unwrap_or_else(|| format!("device {}", change.device.0));

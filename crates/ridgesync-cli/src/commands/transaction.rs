@@ -1,13 +1,12 @@
 //! `ridgesync move` and `ridgesync commit`: transactions of several operations.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, bail, ensure};
 use ridgesync::core::items::{Operation, Value};
 use ridgesync::core::{BoardId, Precondition, RequestOutcome};
 use ridgesync::http::MAX_PAGE_SIZE;
-use ridgesync::http::client::{Client, ClientError};
+use ridgesync::http::client::Client;
 use ridgesync::http::types::{ItemKind, ItemsQuery};
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -101,14 +100,17 @@ impl CommitOptions {
         let operations = &build_operations(directory)?;
         let mut preconditions = parse_objects("preconditions", self.file_preconditions, directory)?;
         let expected = self.expected_fields.into_iter().map(|(name, value)| (name, Some(value)));
-        let fields: BTreeMap<_, _> =
-            expected.chain(self.absent_fields.into_iter().map(|name| (name, None))).collect();
-        if let Some((board, item)) = operations.first().filter(|_| !fields.is_empty()).map(Operation::target)
-        {
-            preconditions.push(Precondition { board, item: item.to_owned(), fields });
+        let conditions = expected.chain(self.absent_fields.into_iter().map(|name| (name, None)));
+        if let Some((board, item)) = operations.first().map(Operation::target) {
+            // One map would keep only the last of several conditions on a field.
+            preconditions.extend(conditions.map(|field| Precondition {
+                board,
+                item: item.to_owned(),
+                fields: [field].into(),
+            }));
         }
         let id = match client.commit_if(operations, &preconditions, self.request_id.as_deref()) {
-            Err(error @ ClientError::Transport { .. }) => {
+            Err(error) if matches!(error.code(), None | Some("outcome_unknown" | "shutting_down")) => {
                 return Err(error).context(match self.request_id {
                     Some(_) => "the transaction may or may not be saved. With the same --request-id, repeating it is safe",
                     None => "the transaction may or may not be saved, so check before repeating it",

@@ -26,7 +26,7 @@ pub struct WatchArguments {
 
 pub fn watch_changes(arguments: WatchArguments, client: &Client, output: Output) -> Result<()> {
     let events = client.open_changes(&ChangesQuery { after: arguments.after, ..ChangesQuery::default() })?;
-    let mut directory = Directory::load(client)?;
+    let directory = Directory::load(client)?;
     let filter =
         arguments.boards.iter().map(|board| directory.resolve_board(board)).collect::<Result<Vec<_>>>()?;
     let mut printed_count = 0;
@@ -36,9 +36,11 @@ pub fn watch_changes(arguments: WatchArguments, client: &Client, output: Output)
         if !get_boards().any(|board| filter.is_empty() || filter.contains(board)) {
             continue;
         }
-        if !output.is_json && get_boards().any(|&board| directory.get_summary(board).name.is_none()) {
-            directory = Directory::load(client)?;
-        }
+        let named_boards = [&event.boards, &event.replaced_boards, &event.removed_boards]
+            .into_iter()
+            .flat_map(|ids| ids.iter().copied().take(MAX_NAMED_COUNT));
+        // Any change can be a rename.
+        let directory = Directory::load_boards(client, named_boards.filter(|_| !output.is_json))?;
         output.print(&event, || format_event(&event, &directory))?;
         printed_count += 1;
         if arguments.count == Some(printed_count) {

@@ -25,6 +25,7 @@ pub enum Match {
     Pending,
     OtherBoard,
     Departed,
+    WithoutSuffix,
     OtherSpelling,
 }
 
@@ -43,6 +44,10 @@ impl Match {
                 "not imported, because another board has a task with this id. If it is a different task, change the \
                  id or pass --allow-repeated-ids"
             }
+            Self::WithoutSuffix => {
+                "not imported, because the item may exist under its id without the suffix. If it is a different item, \
+                 change the id"
+            }
             Self::OtherSpelling => {
                 "not imported, because an item has this id in another letter case or Unicode form. If it is a \
                  different item, change the id or pass --allow-repeated-ids"
@@ -54,12 +59,13 @@ impl Match {
 /// An item of the file, and its board if that exists.
 type Target<'a> = (Option<BoardId>, &'a FileItem);
 
-/// The file's items by board and id. A task is indexed without a board, because it may have moved to any.
+/// The file's items by [`fold_name`] of their id without a suffix.
 #[derive(Default)]
 struct Index<'a> {
-    by_id: HashMap<(Option<BoardId>, &'a str), Target<'a>>,
-    /// By [`fold_name`] of the id, for the ids that differ from it.
-    by_key: HashMap<(Option<BoardId>, String), Target<'a>>,
+    /// Those whose board exists.
+    by_board: HashMap<(BoardId, String), Vec<&'a FileItem>>,
+    /// Unless `allow_repeated_ids`, the tasks, each of which may have moved to any board.
+    tasks: HashMap<String, Vec<Target<'a>>>,
     allow_repeated_ids: bool,
 }
 
@@ -98,15 +104,12 @@ impl<'a> Index<'a> {
         let mut index = Self { allow_repeated_ids, ..Self::default() };
         for (board, &target) in boards.iter().zip(targets) {
             for item in &board.items {
-                let scope = match target {
-                    _ if item.is_task && !allow_repeated_ids => None,
-                    Some(_) => target,
-                    None => continue,
-                };
-                index.by_id.insert((scope, &item.id), (target, item));
-                let key = fold_name(&item.id);
-                if key != *item.id {
-                    index.by_key.insert((scope, key), (target, item));
+                let key = fold_name(strip_suffix(&item.id));
+                if item.is_task && !allow_repeated_ids {
+                    index.tasks.entry(key.clone()).or_default().push((target, item));
+                }
+                if let Some(board) = target {
+                    index.by_board.entry((board, key)).or_default().push(item);
                 }
             }
         }
@@ -117,8 +120,8 @@ impl<'a> Index<'a> {
     fn match_board(&self, board: BoardId, content: BoardContent) -> Vec<(usize, Match)> {
         let mut matches = Vec::new();
         for (id, shown) in content.items {
-            matches.extend(self.match_item(board, &id, shown.counters.is_empty(), |item| {
-                let (fields, counters) = (shown.fields, shown.counters);
+            let (is_task, fields, counters) = (shown.counters.is_empty(), shown.fields, shown.counters);
+            matches.extend(self.match_item(board, &id, is_task, |item| {
                 let shown = Operation::Create { board, item: id.clone(), fields, counters };
                 if shown == item.to_operation(board) { Match::Equal } else { Match::OtherValues }
             }));
@@ -130,33 +133,45 @@ impl<'a> Index<'a> {
         // still has the id of a row on any other board.
         for id in content.departures.keys() {
             let found = self.match_item(board, id, true, |_| Match::Departed);
-            matches.extend(found.map(|(line, found)| (line, found.max(Match::Departed))));
+            matches.extend(found.into_iter().map(|(line, found)| (line, found.max(Match::Departed))));
         }
         matches
     }
 
-    /// Matches the item `id` of `board`. `compare_item` judges a row with the same id and board.
+    /// Matches the item `id` of `board` with each row that it may be. `compare_item` judges a row with the same id and
+    /// board, which rules out the rows that the file itself tells apart from it.
     fn match_item(
         &self,
         board: BoardId,
         id: &str,
         is_task: bool,
         compare_item: impl FnOnce(&FileItem) -> Match,
-    ) -> Option<(usize, Match)> {
-        let find_row = |get_row: &dyn Fn(Option<BoardId>) -> Option<Target<'a>>| {
-            get_row(Some(board))
-                .or_else(|| get_row(None).filter(|&(target, _)| is_task || target == Some(board)))
-        };
-        if let Some((target, item)) = find_row(&|scope| self.by_id.get(&(scope, id)).copied()) {
-            return Some((
-                item.line,
-                if target == Some(board) { compare_item(item) } else { Match::OtherBoard },
-            ));
+    ) -> Vec<(usize, Match)> {
+        let key = (board, fold_name(strip_suffix(id)));
+        let rows = self.by_board.get(&key).map_or(&[][..], Vec::as_slice);
+        let has_same_stem = |row: &FileItem| strip_suffix(&row.id) == strip_suffix(id);
+        let own_match = rows.iter().find(|row| *row.id == *id).map(|row| (row.line, compare_item(row)));
+        let mut matches = Vec::from_iter(own_match);
+        // A suffix goes when either of the two items leaves the board.
+        if strip_suffix(id) == id && own_match.is_none_or(|(_, found)| found != Match::Equal) {
+            let suffixed_rows = rows.iter().filter(|row| *row.id != *id && has_same_stem(row));
+            matches.extend(suffixed_rows.map(|row| (row.line, Match::WithoutSuffix)));
         }
-        let key = (!self.allow_repeated_ids).then(|| fold_name(id))?;
-        let (_, item) = find_row(&|scope| {
-            self.by_id.get(&(scope, &*key)).or_else(|| self.by_key.get(&(scope, key.clone()))).copied()
-        })?;
-        Some((item.line, Match::OtherSpelling))
+        if own_match.is_none() && !self.allow_repeated_ids {
+            matches.extend(
+                rows.iter().filter(|row| !has_same_stem(row)).map(|row| (row.line, Match::OtherSpelling)),
+            );
+            let tasks = self.tasks.get(&key.1).into_iter().flatten();
+            matches.extend(tasks.filter(|(target, _)| is_task && *target != Some(board)).map(|(_, row)| {
+                (row.line, if has_same_stem(row) { Match::OtherBoard } else { Match::OtherSpelling })
+            }));
+        }
+        matches
     }
+}
+
+/// Removes the `~` and 8 hexadecimal digits that a board adds to the later of two items with one id.
+fn strip_suffix(id: &str) -> &str {
+    let is_suffix = |digits: &str| digits.len() == 8 && digits.bytes().all(|byte| byte.is_ascii_hexdigit());
+    id.rsplit_once('~').filter(|(_, digits)| is_suffix(digits)).map_or(id, |(stem, _)| stem)
 }

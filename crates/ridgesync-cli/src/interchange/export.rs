@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 
 use super::csv::write_csv;
 use super::jsonl::write_jsonl;
-use super::{Format, Row};
+use super::{Format, Row, count_missing_transactions};
 use crate::directory::Directory;
 use crate::output::{Output, format_count, print_warning, write_stdout};
 
@@ -38,13 +38,23 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
         .iter()
         .map(|board| directory.resolve_active_board(board))
         .collect::<Result<Vec<_>>>()?;
-    let request = ReadRequest { boards: Some(ids).filter(|ids| !ids.is_empty()), ..ReadRequest::default() };
+    let request = ReadRequest {
+        boards: Some(ids).filter(|ids| !ids.is_empty()),
+        include_names: true,
+        ..ReadRequest::default()
+    };
+    if let missing_count @ 1.. = count_missing_transactions(client)? {
+        let transactions = format_count(missing_count, "transaction");
+        print_warning(&format!("this archive misses {transactions}, so the export may lack items and edits"));
+    }
     let json = client.read_json(&request)?;
     let mut boards = Vec::from_iter(serde_json::from_slice::<UnparsedResponse>(&json)?.boards);
-    boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
+    let mut names = Vec::new();
     for &(id, json) in &boards {
-        for (item, task) in serde_json::from_str::<PendingTasks>(json.get())?.pending {
-            let (board, missing) = (directory.get_name(id), task.missing_fields);
+        let BoardHeader { name, pending } = serde_json::from_str(json.get())?;
+        let board = name.clone().unwrap_or_else(|| id.to_string());
+        names.push((id, name));
+        for (item, PendingTask { missing_fields: missing, .. }) in pending {
             let consequence = match missing.is_empty() {
                 true => "may be on another board".to_owned(),
                 false => format!("is exported without {missing:?}"),
@@ -52,6 +62,8 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
             print_warning(&format!("task {item:?} on {board:?} is pending, and {consequence}"));
         }
     }
+    let directory = directory.replace_names(names);
+    boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
     let snapshot = Snapshot { boards, directory: &directory, board_counts: count_boards_by_name(&directory) };
 
     let Some(path) = &arguments.output_path else {
@@ -75,7 +87,8 @@ struct UnparsedResponse<'a> {
 
 /// The part of a [`BoardContent`] that can be read without parsing the items.
 #[derive(serde::Deserialize)]
-struct PendingTasks {
+struct BoardHeader {
+    name: Option<String>,
     #[serde(default)]
     pending: BTreeMap<String, PendingTask>,
 }
@@ -125,14 +138,23 @@ fn count_boards_by_name(directory: &Directory) -> HashMap<String, usize> {
     board_counts
 }
 
-/// Replaces a regular file only once the new one is complete, and keeps its permissions.
+/// Replaces a regular file, also behind a symbolic link, only once the new one is complete, and keeps its permissions.
 fn write_file(snapshot: &Snapshot, format: Format, path: &Path) -> io::Result<()> {
     let write = |file: &mut std::fs::File| {
         let mut writer = BufWriter::new(file);
         snapshot.write_rows(format, &mut writer).and_then(|()| writer.flush())
     };
-    if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
-        return write(&mut std::fs::File::create(path)?);
+    // `/dev/stdout` names a descriptor, which would not follow a replacement of its file.
+    let is_descriptor = ["/dev/stdout", "/dev/fd"].iter().any(|prefix| path.starts_with(prefix));
+    match path.metadata() {
+        Ok(metadata) if is_descriptor || !metadata.is_file() => {
+            return write(&mut std::fs::File::create(path)?);
+        }
+        Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+        _ => {}
+    }
+    if let Ok(target) = path.read_link() {
+        return write_file(snapshot, format, &path.parent().unwrap_or(path).join(target));
     }
     let create_file = |path: &Path| std::fs::File::create_new(path);
     let mut file = tempfile::Builder::new().make_in(path.parent().unwrap_or(path), create_file)?;

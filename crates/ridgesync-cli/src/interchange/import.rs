@@ -6,19 +6,21 @@
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use rayon::prelude::*;
 use ridgesync::core::BoardId;
 use ridgesync::core::items::limits;
 use ridgesync::http::client::Client;
-use ridgesync::text::{Accents, fold_name, fold_text};
+use ridgesync::text::{Accents, fold_text};
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_128;
 
-use super::Format;
+use super::board_matching::match_boards;
 use super::csv::CsvOptions;
 use super::existing::find_existing_items;
 use super::import_file::{FileBoard, FileItem, ImportFile};
+use super::{Format, count_missing_transactions};
 use crate::directory::Directory;
 use crate::input::read_text;
 use crate::output::{
@@ -70,11 +72,13 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
     let directory = Directory::load(client)?;
     let describe_failure = || format!("nothing was imported from {}", arguments.file.display());
     let mut file = read_file(&arguments).with_context(describe_failure)?;
-    let targets = match_boards(&mut file.boards, &directory).with_context(describe_failure)?;
+    let targets = match_boards(&mut file.boards, &directory, client).with_context(describe_failure)?;
     file.check_item_ids(arguments.allow_repeated_ids).with_context(describe_failure)?;
 
     warn_about_similar_boards(&mut file, &targets, &directory);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
+    let missing_count =
+        if targets.iter().any(Option::is_some) { count_missing_transactions(client)? } else { 0 };
     let active_ids = directory.list_active_ids();
     let matches = pool.install(|| {
         find_existing_items(&file.boards, &targets, &active_ids, arguments.allow_repeated_ids, client)
@@ -88,6 +92,7 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
             false
         });
     }
+    check_targets(&file.boards, &targets, &directory, missing_count).with_context(describe_failure)?;
     let summary = Summary {
         is_dry_run: arguments.dry_run,
         board_count: targets.len(),
@@ -99,7 +104,7 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
     };
     summary.warnings.iter().for_each(|warning| print_warning(warning));
     if !arguments.dry_run {
-        pool.install(|| write_boards(&file.boards, &targets, summary.created_item_count, client))
+        pool.install(|| write_boards(&file.boards, &targets, summary.created_item_count, &directory, client))
             .context("the import stopped before its end. Run it again to add the rest")?;
     }
     output.print(&summary, || format_summary(&summary))
@@ -117,57 +122,29 @@ fn read_file(arguments: &ImportArguments) -> Result<ImportFile> {
     ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)
 }
 
-/// What tells the boards of a file apart.
-#[derive(PartialEq, Eq, Hash)]
-enum BoardKey {
-    Existing(BoardId),
-    /// A new board: its `board_id` in the file, and [`fold_name`] of its name.
-    New(Option<BoardId>, String),
-}
-
-/// Merges the `boards` that are spellings of one board. Returns the existing board for each of the remaining ones,
-/// or `None` where one must be created.
-fn match_boards(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result<Vec<Option<BoardId>>> {
-    let get_known_id = |board: &FileBoard| board.id.filter(|&id| directory.get_board(id).is_some());
-    let known_ids: HashSet<_> = boards.iter().filter_map(get_known_id).collect();
-    let (mut targets, mut indexes) = (Vec::new(), HashMap::new());
-    for mut board in std::mem::take(boards) {
-        let (name, line) = (board.get_name(), board.line);
-        let same_name_ids = directory.find_boards(&name);
-        let find_target = || -> Result<Option<BoardId>> {
-            let target = match board.id {
-                Some(id) if known_ids.contains(&id) => Some(id),
-                // Boards of one name from another fleet were created in file order, and so have ascending ids.
-                Some(_) => same_name_ids.iter().copied().find(|&id| {
-                    !known_ids.contains(&id)
-                        && !indexes.contains_key(&BoardKey::Existing(id))
-                        && directory.get_name(id) == name
-                }),
-                None if same_name_ids.is_empty() => {
-                    name.parse().ok().filter(|&id| directory.get_board(id).is_some())
-                }
-                None => Some(directory.resolve_board(&name)?),
-            };
-            target.map(|id| directory.check_active(id)).transpose()?;
-            Ok(target)
-        };
-        let target = find_target().with_context(|| format!("line {line}"))?;
-        let key = target.map_or_else(|| BoardKey::New(board.id, fold_name(&name)), BoardKey::Existing);
-        let index = *indexes.entry(key).or_insert(boards.len());
-        let Some(first) = boards.get_mut(index) else {
-            boards.push(board);
-            targets.push(target);
-            continue;
-        };
-        if fold_name(&first.get_name()) != fold_name(&name) {
-            bail!(
-                "line {line}: board {name:?} is written differently on line {}. Use the same board and board_id",
-                first.line
-            );
-        }
-        first.items.append(&mut board.items);
+/// Fails if an item would be created on a closed board, or on a board of an archive that misses transactions. One of
+/// those may have created the item, and a second create would overwrite its later edits.
+fn check_targets(
+    boards: &[FileBoard],
+    targets: &[Option<BoardId>],
+    directory: &Directory,
+    missing_count: u64,
+) -> Result<()> {
+    for (board, target) in boards.iter().zip(targets) {
+        let (Some(id), Some(FileItem { line, .. })) = (*target, board.items.first()) else { continue };
+        let name = directory.get_name(id);
+        ensure!(
+            !directory.get_summary(id).closed,
+            "line {line}: board {name:?} is closed. Name another board, or run `ridgesync board reopen {id}`"
+        );
+        ensure!(
+            missing_count == 0,
+            "line {line}: board {name:?} may have this item, since this archive misses {}. Wait until \
+             `ridgesync status` lists none as missing, or import on another device",
+            format_count(missing_count, "transaction")
+        );
     }
-    Ok(targets)
+    Ok(())
 }
 
 /// Warns about each new board whose name differs only in accents from a known or an earlier one.
@@ -192,6 +169,7 @@ fn write_boards(
     boards: &[FileBoard],
     targets: &[Option<BoardId>],
     item_count: usize,
+    directory: &Directory,
     client: &Client,
 ) -> Result<()> {
     let progress = create_progress_bar("writing", Some(item_count as u64));
@@ -199,10 +177,10 @@ fn write_boards(
     for (board, &target) in boards.iter().zip(targets) {
         boards_by_name.entry(board.get_name()).or_default().push((board, target));
     }
-    // Boards of one name are created in file order, which `match_boards` relies on.
     boards_by_name.into_par_iter().try_for_each(|(name, boards)| {
+        let mut request_count = 0;
         for (board, target) in boards {
-            let id = target.map_or_else(|| client.create_board(&name), Ok)?;
+            let id = target.map_or_else(|| create_board(&name, &mut request_count, directory, client), Ok)?;
             split_transactions(&board.items).into_par_iter().try_for_each(|items| -> Result<()> {
                 client.commit(&items.iter().map(|item| item.to_operation(id)).collect::<Vec<_>>(), None)?;
                 progress.inc(items.len() as u64);
@@ -211,6 +189,24 @@ fn write_boards(
         }
         Ok(())
     })
+}
+
+/// Creates a board that `directory` lacks. Every import uses the same sequence of request ids for `name`, so the
+/// request of an interrupted one creates no second board if it arrives late.
+fn create_board(
+    name: &str,
+    request_count: &mut usize,
+    directory: &Directory,
+    client: &Client,
+) -> Result<BoardId> {
+    loop {
+        *request_count += 1;
+        let request_id = format!("import-board-{:032x}-{request_count}", xxh3_128(name.as_bytes()));
+        let id = client.create_board_once(name, Some(&request_id))?;
+        if directory.get_board(id).is_none() {
+            return Ok(id);
+        }
+    }
 }
 
 fn split_transactions(mut items: &[FileItem]) -> Vec<&[FileItem]> {

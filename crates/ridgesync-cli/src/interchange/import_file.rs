@@ -1,6 +1,6 @@
 //! Reads and validates a whole file before an import writes anything.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
@@ -68,22 +68,20 @@ impl ImportFile {
         Ok(file)
     }
 
-    /// Fails if an id is twice on one board or, unless `allow_repeated_ids`, is a task on two boards.
-    pub fn check_item_ids(&self, allow_repeated_ids: bool) -> Result<()> {
-        let mut task_lines = HashMap::new();
+    /// Fails if an id is twice on one board. Unless `allow_repeated_ids`, warns if it is a task on two boards.
+    pub fn check_item_ids(&mut self, allow_repeated_ids: bool) -> Result<()> {
+        let mut task_ids = HashSet::new();
         for board in &self.boards {
             let mut item_lines = HashMap::with_capacity(board.items.len());
             for FileItem { line, id, is_task, .. } in &board.items {
                 if let Some(other_line) = item_lines.insert(id, line) {
                     bail!("line {line}: item {id:?} is also on line {other_line}. Give each item its own id");
                 }
-                if *is_task
-                    && !allow_repeated_ids
-                    && let Some(other_line) = task_lines.insert(id, line)
-                {
-                    bail!(
-                        "line {line}: task {id:?} is on another board on line {other_line}, and a move would merge \
-                         the two. Give each task its own id, or pass --allow-repeated-ids"
+                if *is_task && !allow_repeated_ids && !task_ids.insert(id) {
+                    self.warnings.add(
+                        "another board of the file has a task with this id; they are two tasks",
+                        *line,
+                        id,
                     );
                 }
             }

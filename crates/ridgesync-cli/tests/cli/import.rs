@@ -65,6 +65,13 @@ fn other_spellings_of_the_sample_give_the_same_rows() {
             "repeated header",
             SAMPLE.replace("Camp supplies,hose", &format!("\u{feff}{header}\nCamp supplies,hose")),
         ),
+        (
+            "quoted repeated header",
+            SAMPLE.replace(
+                "Camp supplies,hose",
+                &format!("\u{feff}\"{}\"\nCamp supplies,hose", header.replace(',', "\",\"")),
+            ),
+        ),
         ("full-width digits", SAMPLE.replace("12.5", "１２．５")),
         ("totals", format!("{SAMPLE}Total:,,,,,1306.50,,,1246\n")),
         ("decomposed accents", SAMPLE.replace('ñ', "n\u{303}")),
@@ -246,7 +253,7 @@ fn bad_row_is_named_and_imports_nothing() {
         (append_row("Checked by Ana,,,,,,,,"), &["line 10", "Checked by Ana", "no item id"]),
         (append_row(",t-300,,,,,,,"), &["line 10", "\"t-300\"", "--board"]),
         (append_row("Camp supplies,hose,,,,,,,1"), &["line 10", "\"hose\"", "line 7"]),
-        (append_row("Other,t-101,,,,,,,"), &["line 10", "line 2", "--allow-repeated-ids"]),
+        (append_row("Board,Item,crew,,,,,,"), &["line 10", "header with other columns"]),
         (append_row("Other,t-300,Cut, then haul,open,,1,true,0001,"), &["line 10", "10 cells", "quotes"]),
         (append_row("Other,t-300,\"Cut,open,,1,true,0001,"), &["line 10", "not closed"]),
         (append_row("Other,1.23457E+17,,,,,,,"), &["line 10", "1.23457E+17", "rounded"]),
@@ -359,4 +366,48 @@ fn spellings_of_a_board_name_mean_one_board() {
     assert_eq!(boards, ["Canon", decomposed, decomposed, "Straße", "Straße"]);
     assert_contains(&device.run(&["board", "show", " cañón"]), &["t-1", "t-2"]);
     assert_eq!(device.run_json(&["board", "list", "canon "])["boards"].as_array().unwrap().len(), 2);
+}
+
+#[test]
+fn tasks_with_one_id_on_two_boards_are_both_imported_once() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    device.import_sample();
+    let file = device.write_file("file.csv", format!("{SAMPLE}Other,t-101,,,,,,,\n"));
+    assert_contains(&device.run(&["import", file]), &["Imported 1 item", "line 10, \"t-101\"", "two tasks"]);
+    assert_contains(&device.run(&["import", file]), &["Imported 0 items"]);
+}
+
+#[test]
+fn an_ambiguous_number_is_never_silently_decided_by_a_cell_that_may_be_no_number() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let build_arguments =
+        |content| ["import", device.write_file("file.csv", content), "--board", "A", "--dry-run"];
+    for content in [
+        "item,shelves,litres\na,\"3,4\",1.234\n",
+        "item;version;count\na;2.5;1.000\n",
+        "item;shelves;count\na;3,4;2,000\n",
+        "item\tshelves\tlitres\na\t3,4\t2,125\n",
+        "item,count\na,2.000\n",
+    ] {
+        assert_contains(&device.run_failing(&build_arguments(content)), &["line 2", "--decimal-mark"]);
+    }
+    for content in ["item;shelves;channel\na;3,4;154.281\n", "item,shelves\na,\"3,4\"\n"] {
+        assert_contains(&device.run(&build_arguments(content)), &["warning: line 2", "--decimal-mark"]);
+    }
+}
+
+#[test]
+fn boards_of_one_name_from_another_fleet_are_matched_by_their_items() {
+    let fleet = Fleet::new();
+    let device = fleet.start_tablet("tablet");
+    let format_row =
+        |index: u64| format!("Cache,{:016x},hose,{index}\nCache,{0:016x},lot-{index},1\n", (9 << 40) + index);
+    for indexes in [&[1, 2, 3][..], &[4, 3, 1, 2]] {
+        let rows: String = indexes.iter().copied().map(format_row).collect();
+        let file = device.write_file("file.csv", format!("board,board_id,item,count\n{rows}"));
+        assert_eq!(device.run_json(&["import", file])["warnings"], json!([]));
+        assert_eq!(device.export_rows().len(), 2 * indexes.len());
+    }
 }

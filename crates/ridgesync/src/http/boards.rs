@@ -14,7 +14,7 @@ use super::extract::{JsonBody, PathId, QueryString};
 use super::types::{
     BoardList, BoardStatus, BoardsQuery, CreateBoardRequest, CreateBoardResponse, Empty, FieldList,
     FieldsQuery, Item, ItemDetail, ItemLocation, ItemLocationQuery, ItemPage, ItemQuery, ItemsQuery,
-    LastChange, ReplicaSetRequest, TransactionResponse, UpdateBoardQuery, UpdateBoardRequest,
+    LastChange, PendingTask, ReplicaSetRequest, TransactionResponse, UpdateBoardQuery, UpdateBoardRequest,
 };
 use crate::text::Search;
 use crate::{Node, query};
@@ -49,11 +49,7 @@ pub(super) async fn list_boards(
             None => view.list_boards(),
             Some(ids) => ids.into_iter().map(|board| view.get_board_info(board)).collect(),
         };
-        if view.is_archive() && !view.lacks_archived_entries() {
-            let now_s = node.get_wall_s();
-            let active = boards.iter_mut().filter(|board| board.state == BoardStatus::Active);
-            active.for_each(|board| board.current_as_of_s = Some(now_s));
-        }
+        node.add_archive_ages(&view, &mut boards);
         boards.retain(|board| !query.replicated_only || board.state != BoardStatus::Absent);
         if let Some(text) = &query.search {
             let (mut search, id) = (Search::new(text), text.trim().to_ascii_lowercase().parse().ok());
@@ -136,12 +132,13 @@ pub(super) async fn get_item(
 ) -> ApiResult<Json<ItemDetail>> {
     node.view().get_board(board)?;
     let (view, last_change) = node.find_last_change_with_view(board, id.clone()).await?;
-    let (item, missing_fields) = read_item(view.get_board(board)?, board, &id)?;
+    let (item, PendingTask { missing_fields, waiting_for, .. }) =
+        read_item(view.get_board(board)?, board, &id)?;
     let last_change = last_change.map(|(transaction, changed_at_s)| {
         let device = transaction.writer.device();
         LastChange { transaction, device, device_name: node.get_peer_name(device), changed_at_s }
     });
-    Ok(Json(ItemDetail { id, item, missing_fields, last_change }))
+    Ok(Json(ItemDetail { id, item, missing_fields, waiting_for, last_change }))
 }
 
 /// Follows an item that the board has shown. Fails with `item_not_found` unless an active board has that same item.
@@ -158,7 +155,7 @@ pub(super) async fn locate_item(
         let view = node.view();
         let (board, slot) = items::locate_item(view.boards(), board, &id, &identity)
             .ok_or_else(|| build_not_found_error(board, &id))?;
-        let (item, missing_fields) = read_item(view.get_board(board)?, board, slot.id())?;
+        let (item, PendingTask { missing_fields, .. }) = read_item(view.get_board(board)?, board, slot.id())?;
         Ok(Json(ItemLocation {
             board,
             id: slot.id().to_owned(),
@@ -170,13 +167,13 @@ pub(super) async fn locate_item(
     .await
 }
 
-/// The shown or pending item `id`, and its missing fields.
-fn read_item(state: &BoardState, board: BoardId, id: &str) -> ApiResult<(Item, Vec<String>)> {
+/// The shown or pending item `id`, and what it waits for.
+fn read_item(state: &BoardState, board: BoardId, id: &str) -> ApiResult<(Item, PendingTask)> {
     let find_pending = || {
         let (_, task) = state.pending_tasks().find(|(other, _)| *other == id)?;
-        Some((Item { fields: task.fields, ..Item::default() }, task.missing_fields))
+        Some((Item { fields: task.fields.clone(), ..Item::default() }, task))
     };
-    let shown = state.get_item(board, id).map(|item| (item, Vec::new()));
+    let shown = state.get_item(board, id).map(|item| (item, PendingTask::default()));
     shown.or_else(find_pending).ok_or_else(|| build_not_found_error(board, id))
 }
 

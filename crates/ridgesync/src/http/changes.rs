@@ -10,6 +10,7 @@ use axum::http::{HeaderMap, header};
 use axum::response::IntoResponse;
 use futures_util::{StreamExt, stream};
 use ridgesync_core::{Change, Cursor, DotSet};
+use tokio_util::sync::CancellationToken;
 
 use super::cut_json::write_cut;
 use super::error::{ApiError, ApiResult};
@@ -17,7 +18,7 @@ use super::extract::QueryString;
 use super::item_json::{write_json, write_key};
 use super::state::ApiState;
 use super::types::{ChangeEvent, ChangesQuery};
-use crate::{CursorExpired, Subscription};
+use crate::{Error, Subscription};
 
 /// An idle stream gets a comment after this long.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(15);
@@ -28,7 +29,7 @@ type EventChunks = Box<dyn Iterator<Item = Vec<u8>> + Send>;
 /// Streams one event per atomic step of the visible state.
 ///
 /// A client that falls too far behind gets an event of type `error` with the code `cursor_expired`, and the
-/// stream ends.
+/// stream ends. Without `follow`, a shutdown before the last event gives such an error with the code `shutting_down`.
 #[utoipa::path(
     get, path = "/v1/changes", params(ChangesQuery),
     responses((status = OK, body = ChangeEvent, content_type = "text/event-stream"))
@@ -45,6 +46,7 @@ pub(super) async fn stream_changes(
         subscription: state.node.subscribe(after)?,
         previous_cut: query.include_cut.then(DotSet::new),
         is_following: query.follow.unwrap_or(true),
+        stop: state.stop,
     };
     let events = stream::unfold(Some(source), async |source| {
         let mut source = source?;
@@ -52,13 +54,13 @@ pub(super) async fn stream_changes(
             Ok(Ok(change)) => (source.build_event(change?.as_ref()), Some(source)),
             Ok(Err(error)) => {
                 let mut event = b"event: error\ndata: ".to_vec();
-                write_json(&mut event, &ApiError::from(error).into_body());
+                write_json(&mut event, &error.into_body());
                 (finish_event(event), None)
             }
             Err(_) => (finish_event(b":".into()), Some(source)),
         })
     });
-    let chunks = events.take_until(state.stop.cancelled_owned()).flat_map(stream::iter);
+    let chunks = events.flat_map(stream::iter);
     let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
     Ok((headers, Body::from_stream(chunks.map(Ok::<_, Infallible>))))
 }
@@ -73,14 +75,22 @@ struct EventSource {
     /// `None` unless events include the cut.
     previous_cut: Option<DotSet>,
     is_following: bool,
+    stop: CancellationToken,
 }
 
 impl EventSource {
-    async fn receive_change(&mut self) -> Result<Option<Arc<Change>>, CursorExpired> {
+    async fn receive_change(&mut self) -> ApiResult<Option<Arc<Change>>> {
         if self.is_following {
-            self.subscription.next_change().await
-        } else {
-            self.subscription.try_next_change()
+            return Ok(self
+                .stop
+                .run_until_cancelled(self.subscription.next_change())
+                .await
+                .transpose()?
+                .flatten());
+        }
+        match self.subscription.try_next_change()? {
+            Some(_) if self.stop.is_cancelled() => Err(Error::ShutDown.into()),
+            change => Ok(change),
         }
     }
 

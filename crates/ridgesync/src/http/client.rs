@@ -429,7 +429,8 @@ impl Iterator for ChangeStream {
             match line.split_once(": ") {
                 Some(("event", "error")) => is_error_event = true,
                 Some(("data", data)) if is_error_event => {
-                    return Some(Err(parse_failure(410, data.as_bytes())));
+                    let is_expired = parse_failure(410, data.as_bytes()).code() == Some("cursor_expired");
+                    return Some(Err(parse_failure(if is_expired { 410 } else { 503 }, data.as_bytes())));
                 }
                 Some(("data", data)) => {
                     self.lines = Some(lines);

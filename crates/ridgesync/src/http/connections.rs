@@ -10,13 +10,12 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use super::IDLE_TIMEOUT;
 use super::access::check_token;
-use super::socket::{SharedSocket, wait_for_disconnect};
+use super::socket::{ClientSocket, SharedSocket, wait_for_disconnect};
 use crate::net::{BoundedListener, ConnectionLimits, Listener};
 
 /// The least time that a connection gets to show the token.
@@ -38,7 +37,7 @@ impl Connections {
         let mut listener = BoundedListener::new(listener, limits.unauthenticated_api_count, GRACE_PERIOD);
         while let Some((socket, _)) = self.stop.run_until_cancelled(listener.accept(|| ())).await {
             let _ = socket.set_nodelay(true);
-            let socket = Arc::new(socket);
+            let socket = Arc::new(ClientSocket::from(socket));
             let serve = self.clone().serve_until_authenticated(Arc::downgrade(&socket), SharedSocket(socket));
             listener.track_authentication(self.tasks.spawn(serve));
         }
@@ -47,7 +46,7 @@ impl Connections {
     /// Hands the connection to a new task at its first request with the token. `socket` is that of `stream`.
     async fn serve_until_authenticated(
         self,
-        socket: Weak<TcpStream>,
+        socket: Weak<ClientSocket>,
         stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     ) {
         let Self { router, token, stop, tasks } = self;
@@ -88,6 +87,7 @@ impl Connections {
 mod tests {
 
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpStream;
     use tokio::time::{Instant, sleep};
 
     use super::*;
@@ -109,7 +109,7 @@ mod tests {
     }
 
     /// Sends a request whose handler waits for the returned token, and holds a guard of the other one.
-    async fn start_pending_request() -> (TcpStream, CancellationToken, CancellationToken) {
+    async fn start_pending_request(version: &str) -> (TcpStream, CancellationToken, CancellationToken) {
         let [started, released, ended] = [(); 3].map(|()| CancellationToken::new());
         let tokens = (started.clone(), released.clone(), ended.clone());
         let router = Router::new().fallback(async move || {
@@ -127,14 +127,17 @@ mod tests {
         let listener = Listener::bind(([127, 0, 0, 1], 0).into()).unwrap();
         let mut client = TcpStream::connect(listener.address()).await.unwrap();
         tokio::spawn(connections.accept_connections(listener));
-        client.write_all(b"GET / HTTP/1.1\r\nAuthorization: Bearer secret\r\n\r\n").await.unwrap();
+        client
+            .write_all(format!("GET / HTTP/{version}\r\nAuthorization: Bearer secret\r\n\r\n").as_bytes())
+            .await
+            .unwrap();
         started.cancelled().await;
         (client, released, ended)
     }
 
     #[tokio::test]
     async fn a_client_that_half_closes_gets_its_response() {
-        let (mut client, released, _) = start_pending_request().await;
+        let (mut client, released, _) = start_pending_request("1.1").await;
         client.shutdown().await.unwrap();
         let (mut interim, mut response) = ([0; 25], String::new());
         client.read_exact(&mut interim).await.unwrap();
@@ -146,9 +149,21 @@ mod tests {
 
     #[tokio::test]
     async fn a_client_that_closes_cancels_its_request() {
-        let (client, _, ended) = start_pending_request().await;
-        drop(client);
-        assert!(tokio::time::timeout(IDLE_TIMEOUT, ended.cancelled()).await.is_ok());
+        for version in ["1.1", "1.0"] {
+            let (client, _, ended) = start_pending_request(version).await;
+            drop(client);
+            assert!(tokio::time::timeout(IDLE_TIMEOUT, ended.cancelled()).await.is_ok());
+        }
+    }
+
+    #[tokio::test]
+    async fn a_client_of_http_1_0_that_half_closes_gets_an_intact_response() {
+        let (mut client, released, _) = start_pending_request("1.0").await;
+        client.shutdown().await.unwrap();
+        let mut response = char::from(client.read_u8().await.unwrap()).to_string();
+        released.cancel();
+        client.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with("HTTP/1.0 200"), "{response}");
     }
 
     #[tokio::test(start_paused = true)]

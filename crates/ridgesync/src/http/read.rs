@@ -99,6 +99,12 @@ impl SnapshotWriter {
                     write_json(&mut output, &pending);
                 }
             }
+            if let Some(name) =
+                self.request.include_names.then(|| self.view.get_board_info(*board).name).flatten()
+            {
+                write_key(&mut output, b"name");
+                write_json(&mut output, &name);
+            }
             if self.request.include_departures {
                 write_departures(&mut output, *board, state);
             }

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -14,15 +15,33 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Every HTTP/1.1 client must skip an interim response that it does not expect (RFC 9110, 15.2).
 const INTERIM_RESPONSE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
+/// The first byte of every response.
+const RESPONSE_START: &[u8] = b"H";
+
+pub(super) struct ClientSocket {
+    stream: TcpStream,
+    /// Whether [`RESPONSE_START`] has been sent, and hyper has not written it yet.
+    is_response_started: AtomicBool,
+}
+
+impl From<TcpStream> for ClientSocket {
+    fn from(stream: TcpStream) -> Self {
+        Self { stream, is_response_started: AtomicBool::new(false) }
+    }
+}
+
 /// A stream for hyper that leaves the socket accessible to [`wait_for_disconnect`].
-pub(super) struct SharedSocket(pub Arc<TcpStream>);
+pub(super) struct SharedSocket(pub Arc<ClientSocket>);
 
 /// Returns once the client has closed `socket`. No response may be written meanwhile.
 ///
 /// A close and a half-close both arrive as the end of the stream. Only after a close is further data answered by a
-/// reset, so this sends an interim response if `allows_interim_response`, which HTTP/1.0 does not.
-pub(super) async fn wait_for_disconnect(socket: Option<Arc<TcpStream>>, allows_interim_response: bool) {
-    let Some(socket) = socket else { return std::future::pending().await };
+/// reset, so this sends an interim response if `allows_interim_response`. HTTP/1.0 does not, and gets the first byte
+/// of its response early.
+pub(super) async fn wait_for_disconnect(socket: Option<Arc<ClientSocket>>, allows_interim_response: bool) {
+    let Some(ClientSocket { stream: socket, is_response_started }) = socket.as_deref() else {
+        return std::future::pending().await;
+    };
     loop {
         tokio::time::sleep(POLL_INTERVAL).await;
         match socket.ready(Interest::READABLE).await {
@@ -30,11 +49,14 @@ pub(super) async fn wait_for_disconnect(socket: Option<Arc<TcpStream>>, allows_i
             _ => break,
         }
     }
-    let is_broken = allows_interim_response
-        && match socket.try_write(INTERIM_RESPONSE) {
-            Ok(length) => length < INTERIM_RESPONSE.len(),
-            Err(error) => error.kind() != ErrorKind::WouldBlock,
-        };
+    let probe = if allows_interim_response { INTERIM_RESPONSE } else { RESPONSE_START };
+    let is_broken = match socket.try_write(probe) {
+        Ok(length) => {
+            is_response_started.store(!allows_interim_response, Ordering::Relaxed);
+            length < probe.len()
+        }
+        Err(error) => error.kind() != ErrorKind::WouldBlock,
+    };
     while !is_broken && matches!(socket.take_error(), Ok(None)) {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
@@ -47,8 +69,8 @@ impl AsyncRead for SharedSocket {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         loop {
-            ready!(self.0.poll_read_ready(context))?;
-            match self.0.try_read_buf(buffer) {
+            ready!(self.0.stream.poll_read_ready(context))?;
+            match self.0.stream.try_read_buf(buffer) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result.map(drop)),
             }
@@ -66,9 +88,14 @@ impl AsyncWrite for SharedSocket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
+        if slices.iter().any(|slice| !slice.is_empty())
+            && self.0.is_response_started.swap(false, Ordering::Relaxed)
+        {
+            return Poll::Ready(Ok(RESPONSE_START.len()));
+        }
         loop {
-            ready!(self.0.poll_write_ready(context))?;
-            match self.0.try_write_vectored(slices) {
+            ready!(self.0.stream.poll_write_ready(context))?;
+            match self.0.stream.try_write_vectored(slices) {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
                 result => return Poll::Ready(result),
             }
@@ -84,6 +111,6 @@ impl AsyncWrite for SharedSocket {
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Poll::Ready(socket2::SockRef::from(&*self.0).shutdown(std::net::Shutdown::Write))
+        Poll::Ready(socket2::SockRef::from(&self.0.stream).shutdown(std::net::Shutdown::Write))
     }
 }

@@ -176,6 +176,9 @@ pub struct ReadRequest {
     /// Adds `departures` to each board.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub include_departures: bool,
+    /// Adds `name` to each board.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub include_names: bool,
     /// Returns each board's `hash` instead of its `items`.
     pub hashes_only: bool,
 }
@@ -210,6 +213,9 @@ pub struct BoardContent {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub departures: BTreeMap<String, BoardId>,
+    /// With `include_names`: the board's name in this snapshot. Absent until it has arrived.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
     /// With `hashes_only`: 16 hexadecimal digits that depend only on the items.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hash: Option<String>,
@@ -283,6 +289,10 @@ pub struct ItemDetail {
     /// The fields of a pending task whose values have not arrived. Absent for any other item.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub missing_fields: Vec<String>,
+    /// The boards that a pending task waits for. Absent for any other item.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[schema(value_type = Vec<String>)]
+    pub waiting_for: Vec<BoardId>,
     /// `null` if this device's history does not contain the change.
     pub last_change: Option<LastChange>,
 }

@@ -1,13 +1,30 @@
-//! Renaming and closing boards, and reviewing their conflicts.
+//! Listing, renaming and closing boards, and reviewing their conflicts.
 
 use ridgesync_core::items::{BoardUpdate, ConflictId};
-use ridgesync_core::{BoardId, Dot};
+use ridgesync_core::{BoardId, BoardInfo, BoardStatus, Dot, View};
 
 use super::Node;
 use crate::conflicts::{self, ConflictList, ConflictsQuery};
 use crate::{Error, Result};
 
 impl Node {
+    /// Every board that this device knows of. Unlike [`View::list_boards`], it also gives the age of an archive's boards.
+    pub fn list_boards(&self) -> Vec<BoardInfo> {
+        let view = self.view();
+        let mut boards = view.list_boards();
+        self.add_archive_ages(&view, &mut boards);
+        boards
+    }
+
+    /// Makes the active ones of `boards` current as of now, if `view` is of an archive that lacks nothing.
+    pub(crate) fn add_archive_ages(&self, view: &View, boards: &mut [BoardInfo]) {
+        if view.is_archive() && !view.lacks_archived_entries() {
+            let now_s = self.get_wall_s();
+            let active = boards.iter_mut().filter(|board| board.state == BoardStatus::Active);
+            active.for_each(|board| board.current_as_of_s = Some(now_s));
+        }
+    }
+
     /// Commits a transaction that gives the active `board` the `name`, and closes or reopens it.
     ///
     /// A closed board refuses operations. Archives keep it, and each tablet leaves it once an archive has all of

@@ -85,7 +85,8 @@ fn needs_escape(text: &str) -> bool {
 fn needs_leading_escape(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
     // An item named "item" could make its row equal to the header.
-    matches!(text, "" | "item")
+    text.is_empty()
+        || text.trim_matches(['\u{feff}', '"', ' ']).eq_ignore_ascii_case("item")
         || starts_formula(text)
         || normalize_text(text) != text
         || parse_boolean(text).is_some()

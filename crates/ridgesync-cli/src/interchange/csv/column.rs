@@ -1,10 +1,11 @@
 //! Infers the type of a column from its cells, and converts the cells to values.
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, anyhow, bail};
 use ridgesync::core::items::Value;
 
 use super::cell::{Cell, parse_boolean};
 use super::date::{DateOrder, normalize_date};
+use super::decimal_marks::{DECIMAL_MARKS, MarkChoice, MarkEvidence};
 use super::header::ColumnType;
 use super::number::{
     DecimalMark, Spelling, classify_spelling, convert_whole_float, is_identifier, is_rounded_identifier,
@@ -12,7 +13,6 @@ use super::number::{
 };
 use crate::output::shorten_value;
 
-const DECIMAL_MARKS: [DecimalMark; 2] = [DecimalMark::Point, DecimalMark::Comma];
 const DATE_ORDERS: [DateOrder; 2] = [DateOrder::DayFirst, DateOrder::MonthFirst];
 
 /// A column of a file that is being read.
@@ -24,17 +24,18 @@ pub struct Column {
     cell_count: usize,
     boolean_count: usize,
     has_identifier: bool,
-    numbers: Readings,
+    number_count: usize,
+    marks: MarkEvidence,
     /// For each of [`DECIMAL_MARKS`].
     digits: [Digits; 2],
     dates: Readings,
-    decimal_mark: Option<DecimalMark>,
+    decimal_mark: MarkChoice,
     date_order: Option<DateOrder>,
     /// Whether the cells are numbers that would lose digits, which makes the column text.
     keeps_digits: bool,
 }
 
-/// What a column's cells show about the choice between two conventions, such as the decimal marks.
+/// What a column's cells show about the choice between the two conventions of [`DATE_ORDERS`].
 #[derive(Clone, Copy, Default)]
 struct Readings {
     /// The cells that either convention can read.
@@ -63,10 +64,11 @@ impl Column {
             cell_count: 0,
             boolean_count: 0,
             has_identifier: false,
-            numbers: Readings::default(),
+            number_count: 0,
+            marks: MarkEvidence::default(),
             digits: Default::default(),
             dates: Readings::default(),
-            decimal_mark: None,
+            decimal_mark: MarkChoice::Unknown,
             date_order: None,
             keeps_digits: false,
         }
@@ -79,7 +81,8 @@ impl Column {
             Cell::Literal(_) => self.has_identifier = true,
             Cell::Plain(text) => {
                 let numbers = DECIMAL_MARKS.map(|mark| normalize_number(text, mark));
-                self.numbers.observe_readings(&numbers);
+                self.number_count += usize::from(numbers.iter().any(Option::is_some));
+                self.marks.observe_cell(text, &numbers);
                 for (digits, number) in self.digits.iter_mut().zip(&numbers) {
                     number.iter().for_each(|number| digits.observe_number(number));
                 }
@@ -96,7 +99,7 @@ impl Column {
     pub fn resolved_type(&self) -> ColumnType {
         match self.declared_type {
             ColumnType::Inferred if self.has_identifier || self.keeps_digits => ColumnType::Text,
-            ColumnType::Inferred if self.is_majority(self.numbers.count) => ColumnType::Number,
+            ColumnType::Inferred if self.is_majority(self.number_count) => ColumnType::Number,
             ColumnType::Inferred if self.is_majority(self.boolean_count) => ColumnType::Boolean,
             ColumnType::Inferred => ColumnType::Text,
             declared_type => declared_type,
@@ -112,20 +115,23 @@ impl Column {
     ) {
         let is_numeric =
             |column: &&Self| matches!(column.resolved_type(), ColumnType::Number | ColumnType::Counter);
-        let file_numbers = Readings::combine(columns.iter().filter(is_numeric).map(|column| column.numbers));
+        let file_marks = columns
+            .iter()
+            .filter(is_numeric)
+            .fold(MarkEvidence::default(), |marks, column| marks.merge(column.marks));
         let file_dates =
             Readings::combine(columns.iter().filter(|column| column.has_dates()).map(|column| column.dates));
         for column in columns {
             column.decimal_mark =
-                decimal_mark.or(column.numbers.choose_convention(file_numbers, DECIMAL_MARKS));
+                decimal_mark.map_or(column.marks.choose_mark(file_marks, separator), MarkChoice::Declared);
             column.date_order = date_order.or(column.dates.choose_convention(file_dates, DATE_ORDERS));
             let [with_point, with_comma] = column.digits.each_ref().map(Digits::are_significant);
             column.keeps_digits = column.declared_type == ColumnType::Inferred
                 && column.resolved_type() == ColumnType::Number
-                && match column.decimal_mark {
+                && match column.decimal_mark.get_mark() {
                     Some(DecimalMark::Point) => with_point,
                     Some(DecimalMark::Comma) => with_comma,
-                    None if column.numbers.is_needed == [true; 2] => with_point || with_comma,
+                    None if column.marks.needs_both_marks() => with_point || with_comma,
                     None => with_point && (with_comma || separator == b','),
                 };
         }
@@ -173,8 +179,10 @@ impl Column {
     }
 
     fn convert_text(&self, cell: &Cell, text: &str) -> Result<(String, Option<&'static str>)> {
-        if self.keeps_digits {
+        if matches!(cell, Cell::Plain(_)) {
             self.check_not_rounded(text)?;
+        }
+        if self.keeps_digits {
             let is_changed = |mark| {
                 normalize_number(text, mark)
                     .is_some_and(|number| classify_spelling(&number) != Spelling::Exact)
@@ -204,9 +212,18 @@ impl Column {
 
     fn convert_number(&self, text: &str, separator: u8) -> Result<(Option<Value>, Option<&'static str>)> {
         self.check_not_rounded(text)?;
-        let Some(number) = self.read_number(text, separator)? else { return Ok((None, None)) };
+        let reading =
+            self.decimal_mark.read_number(text, separator, self.declared_type == ColumnType::Counter);
+        let (number, mark_warning) = reading.map_err(|[with_point, with_comma]| {
+            let [text, with_point, with_comma] = [text, &with_point, &with_comma].map(shorten_value);
+            anyhow!(
+                "{text:?} is {with_point} with a decimal point and {with_comma} with a decimal comma. Pass \
+                 --decimal-mark point or --decimal-mark comma, or add `:text` to the column's name"
+            )
+        })?;
+        let Some(number) = number else { return Ok((None, None)) };
         let value = parse_number(&number);
-        Ok(match (self.declared_type, classify_spelling(&number)) {
+        let (value, warning) = match (self.declared_type, classify_spelling(&number)) {
             (ColumnType::Inferred, Spelling::Exact) if !text.starts_with('+') => (value, None),
             (ColumnType::Inferred, _) => {
                 let warning = "is stored as a number, without its format. To keep it as typed, add `:text` to the \
@@ -215,7 +232,8 @@ impl Column {
             }
             (_, Spelling::LostDigits) => (value, Some("has digits that its number does not keep")),
             _ => (value, None),
-        })
+        };
+        Ok((value, mark_warning.or(warning)))
     }
 
     fn check_not_rounded(&self, text: &str) -> Result<()> {
@@ -227,26 +245,6 @@ impl Column {
             );
         }
         Ok(())
-    }
-
-    /// Returns `text` in Rust's number syntax.
-    fn read_number(&self, text: &str, separator: u8) -> Result<Option<String>> {
-        if let Some(mark) = self.decimal_mark {
-            return Ok(normalize_number(text, mark));
-        }
-        // A comma-separated file has decimal points, unless a cell has a comma that can be a decimal mark.
-        let is_point_default =
-            separator == b',' && (!text.contains(',') || self.declared_type == ColumnType::Counter);
-        match DECIMAL_MARKS.map(|mark| normalize_number(text, mark)) {
-            [Some(with_point), Some(with_comma)] if with_point != with_comma && !is_point_default => {
-                let [text, with_point, with_comma] = [text, &with_point, &with_comma].map(shorten_value);
-                bail!(
-                    "{text:?} is {with_point} with a decimal point and {with_comma} with a decimal comma. Pass \
-                     --decimal-mark point or --decimal-mark comma, or add `:text` to the column's name"
-                )
-            }
-            [with_point, with_comma] => Ok(with_point.or(with_comma)),
-        }
     }
 }
 

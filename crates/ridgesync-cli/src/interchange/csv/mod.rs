@@ -3,6 +3,7 @@
 mod cell;
 mod column;
 mod date;
+mod decimal_marks;
 mod formula;
 mod header;
 mod number;

@@ -79,6 +79,14 @@ pub fn read_csv(
         if table.is_repeated_header(&record) {
             continue;
         }
+        ensure!(
+            !table.is_other_header(&record),
+            "line {}: {:?} is a header with other columns than that on line {}. Import each table from its own file, \
+             or put an apostrophe before the id if this is an item",
+            record.line,
+            table.format_record(&record),
+            table.header.line,
+        );
         if totals.observe_record(&record, &table.columns) {
             total_lines.insert(record.line);
         } else {
@@ -214,10 +222,35 @@ fn check_columns(columns: &[Column], options: &CsvOptions) -> Result<()> {
     Ok(())
 }
 
+/// The trimmed cells of `record`. A byte order mark before a cell has kept its quotes from being removed.
+fn list_header_cells<'a>(record: &'a Record) -> impl Iterator<Item = &'a str> {
+    record
+        .cells
+        .iter()
+        .map(|cell| cell.strip_prefix('\u{feff}').map_or(&**cell, |name| name.trim_matches('"')).trim())
+}
+
 impl Table<'_> {
     /// Concatenated files repeat the header, with its byte order mark.
     fn is_repeated_header(&self, record: &Record) -> bool {
-        record.cells.iter().map(|cell| cell.trim_start_matches('\u{feff}')).eq(&self.header.cells)
+        list_header_cells(record).eq(list_header_cells(&self.header))
+    }
+
+    /// Whether `record` has the header's names of the item and board columns: in any columns, or in any letter case.
+    fn is_other_header(&self, record: &Record) -> bool {
+        let list_cells = || list_header_cells(record);
+        let list_names = || {
+            let columns = self.columns.iter().zip(&self.header.cells).enumerate();
+            columns
+                .filter(|(_, (column, _))| {
+                    matches!(column.declared_type, ColumnType::Board | ColumnType::Item)
+                })
+                .map(|(index, (_, name))| (index, name.trim()))
+        };
+        list_names()
+            .all(|(index, name)| list_cells().nth(index).is_some_and(|cell| cell.eq_ignore_ascii_case(name)))
+            || (list_names().count() > 1
+                && list_names().all(|(_, name)| list_cells().any(|cell| cell == name)))
     }
 
     fn format_record(&self, record: &Record) -> String {
