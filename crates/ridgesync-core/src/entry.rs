@@ -32,6 +32,12 @@ impl RequestHash {
         Self(xxhash_rust::xxh3::xxh3_64(request_id.as_bytes()) >> (u64::BITS - Self::BIT_COUNT))
     }
 
+    /// The hash of an entry that belongs to this request: `index` is 0 for the creation of a board, and counts the
+    /// compensations from 1.
+    pub(crate) fn derive_hash(self, index: u64) -> Self {
+        Self(crate::serialization::compute_hash(&(u8::MAX, self.0, index)) >> (u64::BITS - Self::BIT_COUNT))
+    }
+
     /// The header dot that stores the hash. No dependency has the sequence number 0.
     pub fn to_header_dot(self) -> Dot {
         Dot::new(WriterId(self.0), 0)

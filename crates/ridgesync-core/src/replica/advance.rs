@@ -64,13 +64,16 @@ impl<S: Store> Replica<S> {
         self.wall_s = now.wall_s;
         self.run_staged(|replica| {
             replica.state.volatile.wall_s = Some(now.wall_s);
-            let has_worked = replica.apply_write_offs()?
+            let has_worked = replica.date_joins(now)?
+                || replica.apply_write_offs()?
                 || replica.advance_transfer()?
                 || replica.install_snapshots(now)?
                 || replica.extend_unless_repairs_may_arrive(now)?
                 || replica.repair_slots(now)?
                 || replica.repair_orphans(now)?
+                || replica.compensate_repeated_requests(now)?
                 || replica.leave_kept_boards()?
+                || replica.leave_closed_boards(now)?
                 || replica.expire_backlog(now)?;
             replica.state.counters.clock.compare(now.wall_s);
             if !has_worked {

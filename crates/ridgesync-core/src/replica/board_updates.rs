@@ -10,7 +10,7 @@ use crate::items::limits::{MAX_BOARD_COUNT, MAX_OPERATION_COUNT, MAX_TRANSACTION
 use crate::items::{BoardUpdate, ConflictId, build_acceptance};
 use crate::state::{BoardLabel, Event};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, Dot, Entry, Time};
+use crate::{BoardId, Dot, Entry, Time};
 
 impl<S: Store> Replica<S> {
     /// Stages a transaction that renames, closes or reopens the active `board`.
@@ -21,7 +21,7 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
-        self.commit_slices(request_id, now, |state, stamp| {
+        let dot = self.commit_slices(request_id, now, |state, stamp| {
             if let Some(name) = update.name {
                 check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
                 if name.trim().is_empty() {
@@ -33,7 +33,11 @@ impl<S: Store> Replica<S> {
             let slice = update.build_slice(state.get_board(board)?, stamp, now.wall_s);
             check_limit("length of the item fingerprints", slice.len(), MAX_TRANSACTION_LENGTH)?;
             Ok(vec![(board, slice)])
-        })
+        })?;
+        if update.closed.is_some() {
+            self.run_staged(|replica| replica.confirm_joins([board]))?;
+        }
+        Ok(dot)
     }
 
     /// Stages a transaction that accepts the conflicts `ids` on each board that they involve, stored here or not.
@@ -76,8 +80,7 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    /// Copies the properties of the boards that changed since the last flush to their labels. Then a tablet leaves
-    /// each board that was closed while it stored it, once archives have all of that board's entries.
+    /// Copies the properties of the boards that changed since the last flush to their labels.
     pub(super) fn apply_board_updates(&mut self) -> Result<(), StoreError> {
         let changed =
             self.changes.iter().flat_map(|change| change.boards.iter().chain(&change.replaced_boards));
@@ -89,27 +92,13 @@ impl<S: Store> Replica<S> {
                 name = label.apply_update(stamp, update, None).or(name);
             }
             label.has_edits_after_close = label.is_closed && !slots.list_edits_after_close().is_empty();
-            let was_open = || self.flushed.0.boards.get(&board).is_some_and(|earlier| !earlier.is_closed());
-            let is_closing = label.is_closed && !self.state.is_archive && was_open();
+            let is_closing = label.is_closed && self.is_closed_after_join(board, label.closed_stamp);
             self.record_label(board, label, name.map(str::to_owned))?;
             if is_closing {
                 self.record(Event::BoardClosing(board))?;
             }
         }
-        let state = &self.state;
-        if state.closing_boards.is_empty() {
-            return Ok(());
-        }
-        // A pinned entry came from an archive, and this device keeps its copy after leaving the board.
-        let confirmed = state.archived.union(&state.pinned_dots);
-        let is_confirmed =
-            |board: &BoardId| state.board_heads.get(board).is_some_and(|heads| heads.is_subset(&confirmed));
-        let leave: BoardSet = state.closing_boards.iter().filter(is_confirmed).collect();
-        if leave.is_empty() {
-            return Ok(());
-        }
-        self.repair_boards(&leave)?;
-        self.record(Event::ReplicaSetChanged { join: BoardSet::default(), leave })
+        Ok(())
     }
 
     /// Labels the boards that this device does not show from the updates in `entries`, which it carries for others.
@@ -138,15 +127,13 @@ impl<S: Store> Replica<S> {
         label: BoardLabel,
         name: Option<String>,
     ) -> Result<(), StoreError> {
-        if let Some(name) =
-            name.filter(|name| self.state.names.get(&board).is_none_or(|known| **known != **name))
-        {
-            self.record(Event::BoardsNamed(vec![(board, name)]))?;
+        // The label comes first, since its event keeps the name that a first rename replaces.
+        if label != self.state.get_label(board) {
+            self.record(Event::BoardLabeled(board, label))?;
         }
-        if label == self.state.get_label(board) {
-            Ok(())
-        } else {
-            self.record(Event::BoardLabeled(board, label))
+        match name.filter(|name| self.state.names.get(&board).is_none_or(|known| **known != **name)) {
+            Some(name) => self.record(Event::BoardsNamed(vec![(board, name)])),
+            None => Ok(()),
         }
     }
 }

@@ -85,8 +85,9 @@ impl<S: Store> Replica<S> {
                 self.recount_undelivered_bytes()
             }
             Delivery::Met { peer, is_archive } => {
+                self.state.volatile.has_met_archive |= is_archive;
                 // The archive has not been able to replace every board, so the gateway joins each on its own.
-                if is_archive && state.is_stale_gateway() {
+                if is_archive && self.state.is_stale_gateway() {
                     self.drop_gateway_boards()?;
                 }
                 self.record(Event::Met { peer, is_archive, wall_s })

@@ -49,6 +49,9 @@ impl<S: Store> Replica<S> {
             replica.drop_gateway_boards()?;
             replica.record(Event::BoardsNamed(vec![(board, name.to_owned())]))?;
             replica.record(Event::BoardsCreated([board].into_iter().collect()))?;
+            if let Some(request_id) = request_id {
+                replica.publish_board_request(request_id, board)?;
+            }
             replica.record_request(request_id, RequestOutcome::BoardCreated { id: board })
         })?;
         Ok(board)
@@ -72,7 +75,9 @@ impl<S: Store> Replica<S> {
         if let Some(board) = join.intersection(&leave).iter().next() {
             return Err(ReplicaError::InvalidRequest(format!("board {board} is in both join and leave")));
         }
-        if let Some(board) = leave.iter().next().filter(|_| self.state.is_archive) {
+        if let Some(board) =
+            leave.difference(&self.state.joining).iter().next().filter(|_| self.state.is_archive)
+        {
             return Err(ReplicaError::InvalidRequest(format!(
                 "leave names board {board}, but an archive stores every board"
             )));
@@ -116,7 +121,7 @@ impl<S: Store> Replica<S> {
                     return Err(ReplicaError::BoardClosed(board));
                 }
             }
-            Ok(build_slices_at(&state.boards, operations, stamp, now.wall_s)?)
+            Ok(build_slices_at(&state.select_client_boards(), operations, stamp, now.wall_s)?)
         })
     }
 

@@ -3,6 +3,7 @@
 mod advance;
 mod backlog;
 mod board_updates;
+mod closed_boards;
 mod downloads;
 mod eviction;
 mod full_disk;
@@ -13,6 +14,7 @@ mod local_writes;
 mod persistence;
 mod recovery;
 mod repair;
+mod repeated_requests;
 mod reports;
 mod requests;
 mod restoration;

@@ -6,8 +6,9 @@ use super::Replica;
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::serialization::serialize;
+use crate::state::Event;
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, Dot, Entry, WriterId};
+use crate::{BoardId, Dot, DotSet, Entry, WriterId};
 
 /// The longest `request_id`, in bytes.
 pub const MAX_REQUEST_ID_LENGTH: usize = 256;
@@ -87,9 +88,37 @@ impl<S: Store> Replica<S> {
                 let key = create_hash_key(RequestHash::new(request_id));
                 value = replica.store.get_value(Table::Requests, &key)?.or(value);
             }
+            if value.as_ref().is_none_or(Vec::is_empty)
+                && let Some(id) = replica.find_returned_board(request_id)?
+            {
+                return Ok(Some(RequestOutcome::BoardCreated { id }));
+            }
             let describe_damage = |error| StoreError::Damaged(format!("request_id {request_id:?}: {error}"));
             value.map(|bytes| RequestOutcome::from_bytes(&bytes).map_err(describe_damage)).transpose()
         })?)
+    }
+
+    /// Commits an entry without operations on the new `board`, by which a restored device learns `request_id` again.
+    pub(super) fn publish_board_request(
+        &mut self,
+        request_id: &str,
+        board: BoardId,
+    ) -> Result<(), StoreError> {
+        let stamp = self.state.counters.clock.issue_stamp(self.wall_s);
+        self.append_entry(stamp, Some(hash_board_request(request_id)), &[(board, Vec::new())]).map(drop)
+    }
+
+    /// The board that `request_id` created on a disk that was since replaced.
+    fn find_returned_board(&self, request_id: &str) -> Result<Option<BoardId>, StoreError> {
+        let value =
+            self.store.get_value(Table::Requests, &create_hash_key(hash_board_request(request_id)))?;
+        let mut board = None;
+        if let Some(Ok(RequestOutcome::Committed { id })) = value.as_deref().map(RequestOutcome::from_bytes) {
+            self.store.scan_entries(&[id.into()], &mut |entry| {
+                board = entry.slices().next().map(|(board, _)| board)
+            })?;
+        }
+        Ok(board)
     }
 
     pub(super) fn record_request(
@@ -103,7 +132,10 @@ impl<S: Store> Replica<S> {
 
     /// Records the requests of those `entries` that this device committed on a disk that was since replaced.
     pub(super) fn index_requests(&mut self, entries: &[Entry]) -> Result<(), StoreError> {
-        for entry in entries.iter().filter(|entry| entry.dot.writer.device() == self.config.device) {
+        let own = entries.iter().filter(|entry| entry.dot.writer.device() == self.config.device);
+        let returned: DotSet = own.clone().map(|entry| entry.dot).collect();
+        let has_request = own.clone().any(|entry| entry.as_ref().request_hash().is_some());
+        for entry in own {
             if let Some(key) = entry.as_ref().request_hash().map(create_hash_key)
                 && self.store.get_value(Table::Requests, &key)?.is_none()
             {
@@ -111,8 +143,12 @@ impl<S: Store> Replica<S> {
                 self.store.put_value(Table::Requests, &key, Some(&outcome.to_bytes()))?;
             }
         }
-        Ok(())
+        if has_request { self.record(Event::RequestsReturned(returned)) } else { Ok(()) }
     }
+}
+
+fn hash_board_request(request_id: &str) -> RequestHash {
+    RequestHash::new(request_id).derive_hash(0)
 }
 
 /// The key of a request of which only the hash is known. It is not UTF-8, so it is no `request_id`.

@@ -14,6 +14,14 @@ pub(crate) struct AddedState {
     pub saved_format: u32,
     /// The wall time from which the lifetime of each device's open refill request counts.
     pub refill_arrivals_s: imbl::OrdMap<crate::DeviceId, u64>,
+    /// The own entries that peers have returned, and that have not been searched for repeated requests.
+    pub returned_requests: crate::DotSet,
+    /// The wall time at which a user joined each board, until its state is known to be no older than that.
+    pub join_times_s: imbl::OrdMap<crate::BoardId, u64>,
+    /// The joined boards that have no such time yet.
+    pub undated_joins: crate::BoardSet,
+    /// The name from the directory of each board that a rename has labeled. It returns if the rename is written off.
+    pub first_names: imbl::OrdMap<crate::BoardId, std::sync::Arc<str>>,
 }
 
 impl State {

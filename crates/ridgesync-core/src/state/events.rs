@@ -12,7 +12,7 @@ use crate::dot_set::TableExtension;
 use crate::items::Difference;
 use crate::serialization::compute_hash;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, BoardSet, Change, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, SignedNotice};
+use crate::{BoardId, BoardSet, Change, Cursor, Cut, DeviceId, Dot, DotRange, DotSet, SignedNotice, Stamp};
 
 /// The most peers whose last meeting is remembered.
 const MAX_MEETING_COUNT: usize = 8_192;
@@ -109,6 +109,16 @@ pub(crate) enum Event {
     EntriesDropped(DotSet),
     /// Maintenance has first seen the present version of the device's refill request at this wall time.
     RefillRequestDated(DeviceId, u64),
+    /// Peers have returned these own entries, of which some have a request hash.
+    RequestsReturned(DotSet),
+    /// These returned entries have been searched for repeated requests.
+    RequestsChecked(DotSet),
+    /// The undated joins were requested at `wall_s`.
+    JoinsDated {
+        wall_s: u64,
+    },
+    /// The state of these boards is no older than their join.
+    JoinsConfirmed(BoardSet),
 }
 
 impl State {
@@ -163,6 +173,11 @@ impl State {
             ReportStored(device, Some(stored)) => drop(self.reports.insert(device, *stored)),
             ReportStored(device, None) => drop(self.reports.remove(&device)),
             BoardLabeled(board, label) => {
+                if label.name_stamp == Stamp::default() {
+                    self.names.extend(self.added.first_names.remove_with_key(&board));
+                } else if self.get_label(board).name_stamp == Stamp::default() {
+                    self.added.first_names.extend(self.names.get(&board).map(|name| (board, name.clone())));
+                }
                 self.labels.insert(board, label);
                 if !label.is_closed {
                     self.closing_boards = self.closing_boards.difference(&BoardSet::from_iter([board]));
@@ -171,7 +186,27 @@ impl State {
             BoardClosing(board) => {
                 self.closing_boards = self.closing_boards.union(&BoardSet::from_iter([board]))
             }
-            ReplicaSetChanged { join, leave } => return Ok(self.change_replica_set(&join, &leave)),
+            ReplicaSetChanged { join, leave } => {
+                let replica_set = self.active.union(&self.joining).difference(&self.hidden);
+                self.added.undated_joins =
+                    self.added.undated_joins.union(&join.difference(&replica_set)).difference(&leave);
+                leave.iter().for_each(|board| _ = self.added.join_times_s.remove(&board));
+                self.closing_boards = self.closing_boards.difference(&join);
+                return Ok(self.change_replica_set(&join, &leave));
+            }
+            JoinsDated { wall_s } => {
+                let boards = std::mem::take(&mut self.added.undated_joins);
+                self.added.join_times_s.extend(boards.iter().map(|board| (board, wall_s)));
+            }
+            JoinsConfirmed(boards) => {
+                boards.iter().for_each(|board| _ = self.added.join_times_s.remove(&board))
+            }
+            RequestsReturned(dots) => {
+                self.added.returned_requests = self.added.returned_requests.union(&dots)
+            }
+            RequestsChecked(dots) => {
+                self.added.returned_requests = self.added.returned_requests.difference(&dots)
+            }
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
             PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
             SnapshotsDropped { staged, retained } => self.snapshots.drop_boards(&staged, &retained),

@@ -172,6 +172,8 @@ pub(crate) struct Volatile {
     pub step_count: u64,
     /// When the neighborhood last grew, in Unix seconds.
     pub neighbors_learned_s: u64,
+    /// Whether this device has become current with an archive since it last confirmed its joins.
+    pub has_met_archive: bool,
     pub tuning: Tuning,
     /// The last state transfer, which the tablets of this device's crew can apply too.
     pub applied_transfer: Option<Arc<StateTransfer>>,
@@ -216,12 +218,17 @@ impl State {
 
     /// Sets [`Volatile::client_boards`].
     pub fn update_client_boards(&mut self) {
+        self.volatile.client_boards = self.select_client_boards();
+    }
+
+    /// `boards` without the hidden ones.
+    pub fn select_client_boards(&self) -> BoardMap {
         let mut boards = BoardMap::new();
         if !self.active.is_subset(&self.hidden) {
             boards = self.boards.clone();
             self.hidden.iter().for_each(|board| _ = boards.remove(&board));
         }
-        self.volatile.client_boards = boards;
+        boards
     }
 
     /// Whether this device keeps its active boards only for the tablets that it meets.

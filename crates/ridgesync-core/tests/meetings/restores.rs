@@ -1,5 +1,8 @@
 //! What the clients of a restored device can rely on.
 
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::Operation;
 use ridgesync_core::{Dot, MemoryStore, ReplicaError, RequestOutcome};
 use serde_json::json;
@@ -75,4 +78,44 @@ fn steps_that_end_with_the_same_transaction_give_different_cursors() {
         fleet.replicas[0].view().cursor()
     });
     assert_ne!(cursors[0], cursors[1]);
+}
+
+#[test]
+fn a_request_counts_once_after_any_sequence_of_restores_and_retries() {
+    for seed in 0..60 {
+        let (mut fleet, mut random) = (Fleet::new(&["X", "*"]), ChaCha8Rng::seed_from_u64(seed));
+        let mut backups = vec![fleet.replicas[0].store().clone()];
+        for _ in 0..40 {
+            match random.random_range(0..6) {
+                0 => backups.push(fleet.replicas[0].store().clone()),
+                1 => restore(&mut fleet, 0, backups.choose(&mut random).unwrap()),
+                2 | 3 => _ = fleet.run_meeting(0, 1, true),
+                _ => _ = commit_request(&mut fleet, 0, ["a", "b", "c"].choose(&mut random).unwrap()).unwrap(),
+            }
+        }
+        for request_id in ["a", "b", "c"] {
+            commit_request(&mut fleet, 0, request_id).unwrap();
+        }
+        fleet.meet_all();
+        assert_eq!([0, 1].map(|device| fleet.get_count(device, 'X')), [Some(3); 2], "seed {seed}");
+    }
+}
+
+#[test]
+fn a_compensation_that_is_written_twice_counts_once() {
+    let mut fleet = Fleet::new(&["X", "X", "X"]);
+    let empty_backup = fleet.replicas[0].store().clone();
+    let first = commit_request(&mut fleet, 0, "a").unwrap();
+    fleet.run_meeting(0, 1, true);
+    restore(&mut fleet, 0, &empty_backup);
+    commit_request(&mut fleet, 0, "a").unwrap();
+    let backup = fleet.replicas[0].store().clone();
+    for _ in 0..2 {
+        restore(&mut fleet, 0, &backup);
+        fleet.copy_entry(first, 1, 0);
+        assert_eq!(fleet.get_count(0, 'X'), Some(1));
+        fleet.run_meeting(0, 2, true);
+    }
+    fleet.meet_all();
+    assert_eq!([0, 1, 2].map(|device| fleet.get_count(device, 'X')), [Some(1); 3]);
 }
