@@ -18,6 +18,8 @@ pub struct SessionConfig {
     pub is_courier: bool,
     /// Whether this side downloads board names although `relay` is false.
     pub names: bool,
+    /// Whether it asks instead for the names of the boards that it knows, which may have been renamed.
+    pub requests_known_names: bool,
     /// Whether the operator has declared the link metered, which makes it an uplink at any rate.
     pub is_metered: bool,
     /// If false, the host ends the session once it is complete, so it starts no round after that.
@@ -39,6 +41,7 @@ impl SessionConfig {
             relay: true,
             is_courier: false,
             names: false,
+            requests_known_names: false,
             is_metered: false,
             is_live: true,
             has_common_codec: true,

@@ -1,8 +1,10 @@
 """Drives two nodes on loopback through the generated Python bindings."""
 
+import contextlib
 import json
 import socket
 import tempfile
+import time
 import unittest
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -51,6 +53,44 @@ class BindingsTest(unittest.TestCase):
         with self.assertRaises(Failure) as context:
             call()
         self.assertEqual(context.exception.code, expected_code)
+
+    def test_a_pending_task_is_listed(self) -> None:
+        ridgesync.enroll_device(str(self.directory / "fleet"), str(self.directory / "mover"), "mover")
+        mover, done = self.start_node("mover"), self.dispatcher.create_board("Done")
+        self.dispatcher.commit([Operation.CREATE(self.tasks, "line", {"status": Value.TEXT("open")}, {})])
+        mover.sync(self.dispatcher.get_listen_address(), join=[self.tasks, self.supplies])
+        self.crew.sync(self.dispatcher.get_listen_address(), join=[self.tasks])
+        self.dispatcher.commit([Operation.SET(self.tasks, "line", {"status": Value.TEXT("started")})])
+        self.dispatcher.commit([Operation.MOVE(self.tasks, "line", done)])
+        time.sleep(1.1)  # Stamps order concurrent moves to the second.
+        mover.commit([Operation.MOVE(self.tasks, "line", self.supplies)])
+        mover.commit([Operation.MOVE(self.supplies, "line", self.tasks)])
+        for peer in (self.dispatcher, mover):
+            self.crew.sync(peer.get_listen_address())
+        expected = {"line": ridgesync.PendingTask(fields={}, missing_fields=["status"], waiting_for=[done])}
+        self.assertEqual(self.crew.read().pending, {self.tasks: expected})
+        self.assertEqual(self.crew.find_items(self.tasks, ridgesync.ItemQuery()).pending, expected)
+
+    def test_an_archive_in_a_relative_directory_survives_chdir_and_has_current_boards(self) -> None:
+        with contextlib.chdir(self.directory):
+            ridgesync.enroll_device("fleet", "archive", "archive", True)
+            options = self.build_options("archive")
+            options.data_directory = "archive"
+            archive = Node(options)
+        self.addCleanup(archive.shutdown)
+        self.assertTrue(archive.sync(self.dispatcher.get_listen_address()).complete)
+        self.assertEqual(archive.get_status().name, "archive")
+        self.assertEqual([board.current_as_of_s is None for board in archive.list_boards()], [False, False])
+
+    def test_a_repeated_shutdown_leaves_the_link_counts_of_a_later_run(self) -> None:
+        first_run = self.crew
+        for _ in range(2):
+            self.sync_nodes()
+            expected = self.crew.list_link_days()
+            self.crew.shutdown()
+            first_run.shutdown()
+            self.crew = self.start_node("crew")
+        self.assertEqual(self.crew.list_link_days(), expected)
 
     def test_move_and_draw_reaches_a_peer_as_one_change(self) -> None:
         done = self.dispatcher.create_board("Done")

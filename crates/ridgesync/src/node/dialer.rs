@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use ridgesync_core::BoardId;
 use tokio::time::{MissedTickBehavior, interval, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::Network;
+use super::{Network, Node};
+use crate::session::SharedBoardNames;
 use crate::{Error, PeerConfig, PeerFailure, Result, SessionKind, SessionStatus, SyncOptions, SyncReport};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -21,18 +23,39 @@ const MAX_UNREACHABLE_DELAY: Duration = Duration::from_secs(10);
 /// The longest pause while a peer answers and no meeting completes. An attempt costs kilobytes.
 const MAX_FAILURE_DELAY: Duration = Duration::from_secs(60);
 
+/// What a meeting does for [`Node::sync_and_join`].
+#[derive(Default)]
+pub(super) struct JoinStep {
+    /// The boards to join once the peer is reached.
+    pub boards: Vec<BoardId>,
+    /// Receives the peer's names of the boards that this device knows.
+    pub board_names: Option<SharedBoardNames>,
+}
+
 /// Runs one meeting. Dropping the future ends it. Without `on_progress`, no timer wakes the process.
 pub(super) async fn run_meeting(
-    network: &Network,
+    node: &Node,
     address: &str,
     options: SyncOptions,
+    JoinStep { boards, board_names }: JoinStep,
     mut on_progress: Option<&mut (dyn FnMut(SessionStatus) + Send)>,
 ) -> Result<SyncReport> {
+    let network = &node.0.network;
     let (start, cancellation) = (Instant::now(), network.shutdown.child_token());
     let connect = network.endpoint.connect(address, network.host.silence_timeout);
     let connection = cancellation.run_until_cancelled(connect).await.ok_or(Error::ShutDown)??;
+    if !boards.is_empty() {
+        node.change_replica_set(boards, Vec::new()).await?;
+    }
     let guard = cancellation.clone().drop_guard();
-    let session = network.host.spawn_session(connection, SessionKind::Sync, options, start, cancellation);
+    let session = network.host.spawn_session_for_names(
+        connection,
+        SessionKind::Sync,
+        options,
+        start,
+        cancellation,
+        board_names,
+    );
     let mut states = session.watch_state();
     let mut ticks = interval(PROGRESS_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -1,55 +1,157 @@
 //! Joins boards by name, on a device that may not have heard of them yet.
 
-use ridgesync_core::{BoardId, BoardInfo};
+use ridgesync_core::{BoardId, BoardStatus, View};
 
 use super::Node;
+use super::dialer::JoinStep;
+use crate::session::SharedBoardNames;
 use crate::text::fold_name;
 use crate::{Error, Result, SyncOptions, SyncReport};
+
+/// Boards with the [`fold_name`] of their names.
+struct BoardKeys(Vec<(BoardId, String)>);
+
+/// The sessions of one call of [`Node::sync_and_join`].
+struct JoinSessions<'a> {
+    node: &'a Node,
+    address: &'a str,
+    options: SyncOptions,
+    reports: Vec<SyncReport>,
+}
 
 impl Node {
     /// Joins the boards with the names or ids `references`, and meets the device at `address` to download them.
     ///
-    /// If a name is unknown here, a session that downloads the peer's board names comes first, and the report
-    /// counts both. If a name then matches no board or several, no board is joined.
+    /// If a name is unknown here, or turns out to be a board's earlier name, further sessions download the peer's
+    /// names, and the report counts them all. If the peer is not reached, or a name matches no board or several, no
+    /// board is joined.
     pub async fn sync_and_join(
         &self,
         address: &str,
         references: &[String],
         options: SyncOptions,
     ) -> Result<SyncReport> {
-        let mut lookup = None;
-        if self.resolve_boards(references).is_err() {
-            let options = SyncOptions { relay: false, names: true, live: false, ..options };
-            let report = self.sync_without_progress(address, options).await?;
-            if !report.complete {
-                return Ok(report);
+        let mut sessions = JoinSessions { node: self, address, options, reports: Vec::new() };
+        sessions.join_boards(references).await?;
+        let last = sessions.reports.pop().expect("join_boards runs a session unless it fails");
+        Ok(sessions.reports.iter().fold(last, SyncReport::add_earlier_session))
+    }
+}
+
+impl JoinSessions<'_> {
+    /// Ends at the first session that is not complete.
+    async fn join_boards(&mut self, references: &[String]) -> Result<()> {
+        let node = self.node;
+        if references.is_empty() {
+            return self.run_session(self.options, JoinStep::default()).await.map(drop);
+        }
+        let Some(boards) = self.resolve_references(references).await? else { return Ok(()) };
+        let view = node.view();
+        let is_absent = |board: &BoardId| view.get_board_info(*board).state == BoardStatus::Absent;
+        let mut added_boards = Vec::from_iter(boards.iter().copied().filter(is_absent));
+        drop(view);
+        let is_complete =
+            self.run_session(self.options, JoinStep { boards: boards.clone(), board_names: None }).await?;
+
+        // The session has brought the present names of `boards`. Another board may have taken over an earlier one.
+        let is_renamed = |&(board, reference): &(&BoardId, &String)| {
+            let name = node.view().get_board_info(*board).name;
+            reference.parse().ok() != Some(*board)
+                && name.is_some_and(|name| fold_name(&name) != fold_name(reference))
+        };
+        let renamed_boards =
+            Vec::from_iter(boards.iter().zip(references).filter(is_renamed).map(|(board, _)| *board));
+        if renamed_boards.is_empty() {
+            return Ok(());
+        }
+        let resolve_again = async {
+            let has_names = is_complete && self.download_names(None).await?;
+            let Some(keys) = (if has_names { self.read_peer_keys().await? } else { None }) else {
+                return Ok(None);
+            };
+            keys.resolve_boards(references, &boards).map(Some)
+        };
+        let result = resolve_again.await;
+        added_boards.retain(|board| match &result {
+            Ok(Some(present_boards)) => !present_boards.contains(board),
+            Ok(None) => renamed_boards.contains(board),
+            Err(_) => true,
+        });
+        if !added_boards.is_empty() {
+            node.change_replica_set(Vec::new(), added_boards).await?;
+        }
+        match result?.filter(|present| *present != boards) {
+            Some(boards) => {
+                self.run_session(self.options, JoinStep { boards, board_names: None }).await.map(drop)
             }
-            lookup = Some(report);
+            None => Ok(()),
         }
-        if !references.is_empty() {
-            self.change_replica_set(self.resolve_boards(references)?, Vec::new()).await?;
-        }
-        let report = self.sync_without_progress(address, options).await?;
-        Ok(lookup.iter().fold(report, SyncReport::add_earlier_session))
     }
 
-    fn resolve_boards(&self, references: &[String]) -> Result<Vec<BoardId>> {
-        let boards = if references.is_empty() { Vec::new() } else { self.view().list_boards() };
-        let keys: Vec<_> = boards.iter().map(|board| board.name.as_deref().map(fold_name)).collect();
+    /// Resolves `references` with the fewest names from the peer. Returns `None` if a session is not complete.
+    async fn resolve_references(&mut self, references: &[String]) -> Result<Option<Vec<BoardId>>> {
+        if let Ok(boards) = BoardKeys::from_view(&self.node.view()).resolve_boards(references, &[]) {
+            return Ok(Some(boards));
+        }
+        if !self.download_names(None).await? {
+            return Ok(None);
+        }
+        if let Ok(boards) = BoardKeys::from_view(&self.node.view()).resolve_boards(references, &[]) {
+            return Ok(Some(boards));
+        }
+        self.read_peer_keys().await?.map(|keys| keys.resolve_boards(references, &[])).transpose()
+    }
+
+    /// The known boards, under the peer's names unless they are active here. Those names are not stored, since they
+    /// have no stamps and may be the older ones. Returns `None` if the session is not complete.
+    async fn read_peer_keys(&mut self) -> Result<Option<BoardKeys>> {
+        let names = SharedBoardNames::default();
+        let is_complete = self.download_names(Some(names.clone())).await?;
+        let view = self.node.view();
+        let mut keys = BoardKeys::from_view(&view);
+        for (board, name) in names.lock().iter().filter(|(board, _)| view.get_board(*board).is_err()) {
+            if let Ok(index) = keys.0.binary_search_by_key(board, |(board, _)| *board) {
+                keys.0[index].1 = fold_name(name);
+            }
+        }
+        Ok(is_complete.then_some(keys))
+    }
+
+    /// Downloads the names of unknown boards, or into `board_names` those of known ones.
+    async fn download_names(&mut self, board_names: Option<SharedBoardNames>) -> Result<bool> {
+        let options = SyncOptions { relay: false, names: true, live: false, ..self.options };
+        self.run_session(options, JoinStep { boards: Vec::new(), board_names }).await
+    }
+
+    /// Returns whether the session is complete.
+    async fn run_session(&mut self, options: SyncOptions, step: JoinStep) -> Result<bool> {
+        let report = self.node.run_meeting(self.address, options, step, None).await?;
+        Ok(self.reports.push_mut(report).complete)
+    }
+}
+
+impl BoardKeys {
+    fn from_view(view: &View) -> Self {
+        Self(
+            view.list_boards()
+                .into_iter()
+                .filter_map(|board| Some((board.id, fold_name(&board.name?))))
+                .collect(),
+        )
+    }
+
+    /// A reference that matches no board gets the element of `defaults` with its index.
+    fn resolve_boards(&self, references: &[String], defaults: &[BoardId]) -> Result<Vec<BoardId>> {
         let resolve_board = |(index, reference): (usize, &String)| {
-            let key = Some(fold_name(reference));
-            let matches: Vec<&BoardInfo> = boards
-                .iter()
-                .zip(&keys)
-                .filter(|(_, other)| **other == key)
-                .map(|(board, _)| board)
-                .collect();
-            let problem = match (matches.as_slice(), reference.parse()) {
-                (&[board], _) => return Ok(board.id),
-                ([], Ok(id)) => return Ok(id),
-                ([], Err(_)) => "neither this device nor the peer knows a board with that name".to_owned(),
+            let key = fold_name(reference);
+            let matches =
+                Vec::from_iter(self.0.iter().filter(|(_, other)| *other == key).map(|(board, _)| *board));
+            let problem = match (matches.as_slice(), reference.parse().ok().or(defaults.get(index).copied()))
+            {
+                (&[board], _) | (&[], Some(board)) => return Ok(board),
+                ([], None) => "neither this device nor the peer knows a board with that name".to_owned(),
                 (several, _) => {
-                    let ids: Vec<_> = several.iter().map(|board| board.id.to_string()).collect();
+                    let ids: Vec<_> = several.iter().map(BoardId::to_string).collect();
                     format!("several boards have that name, so give one of the ids {}", ids.join(", "))
                 }
             };

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, Once};
 use ridgesync_core::items::Operation;
 use ridgesync_core::store::StoreError;
 use ridgesync_core::{
@@ -26,6 +26,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use self::dialer::JoinStep;
 use crate::changes::PublishedState;
 use crate::clock::Clock;
 use crate::history::HistoryIndex;
@@ -55,6 +56,7 @@ struct NodeState {
     live_peers: Mutex<BTreeMap<String, LivePeer>>,
     commit_count: AtomicU64,
     history_index: Arc<HistoryIndex>,
+    final_link_save: Once,
     _shutdown_guard: DropGuard,
 }
 
@@ -76,7 +78,10 @@ struct Network {
 impl Node {
     /// Locks and opens the data directory, recovers it if it is damaged, and starts listening. The node
     /// runs its tasks on the current tokio runtime.
-    pub async fn start(config: NodeConfig) -> Result<Self> {
+    pub async fn start(mut config: NodeConfig) -> Result<Self> {
+        // The store opens files later, when the process may have another working directory.
+        config.data_directory = std::path::absolute(Path::new(".").join(&config.data_directory))
+            .map_err(Error::for_path("resolve", &config.data_directory))?;
         config.peers.iter().try_for_each(PeerConfig::validate)?;
         let identity = Identity::load(&config.data_directory)?;
         let info = identity.info.clone();
@@ -128,6 +133,7 @@ impl Node {
             live_peers: Mutex::default(),
             commit_count: AtomicU64::new(0),
             history_index,
+            final_link_save: Once::new(),
             _shutdown_guard: shutdown.drop_guard(),
         }));
         config.peers.into_iter().try_for_each(|peer| node.add_peer(peer))?;
@@ -141,7 +147,8 @@ impl Node {
         self.0.network.shutdown.cancel();
         self.host().tasks.close();
         self.host().tasks.wait().await;
-        self.host().links.save();
+        // After the first call, another node may have locked the directory.
+        self.0.final_link_save.call_once(|| self.host().links.save());
         self.writer().stop().await
     }
 
@@ -260,15 +267,8 @@ impl Node {
     /// It is an error only if no session starts. If the link drops, the report is not `complete`, and every
     /// whole frame has been stored and applied. Dropping the future ends the meeting.
     pub async fn sync(&self, address: &str, relay: bool) -> Result<SyncReport> {
-        self.sync_without_progress(address, SyncOptions { relay, ..SyncOptions::default() }).await
-    }
-
-    pub(crate) async fn sync_without_progress(
-        &self,
-        address: &str,
-        options: SyncOptions,
-    ) -> Result<SyncReport> {
-        self.run_meeting(address, options, None).await
+        self.run_meeting(address, SyncOptions { relay, ..SyncOptions::default() }, JoinStep::default(), None)
+            .await
     }
 
     /// Like [`Node::sync`]. Calls `on_progress` ten times a second, when the boards become current, and last.
@@ -278,17 +278,18 @@ impl Node {
         options: SyncOptions,
         mut on_progress: impl FnMut(SessionStatus) + Send,
     ) -> Result<SyncReport> {
-        self.run_meeting(address, options, Some(&mut on_progress)).await
+        self.run_meeting(address, options, JoinStep::default(), Some(&mut on_progress)).await
     }
 
     async fn run_meeting(
         &self,
         address: &str,
         options: SyncOptions,
+        join_step: JoinStep,
         on_progress: Option<&mut (dyn FnMut(SessionStatus) + Send)>,
     ) -> Result<SyncReport> {
         let options = self.apply_link_settings(address, options);
-        let report = dialer::run_meeting(&self.0.network, address, options, on_progress).await?;
+        let report = dialer::run_meeting(self, address, options, join_step, on_progress).await?;
         // A meeting that a shutdown has ended still has its report, so this does not use `read_store`.
         let published = self.writer().publisher.get_state();
         let read =

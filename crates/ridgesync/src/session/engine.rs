@@ -22,6 +22,7 @@ const LOCAL_LINK_BACKLOG_LIMIT: usize = 2 * MAX_CALL_OUTPUT_LENGTH;
 pub(super) struct Engine {
     host: Arc<SessionHost>,
     config: SessionConfig,
+    peer_board_names: Option<super::SharedBoardNames>,
     output: Output,
     /// Created by the first call.
     session: Option<Session>,
@@ -46,10 +47,12 @@ pub(super) struct CallOutcome {
 impl Engine {
     pub(super) fn new(host: Arc<SessionHost>, handle: &SessionHandle, output: Output, relay: bool) -> Self {
         let SyncOptions { names, live, metered, courier, .. } = handle.options;
+        let peer_board_names = handle.peer_board_names.get().cloned();
         let config = SessionConfig {
             relay,
             is_courier: courier || host.is_courier,
             names,
+            requests_known_names: peer_board_names.is_some(),
             is_metered: metered,
             is_live: live,
             has_common_codec: handle.has_common_codec,
@@ -60,7 +63,7 @@ impl Engine {
                 handle.kind != SessionKind::Accepted,
             )
         };
-        Self { host, config, output, session: None, work_start: Instant::now() }
+        Self { host, config, output, session: None, peer_board_names, work_start: Instant::now() }
     }
 
     /// The session makes no more frames while this many bytes wait for the kernel.
@@ -144,6 +147,9 @@ impl Engine {
             self.output.send_frame(frame);
         }
         for delivery in &mut deliveries {
+            if let (Delivery::Names(names), Some(received)) = (&*delivery, &self.peer_board_names) {
+                received.lock().extend_from_slice(names);
+            }
             if let Delivery::Notices(notices) = delivery {
                 notices.retain(|notice| self.host.trust.is_authentic(notice));
             }

@@ -1,11 +1,12 @@
 //! The open sessions with their progress, and the totals of those that have ended.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use ridgesync_core::BoardId;
 use ridgesync_core::Progress;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -31,7 +32,12 @@ pub(crate) struct SessionHandle {
     start: Instant,
     pub(super) counts: Arc<ByteCounts>,
     state: watch::Sender<SessionState>,
+    /// Set before the session runs if it asks for the peer's names of the boards that this device knows.
+    pub(super) peer_board_names: OnceLock<SharedBoardNames>,
 }
+
+/// The board names that a session has received.
+pub(crate) type SharedBoardNames = Arc<Mutex<Vec<(BoardId, String)>>>;
 
 /// What changes during a session.
 #[derive(Clone, Default)]
@@ -200,6 +206,7 @@ impl SessionRegistry {
             start,
             counts: connection.counts.clone(),
             state: watch::Sender::default(),
+            peer_board_names: OnceLock::new(),
         });
         let open = &mut self.sessions.lock().open;
         open.push(handle.clone());

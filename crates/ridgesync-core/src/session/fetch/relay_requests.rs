@@ -15,6 +15,9 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
     let Situation { inputs: Inputs { state, config, .. }, round, .. } = *situation;
     let inventory = situation.peer.inventory.as_ref()?;
     match stream {
+        NAMES if round.is_due(stream) && config.requests_known_names => {
+            Some(Request::Names(Some(state.directory.clone().into())))
+        }
         NAMES if round.is_due(stream) => request_names(situation, inventory),
         UNARCHIVED if round.is_due(stream) => {
             let unarchived = inventory.stored.difference(&inventory.archived);
