@@ -45,16 +45,20 @@ pub(super) fn mark_losses(
         find_proven_ancestors(changes, &registers, if coverage.has_first { coverage.page.end } else { 0 });
     let mut candidates = Vec::new();
     for ((lineage, register), writes) in &registers {
-        let last_location = registers.get(&(*lineage, Register::Location)).and_then(|writes| writes.last());
-        let delete = last_location.filter(|write| {
-            write.value.is_none()
-                && lineages.find_located_slot(*lineage).is_none()
-                && *register != Register::Location
-        });
+        let locations =
+            registers.get(&(*lineage, Register::Location)).filter(|_| *register != Register::Location);
+        let locations = locations.map_or(&[][..], Vec::as_slice);
+        let delete = locations
+            .last()
+            .filter(|write| write.value.is_none() && lineages.find_located_slot(*lineage).is_none());
         for (index, write) in
             writes.iter().enumerate().filter(|(_, write)| coverage.page.contains(&write.change_index))
         {
-            match writes.get(index + 1).or(delete) {
+            let find_replacement = || {
+                let incarnation = changes[write.change_index].incarnation?;
+                locations.iter().find(|create| changes[create.change_index].incarnation > Some(incarnation))
+            };
+            match writes.get(index + 1).or_else(find_replacement).or(delete) {
                 Some(winner) if winner.value == write.value || winner.change_index == write.change_index => {}
                 Some(winner) if ancestors[winner.change_index].contains(write.change_index) => {}
                 Some(winner) => candidates.push((write, winner.change_index)),
@@ -129,7 +133,7 @@ fn find_proven_ancestors(
 ) -> Vec<FixedBitSet> {
     let mut ancestors: Vec<FixedBitSet> = Vec::with_capacity(changes.len());
     let (mut last_by_writer, mut arrivals) = (HashMap::new(), HashMap::<_, Vec<usize>>::new());
-    for (index, ItemChange { change, items, write_stamp, moved_fields }) in changes.iter().enumerate() {
+    for (index, ItemChange { change, items, write_stamp, moved_fields, .. }) in changes.iter().enumerate() {
         let mut parents = Vec::from_iter(last_by_writer.insert(change.transaction.writer, index));
         let mut destinations = Vec::new();
         for (operation, &(lineage, _)) in change.ops.iter().zip(items) {

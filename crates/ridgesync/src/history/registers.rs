@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use ridgesync_core::items::{Birth, Operation, SliceOperation, Slot, Value};
+use ridgesync_core::items::{Birth, Effect, Operation, SliceOperation, Slot, Value};
 use ridgesync_core::{BoardId, EntryRef, Stamp, View};
 
 use super::lineage::Lineages;
@@ -17,6 +17,8 @@ pub(super) struct ItemChange {
     pub items: Vec<(Birth, Birth)>,
     /// The stamp that the change writes, which decides its conflicts.
     pub write_stamp: Stamp,
+    /// The incarnation of the item without a birth that the change writes. A greater one replaces all values.
+    pub incarnation: Option<Stamp>,
     /// Each field that a move carried, with the stamp of its write and its value.
     pub moved_fields: Vec<((Birth, Register), Stamp, Option<Value>)>,
 }
@@ -49,10 +51,13 @@ impl ItemChange {
             describe_entry(view, entry, |board, operation| get_lineage(board, operation).is_some());
         let items =
             slots.into_iter().filter_map(|slot| Some((lineages.get_lineage(slot)?, slot.1))).collect();
-        let (mut write_stamp, mut moved_fields) = (entry.stamp, Vec::new());
+        let (mut write_stamp, mut incarnation, mut moved_fields) = (entry.stamp, None, Vec::new());
         for (board, operation) in list_edits(entry, |_| true) {
             let Some(lineage) = get_lineage(board, &operation) else { continue };
             write_stamp = operation.get_stamp(entry.stamp);
+            if operation.birth == Birth::Unknown && !matches!(operation.effect, Effect::Delete { .. }) {
+                incarnation = incarnation.max(Some(operation.incarnation));
+            }
             for field in list_moved_fields(&operation) {
                 moved_fields.push((
                     (lineage, Register::Field(copy_text(field.name))),
@@ -61,7 +66,7 @@ impl ItemChange {
                 ));
             }
         }
-        Self { change, items, write_stamp, moved_fields }
+        Self { change, items, write_stamp, incarnation, moved_fields }
     }
 }
 
@@ -134,6 +139,8 @@ pub(super) fn sort_writes(
             _ => None,
         };
         let shown_write = shown_field.map(|field| (field.stamp, field.value.to_value()));
+        let get_incarnation = |write: &Write| changes[write.change_index].incarnation;
+        let last_incarnation = writes.iter().filter_map(get_incarnation).max();
         let compute_rank = |write: &Write| {
             let stamp = changes[write.change_index].write_stamp;
             // The move that gives a task its birth beats every move and delete of the task without one.
@@ -141,7 +148,16 @@ pub(super) fn sort_writes(
             let is_shown =
                 shown_write.as_ref().is_some_and(|shown| (shown.0, &shown.1) == (stamp, &write.value));
             let last_move = last_moves.get(&(key, stamp, write.value.as_ref().map(Value::as_ref))).copied();
-            (has_birth, has_birth && Some(write.birth) == shown_birth, stamp, is_shown, last_move)
+            let incarnation =
+                get_incarnation(write).or(last_incarnation).filter(|_| *register != Register::Location);
+            (
+                incarnation,
+                has_birth,
+                has_birth && Some(write.birth) == shown_birth,
+                stamp,
+                is_shown,
+                last_move,
+            )
         };
         writes.sort_by(|left, right| {
             let [left, right] =
