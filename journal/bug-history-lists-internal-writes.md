@@ -1,0 +1,13 @@
+# History listed writes that no client had sent
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** A closing was a `set` of the item `""` with internal fields. The repair after a write-off was a `create` with the count 0.
+
+**Cause.** Both are stored as ordinary effects.
+
+**Fix.** Board updates are in `board_ops`, without fingerprints. A create with the substitute's stamp is no edit. Fields that an archive of 0.4 removed after a write-off stay listed, since nothing marks those entries.
+
+**Test.** `history_lists_board_update_as_item_edit`, `history_lists_orphan_repair`.
+
+**Cost.** Not measured.

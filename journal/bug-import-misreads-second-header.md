@@ -1,0 +1,13 @@
+# K80: two concatenated exports were imported into the wrong fields
+
+**Found by** an independent model tester of field use.
+
+**How it showed.** The second header became an item, as did an equal one with quotes after a byte order mark.
+
+**Cause.** Only an identical header was recognized.
+
+**Fix.** A row with the names of the item and board columns is a header. If it differs from the first, the file is refused.
+
+**Test.** `import_concatenated_exports`, and `tests/cli/import.rs`.
+
+**Cost.** Not measured.
