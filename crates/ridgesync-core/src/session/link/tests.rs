@@ -130,7 +130,9 @@ fn only_many_links_with_a_short_round_trip_are_local_without_a_measurement() {
 
 #[test]
 fn one_pause_among_prompt_acknowledgements_does_not_make_a_local_link_an_uplink() {
-    for (delays_ms, expected) in [([8_000, 2, 2, 2, 2], false), ([2, 2, 2, 2, 8_000], false), ([2_000; 5], true)] {
+    for (delays_ms, expected) in
+        [([8_000, 2, 2, 2, 2], false), ([2, 2, 2, 2, 8_000], false), ([2_000; 5], true)]
+    {
         let (mut link, mut now_ms) = (create_link(false, 2), 0);
         for delay_ms in delays_ms {
             link.record_write(3_000, true, now_ms);

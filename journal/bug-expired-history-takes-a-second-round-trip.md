@@ -1,0 +1,14 @@
+# T3: seed 502392 ends before a stale tablet's second round trip
+
+**Found by:** an independent model tester of simulator seeds, with `ridgesync fleet campaign --relays-only --first-seed 502392 --seeds 1`.
+
+**Symptom:** a tablet holds back four transactions of its crew mate at the end of the scenario.
+
+**Cause:** they follow an entry of the archive. Retention is 6 hours, and both relays that had the entry meet the tablet later than that.
+Only then does the tablet learn that it is stale. Its request for snapshots reaches the gateway, which never meets the archive again.
+The checker expects delivery after the first round trip, which began while the tablet lacked nothing.
+
+**Evidence:** with one more round trip appended to the scenario, or with the default retention period, nothing is undelivered.
+
+**Not fixed:** the delivery is late, and neither lost nor stalled. To meet the checker's bound, every relay would have to carry
+snapshots of all its neighbors' boards unasked, or keep history past the configured retention. The checker is unchanged, so the seed still fails.
