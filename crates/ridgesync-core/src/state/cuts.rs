@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use crate::causality::close_cut;
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardSet, Cut, DotRange, DotSet, Stamp};
+use crate::{BoardId, BoardSet, Cut, DotRange, DotSet, Stamp, View};
 
 /// Above these counts the least useful cut is forgotten, which can delay peers but is safe. The limit
 /// is the upper count for a small fleet, and the lower one from 4,000 devices on.
@@ -142,5 +142,28 @@ impl State {
             }
         }
         (heads, stamp)
+    }
+}
+
+/// What the state claims about heads, for tests that know the true dependencies.
+impl View {
+    /// The dots of each summary, and its heads, which must follow them all.
+    pub fn list_head_summaries(&self) -> impl Iterator<Item = (&DotSet, &DotSet)> {
+        let summaries = self.0.known_cuts.iter().filter_map(|known| known.summary.as_ref());
+        let staged = self.0.transfer.iter().map(|transfer| &transfer.summary);
+        summaries.chain(staged).map(|summary| (&summary.dominated, &summary.heads))
+    }
+
+    /// Boards, each with a cut and with heads that must follow all entries of that cut on the board.
+    pub fn list_board_heads(&self) -> Vec<(BoardId, &DotSet, &DotSet)> {
+        let (state, snapshots, mut rows) = (&self.0, &self.0.snapshots, Vec::new());
+        for (&board, heads) in &state.board_heads {
+            rows.extend([heads, &state.dependencies].map(|heads| (board, &*state.visible, heads)));
+        }
+        for board in snapshots.collect_kept_boards().iter() {
+            let pieces = snapshots.list_complete(board).flatten();
+            rows.extend(pieces.map(|piece| (board, &**snapshots.get_cut(piece), &piece.heads)));
+        }
+        rows
     }
 }

@@ -9,6 +9,7 @@ use ridgesync_core::items::Operation;
 use ridgesync_core::{BoardId, BoardStatus, DeviceId, Dot, Hub, MemoryStore, Replica, ReplicaConfig, Tuning};
 use serde_json::json;
 
+use crate::heads::CausalGraph;
 use crate::network::{Device, METERED_ROUND_TRIP_MS, Network};
 use crate::oracle::{Oracle, Transactions, read_witnesses};
 
@@ -67,6 +68,7 @@ impl Execution {
             devices,
             connections: Vec::new(),
             oracle: Oracle::default(),
+            graph: CausalGraph::default(),
             elapsed_ms: 0,
         };
         let mut execution = Self {
@@ -184,7 +186,7 @@ impl Execution {
         }
         let payload: String = (0..payload_length).map(|_| self.random.random_range('!'..='~')).collect();
         let (operations, now) =
-            (self.network.oracle.create_operations(&boards, &payload), self.network.get_time(device));
+            (self.network.oracle.create_operations(&view, &boards, &payload), self.network.get_time(device));
         let author = &mut self.network.devices[device];
         self.dots.push(author.replica.commit(&operations, None, now).unwrap());
         let time_s = (author.clock_offset_s == 0).then_some(now.wall_s);

@@ -1,6 +1,7 @@
 //! Random executions of a small fleet, checked in every state against true happens-before.
 
 mod execution;
+mod heads;
 mod network;
 mod oracle;
 #[path = "../support/seeds.rs"]

@@ -5,6 +5,7 @@ use ridgesync_core::{
     SessionError, Time,
 };
 
+use crate::heads::CausalGraph;
 use crate::oracle::{Oracle, Transactions};
 
 /// The dialer declares a link with this round trip metered.
@@ -32,6 +33,7 @@ pub struct Network {
     pub devices: Vec<Device>,
     pub connections: Vec<Connection>,
     pub oracle: Oracle,
+    pub graph: CausalGraph,
     pub elapsed_ms: u64,
 }
 
@@ -59,8 +61,12 @@ impl Network {
                 );
             }
             if !has_more {
-                return;
+                break;
             }
+        }
+        if !self.oracle.is_order_lost {
+            self.graph.record_entries(device.config.device, &device.replica);
+            self.graph.check_heads(&device.replica.view(), &format!("{}, device {index}", self.label));
         }
     }
 

@@ -1,7 +1,8 @@
 //! True happens-before, computed only from what clients wrote and saw.
 //!
 //! Each transaction creates a witness item on every board that it touches, adds 1 to that board's
-//! supply, and sets a field of the supply to its own index.
+//! supply, and sets a field of the supply to its own index. It also creates an item whose id is a prefix of the
+//! witnesses' ids, unless its author shows one. Concurrent ones of different kinds get a suffix.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,16 +23,22 @@ pub struct Oracle {
 }
 
 impl Oracle {
-    pub fn create_operations(&self, boards: &[BoardId], payload: &str) -> Vec<Operation> {
+    pub fn create_operations(&self, view: &View, boards: &[BoardId], payload: &str) -> Vec<Operation> {
         let index = self.transactions.len();
+        let (witness_id, prefix_id) = (format!("w{index:03}"), format!("w{:02}", index / 10));
+        let counters = if index.is_multiple_of(2) { json!({}) } else { json!({"count": 0}) };
+        let lacks_prefix = |board: &&BoardId| view.boards()[*board].get_slot(prefix_id.as_bytes()).is_none();
+        let prefixes = boards.iter().filter(lacks_prefix).map(|board| {
+            json!({"op": "create", "board": board, "item": prefix_id, "fields": {"payload": payload}, "counters": counters})
+        });
         let operations = boards.iter().flat_map(|board| {
             [
-                json!({"op": "create", "board": board, "item": index.to_string(), "fields": {"payload": payload}}),
+                json!({"op": "create", "board": board, "item": witness_id, "fields": {"payload": payload}}),
                 json!({"op": "add", "board": board, "item": "supply", "counter": "count", "delta": 1}),
                 json!({"op": "set", "board": board, "item": "supply", "fields": {"last": index}}),
             ]
         });
-        serde_json::from_value(operations.collect()).unwrap()
+        serde_json::from_value(operations.chain(prefixes).collect()).unwrap()
     }
 
     /// Records the transaction of the last `create_operations`, whose author had observed `past`.
@@ -103,6 +110,11 @@ impl Oracle {
 pub fn read_witnesses(view: &View) -> BTreeMap<BoardId, Transactions> {
     let boards = view.boards().iter();
     boards
-        .map(|(board, slots)| (*board, slots.task_ids().filter_map(|id| id.parse().ok()).collect()))
+        .map(|(board, slots)| {
+            (
+                *board,
+                slots.task_ids().filter_map(|id| id[1..].parse().ok().filter(|_| id.len() == 4)).collect(),
+            )
+        })
         .collect()
 }

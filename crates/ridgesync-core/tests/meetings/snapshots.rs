@@ -1,0 +1,53 @@
+//! What a snapshot must keep: every item, and the dependency on every entry in it.
+
+use ridgesync_core::store::StoreReader;
+use serde_json::json;
+
+use crate::fleet::Fleet;
+
+#[test]
+fn a_join_has_the_items_that_sort_between_an_id_and_its_suffixed_form() {
+    // The lengths end a compact frame at the suffixed item, and give it a frame of its own.
+    for (length, window_bytes) in [(3_000, usize::MAX), (3_000, 4_000), (40_000, usize::MAX), (40_000, 20_000)] {
+        let mut fleet = Fleet::new(&["X", "X", "*"]);
+        let board = fleet.boards[&'X'];
+        let create = |id: u32| json!({"op": "create", "board": board, "item": id.to_string(), "counters": {"count": id}});
+        fleet.commit(0, (1..=120).map(create).collect());
+        fleet.pass_time(60);
+        fleet.create_large_item(1, 'X', "1", 1, length);
+        fleet.meet_all();
+        let joiner = fleet.add_device("X");
+        assert!((0..10).any(|_| fleet.meet_briefly(joiner, 2, window_bytes)));
+        assert_eq!(fleet.replicas[joiner].view().boards()[&board].count_items(), 122);
+        assert_eq!(fleet.hash_board(joiner, 'X'), fleet.hash_board(2, 'X'));
+    }
+}
+
+#[test]
+fn a_commit_follows_a_joined_entry_that_a_crew_mate_had_only_as_a_head() {
+    let (mut fleet, [mate, joiner, depot, holder, archive]) =
+        (Fleet::new(&["T", "T", "S", "S", "*"]), [0, 1, 2, 3, 4]);
+    let cause = fleet.add(holder, "S");
+    for (device, board) in [(depot, "S"), (mate, "T")] {
+        fleet.add(device, board);
+        fleet.run_meeting(device, archive, false);
+    }
+    // Neither can show the holder's snapshot yet.
+    fleet.run_meeting(joiner, archive, false);
+    fleet.compact(joiner);
+    fleet.add(mate, "T");
+    fleet.run_meeting(mate, archive, false);
+    for device in [joiner, mate] {
+        fleet.change_replica_set(device, "S", "");
+    }
+    let snapshot = fleet.replicas[holder].view().create_bootstrap(&[fleet.boards[&'S']]).pop().unwrap();
+    fleet.replicas[joiner].ingest(snapshot, fleet.now).unwrap();
+    fleet.run_meeting(mate, holder, false);
+    fleet.run_meeting(joiner, mate, false);
+    fleet.run_meeting(joiner, depot, false);
+    assert_eq!(fleet.get_count(joiner, 'S'), Some(2));
+    let (effect, mut dependencies) = (fleet.add(joiner, "T"), Vec::new());
+    let store = fleet.replicas[joiner].store();
+    store.scan_entries(&[effect.into()], &mut |entry| dependencies.extend(entry.dependencies())).unwrap();
+    assert!(dependencies.contains(&cause), "{dependencies:?} lacks {cause}");
+}
