@@ -2,6 +2,7 @@
 
 use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::{Delivery, Notice, SignedNotice};
+use serde_json::json;
 
 use crate::fleet::Fleet;
 
@@ -44,4 +45,75 @@ fn one_meeting_ends_a_rebase_and_a_join() {
     fleet.run_meeting(TABLET, ARCHIVE, false);
     assert_eq!(['X', 'Y'].map(|board| fleet.get_count(TABLET, board)), [Some(1), Some(0)]);
     assert!(!fleet.get_status(TABLET).needs_snapshots);
+}
+
+#[test]
+fn a_complete_set_of_older_snapshots_displaces_a_newer_one() {
+    let (mut fleet, visitor) = (Fleet::new(&["XY", "XY", "XY", "*", "X"]), 4);
+    for device in [PEER, visitor] {
+        upload_addition(&mut fleet, "XY");
+        fleet.run_meeting(device, ARCHIVE, false);
+        fleet.compact(device);
+    }
+    fleet.run_meeting(TABLET, visitor, false);
+    assert!(fleet.get_status(TABLET).needs_snapshots);
+    fleet.run_meeting(TABLET, PEER, false);
+    assert_eq!(['X', 'Y'].map(|board| fleet.get_count(TABLET, board)), [Some(1); 2]);
+}
+
+/// The peer's catch-ups cover only its own board X. The tablet has just created the empty board N.
+fn create_board_offline() -> Fleet {
+    let mut fleet = Fleet::new(&["XY", "X", "X", "*"]);
+    fleet.tuning.max_omitted_board_count = 0;
+    fleet.restart(ARCHIVE);
+    fleet.boards.insert('N', fleet.replicas[TABLET].create_board("N").unwrap());
+    fleet.flush(TABLET);
+    fleet
+}
+
+#[test]
+fn a_board_that_nobody_else_knows_does_not_block_a_catch_up_or_a_rebase() {
+    for needs_snapshots in [false, true] {
+        let mut fleet = create_board_offline();
+        fleet.create_large_item(TABLET, 'N', "note", 1, 10);
+        let expected_hash = fleet.hash_board(TABLET, 'N');
+        upload_addition(&mut fleet, "XY");
+        fleet.run_meeting(PEER, ARCHIVE, false);
+        if needs_snapshots {
+            fleet.compact(PEER);
+        }
+        fleet.add(PEER, "X");
+        fleet.run_meeting(TABLET, PEER, false);
+        assert_eq!((fleet.get_count(TABLET, 'X'), fleet.hash_board(TABLET, 'N')), (Some(2), expected_hash));
+    }
+}
+
+#[test]
+fn a_creator_misses_no_write_once_the_name_or_an_entry_of_its_board_has_left() {
+    for (shares_name, is_restored) in [(true, false), (true, true), (false, false)] {
+        let mut fleet = create_board_offline();
+        let backup = fleet.replicas[TABLET].store().clone();
+        if shares_name {
+            fleet.run_meeting(TABLET, ARCHIVE, false);
+        } else {
+            let operation = fleet.describe_large_item('N', "first", 1, 10);
+            let dot = fleet.commit(TABLET, json!([operation]));
+            fleet.copy_entry(dot, TABLET, ARCHIVE);
+        }
+        if is_restored {
+            fleet.replicas[TABLET] = fleet.open_replica(TABLET, false, backup);
+        }
+        let operations = ['X', 'N'].map(|board| fleet.describe_large_item(board, "second", 1, 10));
+        fleet.commit(ARCHIVE, json!(operations));
+        for device in [WRITER, WRITER, PEER] {
+            fleet.run_meeting(device, ARCHIVE, false);
+        }
+        let has_item = |fleet: &Fleet, board| {
+            fleet.replicas[TABLET].view().boards()[&fleet.boards[&board]].get_slot(b"second").is_some()
+        };
+        for (peer, expected) in [(PEER, false), (ARCHIVE, true)] {
+            fleet.run_meeting(TABLET, peer, false);
+            assert_eq!(['X', 'N'].map(|board| has_item(&fleet, board)), [expected; 2]);
+        }
+    }
 }
