@@ -1,4 +1,5 @@
-"""Expected: an edit follows only what its author showed, so a crew mate that shows all of that gets it in one meeting (B2, B12, G3).
+"""Expected: an edit follows only what its author showed, so a crew mate that shows all of that gets it in one meeting
+(B2, B12, G3).
 0.4.0: a catch-up makes the edit depend on the archive's latest transaction on a board that the author never stored.
 """
 

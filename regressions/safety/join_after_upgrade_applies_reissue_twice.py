@@ -1,4 +1,5 @@
-"""Expected: after an upgrade, a transaction that 0.3.0 wrote off on one of two archives counts once on a newcomer (O10, O12, B5).
+"""Expected: after an upgrade, a transaction that 0.3.0 wrote off on one of two archives counts once on a newcomer (O10,
+O12, B5).
 0.4.0: a newcomer that joins from an upgraded tablet before the reissue arrives counts the draw twice, for good.
 """
 

@@ -1,4 +1,5 @@
-"""Expected: an upgraded tablet replaces a damaged board over many short windows, and gets each window's edits first (B2, B5, R4).
+"""Expected: an upgraded tablet replaces a damaged board over many short windows, and gets each window's edits first
+(B2, B5, R4).
 0.4.0: a truncated board stays so.
 """
 

@@ -1,5 +1,5 @@
-"""Expected: after an upgrade and one meeting with a verified holder, a device shows the items that 0.4.0 has dropped, and its
-own unsent edits (B3, B5, B11).
+"""Expected: after an upgrade and one meeting with a verified holder, a device shows the items that 0.4.0 has dropped,
+and its own unsent edits (B3, B5, B11).
 0.4.0: a truncated board stays so, and so does every copy of it.
 """
 
@@ -18,7 +18,9 @@ archive = fleet.add_node("archive", is_archive=True)
 board = create_suffixed_board(fleet, archive)
 # No later device gets the board's history.
 archive.send_request("POST", "/v1/compact", {})
-tablet, killed, leaver, old = (add_holder(fleet, name, archive, board) for name in ("tablet", "killed", "leaver", "old"))
+tablet, killed, leaver, old = (
+    add_holder(fleet, name, archive, board) for name in ("tablet", "killed", "leaver", "old")
+)
 gateway = fleet.add_node("gateway")
 for peer in (archive, old, archive):
     complete_meeting(gateway, peer)

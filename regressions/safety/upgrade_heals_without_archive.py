@@ -1,5 +1,5 @@
-"""Expected: in a fleet without an archive, an upgraded tablet shows the items that 0.4.0 has dropped, also on a board that it
-joins from a damaged tablet of that release (B3, B5, G14).
+"""Expected: in a fleet without an archive, an upgraded tablet shows the items that 0.4.0 has dropped, also on a board
+that it joins from a damaged tablet of that release (B3, B5, G14).
 0.4.0: a truncated board stays so, and so does every copy of it.
 """
 

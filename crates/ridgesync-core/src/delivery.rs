@@ -5,7 +5,7 @@ use crate::codec::{DifferencePiece, SlotPosition};
 use crate::peer_cache::CacheKey;
 use crate::serialization::serialize;
 use crate::state::{
-    Age, JoinRequest, KnownCut, Origin, Piece, Profile, RefillRequest, Report, StateTransfer,
+    Age, JoinRequest, KnownCut, Origin, Piece, Profile, RefillRequest, Report, StagingOptions, StateTransfer,
 };
 use crate::{BoardId, BoardSet, DeviceId, DotRange, DotSet, Entry, SignedNotice};
 
@@ -54,7 +54,9 @@ pub enum Delivery {
     /// The unarchived entries that a peer nearer to an archive stores.
     StoredUpstream(DotSet),
     /// Pieces of snapshots that were taken at one cut.
-    Snapshots(Origin, Vec<(BoardId, Piece)>),
+    Snapshots(Origin, Vec<(BoardId, Piece)>, StagingOptions),
+    /// A session is about to send the names or snapshots of these boards, after which other devices can write on them.
+    BoardsShared(BoardSet),
     /// The peer no longer serves the history below this cut.
     Stale(DotSet),
     /// An archive no longer serves the history below this cut, so it is no use asking for it as relay data.

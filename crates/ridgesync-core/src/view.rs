@@ -194,6 +194,7 @@ impl View {
             Delivery::Snapshots(
                 origin,
                 boards.iter().map(|&board| (board, state.create_piece(board, origin_id))).collect(),
+                Default::default(),
             ),
         ]
     }

@@ -99,15 +99,17 @@ pub fn decode_bulk(bytes: &[u8]) -> Result<Vec<Entry>, DecodeError> {
     Ok(split_bodies(headers, plain.split_off(plain.len() - body_length)))
 }
 
-/// Memory follows the bytes that actually decompress, not the length that the frame claims.
 pub(super) fn decompress(compressed: &[u8]) -> Result<Vec<u8>, DecodeError> {
+    decompress_up_to(compressed, MAX_BULK_LENGTH)
+        .ok_or(DecodeError::Malformed("a zstd frame is damaged or exceeds MAX_BULK_LENGTH"))
+}
+
+/// Memory follows the bytes that actually decompress, not the length that the frame claims.
+pub(super) fn decompress_up_to(compressed: &[u8], max_length: usize) -> Option<Vec<u8>> {
     let mut plain = Vec::with_capacity(compressed.len().saturating_mul(4).min(MAX_BULK_LENGTH));
     let result = zstd::Decoder::with_buffer(compressed).and_then(|mut decoder| {
         decoder.window_log_max(MAX_WINDOW_BITS)?;
-        decoder.take(MAX_BULK_LENGTH as u64 + 1).read_to_end(&mut plain)
+        decoder.take(max_length as u64 + 1).read_to_end(&mut plain)
     });
-    match result {
-        Ok(length) if length <= MAX_BULK_LENGTH => Ok(plain),
-        _ => Err(DecodeError::Malformed("a zstd frame is damaged or exceeds MAX_BULK_LENGTH")),
-    }
+    result.is_ok_and(|length| length <= max_length).then_some(plain)
 }

@@ -39,6 +39,6 @@ pub use dot_sets::{decode_device_counts, decode_dot_set, encode_device_counts, e
 pub use stream::{EntryDecoder, EntryEncoder, SenderDictionary};
 pub use stream_context::{References, StreamContext};
 pub use transfer::{
-    DifferenceDecoder, DifferenceEncoder, DifferencePiece, PieceSplitter, SlotPosition, TransferContext,
-    decode_bulk_piece, encode_bulk_piece,
+    DifferenceDecoder, DifferenceEncoder, DifferencePiece, MAX_PIECE_LENGTH, PieceSplitter, SlotPosition,
+    TransferContext, decode_bulk_piece, encode_bulk_piece,
 };

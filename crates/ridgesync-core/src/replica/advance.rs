@@ -67,7 +67,8 @@ impl<S: Store> Replica<S> {
             let has_worked = replica.date_joins(now)?
                 || replica.apply_write_offs()?
                 || replica.advance_transfer()?
-                || replica.install_snapshots(now)?
+                // Both run, so that no view has an unverified board that the log can replace.
+                || (replica.install_snapshots(now)? | replica.replace_unverified_boards()?)
                 || replica.extend_unless_repairs_may_arrive(now)?
                 || replica.repair_slots(now)?
                 || replica.repair_orphans(now)?
@@ -139,7 +140,7 @@ impl<S: Store> Replica<S> {
                 self.record(Event::BoardsCreated(unseen)).map(|()| true)
             };
         }
-        if self.rebase_boards()? {
+        if self.rebase_boards()? || self.join_at_lower_cut()? || self.join_created_boards()? {
             return Ok(true);
         }
         let state = &self.state;
@@ -158,34 +159,6 @@ impl<S: Store> Replica<S> {
         } else {
             self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)
         }
-    }
-
-    /// Brings all active boards of a stale device to the cut of their staged snapshots, if it can. Returns whether it has.
-    fn rebase_boards(&mut self) -> Result<bool, StoreError> {
-        let state = &self.state;
-        if !state.has_begun_rebase() {
-            return Ok(false);
-        }
-        let cut = state.find_rebase_cut();
-        let (added, replaced) = (cut.difference(&state.visible), state.find_boards_to_replace(&cut));
-        if !replaced.is_subset(state.snapshots.get_complete_boards())
-            || (added.is_empty() && replaced.is_empty())
-            || !added.difference(&state.archived).is_subset(&state.whole)
-        {
-            return Ok(false);
-        }
-        let mut boards = state.choose_snapshots(&replaced, &cut);
-        if boards.len() < replaced.len() {
-            return Ok(false);
-        }
-        // Each other board is its own snapshot.
-        let (kept, origin) = (state.active.difference(&replaced), state.create_origin());
-        let origin_id = origin.compute_id();
-        let pieces: Vec<_> = kept.iter().map(|board| (board, state.create_piece(board, origin_id))).collect();
-        boards.extend(kept.iter().map(|board| (board, false)));
-        self.record(Event::OriginLearned(origin))?;
-        pieces.into_iter().try_for_each(|(board, piece)| self.record(Event::PieceStaged(board, piece)))?;
-        self.record(Event::Installed { boards, added }).map(|()| true)
     }
 
     /// Keeps this device's join request equal to the snapshots that it needs.
@@ -231,6 +204,7 @@ impl<S: Store> Replica<S> {
         let carried = carried.difference(&state.select_excess_boards());
         let staged =
             snapshots.get_staged_boards().difference(&carried).difference(&state.list_needed_snapshots());
+        let staged = staged.difference(&state.list_replacements());
         // The heads of an empty board are in every cut, though no archive may know of the board.
         let is_archived = |heads: &DotSet| !heads.is_empty() && heads.is_subset(&state.archived);
         // An archive creates an empty board from its name, which has had a retention period to spread.

@@ -55,6 +55,11 @@ impl Downloads {
         self.has_caused_repair && self.is_open(Download::Other, now)
     }
 
+    /// Ends that wait, since an entry on the active boards has arrived outside the responses that it is for.
+    pub fn release_steps(&mut self) {
+        self.has_caused_repair = false;
+    }
+
     /// Whether a step that needs a repair may wait until a response ends.
     pub fn may_undo_step(&self, now: Time) -> bool {
         !self.has_undone_step && self.is_open(Download::Other, now)

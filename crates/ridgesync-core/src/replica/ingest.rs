@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
-use crate::state::{Age, Event, JoinRequest, Origin, Piece};
+use crate::state::{Age, Event, JoinRequest};
 use crate::store::{Store, StoreError, Table};
 use crate::{BoardId, Cut, Delivery, Dot, DotSet, Entry, EntryRef, SignedNotice, Stamp, Time};
 
@@ -18,6 +18,13 @@ impl<S: Store> Replica<S> {
         let (state, wall_s) = (&self.state, now.wall_s);
         match delivery {
             Delivery::Entries(entries) => {
+                let is_news = |entry: &Entry| {
+                    !state.whole.contains(entry.dot)
+                        && state.volatile.active_filter.is_touched_by(entry.as_ref())
+                };
+                if self.downloads.delays_steps(now) && entries.iter().any(is_news) {
+                    self.downloads.release_steps();
+                }
                 let admitted = self.admit_entries(entries)?;
                 self.store_entries(admitted)
             }
@@ -53,7 +60,11 @@ impl<S: Store> Replica<S> {
             Delivery::Pinned(dots) => self.record(Event::Pinned(dots.difference(&state.archived))),
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::StoredUpstream(dots) => self.record(Event::StoredUpstream(dots)),
-            Delivery::Snapshots(origin, pieces) => self.stage_snapshots(origin, pieces),
+            Delivery::Snapshots(origin, pieces, options) => self.stage_snapshots(origin, pieces, options),
+            Delivery::BoardsShared(boards) => {
+                self.mark_shared(&boards);
+                Ok(())
+            }
             Delivery::Stale(cut) if cut.is_subset(&state.stale_until.union(&state.visible)) => Ok(()),
             Delivery::Stale(cut) => self.record(Event::FoundStale(Cut::find_within(cut))),
             Delivery::Expired(cut) => self.record(Event::ExpiryLearned(Cut::find_within(cut))),
@@ -215,33 +226,14 @@ impl<S: Store> Replica<S> {
             self.state.counters.custody_bytes =
                 self.state.counters.custody_bytes.saturating_sub(released_bytes);
         }
-        self.record(Event::Archived(added))?;
+        self.record(Event::Archived(added.clone()))?;
+        self.cover_private_boards(&added)?;
         self.recount_undelivered_bytes()?;
         self.learn_forwarded(cut)
     }
 
     fn learn_forwarded(&mut self, stored: &DotSet) -> Result<(), StoreError> {
         self.state.find_forwarded(stored).map_or(Ok(()), |dot| self.record(Event::Forwarded(dot)))
-    }
-
-    fn stage_snapshots(
-        &mut self,
-        origin: Origin,
-        mut pieces: Vec<(BoardId, Piece)>,
-    ) -> Result<(), StoreError> {
-        let state = &self.state;
-        let (is_accepted, can_rebase) = (state.accepts_origin(&origin), state.needs_rebase());
-        let newer =
-            state.find_newer_snapshots(&pieces.iter().map(|(board, _)| *board).collect(), &origin.cut);
-        pieces.retain(|(board, _)| {
-            is_accepted && (can_rebase || !state.active.contains(*board)) && !newer.contains(*board)
-        });
-        // The origin of a leave has no event, and a replay can give it a later stamp, and so another id.
-        let is_staged = |id| state.snapshots.staged.values().flatten().any(|piece| piece.origin_id == id);
-        if pieces.first().is_some_and(|(_, piece)| !is_staged(piece.origin_id)) {
-            self.record(Event::OriginLearned(origin))?;
-        }
-        pieces.into_iter().try_for_each(|(board, piece)| self.record(Event::PieceStaged(board, piece)))
     }
 
     fn learn_notice(&mut self, signed: SignedNotice) -> Result<(), StoreError> {

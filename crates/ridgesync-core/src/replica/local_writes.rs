@@ -49,6 +49,7 @@ impl<S: Store> Replica<S> {
             replica.drop_gateway_boards()?;
             replica.record(Event::BoardsNamed(vec![(board, name.to_owned())]))?;
             replica.record(Event::BoardsCreated([board].into_iter().collect()))?;
+            replica.mark_private(board)?;
             if let Some(request_id) = request_id {
                 replica.publish_board_request(request_id, board)?;
             }

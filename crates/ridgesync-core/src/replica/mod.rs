@@ -12,6 +12,7 @@ mod hidden_boards;
 mod ingest;
 mod local_writes;
 mod persistence;
+mod private_boards;
 mod recovery;
 mod repair;
 mod repeated_requests;
@@ -20,6 +21,7 @@ mod requests;
 mod restoration;
 mod sharing;
 mod slot_expiry;
+mod snapshots;
 mod write_offs;
 
 use std::sync::Arc;

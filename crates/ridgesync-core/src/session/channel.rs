@@ -60,13 +60,21 @@ pub(super) struct Peer {
     pub steps_count: u64,
     /// On standby, when its last news counts. The other link has that long to bring the same.
     pub delayed_news_ms: Option<u64>,
+    /// On an archive whose last response has deferred repairs on the peer's boards, its own entries at that time.
+    pub owed_repairs: DotSet,
     pub is_gateway: bool,
     pub is_unsubscribed: bool,
+    pub is_synced: bool,
     /// The number of its claim, until this side has confirmed it.
     pub unconfirmed_claim_number: Option<u32>,
 }
 
 impl Peer {
+    /// Whether its `Hello` has arrived, with the bit `feature`.
+    pub fn has_feature(&self, feature: u64) -> bool {
+        self.hello.as_ref().is_some_and(|hello| hello.features & feature != 0)
+    }
+
     /// Whether it downloads relay data.
     pub fn is_relaying(&self) -> bool {
         self.hello.as_ref().is_some_and(|hello| hello.relay)

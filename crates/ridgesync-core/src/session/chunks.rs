@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::frames::LARGE_VALUE_LENGTH;
-use super::wire::{Chunk, MAX_FRAME_LENGTH, Response, Stream, deserialize};
+use super::wire::{Chunk, Response, Stream, deserialize};
+use crate::codec::MAX_PIECE_LENGTH;
 use crate::peer_cache::CacheKey;
 use crate::serialization::serialize;
 use crate::store::StoreReader;
@@ -37,6 +38,11 @@ pub(super) fn split_response(
         })
     };
     (known_length.min(bytes.len() - 1)..bytes.len()).step_by(CHUNK_LENGTH).map(create_chunk).collect()
+}
+
+/// The hash in the chunks of `response`.
+pub(super) fn hash_response(response: &Response) -> u64 {
+    xxh3_64(&serialize(response))
 }
 
 /// A hash, and the start of the bytes that have it.
@@ -78,7 +84,7 @@ impl Reassembly {
         if chunk.offset as usize > bytes.len() {
             return Err(DecodeError::Malformed("a chunk's offset skips bytes"));
         }
-        DecodeError::check_limit("a chunk's total_length", chunk.total_length as usize, MAX_FRAME_LENGTH)?;
+        DecodeError::check_limit("a chunk's total_length", chunk.total_length as usize, MAX_PIECE_LENGTH)?;
         bytes.truncate(chunk.offset as usize);
         bytes.extend_from_slice(&chunk.bytes);
         if bytes.len() < chunk.total_length as usize {

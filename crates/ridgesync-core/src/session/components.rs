@@ -44,7 +44,6 @@ pub(super) struct Components {
     download: Option<Download>,
     /// The wall time of the last `Met`, and the number of names that the peer had then.
     last_meeting: Option<(u64, u32)>,
-    is_peer_synced: bool,
 }
 
 impl Components {
@@ -66,7 +65,6 @@ impl Components {
             has_sent_synced: false,
             download: None,
             last_meeting: None,
-            is_peer_synced: false,
         }
     }
 
@@ -181,7 +179,7 @@ impl Components {
             Message::ReportsStored { count, without_profile } => {
                 self.reports.receive_confirmation(count, &without_profile, inputs, channel)?
             }
-            Message::Synced => self.is_peer_synced = true,
+            Message::Synced => peer.is_synced = true,
             Message::Request(stream, request) => {
                 observe_request(stream, &request, inputs, peer, channel);
                 self.serve.receive_request((stream, *request), inputs, peer, channel)?;
@@ -329,13 +327,13 @@ impl Components {
         channel.progress.is_current |= start_s.zip(state.get_current_age()).is_some_and(|(start_s, age)| {
             age.archive == config.peer && age.time_s >= start_s && self.crew.has_followed
         });
-        if self.fetch.has_finished()
+        if self.fetch.is_synced(inputs, &self.peer)
             && self.reports.is_settled(inputs)
             && !std::mem::replace(&mut self.has_sent_synced, true)
         {
             channel.send(Message::Synced);
         }
-        channel.progress.is_complete = self.has_sent_synced && self.is_peer_synced;
+        channel.progress.is_complete = self.has_sent_synced && self.peer.is_synced;
         let is_busy = !channel.progress.is_complete || self.fetch.is_awaiting() || !self.serve.is_idle();
         channel.link.set_busy(is_busy, now.monotonic_ms);
         let name_count = self.peer.inventory.as_ref().map_or(0, |inventory| inventory.name_count);

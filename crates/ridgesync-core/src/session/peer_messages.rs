@@ -94,7 +94,10 @@ pub(super) fn observe_request(
             let previous = if is_new { BoardSet::default() } else { peer.subscribed_boards.clone() };
             peer.subscribed_boards = previous.union(scope).union(&active.crew_scope);
             peer.visible = from.union(&peer.visible);
-            inputs.hub.update_link(|link| link.peer_active = scope.set.clone());
+            let needs_steps = active.min_transfer_count.is_none() && !active.is_gateway;
+            inputs
+                .hub
+                .update_link(|link| (link.peer_active, link.needs_steps) = (scope.set.clone(), needs_steps));
             peer.is_gateway = active.is_gateway;
             deliver_peer_boards(inputs, peer, channel);
         }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use super::verification::Unverified;
 
 /// The version of the schema and of every stored encoding.
 pub const STORE_FORMAT_VERSION: u32 = 5;
@@ -22,6 +23,7 @@ pub(crate) struct AddedState {
     pub undated_joins: crate::BoardSet,
     /// The name from the directory of each board that a rename has labeled. It returns if the rename is written off.
     pub first_names: imbl::OrdMap<crate::BoardId, std::sync::Arc<str>>,
+    pub unverified: Unverified,
 }
 
 impl State {

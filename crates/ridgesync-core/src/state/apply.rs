@@ -201,6 +201,11 @@ impl State {
             self.boards.insert(board, slots);
             self.board_heads.insert(board, heads);
         }
+        // Boards that the log alone has given would otherwise add a dependency on each of their writers.
+        let mut graph = DependencyGraph::default();
+        if batches.keys().any(|origin_id| snapshots.origins[origin_id].cut.is_empty()) {
+            store.scan_dots(&self.visible, &mut |entry| graph.insert(entry))?;
+        }
         let replayed: Vec<_> = batches.into_values().flat_map(|batch| batch.entries).collect();
         let mut all_heads = DotSet::new();
         for (origin_id, dots) in heads_by_origin {
@@ -209,14 +214,15 @@ impl State {
                 origin.has_fewer_dependencies(&heads) && origin.dependencies.is_subset(&self.visible);
             all_heads = all_heads.union(if is_replaced { &origin.dependencies } else { &heads });
         }
-        self.add_dependencies(&replayed, &all_heads, &DependencyGraph::default());
+        self.add_dependencies(&replayed, &all_heads, &graph);
         if self.active.is_subset(&installed) {
             self.written_off = DotSet::new();
         }
         // A board that a stale device joins needs its snapshot again for the rebase.
         let consumed =
             if self.needs_rebase() { installed.intersection(&self.active) } else { installed.clone() };
-        self.snapshots.drop_boards(&consumed, &installed);
+        self.added.unverified.record_installed(boards);
+        self.drop_snapshots(&consumed, &installed);
         Ok(self.activate_boards(&installed))
     }
 

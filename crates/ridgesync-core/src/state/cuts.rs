@@ -60,6 +60,20 @@ impl State {
         self.known_cuts.push(known);
     }
 
+    /// Whether this device has no board, and has never shown or committed an entry. No client can then tell its cut.
+    pub fn has_shown_nothing(&self) -> bool {
+        self.active.is_empty() && self.dependencies.is_empty() && !self.is_gateway() && !self.is_archive
+    }
+
+    pub(super) fn lower_visible_cut(&mut self, cut: Cut) {
+        let checkpoints = self.retention_checkpoints.iter_mut().map(|(_, checkpoint)| checkpoint);
+        checkpoints
+            .chain([&mut self.expired, &mut self.stale_until])
+            .for_each(|other| *other = other.meet(&cut));
+        self.visible = cut;
+        self.volatile.lowering_count += 1;
+    }
+
     /// Every cut that this device knows, roughly ascending.
     pub fn list_cuts(&self) -> impl DoubleEndedIterator<Item = &Cut> {
         let retention_checkpoints = self.retention_checkpoints.iter().map(|(_, cut)| cut);

@@ -119,6 +119,10 @@ pub(crate) enum Event {
     },
     /// The state of these boards is no older than their join.
     JoinsConfirmed(BoardSet),
+    /// The staged snapshots of these boards have an unverified piece.
+    StagedUnverified(BoardSet),
+    /// A device that has shown nothing returns to this lower cut.
+    VisibleCutLowered(Cut),
 }
 
 impl State {
@@ -146,7 +150,10 @@ impl State {
             Archived(dots) => self.archived = Cut::find_within(self.archived.union(&dots)),
             Pinned(dots) => self.pinned_dots = self.pinned_dots.union(&dots),
             StoredUpstream(dots) => self.upstream_dots = dots,
-            StoreUpgraded => self.added.saved_format = super::STORE_FORMAT_VERSION,
+            StoreUpgraded => {
+                self.mark_all_unverified();
+                self.added.saved_format = super::STORE_FORMAT_VERSION;
+            }
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
@@ -208,8 +215,15 @@ impl State {
                 self.added.returned_requests = self.added.returned_requests.difference(&dots)
             }
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),
-            PieceStaged(board, piece) => self.snapshots.stage_piece(board, piece),
-            SnapshotsDropped { staged, retained } => self.snapshots.drop_boards(&staged, &retained),
+            PieceStaged(board, piece) => {
+                if piece.start.is_empty() {
+                    self.added.unverified.staged.remove(&board);
+                }
+                self.snapshots.stage_piece(board, piece)
+            }
+            VisibleCutLowered(cut) => self.lower_visible_cut(cut),
+            StagedUnverified(boards) => self.added.unverified.staged.extend(boards.iter()),
+            SnapshotsDropped { staged, retained } => self.drop_snapshots(&staged, &retained),
             ExpiryLearned(cut) => {
                 self.relay_floor = self.relay_floor.join(&cut.meet(&self.find_evictable()));
                 self.volatile.is_floor_trimmed = false;
@@ -369,6 +383,7 @@ impl State {
             self.volatile.unsaved_boards.insert(board);
         }
         self.set_active_boards(self.active.difference(&removed));
+        self.added.unverified.record_left(&removed);
         self.volatile.is_floor_trimmed = false;
         self.volatile.left_boards = self.volatile.left_boards.union(&removed);
         if self.active.is_empty() {

@@ -7,7 +7,9 @@ impl State {
     /// Checks the state, and the step to it from `previous`. The cost follows the numbers of devices and of changed
     /// boards, not the length of the history. The error names the invariant and a dot or board that breaks it.
     pub fn check_invariants(&self, previous: &Self) -> Result<(), String> {
-        check_subset("the previous visible cut", &previous.visible, "visible", &self.visible)?;
+        if self.volatile.lowering_count == previous.volatile.lowering_count {
+            check_subset("the previous visible cut", &previous.visible, "visible", &self.visible)?;
+        }
         check_subset("the previous archived cut", &previous.archived, "archived", &self.archived)?;
         check_subset("dependencies", &self.dependencies, "visible", &self.visible)?;
         let added = self.visible.difference(&previous.visible);

@@ -16,7 +16,7 @@ const MAX_KNOWN_HOP_COUNT: u8 = 4;
 
 /// A device asks for snapshots after further news has arrived this often, or when its boards are this old.
 const MAX_NEWS_COUNT: u8 = 2;
-const MAX_LAG_S: u64 = 4 * 86_400;
+pub(crate) const MAX_LAG_S: u64 = 4 * 86_400;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Lag {

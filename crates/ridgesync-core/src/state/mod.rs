@@ -19,6 +19,7 @@ mod snapshot_needs;
 mod snapshots;
 mod stored;
 mod transfer;
+mod verification;
 mod write_offs;
 mod writer_table;
 
@@ -34,6 +35,7 @@ pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
 pub(crate) use self::labels::BoardLabel;
+pub(crate) use self::lag::MAX_LAG_S;
 pub(crate) use self::neighborhood::{BoardsByDistance, Neighborhood};
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
@@ -41,7 +43,7 @@ pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};
 pub(crate) use self::snapshots::Snapshots;
-pub use self::snapshots::{Origin, Piece};
+pub use self::snapshots::{Origin, Piece, StagingOptions};
 pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, take_value};
 pub use self::transfer::StateTransfer;
 pub(crate) use self::write_offs::{create_placeholder, derive_reissued_dot, reissue_entry};
@@ -170,6 +172,8 @@ pub(crate) struct Volatile {
     pub update_count: u64,
     /// Counts the steps received. Trimmed entries can be served only once a step has followed them.
     pub step_count: u64,
+    /// Counts [`Event::VisibleCutLowered`].
+    pub lowering_count: u64,
     /// When the neighborhood last grew, in Unix seconds.
     pub neighbors_learned_s: u64,
     /// Whether this device has become current with an archive since it last confirmed its joins.
@@ -194,6 +198,9 @@ pub(crate) struct Volatile {
     pub unsaved_table_extensions: Vector<TableExtension>,
     /// The boards that differ from their copy in the store.
     pub unsaved_boards: OrdSet<BoardId>,
+    /// The boards that this run has created, and that no other device can write on yet. It must not be durable: a
+    /// restored disk would take a shared board for private.
+    pub private_boards: BoardSet,
     /// The boards that were left since the last save point.
     pub left_boards: BoardSet,
     /// The entries that a restart would replay.

@@ -16,11 +16,29 @@ impl State {
 
     /// The active boards that only a snapshot can bring to `cut`, since the log cannot.
     pub fn find_boards_to_replace(&self, cut: &DotSet) -> BoardSet {
-        if self.shows_written_off() {
-            return self.active.clone();
+        let replayed = if self.shows_written_off() { cut.clone() } else { cut.difference(&self.visible) };
+        self.coverage.find_uncovered_boards(&self.active, &replayed.difference(&self.whole))
+    }
+
+    /// The active boards whose staged snapshot is ahead of the cut `peer_visible`, if snapshots of them at that cut are all
+    /// that a rebase to it lacks.
+    pub fn find_snapshots_ahead(&self, peer_visible: &DotSet) -> BoardSet {
+        if !self.has_begun_rebase() {
+            return BoardSet::default();
         }
-        self.coverage
-            .find_uncovered_boards(&self.active, &cut.difference(&self.visible).difference(&self.whole))
+        let reached = Cut::find_within(peer_visible.intersection(&self.archived).union(&self.visible));
+        let is_ahead = |cut: &Cut| !cut.intersection(&self.archived).is_subset(&reached);
+        let groups = self.snapshots.group_by_cut(&self.active).filter(|(cut, _)| is_ahead(cut));
+        let ahead = BoardSet::union_all(groups.map(|(_, boards)| boards));
+        let other_cuts =
+            self.snapshots.group_by_cut(&self.active).filter(|(_, boards)| !boards.is_subset(&ahead));
+        let cut = other_cuts.fold(reached.clone(), |joined, (cut, _)| joined.join(cut));
+        let others = self.find_boards_to_replace(&cut).difference(&ahead);
+        let replayed = cut.difference(peer_visible).difference(&self.whole);
+        let is_sufficient = (reached != self.visible || self.shows_written_off())
+            && self.find_replayable(&others, &cut).len() == others.len()
+            && self.coverage.find_uncovered_boards(&ahead, &replayed).is_empty();
+        if is_sufficient { ahead } else { BoardSet::default() }
     }
 
     /// The archived entries that belong to a rebase that has begun, which is one step: those of its cut, and the trimmed
@@ -110,10 +128,11 @@ impl State {
             && self.find_replayable(&self.active, &self.find_rebase_cut()).len() < self.active.len()
     }
 
-    /// The dots that must become visible before the snapshots of joining boards can be activated.
+    /// The dots that must become visible before the snapshots of joining or unverified boards can be shown.
     pub fn find_required_dots(&self) -> DotSet {
         // The heads of a snapshot are within its cut.
-        let groups = self.snapshots.group_by_cut(&self.joining);
+        let boards = self.joining.union(&self.list_replacements());
+        let groups = self.snapshots.group_by_cut(&boards);
         let boards = BoardSet::union_all(
             groups.filter(|(cut, _)| !cut.is_subset(&self.visible)).map(|(_, boards)| boards),
         );
@@ -132,26 +151,23 @@ impl State {
     /// The needed boards whose staged snapshot the log cannot bring to the cut at which it would be shown.
     pub fn find_blocked_snapshots(&self) -> BoardSet {
         let staged = self.list_needed_snapshots().intersection(self.snapshots.get_complete_boards());
-        let find_blocked = |boards: BoardSet, cut: Cut| {
-            boards.difference(
-                &self.find_replayable(&boards, &cut).into_iter().map(|(board, _)| board).collect(),
-            )
-        };
         if staged.is_empty() {
             return staged;
         }
-        find_blocked(staged.intersection(&self.joining), self.visible.clone())
-            .union(&find_blocked(staged.intersection(&self.active), self.find_rebase_cut()))
+        self.find_unreplayable(&staged.intersection(&self.joining), &self.visible)
+            .union(&self.find_unreplayable(&staged.intersection(&self.active), &self.find_rebase_cut()))
             .union(&self.find_stale_snapshots().intersection(&staged))
+    }
+
+    /// Those of `boards` that have no snapshot that the log can bring to `cut`.
+    pub fn find_unreplayable(&self, boards: &BoardSet, cut: &Cut) -> BoardSet {
+        boards.difference(&self.find_replayable(boards, cut).into_iter().map(|(board, _)| board).collect())
     }
 
     /// Those of `boards` that can be shown at `cut`, each with whether that is from its retained snapshot.
     pub fn choose_snapshots(&self, boards: &BoardSet, cut: &Cut) -> Vec<(BoardId, bool)> {
-        let is_retained = |board, pieces| {
-            !self.snapshots.get_staged(board).is_some_and(|staged| std::ptr::eq(staged, pieces))
-        };
         let replayable = self.find_replayable(boards, cut).into_iter();
-        replayable.map(|(board, pieces)| (board, is_retained(board, pieces))).collect()
+        replayable.map(|(board, pieces)| (board, self.snapshots.is_retained(board, pieces))).collect()
     }
 
     /// For each of `boards` that has one, a complete snapshot that the log can bring to `cut`.

@@ -14,7 +14,7 @@ use crate::serialization::compute_hash;
 use crate::{BoardId, BoardSet, Cut, DotSet, Stamp};
 
 /// The cut at which a holder took one or more snapshots.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Origin {
     pub(crate) cut: Cut,
     /// At least the stamp of each entry in the snapshots.
@@ -40,7 +40,7 @@ impl Origin {
 
 /// The slots of a board whose keys have an id in `start..end`. Slots are independent, so the pieces of
 /// one snapshot can come from different cuts, and a transfer resumes after its last piece.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Piece {
     pub(crate) origin_id: u64,
     /// A vector whose causal past includes every entry of the origin's cut on this board.
@@ -61,6 +61,15 @@ impl Piece {
     pub(crate) fn contains_key(&self, key: ItemKey<'_>) -> bool {
         self.start.as_bytes() <= key.id && self.end.as_ref().is_none_or(|end| key.id < end.as_bytes())
     }
+}
+
+/// What a session knows about the pieces that it delivers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct StagingOptions {
+    /// See [`super::verification`].
+    pub(crate) is_unverified: bool,
+    /// Whether they were asked for in place of newer snapshots.
+    pub(crate) replaces_newer: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -140,6 +149,11 @@ impl Snapshots {
     /// The complete snapshots of `board`: the staged one, then the retained one.
     pub fn list_complete(&self, board: BoardId) -> impl Iterator<Item = &[Piece]> {
         self.get_staged(board).into_iter().chain(self.retained.get(&board).map(std::slice::from_ref))
+    }
+
+    /// Whether `pieces`, a result of `list_complete`, is the retained snapshot of `board`.
+    pub fn is_retained(&self, board: BoardId, pieces: &[Piece]) -> bool {
+        !self.get_staged(board).is_some_and(|staged| std::ptr::eq(staged, pieces))
     }
 
     pub fn get_cut(&self, piece: &Piece) -> &Cut {

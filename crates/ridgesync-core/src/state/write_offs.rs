@@ -116,7 +116,7 @@ impl State {
         let retained = self.snapshots.retained.iter().filter(|(_, piece)| is_rejected(piece));
         let (staged, retained) =
             (staged.map(|(board, _)| *board).collect(), retained.map(|(board, _)| *board).collect());
-        self.snapshots.drop_boards(&staged, &retained);
+        self.drop_snapshots(&staged, &retained);
     }
 
     /// Records that the active boards may show the content of the written-off `dots`.

@@ -25,8 +25,8 @@ mod season;
 #[path = "../support/seeds.rs"]
 mod seeds;
 mod short_windows;
-mod store_failures;
 mod snapshots;
+mod store_failures;
 mod uplinks;
 mod uploads;
 mod vectors;

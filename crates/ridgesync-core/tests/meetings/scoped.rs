@@ -1,6 +1,7 @@
 //! Scoped catch-up, omissions and joins.
 
 use rand::Rng;
+use ridgesync_core::ProtocolPath;
 use ridgesync_core::local::run_meeting_over;
 use serde_json::json;
 
@@ -100,7 +101,7 @@ fn a_step_from_an_archive_is_shown_before_the_response_ends() {
 }
 
 #[test]
-fn a_burst_of_repairs_is_deferred_and_still_arrives() {
+fn a_burst_of_repairs_is_deferred_and_arrives_in_the_same_meeting() {
     let mut fleet = Fleet::new(&["ABC", "ABC", "B", "*"]);
     let [source, first, second] = ['A', 'B', 'C'].map(|name| fleet.boards[&name]);
     let items: Vec<String> = (0..4_000).map(|index| format!("task-{index}")).collect();
@@ -117,10 +118,10 @@ fn a_burst_of_repairs_is_deferred_and_still_arrives() {
     (0..2_100).for_each(|_| _ = fleet.add(0, "C"));
     fleet.run_meeting(0, 3, false);
     fleet.copy_entry(conflicting, 1, 3);
-    fleet.run_meeting(2, 3, false);
-    assert_ne!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
-    fleet.run_meeting(2, 3, false);
-    assert_eq!(fleet.hash_board(2, 'B'), fleet.hash_board(3, 'B'));
+    let mut network = Network::new(fleet, 3);
+    network.meet_archive(2);
+    assert_eq!(network.hubs[3].get_path_count(ProtocolPath::RepairsDeferred), 1);
+    assert_eq!(network.fleet.hash_board(2, 'B'), network.fleet.hash_board(3, 'B'));
 }
 
 #[test]

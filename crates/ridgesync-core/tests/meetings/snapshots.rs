@@ -8,7 +8,9 @@ use crate::fleet::Fleet;
 #[test]
 fn a_join_has_the_items_that_sort_between_an_id_and_its_suffixed_form() {
     // The lengths end a compact frame at the suffixed item, and give it a frame of its own.
-    for (length, window_bytes) in [(3_000, usize::MAX), (3_000, 4_000), (40_000, usize::MAX), (40_000, 20_000)] {
+    for (length, window_bytes) in
+        [(3_000, usize::MAX), (3_000, 4_000), (40_000, usize::MAX), (40_000, 20_000)]
+    {
         let mut fleet = Fleet::new(&["X", "X", "*"]);
         let board = fleet.boards[&'X'];
         let create = |id: u32| json!({"op": "create", "board": board, "item": id.to_string(), "counters": {"count": id}});

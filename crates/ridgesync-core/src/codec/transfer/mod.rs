@@ -22,7 +22,9 @@ mod times;
 use bytes::Bytes;
 
 use self::frames::{Source, TransferModel};
-pub use self::pieces::{DifferencePiece, PieceSplitter, SlotPosition, decode_bulk_piece, encode_bulk_piece};
+pub use self::pieces::{
+    DifferencePiece, MAX_PIECE_LENGTH, PieceSplitter, SlotPosition, decode_bulk_piece, encode_bulk_piece,
+};
 use super::columns::ColumnBits;
 use super::entropy::metered_encoder::MeteredEncoder;
 use super::entropy::range_coder::{Coder, Decoder, Encoder};

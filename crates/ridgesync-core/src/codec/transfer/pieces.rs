@@ -5,10 +5,14 @@ use std::iter::Peekable;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::codec::bulk::{compress_bulk_part, decompress};
+use crate::codec::bulk::{compress_bulk_part, decompress_up_to};
 use crate::items::{Difference, SlotDifference};
 use crate::varint::{Reader, write_prefixed, write_varint};
 use crate::{BoardId, DecodeError};
+
+/// The most bytes of slots in one piece. All slots of an id share a piece, also those of its deleted items, so this is
+/// the size of a very large board.
+pub const MAX_PIECE_LENGTH: usize = 1 << 30;
 
 /// A lower bound on the board and the item id of slots. The default precedes every slot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -116,7 +120,7 @@ fn read_id<'a>(reader: &mut Reader<'a>) -> Result<&'a [u8], DecodeError> {
     slot.read_in_place(reader).map(|()| slot.change.id)
 }
 
-/// Encodes `piece`, whose slots must be within [`MAX_BULK_LENGTH`](crate::codec::MAX_BULK_LENGTH), under zstd.
+/// Encodes `piece`, whose slots must be within [`MAX_PIECE_LENGTH`], under zstd.
 pub fn encode_bulk_piece(piece: &DifferencePiece) -> Vec<u8> {
     let mut plain = Vec::with_capacity(piece.difference.iter().map(|(_, slots)| slots.len() + 12).sum());
     let next = piece.next.iter().map(|next| (next.board, &next.item[..]));
@@ -130,7 +134,8 @@ pub fn encode_bulk_piece(piece: &DifferencePiece) -> Vec<u8> {
 
 /// Reverses [`encode_bulk_piece`], and validates the slots and their order. The boards share one buffer.
 pub fn decode_bulk_piece(bytes: &[u8]) -> Result<DifferencePiece, DecodeError> {
-    let plain = Bytes::from(decompress(bytes)?);
+    let plain = decompress_up_to(bytes, MAX_PIECE_LENGTH).map(Bytes::from);
+    let plain = plain.ok_or(DecodeError::Malformed("a zstd frame is damaged or exceeds MAX_PIECE_LENGTH"))?;
     let (mut reader, mut piece, mut last) = (Reader::new(&plain), DifferencePiece::default(), None);
     for _ in 0..reader.read_varint()? {
         let (board, slots) = (BoardId(reader.read_u64()?), reader.read_prefixed()?);

@@ -5,6 +5,7 @@
 
 mod carried_snapshots;
 mod crew;
+mod final_check;
 mod needs;
 mod neighborhood;
 mod receiver;
@@ -13,26 +14,26 @@ mod requests;
 mod snapshots;
 mod steps;
 mod transfer;
+mod verified_snapshots;
 
 use std::collections::BTreeMap;
 
 pub(super) use self::crew::CrewRole;
+use self::final_check::FinalCheck;
 use self::needs::{
     ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
+use self::needs::{RELAY, URGENT, VERIFICATION, VERIFIED_SNAPSHOTS};
 use self::needs::{Round, SNAPSHOTS, STREAMS, Situation, UNARCHIVED};
 use self::receiver::{OpenStream, Outcome};
 use self::relay_requests::{create_relay_request, is_history_metered};
 use self::requests::create_urgent_request;
+use self::verified_snapshots::request_verified_snapshots;
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::wire::{CatchUp, Purpose, Request, Response, Stream};
 use crate::delivery::Download;
 use crate::{BoardSet, Delivery, ProtocolPath};
-
-/// Indices of the two rounds, and of their turns in the scheduler.
-const URGENT: usize = 0;
-const RELAY: usize = 1;
 
 /// On an uplink, a snapshot that a local peer may have is asked for after this long at the latest.
 const LOCAL_SNAPSHOT_TIMEOUT_MS: u64 = 3_000;
@@ -49,14 +50,15 @@ pub(super) struct Fetch {
     streams: BTreeMap<Stream, OpenStream>,
     /// The streams that have ended, until their deliveries are in the view.
     ended: Vec<(Stream, OpenStream)>,
-    rounds: [Option<Round>; 2],
+    rounds: [Option<Round>; 3],
     /// Whether a round of each kind has ever had nothing left to ask for.
-    has_finished: [bool; 2],
+    has_finished: [bool; 3],
     /// While a round waits for its turn, when it next checks that it still has anything to ask for.
-    next_listing_ms: [Option<u64>; 2],
+    next_listing_ms: [Option<u64>; 3],
     /// The peer's count of inventories with steps when it was last asked for the whole neighborhood.
     steps_count: u64,
     announced_scope: Option<BoardSet>,
+    final_check: FinalCheck,
     /// The boards whose staged snapshots this session has asked to replace, when it may again, and the interval.
     refreshed_boards: BoardSet,
     refresh_ms: (u64, u64),
@@ -64,7 +66,12 @@ pub(super) struct Fetch {
 
 impl Fetch {
     pub fn has_finished(&self) -> bool {
-        self.has_finished == [true; 2]
+        self.has_finished == [true; 3]
+    }
+
+    /// Whether this side may send `Synced`. A tablet's final check follows the archive's last request.
+    pub fn is_synced(&self, inputs: &Inputs<'_>, peer: &Peer) -> bool {
+        self.has_finished() && (peer.is_synced || !FinalCheck::is_needed(inputs))
     }
 
     pub fn is_awaiting(&self) -> bool {
@@ -130,7 +137,7 @@ impl Fetch {
             self.rounds[URGENT].iter_mut().for_each(|round| round.news_count = u64::MAX);
         }
         let mut requests = Vec::new();
-        for index in [URGENT, RELAY] {
+        for index in [URGENT, RELAY, VERIFICATION] {
             self.start_round(index, inputs, peer, channel);
             if self.rounds[index].as_ref().is_some_and(|round| !round.is_listed) {
                 requests.extend(self.list_requests(index, inputs, (peer, crew), channel));
@@ -143,6 +150,11 @@ impl Fetch {
         if self.has_finished[URGENT] {
             channel.progress.is_current = true;
             crew.finish_download(inputs);
+        }
+        if self.has_finished() && peer.is_synced && self.final_check.start_check(inputs, channel) {
+            let round = self.rounds[URGENT].as_mut().expect("the round has finished");
+            (self.has_finished[URGENT], round.is_listed, round.is_check_due) = (false, false, true);
+            requests.extend(self.list_requests(URGENT, inputs, (peer, crew), channel));
         }
         if !channel.link.is_uplink() {
             self.publish_progress(inputs, peer);
@@ -170,7 +182,7 @@ impl Fetch {
         if previous.is_some() && !(is_idle && may_continue) {
             return;
         }
-        let demand = Demand::new(state, index == URGENT);
+        let demand = Demand::new(state, index);
         if previous.is_some_and(|round| (round.news_count, &round.demand) == (peer.news_count, &demand)) {
             return;
         }
@@ -188,6 +200,11 @@ impl Fetch {
             if !has_steps && !channel.link.is_uplink() && state.count_spare_relay_bytes() > 0 {
                 round.served_boards = previous.map(|round| round.served_boards.clone()).unwrap_or_default();
             }
+        }
+        if index == VERIFICATION && previous.is_some() {
+            // A staged snapshot that cannot be shown is replaced once in a session.
+            round.snapshot_boards =
+                state.list_replacements().intersection(state.snapshots.get_complete_boards());
         }
         self.rounds[index] = Some(round);
     }
@@ -212,7 +229,7 @@ impl Fetch {
         let takes_relay_data =
             has_named_boards && inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
         let is_allowed =
-            |stream| index == URGENT || takes_relay_data || (stream == NAMES && inputs.config.names);
+            |stream| index != RELAY || takes_relay_data || (stream == NAMES && inputs.config.names);
         let mut requests = Vec::new();
         for &stream in STREAMS[index].iter().filter(|stream| is_allowed(**stream)) {
             let open_streams: Vec<Stream> = self.streams.keys().copied().collect();
@@ -227,7 +244,8 @@ impl Fetch {
                 refreshed_boards: &self.refreshed_boards,
                 announced_scope: self.announced_scope.as_ref(),
             };
-            let create_request = if index == URGENT { create_urgent_request } else { create_relay_request };
+            let create_request =
+                [create_urgent_request, create_relay_request, request_verified_snapshots][index];
             let Some(request) =
                 (!situation.is_open(stream)).then(|| create_request(stream, &situation)).flatten()
             else {
@@ -271,7 +289,7 @@ impl Fetch {
         round.asked.insert(stream, Asked { request: request.clone(), count, is_repeated: false });
         let path = match request {
             Request::CatchUp(CatchUp { scope, purpose: Purpose::Active(active), .. }) => {
-                self.announced_scope = Some(scope.set.clone());
+                (self.announced_scope, round.is_check_due) = (Some(scope.set.clone()), false);
                 (!active.crew_scope.is_empty()).then_some(ProtocolPath::CrewScope)
             }
             Request::Snapshots(request) => {
@@ -299,7 +317,7 @@ impl Fetch {
             let is_unwanted = match *stream {
                 ARCHIVED if is_history_metered(inputs, &channel.link) => true,
                 CARRIED_SNAPSHOTS if is_from_tablet => channel.link.is_known_uplink() && open.was_local,
-                NAMES => false,
+                NAMES | VERIFIED_SNAPSHOTS => false,
                 stream if stream.is_urgent() => false,
                 _ => !inputs.is_relaying() || crew.is_relay_delegated(inputs, &channel.link),
             };
@@ -344,6 +362,7 @@ impl Fetch {
                 // Another session or a change of the boards has overtaken the response, or entries that it skipped
                 // have been evicted.
                 reached.as_ref().is_some_and(|(cut, _)| !cut.is_subset(&state.visible))
+                    || (has_more == Some(true) && inputs.config.is_peer_archive)
                     || (is_stale && !state.needs_rebase() && !state.visible.is_subset(&request.from))
             }
             _ => false,
@@ -357,6 +376,9 @@ impl Fetch {
             }
             _ => {}
         }
+        if stream == ACTIVE {
+            self.final_check.record_response(before, channel);
+        }
         let asked = round.asked.get_mut(&stream).expect("the round has made the request");
         asked.count -= u32::from(is_continued);
         asked.is_repeated = is_continued || (has_failed && asked.count < MAX_REQUEST_COUNT);
@@ -364,6 +386,10 @@ impl Fetch {
         if stream == ACTIVE && !is_repeated && !state.needs_rebase() {
             channel.progress.is_current = true;
             inputs.hub.lock_scheduler().is_dictionary_suspect = false;
+        }
+        // The meeting also brings the heads and the slices that these snapshots wait for.
+        if stream == VERIFIED_SNAPSHOTS && open.has_data {
+            self.has_finished[URGENT] = false;
         }
         // Snapshots from any session can end the staleness at an older cut than the peer has.
         if before.needs_rebase() && !state.needs_rebase() && stream != ACTIVE && stream.is_urgent() {
@@ -393,7 +419,11 @@ impl Fetch {
 }
 
 fn get_round_index(stream: Stream) -> usize {
-    if stream.is_urgent() { URGENT } else { RELAY }
+    match stream {
+        VERIFIED_SNAPSHOTS => VERIFICATION,
+        _ if stream.is_urgent() => URGENT,
+        _ => RELAY,
+    }
 }
 
 /// Whether the session has the turn `index`. If not, it is polled again when that may have changed.

@@ -31,20 +31,28 @@ pub const NEIGHBORHOOD: Stream = Stream(18);
 /// The snapshots that other devices ask for.
 pub const CARRIED_SNAPSHOTS: Stream = Stream(20);
 pub const NAMES: Stream = Stream(21);
-/// All other archived entries.
-pub const ARCHIVED: Stream = Stream(22);
+/// The snapshots that replace this device's unverified boards. They follow all that any device waits for.
+pub const VERIFIED_SNAPSHOTS: Stream = Stream::VERIFIED_SNAPSHOTS;
+/// All other archived entries. Release 0.4.0 asks for them on stream 22.
+pub const ARCHIVED: Stream = Stream(24);
 
-/// The urgent streams and those of relay data, in the order of their requests.
-pub const STREAMS: [&[Stream]; 2] = [
+/// Indices of the rounds, and of their turns in the scheduler.
+pub const URGENT: usize = 0;
+pub const RELAY: usize = 1;
+pub const VERIFICATION: usize = 2;
+
+/// The streams of each round, in the order of their requests.
+pub const STREAMS: [&[Stream]; 3] = [
     &[ACTIVE, CUSTODY, GAPS, SNAPSHOTS, CREW_BOARDS, OWN_ENTRIES],
     &[REFILL, UNARCHIVED, NEIGHBORHOOD, CARRIED_SNAPSHOTS, NAMES, ARCHIVED],
+    &[VERIFIED_SNAPSHOTS],
 ];
 
 /// The most requests on one stream in a round, apart from those that continue a response. Steady changes of the
 /// state would otherwise keep a meeting incomplete.
 pub const MAX_REQUEST_COUNT: u32 = 4;
 
-/// One pass through the needs of the urgent streams, or through those of relay data.
+/// One pass through the needs of one row of [`STREAMS`].
 #[derive(Debug, Default)]
 pub struct Round {
     pub start_ms: u64,
@@ -53,6 +61,8 @@ pub struct Round {
     pub demand: Demand,
     /// Whether the needs have been listed since the round's start and the end of its last response.
     pub is_listed: bool,
+    /// Whether the meeting's final check needs a request on the active boards.
+    pub is_check_due: bool,
     pub asked: BTreeMap<Stream, Asked>,
     /// The boards whose snapshots have been asked for, and those for which the peer has sent all steps that it has.
     pub snapshot_boards: BoardSet,
@@ -97,16 +107,18 @@ pub struct Demand {
 }
 
 impl Demand {
-    pub fn new(state: &State, is_urgent: bool) -> Self {
+    pub fn new(state: &State, index: usize) -> Self {
         if state.is_archive {
             return Self::default();
+        } else if index == VERIFICATION {
+            return Self { needed_boards: state.added.unverified.active.clone(), ..Self::default() };
         }
         let mut demand = Self {
             active: state.active.clone(),
             needed_boards: state.list_needed_snapshots(),
             ..Self::default()
         };
-        if !is_urgent {
+        if index == RELAY {
             demand.requested_boards = state
                 .neighborhood
                 .collect_requested_boards()

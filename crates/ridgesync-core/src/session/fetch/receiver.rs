@@ -9,6 +9,7 @@ use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
 use crate::session::names::decode_names;
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
+use crate::state::{Age, MAX_LAG_S, StagingOptions};
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
 
 pub struct OpenStream {
@@ -107,9 +108,19 @@ impl OpenStream {
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let state = &self.view.0;
+        let is_unverified = matches!(response, Response::Snapshots(_)) && !inputs.config.is_peer_archive;
         match (response, &self.request, &mut self.receiver) {
             (Response::Stale(cut), Request::CatchUp(request), _) => {
                 if matches!(request.purpose, Purpose::Active(_)) {
+                    // Snapshots name no transactions, and a tablet also lacks the history that it has taken as state.
+                    let is_retained = |age: Age| age.time_s.abs_diff(inputs.now.wall_s) < MAX_LAG_S;
+                    if state.volatile.min_coalesced_count.is_none()
+                        && !inputs.config.is_peer_archive
+                        && !state.is_gateway()
+                        && state.get_current_age().is_some_and(is_retained)
+                    {
+                        return Ok(());
+                    }
                     inputs.hub.count_path(ProtocolPath::FoundStale);
                     self.outcome.is_stale = true;
                     channel.deliveries.push(Delivery::Stale(cut.set));
@@ -131,12 +142,20 @@ impl OpenStream {
                 *receiver =
                     Receiver::Transfer(Box::new(started.ok_or(SessionError::UnexpectedResponse(stream.0))?));
             }
-            (Response::Snapshots(run), Request::Snapshots(_), receiver) => {
+            (
+                Response::Snapshots(run) | Response::VerifiedSnapshots(run),
+                Request::Snapshots(request),
+                receiver,
+            ) => {
+                let options = StagingOptions { is_unverified, replaces_newer: request.replaces_newer };
                 if let Receiver::Snapshots(previous) = receiver {
                     previous.deliver_pieces(&mut channel.deliveries);
                 }
-                *receiver =
-                    Receiver::Snapshots(Box::new(SnapshotReceiver::new(run, &mut channel.deliveries)?));
+                *receiver = Receiver::Snapshots(Box::new(SnapshotReceiver::new(
+                    run,
+                    options,
+                    &mut channel.deliveries,
+                )?));
             }
             (Response::Entries(frame), _, Receiver::Steps(receiver)) => {
                 receiver.receive_whole_entries(&frame, channel)?

@@ -29,7 +29,10 @@ pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Optio
         round.count_requests(stream) < MAX_REQUEST_COUNT && round.get_request(stream) != Some(request)
     };
     match stream {
-        ACTIVE => is_active_request_due(situation).then(|| request_active_boards(situation)),
+        ACTIVE if round.is_check_due || is_active_request_due(situation) => {
+            Some(request_active_boards(situation, &state.active))
+        }
+        ACTIVE => find_lagging_boards(situation).map(|boards| request_active_boards(situation, &boards)),
         CUSTODY if has_snapshots && state.needs_rebase() => {
             let added = state.find_rebase_cut().difference(&state.visible);
             request_entries(added.difference(&state.archived).difference(&state.whole), u64::MAX)
@@ -40,7 +43,7 @@ pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Optio
             let lost = state.visible.difference(&state.archived).difference(&state.whole);
             request_entries(lost.intersection(&peer.inventory.as_ref()?.stored), u64::MAX)
         }
-        GAPS if has_snapshots => request_gaps(state, &peer.visible).filter(keep_if_new),
+        GAPS if has_snapshots => request_gaps(situation).filter(keep_if_new),
         // A gateway takes snapshots from tablets as relay data.
         SNAPSHOTS if !state.is_gateway() || situation.inputs.config.is_peer_archive => {
             request_own_boards(situation)
@@ -71,7 +74,8 @@ pub fn request_entries(dots: DotSet, byte_limit: u64) -> Option<Request> {
 fn is_active_request_due(situation: &Situation<'_>) -> bool {
     let Situation { inputs: Inputs { state, .. }, round, .. } = *situation;
     let required = state.find_required_dots();
-    let Some(Request::CatchUp(CatchUp { purpose: Purpose::Active(last), .. })) = round.get_request(ACTIVE)
+    let Some(Request::CatchUp(CatchUp { purpose: Purpose::Active(last), scope, .. })) =
+        round.get_request(ACTIVE)
     else {
         // The request also tells the peer which boards to announce.
         let stored = situation.peer.inventory.as_ref().map(|_| &situation.peer.known_dots);
@@ -80,16 +84,33 @@ fn is_active_request_due(situation: &Situation<'_>) -> bool {
             || stored.is_none_or(|stored| !stored.is_subset(&state.visible.union(&state.whole)));
     };
     let lacks_heads = !required.is_subset(&last.required) && !situation.is_open(SNAPSHOTS);
-    round.is_due(ACTIVE) || (lacks_heads && round.count_requests(ACTIVE) < MAX_REQUEST_COUNT)
+    // The peer announces only the boards of the last request.
+    let was_partial = round.count_requests(ACTIVE) == 2 && !state.active.is_subset(scope);
+    round.is_due(ACTIVE) || was_partial || (lacks_heads && round.count_requests(ACTIVE) < MAX_REQUEST_COUNT)
 }
 
-fn request_active_boards(situation: &Situation<'_>) -> Request {
+/// The active boards on which the first response has left this device behind the peer, unless those are all. A peer sends
+/// only what it covers on the whole scope, and it may not have heard of the others.
+fn find_lagging_boards(situation: &Situation<'_>) -> Option<BoardSet> {
+    let Situation { inputs: Inputs { state, config, .. }, peer, round, .. } = *situation;
+    if round.count_requests(ACTIVE) != 1 || config.is_peer_archive || state.is_gateway() {
+        return None;
+    }
+    let inventory = peer.inventory.as_ref()?;
+    let missing = inventory.visible.intersection(&inventory.archived).difference(&state.visible);
+    let boards = state.coverage.find_uncovered_boards(&state.active, &missing.difference(&state.whole));
+    (1..state.active.len()).contains(&boards.len()).then_some(boards)
+}
+
+/// Asks for `scope`, which is all active boards or some.
+fn request_active_boards(situation: &Situation<'_>, scope: &BoardSet) -> Request {
     let Inputs { state, hub, .. } = situation.inputs;
     // Without boards nothing is covered in particular, and `find_covered` would name every known cut.
-    let covered = if state.active.is_empty() { DotSet::new() } else { state.find_covered(&state.active) };
+    let covered = if scope.is_empty() { DotSet::new() } else { state.find_covered(scope) };
+    let is_whole_scope = *scope == state.active;
     // The inventory already names the unarchived entries.
     let covered = covered.difference(&state.whole.difference(&state.archived));
-    let resumption = state.transfer.as_ref().and_then(|transfer| {
+    let resumption = state.transfer.as_ref().filter(|_| is_whole_scope).and_then(|transfer| {
         let sets = TransferSets {
             base: transfer.base.clone().into(),
             archived: transfer.archived.clone().into(),
@@ -100,8 +121,17 @@ fn request_active_boards(situation: &Situation<'_>) -> Request {
     });
     let (crew_scope, from) =
         select_crew(situation, &covered).unwrap_or((BoardSet::default(), state.visible.to_dots()));
-    // A gateway serves its boards' history, which a state transfer would not give it.
-    let allows_transfer = !state.is_gateway()
+    // A state transfer would not give a gateway the history that it serves, nor a tablet that which its crew needs.
+    let needs_steps =
+        |member: &LinkState| member.needs_steps && !member.peer_active.intersection(scope).is_empty();
+    let allows_transfer = is_whole_scope
+        && !hub
+            .lock_scheduler()
+            .collect_crew(situation.inputs.now.monotonic_ms)
+            .members
+            .iter()
+            .any(needs_steps)
+        && !state.is_gateway()
         && !state.shows_written_off()
         && state.lost_transfer_count < MAX_LOST_TRANSFER_COUNT;
     let purpose = ActiveBoards {
@@ -110,12 +140,14 @@ fn request_active_boards(situation: &Situation<'_>) -> Request {
         required: state.find_required_dots().into(),
         dependencies: encode_heads(&state.dependencies, &from),
         write_off_digest: state.compute_write_off_digest(),
-        allows_dictionary: !hub.lock_scheduler().is_dictionary_suspect && !state.shows_written_off(),
+        allows_dictionary: is_whole_scope
+            && !hub.lock_scheduler().is_dictionary_suspect
+            && !state.shows_written_off(),
         min_transfer_count: state.volatile.min_coalesced_count.filter(|_| allows_transfer),
         resumption,
     };
     Request::CatchUp(CatchUp {
-        scope: state.active.clone().into(),
+        scope: scope.clone().into(),
         covered: from.union(&covered).into(),
         from: from.into(),
         purpose: Purpose::Active(Box::new(purpose)),
@@ -169,6 +201,15 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
     if [ACTIVE, CUSTODY, GAPS].into_iter().any(|stream| situation.is_open(stream)) {
         return None;
     }
+    // A complete set of older snapshots is of more use than some newer ones.
+    let ahead = state.find_snapshots_ahead(&peer.visible);
+    let has_boards = situation.inputs.config.is_peer_archive || ahead.is_subset(&peer.active);
+    if has_boards
+        && !ahead.is_subset(situation.refreshed_boards)
+        && let Some(Request::Snapshots(request)) = request_own_snapshots(situation, ahead)
+    {
+        return Some(Request::Snapshots(Snapshots { replaces_newer: true, ..request }));
+    }
     // A peer that shows the missing heads, and could not serve them, has only later ones.
     let is_ahead =
         |piece: &Piece| !piece.heads.is_subset(&state.visible) && piece.heads.is_subset(&peer.visible);
@@ -216,13 +257,26 @@ pub fn request_snapshots(
             held_boards: held.0.into(),
             resume_ids: boards.intersection(&partial).iter().filter_map(get_resume_id).collect(),
             byte_limit,
+            replaces_newer: false,
         })
     })
 }
 
-fn request_gaps(state: &State, peer_visible: &DotSet) -> Option<Request> {
-    let boards = state.find_blocked_snapshots();
-    let from = state.snapshots.list_staged_cuts(&boards).cloned().reduce(|left, right| left.meet(&right))?;
+/// Asks for the slices that keep snapshots from being shown. The peer must cover the whole scope, so that has one kind.
+fn request_gaps(situation: &Situation<'_>) -> Option<Request> {
+    let (state, peer_visible) = (situation.inputs.state, &situation.peer.visible);
+    let (mut boards, complete) = (state.find_blocked_snapshots(), state.snapshots.get_complete_boards());
+    if boards.is_empty() {
+        boards = state.find_unreplayable(&state.list_replacements().intersection(complete), &state.visible);
+    }
+    let mut from = state.snapshots.list_staged_cuts(&boards).cloned().reduce(|left, right| left.meet(&right));
+    if boards.is_empty() && state.has_begun_rebase() && !state.shows_written_off() {
+        // A board of which the peer has sent no snapshot can be its own.
+        boards = state.find_boards_to_replace(&state.find_rebase_cut()).difference(complete);
+        let has_asked = !boards.is_empty() && boards.is_subset(&situation.round.snapshot_boards);
+        from = has_asked.then(|| state.visible.clone());
+    }
+    let from = from?;
     let covered = state.find_covered(&boards).union(&from);
     // A snapshot that waits only for its heads has no gap.
     let has_gap =

@@ -7,12 +7,13 @@ use crate::items::{BoardMap, BoardState};
 use crate::session::frames::SlotReader;
 use crate::session::sets::decode_heads;
 use crate::session::wire::{Frame, SnapshotRun};
-use crate::state::{Origin, Piece};
+use crate::state::{Origin, Piece, StagingOptions};
 use crate::{BoardId, DecodeError, Delivery, MAX_BOARD_NAME_LENGTH};
 
 pub struct SnapshotReceiver {
     origin: Origin,
     origin_id: u64,
+    options: StagingOptions,
     reader: SlotReader,
     /// The boards whose heads have not arrived, and the ranges of those that the run has in part.
     later_boards: VecDeque<BoardId>,
@@ -25,7 +26,11 @@ pub struct SnapshotReceiver {
 }
 
 impl SnapshotReceiver {
-    pub fn new(run: SnapshotRun, deliveries: &mut Vec<Delivery>) -> Result<Self, DecodeError> {
+    pub fn new(
+        run: SnapshotRun,
+        options: StagingOptions,
+        deliveries: &mut Vec<Delivery>,
+    ) -> Result<Self, DecodeError> {
         if run.ranges.iter().any(|(_, start, end)| end.as_ref().is_some_and(|end| end <= start)) {
             return Err(DecodeError::Malformed("a snapshot has an empty range of item ids"));
         }
@@ -40,6 +45,7 @@ impl SnapshotReceiver {
         Ok(Self {
             origin_id: origin.compute_id(),
             origin,
+            options,
             reader: SlotReader::new(context, BoardMap::default()),
             later_boards: run.boards.iter().collect(),
             ranges: run.ranges.into_iter().map(|(board, start, end)| (board, (start, end))).collect(),
@@ -100,7 +106,11 @@ impl SnapshotReceiver {
     pub fn deliver_pieces(&mut self, deliveries: &mut Vec<Delivery>) {
         if !self.pieces.is_empty() {
             deliveries.push(Delivery::Names(std::mem::take(&mut self.names)));
-            deliveries.push(Delivery::Snapshots(self.origin.clone(), std::mem::take(&mut self.pieces)));
+            deliveries.push(Delivery::Snapshots(
+                self.origin.clone(),
+                std::mem::take(&mut self.pieces),
+                self.options,
+            ));
         }
     }
 }

@@ -1,5 +1,6 @@
 //! What the sessions of one device share.
 
+mod large_pieces;
 mod paths;
 mod repair_claims;
 mod reported_boards;
@@ -11,6 +12,7 @@ mod unarchived_index;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
+pub(super) use self::large_pieces::{LargePiece, LargePieces};
 pub use self::paths::ProtocolPath;
 pub(super) use self::repair_claims::RepairClaims;
 use self::reported_boards::ReportedBoards;
@@ -36,6 +38,7 @@ struct Shared {
     transfer_groups: Mutex<TransferGroups>,
     reported_boards: Mutex<ReportedBoards>,
     planned_bytes: PlannedBytes,
+    large_pieces: LargePieces,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
 }
 
@@ -90,6 +93,10 @@ impl Registration {
 
     pub fn get_planned_bytes(&self) -> &PlannedBytes {
         &self.hub.0.planned_bytes
+    }
+
+    pub fn get_large_pieces(&self) -> &LargePieces {
+        &self.hub.0.large_pieces
     }
 
     pub fn count_path(&self, path: ProtocolPath) {

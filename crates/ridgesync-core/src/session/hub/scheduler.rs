@@ -45,13 +45,15 @@ pub struct LinkState {
     pub round_trip_ms: u64,
     /// Whether the peer lacked many archived entries at its last inventory, as an archive does while it refills.
     pub is_peer_behind: bool,
-    /// For urgent and for relay data.
-    pub turns: [Turn; 2],
+    /// For urgent data, for relay data and for verified snapshots.
+    pub turns: [Turn; 3],
     /// On an uplink, this device's download.
     pub claim: Option<Claim>,
     /// On a local link: the peer's active boards and visible cut,
     pub peer_active: BoardSet,
     pub peer_visible: DotSet,
+    /// whether it refuses state transfers,
+    pub needs_steps: bool,
     /// the boards of which the peer has been asked for snapshots,
     pub asked_boards: BoardSet,
     /// the peer's download, the number of this device's claim that it has seen,

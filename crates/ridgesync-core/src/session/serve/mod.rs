@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use self::backlog::Backlog;
 use self::catch_up::plan_catch_up;
 use self::entries::{EntrySource, select_latest_entries};
-use self::repairs::claim_early_share;
+use self::repairs::{claim_early_share, find_owed_repairs};
 use self::shared_transfer::Membership;
 use self::snapshots::SnapshotSource;
 use self::source::Source;
@@ -28,9 +28,9 @@ use super::frames::encode_bulk_entries;
 use super::hub::Reservation;
 use super::link::ACK_INTERVAL_BYTES;
 use super::names::encode_names;
-use super::wire::{Message, Purpose, Request, Response, Stream};
+use super::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
 use super::work::{PendingWork, Work};
-use crate::DotSet;
+use crate::{BoardSet, Delivery, DotSet};
 
 /// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.
 const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
@@ -79,6 +79,9 @@ struct Reply {
     is_queue_full: bool,
     /// The cut that a response on the peer's active boards reaches.
     active_cut: Option<DotSet>,
+    /// Whether the response leaves out repairs on the peer's boards, and whether the previous one did.
+    defers_repairs: bool,
+    is_owed: bool,
 }
 
 /// What a queued response adds to the session's progress when it is written.
@@ -244,7 +247,8 @@ impl Reply {
         };
         let since_ms = membership.as_ref().map_or(inputs.now.monotonic_ms, |member| member.group.start_ms);
         let start_ms = since_ms as i64 - link_ms.min(MAX_HEAD_START_MS) as i64;
-        Self { request: Some(request), start_ms, membership, ..Self::default() }
+        let is_owed = !peer.owed_repairs.is_empty();
+        Self { request: Some(request), start_ms, membership, is_owed, ..Self::default() }
     }
 
     /// Uses the idle link of a long catch-up that waits for a planner to get an archive's repairs archived. Without
@@ -275,6 +279,7 @@ impl Reply {
             _ if inputs.config.is_peer_archive => Work::Continuation,
             _ if !stream.is_urgent() => Work::RelayData,
             None => Work::Continuation,
+            Some(_) if self.is_owed => Work::Continuation,
             Some(Request::CatchUp(request)) if is_peer_current => match &request.purpose {
                 // Snapshots that have been sent wait for these.
                 Purpose::Gaps => Work::Continuation,
@@ -320,6 +325,18 @@ impl Reply {
     ) -> Result<bool, SessionError> {
         let Some(request) = &self.request else { return Ok(true) };
         let state = inputs.state;
+        let shared = match request {
+            Request::Snapshots(Snapshots { boards, .. }) | Request::Names(Some(boards)) => {
+                state.volatile.private_boards.intersection(boards)
+            }
+            Request::Names(None) => state.volatile.private_boards.clone(),
+            _ => BoardSet::default(),
+        };
+        // The replica must know that before the peer can write on these boards. A newer view follows.
+        if !shared.is_empty() {
+            channel.deliveries.push(Delivery::BoardsShared(shared));
+            return Ok(false);
+        }
         match request {
             Request::CatchUp(request) => {
                 let Some(planned) = plan_catch_up(
@@ -339,6 +356,11 @@ impl Reply {
                     return Ok(false);
                 }
                 if matches!(request.purpose, Purpose::Active(_)) {
+                    // Each deferral costs one further response, or a busy archive would never finish.
+                    if std::mem::take(&mut peer.owed_repairs).is_empty() {
+                        peer.owed_repairs = find_owed_repairs(inputs, &request.scope, &planned.cut)?;
+                        self.defers_repairs = !peer.owed_repairs.is_empty();
+                    }
                     peer.visible = peer.visible.union(&planned.cut);
                     self.active_cut = Some(planned.cut);
                 }
@@ -348,7 +370,7 @@ impl Reply {
                 self.queue_responses(planned.opening, SentCounts::default());
             }
             Request::Snapshots(request) => {
-                self.source = Some(Box::new(SnapshotSource::new(state, request, stream.is_urgent())))
+                self.source = Some(Box::new(SnapshotSource::new(inputs, (stream, request), peer)))
             }
             Request::Entries(request) => {
                 let mut dots = if request.is_exclusion {
@@ -393,14 +415,15 @@ impl Reply {
     ) -> Result<(), SessionError> {
         let source = self.source.as_mut().expect("a reply without a source has End in its queue");
         let before = channel.progress;
-        let responses = source.produce_responses(inputs.store, channel)?;
+        let mut responses = source.produce_responses(inputs.store, channel)?;
         // The session can end before these responses are written.
         let after = std::mem::replace(&mut channel.progress, before);
         let mut counts = SentCounts {
             entry_count: after.entries_sent - before.entries_sent,
             operation_length: after.operation_bytes_sent - before.operation_bytes_sent,
         };
-        if matches!(responses.last(), Some(Response::End { .. })) {
+        if let Some(Response::End { has_more }) = responses.last_mut() {
+            *has_more |= self.defers_repairs;
             self.source = None;
         }
         for response in responses {

@@ -35,6 +35,8 @@ pub struct Plan<'a> {
     /// The unarchived entries that the requester has whole, or gets ahead of the response.
     pub peer_whole: DotSet,
     pub repairs: RepairShare,
+    /// See [`Peer::owed_repairs`]. They are not deferred again.
+    pub owed_repairs: &'a DotSet,
     /// A cut whose history the requester lacks, and cannot get from this device.
     pub lost_cut: Option<DotSet>,
 }
@@ -52,7 +54,7 @@ pub struct Selection {
 }
 
 impl<'a> Plan<'a> {
-    pub fn new(inputs: Inputs<'a>, request: &'a CatchUp, peer: &Peer) -> Result<Self, SessionError> {
+    pub fn new(inputs: Inputs<'a>, request: &'a CatchUp, peer: &'a Peer) -> Result<Self, SessionError> {
         let state = inputs.state;
         let active = if let Purpose::Active(active) = &request.purpose { Some(&**active) } else { None };
         let base =
@@ -73,6 +75,7 @@ impl<'a> Plan<'a> {
             covered: DotSet::new(),
             peer_whole,
             repairs: RepairShare::default(),
+            owed_repairs: &peer.owed_repairs,
             lost_cut: None,
         };
         plan.choose_scope(peer)?;
@@ -97,6 +100,7 @@ impl<'a> Plan<'a> {
                 (is_long, is_uplink),
                 shows_share,
             )?;
+            self.repairs.deferred = self.repairs.deferred.difference(self.owed_repairs);
             self.peer_whole = self.peer_whole.union(&self.repairs.leading);
         }
         let known = self.collect_known();
@@ -163,6 +167,7 @@ impl<'a> Plan<'a> {
         self.active.is_some_and(|active| active.write_off_digest == state.compute_write_off_digest())
             && !self.scope.is_empty()
             && !state.shows_written_off()
+            && state.has_verified_boards(&self.scope)
             && self.target.is_subset(&state.visible)
             && (state.is_archive || self.scope.is_subset(&state.active))
             && state.visible.difference(&self.base).is_subset(&self.covered)
@@ -247,6 +252,7 @@ impl<'a> Plan<'a> {
         if own_heads.count_ranges() < heads.count_ranges()
             && self.scope.is_subset(&state.active)
             && !state.shows_written_off()
+            && state.has_verified_boards(&state.active)
             && own_heads.is_subset(cut)
             && cut.is_subset(&state.visible.union(&self.base))
         {

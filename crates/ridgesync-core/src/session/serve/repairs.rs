@@ -8,7 +8,7 @@ use crate::session::channel::Inputs;
 use crate::session::hub::Registration;
 use crate::state::State;
 use crate::store::{StoreError, StoreReader};
-use crate::{Dot, DotSet, EntryRef, ProtocolPath};
+use crate::{BoardSet, Dot, DotSet, EntryRef, ProtocolPath};
 
 /// A session's least share of a backlog: about 6 kB, and three times what the average upload causes.
 const SHARE_COUNT: usize = 8;
@@ -24,7 +24,7 @@ const MAX_SHARE_LENGTH: usize = 64 << 10;
 pub struct RepairShare {
     /// Sent ahead of the steps, for the receiver to store.
     pub leading: DotSet,
-    /// Left out of the response's cut. A later response has them trimmed.
+    /// Left out of the response's cut. The next response has them, mostly trimmed.
     pub deferred: DotSet,
 }
 
@@ -67,6 +67,16 @@ impl RepairShare {
         }
         Ok(Self { leading, deferred })
     }
+}
+
+/// An archive's own entries, if a response that reaches `cut` leaves out any of them on `scope`.
+pub fn find_owed_repairs(inputs: &Inputs<'_>, scope: &BoardSet, cut: &DotSet) -> Result<DotSet, StoreError> {
+    let Inputs { state, store, hub, .. } = *inputs;
+    let own = if state.is_archive { state.select_own_dots(&state.visible) } else { DotSet::new() };
+    let omitted = own.difference(&state.archived).difference(cut).intersection(&state.whole);
+    let is_owed = !omitted.is_empty()
+        && !hub.lock_unarchived_index().select_dots(store, (&omitted, &state.archived), scope)?.is_empty();
+    Ok(if is_owed { own } else { DotSet::new() })
 }
 
 /// The first repairs that no other session is handing over.

@@ -5,14 +5,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use super::source::Source;
 use crate::codec::TransferContext;
-use crate::items::BoardMap;
-use crate::session::channel::Channel;
+use crate::items::{BoardMap, Slot};
+use crate::session::channel::{Channel, Inputs, Peer};
+use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
+use crate::session::hub::{LargePiece, LargePieces};
 use crate::session::sets::encode_heads;
-use crate::session::wire::{Response, SnapshotRun, Snapshots};
-use crate::state::{Origin, Piece, State};
+use crate::session::wire::{Response, SnapshotRun, Snapshots, Stream, features};
+use crate::state::{Origin, Piece};
 use crate::store::{StoreError, StoreReader};
-use crate::{BoardId, DotSet};
+use crate::{BoardId, BoardSet, DotSet};
 
 /// A run keeps its encoding, so a run of bulk frames ends after this many bytes of slots while the link may be an uplink.
 const MAX_UNMEASURED_RUN_LENGTH: u64 = 128 << 10;
@@ -23,6 +25,7 @@ pub struct SnapshotSource {
     archived: DotSet,
     /// The current run, with its parts whose heads have not been sent.
     run: Option<(SlotWriter, VecDeque<Part>)>,
+    large_pieces: LargePieces,
     has_more: bool,
     is_urgent: bool,
 }
@@ -32,13 +35,17 @@ struct Part {
     board: BoardId,
     name: Option<String>,
     piece: Piece,
-    /// Whether it is a single large item. Other writes to the board do not change its frame, so its chunks resume.
+    /// Whether it is the slots of one id, which are large. Other writes to the board do not change its frame, so its chunks resume.
     is_large: bool,
+    /// Whether the peer is told that it is verified.
+    is_verified: bool,
 }
 
 impl SnapshotSource {
     /// Serves each board from the active board, or else from a snapshot that this device keeps.
-    pub fn new(state: &State, request: &Snapshots, is_urgent: bool) -> Self {
+    pub fn new(inputs: &Inputs<'_>, (stream, request): (Stream, &Snapshots), peer: &Peer) -> Self {
+        let (state, large_pieces) = (inputs.state, inputs.hub.get_large_pieces().clone());
+        let (is_urgent, has_feature) = (stream.is_urgent(), peer.has_feature(features::VERIFIED_SNAPSHOTS));
         let resume_ids: BTreeMap<BoardId, &String> =
             request.resume_ids.iter().map(|(board, id)| (*board, id)).collect();
         let own_origin = state.create_origin();
@@ -59,51 +66,78 @@ impl SnapshotSource {
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
-            let mut pieces = if (serves_active && state.active.contains(board))
+            let (mut pieces, is_verified) = if (serves_active && state.active.contains(board))
                 || (state.is_archive && is_held)
             {
                 // Until it has new snapshots, a tablet may show the effects of written-off entries.
-                Vec::from_iter((!state.shows_written_off()).then(|| state.create_piece(board, own_origin_id)))
+                let piece = (!state.shows_written_off()).then(|| state.create_piece(board, own_origin_id));
+                (Vec::from_iter(piece), !state.added.unverified.active.contains(board))
             } else {
                 let kept = state.snapshots.list_complete(board);
                 let count_dots = |kept: &&[Piece]| state.snapshots.get_cut(&kept[0]).count_dots();
-                kept.reduce(|left, right| max_by_key(left, right, count_dots)).unwrap_or_default().to_vec()
+                let pieces =
+                    kept.reduce(|left, right| max_by_key(left, right, count_dots)).unwrap_or_default();
+                let is_retained = state.snapshots.is_retained(board, pieces);
+                (pieces.to_vec(), !state.added.unverified.has_snapshot(board, is_retained))
             };
+            let is_verified = state.is_archive || (is_verified && !state.needs_upgrade());
+            if stream == Stream::VERIFIED_SNAPSHOTS && !is_verified {
+                continue;
+            }
             if let Some(&resume_id) = resume_ids.get(&board) {
                 pieces.retain(|piece| piece.end.as_ref().is_none_or(|end| end > resume_id));
                 pieces.iter_mut().take(1).for_each(|piece| piece.start.clone_from(resume_id));
             }
             if !pieces.is_empty() && (!is_held || pieces.iter().any(&mut is_newer)) {
-                boards.push((board, pieces));
+                boards.push((board, pieces, is_verified && has_feature));
             }
         }
         // The latest snapshots get the room, or a stale holder's would keep them out of a small relay.
         let mut entry_counts = BTreeMap::new();
-        boards.sort_by_cached_key(|(_, pieces)| {
+        boards.sort_by_cached_key(|(_, pieces, _)| {
             let id = pieces[0].origin_id;
             (Reverse(*entry_counts.entry(id).or_insert_with(|| origins[&id].cut.count_dots())), id)
         });
         let (board_count, mut free_bytes) = (boards.len(), request.byte_limit);
-        boards.retain(|(_, pieces)| {
+        boards.retain(|(_, pieces, _)| {
             let length = pieces.iter().map(|piece| piece.slots.count_bytes()).sum();
             free_bytes.checked_sub(length).inspect(|remaining_bytes| free_bytes = *remaining_bytes).is_some()
         });
         let has_more = boards.len() < board_count;
         for (id, origin) in &mut origins {
-            let pieces = boards.iter().flat_map(|(_, pieces)| pieces).filter(|piece| piece.origin_id == *id);
+            let pieces =
+                boards.iter().flat_map(|(_, pieces, _)| pieces).filter(|piece| piece.origin_id == *id);
             let heads = DotSet::from_prefixes(pieces.flat_map(|piece| piece.heads.last_dots()));
             if !origin.has_fewer_dependencies(&heads) {
                 origin.dependencies = DotSet::new();
             }
         }
         let mut parts = VecDeque::new();
-        for (board, pieces) in boards {
+        for (board, pieces, is_verified) in boards {
             let mut name = state.names.get(&board).map(|name| name.to_string());
-            for (piece, is_large) in pieces.into_iter().flat_map(isolate_large_items) {
-                parts.push_back(Part { board, name: name.take(), piece, is_large });
+            for (piece, is_large) in pieces.into_iter().flat_map(|piece| divide_piece(piece, !has_feature)) {
+                parts.push_back(Part { board, name: name.take(), piece, is_large, is_verified });
             }
         }
-        Self { parts, origins, archived: state.archived.to_dots(), run: None, has_more, is_urgent }
+        let partial_frame = peer.hello.as_ref().and_then(|hello| hello.partial_frame);
+        if let Some(kept) = partial_frame.and_then(|(hash, _)| large_pieces.find_piece(hash))
+            && let Some(part) = parts.iter_mut().find(|part| {
+                (part.board, &part.piece.start, &part.piece.end)
+                    == (kept.board, &kept.piece.start, &kept.piece.end)
+            })
+        {
+            origins.insert(kept.piece.origin_id, kept.origin);
+            (part.piece, part.is_verified) = (kept.piece, part.is_verified && kept.is_verified);
+        }
+        Self {
+            large_pieces,
+            parts,
+            origins,
+            archived: state.archived.to_dots(),
+            run: None,
+            has_more,
+            is_urgent,
+        }
     }
 
     /// Starts a run with the next parts that share an origin and ascend by board.
@@ -124,6 +158,7 @@ impl SnapshotSource {
             length <= max_length
                 && !last.is_large
                 && !next.is_large
+                && last.is_verified == next.is_verified
                 && last.piece.origin_id == next.piece.origin_id
                 && last.board < next.board
         }) {
@@ -141,7 +176,7 @@ impl SnapshotSource {
             stamp: origin.stamp,
             write_offs: origin.write_offs.clone().into(),
             dependencies: encode_heads(&origin.dependencies, &origin.cut),
-            boards: context.boards.iter().copied().collect::<crate::BoardSet>().into(),
+            boards: context.boards.iter().copied().collect::<BoardSet>().into(),
             ranges: partial
                 .map(|part| (part.board, part.piece.start.clone(), part.piece.end.clone()))
                 .collect(),
@@ -150,8 +185,10 @@ impl SnapshotSource {
         let source = pieces.into_iter().map(|(board, piece)| {
             (board, piece.slots.select_range(&piece.start, piece.end.as_deref()).to_difference(board).into())
         });
+        let response =
+            if parts[0].is_verified { Response::VerifiedSnapshots(run) } else { Response::Snapshots(run) };
         self.run = Some((SlotWriter::new(&context, source, (BoardMap::default(), &[]), bulk_length), parts));
-        Some(Response::Snapshots(run))
+        Some(response)
     }
 }
 
@@ -165,6 +202,19 @@ impl Source for SnapshotSource {
             && let Some((frame, next)) = writer.encode_frame()
         {
             channel.progress.count_sent(0, frame.as_bytes().len());
+            let response = Response::Slots(frame);
+            if let Some(&Part { board, ref piece, is_large: true, is_verified, .. }) = parts.front() {
+                self.large_pieces.insert_piece(LargePiece {
+                    frame_hash: hash_response(&response),
+                    board,
+                    piece: Piece {
+                        slots: piece.slots.select_range(&piece.start, piece.end.as_deref()),
+                        ..piece.clone()
+                    },
+                    origin: self.origins[&piece.origin_id].clone(),
+                    is_verified,
+                });
+            }
             let begun_count =
                 parts.partition_point(|part| next.as_ref().is_none_or(|next| part.board <= next.board));
             let describe_part = |part: Part| {
@@ -172,19 +222,35 @@ impl Source for SnapshotSource {
             };
             let heads: Vec<_> = parts.drain(..begun_count).map(describe_part).collect();
             let heads = (!heads.is_empty()).then_some(Response::BoardHeads(heads));
-            return Ok(heads.into_iter().chain([Response::Slots(frame)]).collect());
+            return Ok(heads.into_iter().chain([response]).collect());
         }
         Ok(vec![self.start_run(channel).unwrap_or(Response::End { has_more: self.has_more })])
     }
 }
 
 /// Divides `piece` so that each large item has a range of its own. Returns each range with whether it is such a one.
-fn isolate_large_items(mut piece: Piece) -> Vec<(Piece, bool)> {
+///
+/// After a frame that ends within a range, release 0.4.0 skips all ids up to the last one that clients see. With
+/// `ends_at_suffixes`, a range therefore ends wherever that would skip a slot.
+fn divide_piece(mut piece: Piece, ends_at_suffixes: bool) -> Vec<(Piece, bool)> {
     let slots = piece.slots.select_range(&piece.start, piece.end.as_deref());
     let mut ranges = Vec::new();
-    for slot in slots.slots().filter(|slot| slot.as_bytes().len() > LARGE_VALUE_LENGTH) {
+    let mut id_length = 0;
+    for (slot, next) in slots.slots().zip(slots.slots().skip(1).map(Some).chain([None])) {
+        // The slots of one id share a frame.
+        id_length += slot.as_bytes().len();
+        if next.is_some_and(|next| next.id_bytes() == slot.id_bytes()) {
+            continue;
+        }
+        let is_large = std::mem::take(&mut id_length) > LARGE_VALUE_LENGTH;
+        let is_skipped = |next: &Slot| next.id_bytes() <= slot.id().as_bytes();
+        if !(is_large || (ends_at_suffixes && next.is_some_and(is_skipped))) {
+            continue;
+        }
         let range = Piece::get_id_range(slot.key());
-        for (end, is_large) in [(range.start, false), (range.end, true)] {
+        for (end, is_large) in
+            is_large.then_some((range.start, false)).into_iter().chain([(range.end, is_large)])
+        {
             if piece.start < end {
                 ranges.push((Piece { end: Some(end.clone()), ..piece.clone() }, is_large));
                 piece.start = end;

@@ -266,6 +266,9 @@ impl Frame {
 pub(super) struct Stream(pub u8);
 
 impl Stream {
+    /// A sender omits the unverified snapshots on it.
+    pub const VERIFIED_SNAPSHOTS: Self = Self(23);
+
     /// Whether users wait for it. The other streams are relay data, which is subject to the link's window.
     pub fn is_urgent(self) -> bool {
         self.0 < 16
@@ -335,6 +338,9 @@ pub(super) struct Snapshots {
     pub resume_ids: Vec<(BoardId, String)>,
     /// The response omits the boards whose slots would exceed this many bytes in memory.
     pub byte_limit: u64,
+    /// Only the requester knows this: whether it takes the response in place of newer staged snapshots.
+    #[serde(skip)]
+    pub replaces_newer: bool,
 }
 
 /// Asks for whole entries.
@@ -376,6 +382,8 @@ pub(super) enum Response {
     End {
         has_more: bool,
     },
+    /// Like `Snapshots`, for those that no tablet or gateway of release 0.4.0 has had. An archive has no others.
+    VerifiedSnapshots(SnapshotRun),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -550,7 +558,7 @@ impl Response {
                     [scope, common_scope].into_iter().for_each(|boards| visitor.visit_boards(boards));
                 }
             }
-            Self::Snapshots(run) => {
+            Self::Snapshots(run) | Self::VerifiedSnapshots(run) => {
                 visitor.visit_cut(&mut run.archived);
                 visitor.visit_cut(&mut run.cut);
                 visitor.visit_dots(&mut run.write_offs);

@@ -97,6 +97,7 @@ fn list_messages() -> Vec<Message> {
             held_boards: refer(2),
             held_cut: refer(3),
             resume_ids: vec![(BoardId(5), "a".into())],
+            replaces_newer: false,
             byte_limit: 6,
         })),
         request(Request::Entries(Entries {
@@ -157,6 +158,15 @@ fn list_messages() -> Vec<Message> {
             }),
         }),
         Message::ReportsStored { count: 2, without_profile: vec![device] },
+        respond(Response::VerifiedSnapshots(SnapshotRun {
+            cut: refer(1),
+            archived: refer(2),
+            stamp,
+            write_offs: refer(3),
+            dependencies: bytes(),
+            boards: refer(4),
+            ranges: Vec::new(),
+        })),
     ]
 }
 

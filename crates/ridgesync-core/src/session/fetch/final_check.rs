@@ -1,0 +1,40 @@
+//! Keeps a tablet's meeting with an archive open until neither has an entry that the meeting itself has caused.
+//!
+//! A tablet repairs conflicts after its download, and an archive after each upload. An upload can also release entries
+//! that the archive has held back. One more request on the active boards exchanges all of those.
+
+use crate::session::channel::{Channel, Inputs};
+use crate::state::State;
+
+/// Repairs end after two or three checks. Steady commits would keep the meeting incomplete.
+const MAX_CHECK_COUNT: u32 = 6;
+
+#[derive(Default)]
+pub struct FinalCheck {
+    /// The number of slots repaired before the last request on the active boards, and of entries sent before the end
+    /// of its response.
+    counts: Option<(u64, u64)>,
+    check_count: u32,
+}
+
+impl FinalCheck {
+    pub fn is_needed(Inputs { state, config, .. }: &Inputs<'_>) -> bool {
+        config.is_peer_archive && !state.is_archive && !state.active.is_empty()
+    }
+
+    /// `state` is the one from which the request was made.
+    pub fn record_response(&mut self, state: &State, channel: &Channel) {
+        self.counts = Some((state.counters.repair_count, channel.progress.entries_sent));
+    }
+
+    /// Returns whether to ask again, and counts that.
+    pub fn start_check(&mut self, inputs: &Inputs<'_>, channel: &Channel) -> bool {
+        let counts = (inputs.state.counters.repair_count, channel.progress.entries_sent);
+        let is_due = Self::is_needed(inputs)
+            && !channel.progress.is_complete
+            && self.check_count < MAX_CHECK_COUNT
+            && self.counts.take_if(|earlier| *earlier != counts).is_some();
+        self.check_count += u32::from(is_due);
+        is_due
+    }
+}

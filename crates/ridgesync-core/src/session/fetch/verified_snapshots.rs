@@ -1,0 +1,29 @@
+//! The request for the snapshots that replace unverified boards. `state::verification` explains those.
+
+use super::needs::Situation;
+use super::requests::request_snapshots;
+use crate::DotSet;
+use crate::session::channel::Inputs;
+use crate::session::wire::{Request, Stream, features};
+
+/// Asks for the unverified boards that the log can bring from the peer's cut to the visible one.
+pub fn request_verified_snapshots(_: Stream, situation: &Situation<'_>) -> Option<Request> {
+    let Situation { inputs: Inputs { state, config, .. }, peer, round, .. } = *situation;
+    let boards = state.added.unverified.active.difference(&round.snapshot_boards);
+    // The urgent responses move the visible cut, and a rebase replaces the boards anyway.
+    if boards.is_empty()
+        || peer.inventory.is_none()
+        || !(config.is_peer_archive || peer.has_feature(features::VERIFIED_SNAPSHOTS))
+        || situation.open_streams.first().is_some_and(|open| open.is_urgent())
+        || state.needs_rebase()
+    {
+        return None;
+    }
+    // An archive is usually ahead of its last inventory.
+    let replayed = match config.is_peer_archive {
+        true => DotSet::new(),
+        false => state.visible.difference(&peer.visible).difference(&state.whole),
+    };
+    let boards = boards.difference(&state.coverage.find_uncovered_boards(&boards, &replayed));
+    request_snapshots(state, &boards, Default::default(), u64::MAX)
+}

@@ -1,0 +1,91 @@
+//! Which boards and snapshots may be wrong, because a device of release 0.4.0 has handled them.
+//!
+//! That release could drop the items of a snapshot, and lose a head, so that a joiner applied an entry twice. Nothing in a
+//! board shows that. So each board that it had on a tablet or a gateway is *unverified*, and so is every copy of one. Such a
+//! board is shown, written and served like any other, until the log or a verified snapshot replaces it. An archive
+//! takes no snapshots, so its boards are verified in any release.
+
+use imbl::OrdSet;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::{BoardId, BoardSet, DotSet};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Unverified {
+    pub active: BoardSet,
+    /// The boards whose staged snapshot has an unverified piece, and those whose retained one is unverified.
+    pub staged: OrdSet<BoardId>,
+    pub retained: OrdSet<BoardId>,
+}
+
+impl Unverified {
+    pub fn has_snapshot(&self, board: BoardId, is_retained: bool) -> bool {
+        if is_retained { &self.retained } else { &self.staged }.contains(&board)
+    }
+
+    /// Each of `boards` is now shown from its retained (`true`) or staged snapshot.
+    pub(super) fn record_installed(&mut self, boards: &[(BoardId, bool)]) {
+        let get_board = |(board, _): &(BoardId, bool)| *board;
+        let unverified = boards.iter().filter(|(board, is_retained)| self.has_snapshot(*board, *is_retained));
+        let others = self.active.difference(&boards.iter().map(get_board).collect());
+        self.active = others.union(&unverified.map(get_board).collect());
+    }
+
+    /// The active `boards` have become retained snapshots.
+    pub(super) fn record_left(&mut self, boards: &BoardSet) {
+        boards.iter().for_each(|board| _ = self.retained.remove(&board));
+        self.retained.extend(self.active.intersection(boards).iter());
+        self.active = self.active.difference(boards);
+    }
+}
+
+impl State {
+    /// Whether the active ones of `boards` are all verified.
+    pub fn has_verified_boards(&self, boards: &BoardSet) -> bool {
+        self.is_archive
+            || (!self.needs_upgrade() && self.added.unverified.active.intersection(boards).is_empty())
+    }
+
+    /// The unverified boards for which a verified snapshot is staged, complete or not. A rebase replaces them anyway.
+    pub fn list_replacements(&self) -> BoardSet {
+        let Unverified { active, staged, .. } = &self.added.unverified;
+        if active.is_empty() || self.needs_rebase() {
+            return BoardSet::default();
+        }
+        active
+            .intersection(self.snapshots.get_staged_boards())
+            .iter()
+            .filter(|board| !staged.contains(board))
+            .collect()
+    }
+
+    /// Stops trusting all that release 0.4.0 has derived from snapshots and summaries.
+    pub(super) fn mark_all_unverified(&mut self) {
+        // Only the stores of earlier releases need a save point now. Those had neither fault, but their snapshots could
+        // have the effects of written-off entries.
+        if self.is_archive || (self.volatile.needs_first_save_point && self.unverified_write_offs.is_empty())
+        {
+            return;
+        }
+        self.known_cuts.iter_mut().for_each(|known| known.summary = None);
+        // A head that the dependencies have lost was unarchived, and can still be among those of its board.
+        let heads = self.board_heads.values().flat_map(DotSet::last_dots);
+        let unarchived = DotSet::from_prefixes(heads.filter(|dot| !self.archived.contains(*dot)));
+        self.dependencies = self.dependencies.union(&unarchived.intersection(&self.visible));
+        self.added.unverified = Unverified {
+            active: self.active.clone(),
+            staged: self.snapshots.staged.keys().copied().collect(),
+            retained: self.snapshots.retained.keys().copied().collect(),
+        };
+        // A complete snapshot can be the only copy of its board. An incomplete one can resume at a wrong id.
+        let incomplete = self.snapshots.get_staged_boards().difference(self.snapshots.get_complete_boards());
+        self.drop_snapshots(&incomplete, &BoardSet::default());
+    }
+
+    pub(super) fn drop_snapshots(&mut self, staged: &BoardSet, retained: &BoardSet) {
+        self.snapshots.drop_boards(staged, retained);
+        staged.iter().for_each(|board| _ = self.added.unverified.staged.remove(&board));
+        retained.iter().for_each(|board| _ = self.added.unverified.retained.remove(&board));
+    }
+}
