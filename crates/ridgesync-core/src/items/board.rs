@@ -146,7 +146,9 @@ impl BoardState {
     pub(crate) fn list_slot_conflicts(&self, board: BoardId) -> Vec<(&Slot, Conflict)> {
         let (mut pairs, mut conflicts) = (Vec::new(), Vec::new());
         for slot in self.slots.iter().filter(|slot| slot.may_have_conflict()).take(self.conflict_count) {
-            slot.collect_conflicts(board, &mut conflicts);
+            if !self.is_succeeded(slot) {
+                slot.collect_conflicts(board, &mut conflicts);
+            }
             pairs.extend(conflicts.drain(..).map(|conflict| (slot, conflict)));
         }
         pairs

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use super::expiry::FINAL_DELETE_FIELD;
 use super::limits::{MAX_COUNTER_COUNT, MAX_FIELD_COUNT, MAX_ITEM_LENGTH, MAX_NAME_LENGTH, MAX_VALUE_LENGTH};
@@ -10,8 +10,8 @@ use super::merge::find_or_insert;
 use super::reserved_names::{Target, is_version_marker};
 use super::value::to_str;
 use super::{
-    AbsentField, Address, Amount, Content, Effect, Field, ItemKind, OperationError, Slot, StampedField,
-    ValueRef,
+    AbsentField, Address, Amount, Birth, Content, Effect, Field, ItemKind, Location, OperationError, Slot,
+    StampedField, ValueRef,
 };
 use crate::{BoardId, Stamp};
 
@@ -24,6 +24,8 @@ pub(super) struct Draft<'a> {
     /// The fields that the transaction wrote have `stamp`.
     content: Content<'a>,
     counters: BTreeMap<&'a [u8], DraftCounter>,
+    /// A supply whose create is written off can have no counters.
+    has_supply_birth: bool,
     initial_size: Size,
 }
 
@@ -46,7 +48,7 @@ struct Size {
 impl<'a> Draft<'a> {
     pub fn new(id: &'a str, stamp: Stamp) -> Self {
         let (incarnation, content, counters, initial_size) = Default::default();
-        Self { id, stamp, incarnation, content, counters, initial_size }
+        Self { id, stamp, incarnation, content, counters, has_supply_birth: false, initial_size }
     }
 
     pub fn from_slot(id: &'a str, stamp: Stamp, slot: &'a Slot) -> Self {
@@ -61,12 +63,13 @@ impl<'a> Draft<'a> {
                 DraftCounter { before: counter.exact_value(), ..DraftCounter::default() },
             );
         }
+        draft.has_supply_birth = matches!(data.birth, Birth::Supply { .. });
         draft.initial_size = draft.measure_size();
         draft
     }
 
     pub fn kind(&self) -> ItemKind {
-        if self.counters.is_empty() { ItemKind::Task } else { ItemKind::Supply }
+        if self.counters.is_empty() && !self.has_supply_birth { ItemKind::Task } else { ItemKind::Supply }
     }
 
     pub fn set_field(&mut self, name: &'a str, value: ValueRef<'a>) -> Result<(), OperationError> {
@@ -154,6 +157,27 @@ impl<'a> Draft<'a> {
             written.map(|field| Field { name: field.name, value: field.value }).collect();
         let deltas = self.collect_deltas()?;
         Ok((!fields.is_empty() || !deltas.is_empty()).then_some(Effect::Update { fields, deltas }))
+    }
+
+    /// The delete that writes `stamp`. It keeps the fields that the transaction has set, since a later move can win.
+    pub fn to_delete(&self, stamp: Stamp) -> Effect<'a> {
+        let written = self.content.fields.iter().filter(|field| field.stamp == self.stamp);
+        let fields: SmallVec<_> =
+            written.map(|field| StampedField::new(field.name, stamp, field.value)).collect();
+        let is_supply = self.kind() == ItemKind::Supply;
+        if is_supply || fields.is_empty() {
+            return Effect::Delete { is_supply };
+        }
+        let content = Content { created: self.content.created, fields, ..Content::default() };
+        Effect::Repair { content, locations: smallvec![Location::new(None, stamp)] }
+    }
+
+    /// The source half of the move to `board` of a new task, whose create writes `stamp` there.
+    pub fn to_first_departure(&self, board: BoardId, stamp: Stamp) -> Effect<'a> {
+        let fields = self.content.fields.iter().filter(|field| field.value != ValueRef::Null);
+        let address = Address { stamp: Stamp(0), board };
+        let absent = fields.map(|field| AbsentField { name: field.name, stamp, address }).collect();
+        Effect::MoveOut { to: board, content: Content { absent, ..Content::default() } }
     }
 
     /// Whether the transaction has set the field `name`.

@@ -30,6 +30,9 @@ impl<'a> SlotData<'a> {
             }
             Effect::MoveOut { to, .. } => self.relocate(board, Some(*to), stamp, is_stated),
             Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
+            Effect::Repair { locations, .. } if operation.effect.is_delete() => {
+                self.relocate(board, None, locations[0].stamp, is_stated)
+            }
             Effect::Repair { content, locations } => {
                 let previous = self.location().filter(|key| key.board == Some(board));
                 let has_changed = self.merge_repaired_locations(board, locations, previous);
@@ -97,10 +100,12 @@ impl<'a> SlotData<'a> {
         previous.is_none_or(|key| key.stamp < stamp)
             && match effect {
                 Effect::MoveOut { content, .. } => {
-                    was_located && (content.absent.is_empty() || self.content.fields.is_empty())
+                    // A task that leaves in the transaction of its create has no other operation here.
+                    (was_located || self.tallies.slice_count == 1)
+                        && (content.absent.is_empty() || self.content.fields.is_empty())
                 }
                 Effect::MoveIn { content } => self.content.absent.len() == content.absent.len(),
-                Effect::Delete { .. } => was_located,
+                effect if effect.is_delete() => was_located,
                 _ => true,
             }
     }

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use super::expiry::FINAL_DELETE_FIELD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
 use super::reserved_names::{MERGED_FIELD, Target, is_version_marker};
+use super::separation::build_separation;
 use super::succession::{FIRST_SUCCESSOR_GENERATION, is_losing_successor};
 use super::{
     Address, Birth, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData,
@@ -13,8 +14,21 @@ use super::{
 };
 use crate::{BoardId, Stamp};
 
-/// An operation in the log, with the stamp of its entry.
-pub type LoggedOperation<'a> = (Stamp, SliceOperation<'a>);
+/// An operation in the log.
+#[derive(Debug)]
+pub struct LoggedOperation<'a> {
+    pub(super) board: BoardId,
+    /// The stamp that it writes.
+    pub(super) stamp: Stamp,
+    pub(super) operation: SliceOperation<'a>,
+}
+
+impl<'a> LoggedOperation<'a> {
+    /// `operation` is from the slice on `board` of an entry with `entry_stamp`.
+    pub fn new(board: BoardId, entry_stamp: Stamp, operation: SliceOperation<'a>) -> Self {
+        Self { board, stamp: operation.get_stamp(entry_stamp), operation }
+    }
+}
 
 /// What [`build_restoration`] returns.
 #[derive(Debug, Default)]
@@ -33,25 +47,23 @@ struct Version<'a> {
     is_original: bool,
 }
 
-/// Whether `slot` on `board` of an archive lacks a value, or may have lost its task to an expired delete.
+/// Whether `slot` on `board` of an archive lacks a value, has merged two tasks, or may have lost its task to an expired delete.
 pub fn needs_restoration(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
-    slot.is_pending() || find_overruled_move(boards, board, slot).is_some()
+    slot.is_pending()
+        || (slot.may_have_conflict() && slot.parse().has_merged_items())
+        || find_overruled_move(boards, board, slot).is_some()
 }
 
-/// The board that shows the task of `operation`, which is on `board`, if it has a substitute for a value of `operation`.
-pub(crate) fn find_substituted_copy(
-    boards: &BoardMap,
-    board: BoardId,
-    operation: &LoggedOperation<'_>,
-) -> Option<BoardId> {
-    let key = operation.1.key();
-    let scope = RepairScope::new(boards, key.birth.board().into_iter().chain([board]), key);
+/// The board that shows the task of `logged`, if it has a substitute for a value of `logged`.
+pub(crate) fn find_substituted_copy(boards: &BoardMap, logged: &LoggedOperation<'_>) -> Option<BoardId> {
+    let key = logged.operation.key();
+    let scope = RepairScope::new(boards, key.birth.board().into_iter().chain([logged.board]), key);
     let (board, slot) = scope.slots().iter().find(|(board, slot)| slot.is_located(*board))?;
     let is_substituted = |Version { field, .. }: Version<'_>| {
         let own = slot.content.get_register(*board, field.name);
         own.is_some_and(|own| own.stamp == field.stamp && own.value != Some(field.value))
     };
-    list_versions(operation).any(is_substituted).then_some(*board)
+    list_versions(logged).any(is_substituted).then_some(*board)
 }
 
 /// Restores the slot of `key` on `board`. `boards` must be all boards, and `log` the operations on `key` that they have
@@ -66,13 +78,18 @@ pub fn build_restoration(
         return Restoration::default();
     };
     if slot.is_located() {
-        return restore_values(board, &slot.parse(), log, is_log_complete);
+        let data = slot.parse();
+        let separation =
+            data.has_merged_items().then(|| build_separation((board, &boards[&board]), &data, log));
+        return match separation.flatten() {
+            Some(slice) => Restoration { slices: vec![(board, slice)], is_deferred: false },
+            None => restore_values(board, &data, log, is_log_complete),
+        };
     }
     let mut restoration = Restoration::default();
     let Some((scope, delete_stamp)) = find_overruled_move(boards, board, slot) else { return restoration };
-    let is_client_delete = |(stamp, operation): &LoggedOperation<'_>| {
-        matches!(operation.effect, Effect::Delete { .. }) && operation.get_stamp(*stamp) >= delete_stamp
-    };
+    let is_client_delete =
+        |logged: &LoggedOperation<'_>| logged.operation.effect.is_delete() && logged.stamp >= delete_stamp;
     if log.iter().any(is_client_delete) {
         return restoration;
     }
@@ -173,7 +190,7 @@ fn collect_versions<'a>(
     slot: &SlotData<'_>,
     log: &[LoggedOperation<'a>],
 ) -> BTreeMap<&'a [u8], Vec<Version<'a>>> {
-    let contents = log.iter().filter_map(|(_, operation)| operation.effect.content());
+    let contents = log.iter().filter_map(|logged| logged.operation.effect.content());
     let expiries: Vec<_> = contents
         .filter(|content| content.find_final_delete().is_some_and(|field| field.arrival == Stamp(0)))
         .collect();
@@ -183,9 +200,9 @@ fn collect_versions<'a>(
             && expiries.iter().all(|expiry| expiry.get_stamp(field.name) != Some(field.stamp))
     };
     let is_own = |logged: &&LoggedOperation<'_>| {
-        let (stamp, operation) = logged;
+        let LoggedOperation { stamp, operation, .. } = logged;
         let created = match &operation.effect {
-            Effect::Create { .. } => Some(operation.get_stamp(*stamp)),
+            Effect::Create { .. } => Some(*stamp),
             effect => effect.content().map(|content| content.created),
         };
         operation.incarnation == slot.incarnation
@@ -200,8 +217,8 @@ fn collect_versions<'a>(
     versions
 }
 
-fn list_versions<'a>((stamp, operation): &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
-    let stamp = operation.get_stamp(*stamp);
+fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
+    let (stamp, operation) = (logged.stamp, &logged.operation);
     let written = match &operation.effect {
         Effect::Create { fields, .. } | Effect::Update { fields, .. } => &fields[..],
         _ => &[],
@@ -261,12 +278,16 @@ mod tests {
             }
             .write(&mut slice);
             boards[&board].apply_slice(board, stamp, &slice);
-            slices.push((stamp, slice));
+            slices.push((board, stamp, slice));
         }
         let log: Vec<_> = (slices.iter())
-            .flat_map(|(stamp, slice)| parse_slice(slice).map(|operation| (*stamp, operation)))
+            .flat_map(|(board, stamp, slice)| {
+                parse_slice(slice).map(|operation| LoggedOperation::new(*board, *stamp, operation))
+            })
             .collect();
-        for (board, slice) in build_restoration(&boards, (destination, log[0].1.key()), &log, false).slices {
+        for (board, slice) in
+            build_restoration(&boards, (destination, log[0].operation.key()), &log, false).slices
+        {
             boards[&board].apply_slice(board, Stamp(4 << 24), &slice);
         }
         let item = boards[&destination].get_item(destination, "task").expect("the task is still pending");

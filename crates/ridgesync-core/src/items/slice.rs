@@ -81,7 +81,8 @@ pub enum Effect<'a> {
         /// The kind that the author showed. Only [`Tallies`](super::Tallies) read it.
         is_supply: bool,
     },
-    /// Joins the slots of a task on several boards. Only the slice on the winning board has values.
+    /// Joins the slots of a task on several boards. Only the slice on the winning board has values. See also
+    /// [`Effect::is_delete`].
     Repair {
         /// The latest version of each field.
         content: Content<'a>,
@@ -337,7 +338,19 @@ impl<'a> Effect<'a> {
     /// Whether the engine wrote it, and no client.
     #[inline]
     pub fn is_maintenance(&self) -> bool {
-        matches!(self, Self::Repair { .. })
+        matches!(self, Self::Repair { .. }) && !self.is_delete()
+    }
+
+    /// Whether a client deleted the item. [`Effect::Delete`] has no payload, so the delete of a task that the same
+    /// transaction has set is a repair with those fields and the key of the delete alone. No other repair has that form.
+    #[inline]
+    pub fn is_delete(&self) -> bool {
+        match self {
+            Self::Repair { content, locations } => {
+                !content.fields.is_empty() && matches!(locations[..], [Location { board: None, .. }])
+            }
+            effect => matches!(effect, Self::Delete { .. }),
+        }
     }
 
     /// Whether it only adds to counters.

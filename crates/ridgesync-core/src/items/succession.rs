@@ -1,13 +1,16 @@
 //! Gives a task without a birth a *successor* with one, when the slot on its destination belongs to another item.
 //!
-//! The move deletes the old slot, and moves the successor from the same board. That delete beats every concurrent move, and
-//! the edits that reach the old task are passed on to the successor.
+//! The move deletes the old slot, and moves the successor from the same board. That delete is repeated above every concurrent
+//! move, and the moves and edits that reach the old task are passed on to the successor.
+
+use std::collections::BTreeSet;
 
 use smallvec::smallvec;
 
 use super::expiry::EXPIRED_BOARD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope, measure_register};
-use super::{Birth, BoardMap, Content, ItemKey, Location, Slot, SlotData};
+use super::unjoined_copies::list_origins;
+use super::{Address, Birth, BoardMap, BoardState, Content, ItemKey, Location, Slot, SlotData};
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
 
@@ -26,6 +29,49 @@ impl<'a> SlotData<'a> {
         let winner = self.location().filter(|key| key.board.is_some())?;
         let delete = Location::new(None, Stamp(winner.stamp.0.saturating_add(1)));
         Some(self.encode_repair_with_keys(Content::default(), smallvec![delete]))
+    }
+
+    /// Whether the winning move of this slot on `board`, whose task has a successor, is concurrent with that succession. It
+    /// can also be that of an unrelated item which has arrived since.
+    fn has_concurrent_move(&self, boards: &BoardMap, board: BoardId) -> bool {
+        // Equal moves to `board` raise the balance, so a lower one is sufficient but not necessary.
+        self.tallies.task_balance < i64::from(self.is_located(board))
+            || (!self.has_merged_items() && list_origins(boards, board, self.key()).count() <= 1 && {
+                let scope = RepairScope::new(boards, [board].into_iter(), self.key());
+                let mut slots = scope.slots().iter().filter(|(_, slot)| slot.content.created != Stamp(0));
+                !slots.any(|(_, slot)| self.differs_in_create(slot))
+            })
+    }
+
+    /// The moves of this old task that have lost to the succession itself, and that `successor` does not report yet.
+    fn list_lost_moves(&self, successor: &SlotData<'_>) -> Vec<Address> {
+        let get_stamp = |slot: &SlotData<'_>| slot.location().map(|winner| winner.stamp);
+        if self.locations.iter().any(|key| Some(Stamp(key.stamp.0.saturating_add(1))) == get_stamp(self)) {
+            return Vec::new();
+        }
+        let is_lost = |key: &&Location| {
+            key.is_superseded
+                && !self.is_due
+                && Some(key.stamp) < get_stamp(successor)
+                && successor.locations.iter().all(|own| own.board != key.board)
+        };
+        self.locations.iter().filter(is_lost).filter_map(|key| key.to_address()).collect()
+    }
+
+    /// The encoded operations, each with its board, that give this first slot of a successor, which is on `board`, the
+    /// move of its old task to `destination`. An ordinary repair then moves the values.
+    fn encode_late_move(&self, board: BoardId, destination: Address) -> Vec<(BoardId, Vec<u8>)> {
+        let key = Location::new(Some(destination.board), destination.stamp);
+        let mut joined = SlotData::default();
+        match self.location().filter(|winner| winner.rank() > key.rank()) {
+            Some(winner) => joined.merge_locations(&[winner, Location { is_superseded: true, ..key }]),
+            None => joined.merge_locations(&[key]),
+        };
+        let operation = self.encode_repair_with_keys(self.content.without_values(board), joined.locations);
+        BTreeSet::from([board, destination.board])
+            .into_iter()
+            .map(|board| (board, operation.clone()))
+            .collect()
     }
 
     /// The encoded operation that copies the later fields of this slot to `successor`.
@@ -50,7 +96,7 @@ impl<'a> SlotData<'a> {
 
 /// The encoded operations, each with its board, that `slot` on `board` needs if its task has a successor or is one.
 ///
-/// Concurrent moves from two boards give a task two successors. The one from the lower board stays, and gets all edits.
+/// Concurrent moves from two boards give a task two successors. The one from the lower board stays, and gets all moves and edits.
 pub(super) fn build_succession_repairs(
     boards: &BoardMap,
     board: BoardId,
@@ -58,7 +104,7 @@ pub(super) fn build_succession_repairs(
 ) -> Vec<(BoardId, Vec<u8>)> {
     let key = slot.key();
     let (data, source, successor_key) = match key.birth {
-        Birth::Unknown if !slot.is_located() => {
+        Birth::Unknown => {
             let data = slot.parse();
             let successor_key = data.get_successor_key(board);
             (data, board, successor_key)
@@ -70,27 +116,58 @@ pub(super) fn build_succession_repairs(
     };
     let is_deleted = data.location().is_some_and(|winner| winner.board.is_none());
     if key.birth == Birth::Unknown && !is_deleted {
-        // The balance is not negative for an unrelated item that has passed through the slot since.
-        let is_overruled =
-            data.tallies.task_balance < 0 && boards[&board].get_slot_by_key(successor_key).is_some();
-        return Vec::from_iter(
-            is_overruled.then(|| Some((board, data.encode_overruling_delete()?))).flatten(),
-        );
+        let (Some(successor), Some(destination)) =
+            (boards[&board].get_slot_by_key(successor_key), data.location().and_then(Location::to_address))
+        else {
+            return Vec::new();
+        };
+        if !data.has_concurrent_move(boards, board) {
+            return Vec::new();
+        }
+        let mut operations = successor.parse().encode_late_move(board, destination);
+        operations.extend(data.encode_overruling_delete().map(|operation| (board, operation)));
+        return operations;
     }
     let successors = list_successors(boards, source, successor_key);
     let Some(((first_board, first), others)) = successors.split_first() else { return Vec::new() };
-    let mut operations = Vec::new();
-    if key.birth == Birth::Unknown {
-        operations.extend(others.iter().map(|(board, other)| (*board, other.encode_overruling_delete())));
-    } else if first.birth == key.birth {
-        return Vec::new();
-    } else if slot.is_located() {
-        operations.push((board, data.encode_overruling_delete()));
+    // An ordinary repair takes a delete from a successor's first slot to the boards that this device does not store.
+    let pass_on = |board: BoardId, loser: &SlotData<'_>| match loser.location().map(Location::to_address) {
+        Some(None) => {
+            Vec::from_iter(loser.encode_late_edits(first).map(|operation| (*first_board, operation)))
+        }
+        Some(Some(destination)) if destination.board == board || loser.birth.board() == Some(board) => {
+            let mut operations = first.encode_late_move(*first_board, destination);
+            operations.extend(loser.encode_overruling_delete().map(|operation| (board, operation)));
+            operations
+        }
+        _ => Vec::new(),
+    };
+    if key.birth != Birth::Unknown {
+        return if first.birth == key.birth { Vec::new() } else { pass_on(board, &data) };
     }
-    if is_deleted {
-        operations.push((*first_board, data.encode_late_edits(first)));
+    let mut operations = pass_on(board, &data);
+    for (source, other) in others {
+        let scope = RepairScope::new(boards, [*source].into_iter(), other.key());
+        operations.extend(scope.slots().iter().flat_map(|(board, slot)| pass_on(*board, slot)));
     }
-    operations.into_iter().filter_map(|(board, operation)| Some((board, operation?))).collect()
+    for lost in data.list_lost_moves(first) {
+        if others.iter().all(|(source, _)| *source != lost.board) {
+            operations.extend(first.encode_late_move(*first_board, lost));
+        }
+    }
+    operations
+}
+
+impl BoardState {
+    /// Whether `slot` is that of a deleted task without a birth whose successor has a slot here, which reports its conflicts.
+    pub(super) fn is_succeeded(&self, slot: &Slot) -> bool {
+        slot.key().birth == Birth::Unknown && {
+            let data = slot.parse();
+            let generation = data.get_successor_key(BoardId::default()).birth.generation();
+            data.location().is_some_and(|winner| winner.board.is_none())
+                && self.slots_with_id(data.id).any(|other| other.key().birth.generation() == generation)
+        }
+    }
 }
 
 /// Whether `key` is that of a successor which [`build_succession_repairs`] deletes in favor of another.

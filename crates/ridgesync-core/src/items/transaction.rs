@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use super::draft::{Draft, check_limit};
 use super::limits::{MAX_BOARD_COUNT, MAX_ID_LENGTH, MAX_OPERATION_COUNT, MAX_TRANSACTION_LENGTH};
 use super::succession::FIRST_SUCCESSOR_GENERATION;
+use super::unjoined_copies::holds_other_item;
 use super::value::to_str;
 use super::{
     Birth, BoardMap, Effect, ItemKey, ItemKind, Operation, OperationError, SliceOperation, Slot, Value,
@@ -34,12 +35,24 @@ pub fn build_slices_at(
     stamp: Stamp,
     wall_s: u64,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
+    build_slices_with_bounds(boards, operations, (stamp, wall_s), &|_| stamp)
+}
+
+/// Like [`build_slices_at`]. For an item id, `get_bound` returns an upper bound on the stamps that the transaction's
+/// causal past has written to it on any board, stored or not.
+pub fn build_slices_with_bounds(
+    boards: &BoardMap,
+    operations: &[Operation],
+    (stamp, wall_s): (Stamp, u64),
+    get_bound: &dyn Fn(&[u8]) -> Stamp,
+) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
     if operations.is_empty() {
         return Err(OperationError::InvalidRequest("ops is empty: expected at least 1 operation".into()));
     }
     check_limit(operations.len(), MAX_OPERATION_COUNT, || "operation count".into())?;
     let mut slices: BTreeMap<BoardId, Vec<u8>> = BTreeMap::new();
-    let mut transaction = Transaction { boards, stamp, wall_s, items: Vec::new(), indices: BTreeMap::new() };
+    let mut transaction =
+        Transaction { boards, stamp, wall_s, get_bound, items: Vec::new(), indices: BTreeMap::new() };
     for (index, operation) in operations.iter().enumerate() {
         let (board, id) = operation.target();
         if id.is_empty() {
@@ -55,8 +68,9 @@ pub fn build_slices_at(
     }
     check_limit(slices.len(), MAX_BOARD_COUNT, || "board count".into())?;
     let mut effects = Vec::with_capacity(transaction.items.len());
+    let mut create_counts = BTreeMap::new();
     for item in &transaction.items {
-        transaction.fold_item(item, &mut effects)?;
+        transaction.fold_item(item, &mut create_counts, &mut effects)?;
     }
     let mut effects: Vec<_> = effects.iter().collect();
     effects.sort_unstable_by_key(|(board, operation)| (*board, operation.key()));
@@ -73,6 +87,8 @@ struct Transaction<'a> {
     boards: &'a BoardMap,
     stamp: Stamp,
     wall_s: u64,
+    /// See [`build_slices_with_bounds`].
+    get_bound: &'a dyn Fn(&[u8]) -> Stamp,
     items: Vec<OpenItem<'a>>,
     /// For each board and id that an operation has named, the index in `items` of the item that is there.
     indices: BTreeMap<(BoardId, &'a str), Option<usize>>,
@@ -84,6 +100,8 @@ struct OpenItem<'a> {
     id: &'a str,
     /// Its board and its slot before the transaction. `None` if the transaction created it.
     source: Option<(BoardId, &'a Slot)>,
+    /// The board of `source`, or that of the create.
+    first_board: BoardId,
     /// `None` if the transaction deleted it.
     board: Option<BoardId>,
     draft: Box<Draft<'a>>,
@@ -107,7 +125,7 @@ impl<'a> Transaction<'a> {
                     draft.create_counter(name, *value)?;
                 }
                 self.indices.insert((board, id), Some(self.items.len()));
-                self.items.push(OpenItem { id, source: None, board: Some(board), draft });
+                self.items.push(OpenItem { id, source: None, first_board: board, board: Some(board), draft });
             }
             Operation::Set { fields, .. } => {
                 let index = self.get_item(board, id, None)?;
@@ -149,7 +167,13 @@ impl<'a> Transaction<'a> {
             let slot = self.boards.get(&board)?.get_slot(id.as_bytes())?;
             let draft = Box::new(Draft::from_slot(id, self.stamp, slot));
             let source = Some((board, slot));
-            self.items.push(OpenItem { id: to_str(slot.id_bytes()), source, board: Some(board), draft });
+            self.items.push(OpenItem {
+                id: to_str(slot.id_bytes()),
+                source,
+                first_board: board,
+                board: Some(board),
+                draft,
+            });
             Some(self.items.len() - 1)
         });
         index.filter(|&index| self.items[index].board == Some(board))
@@ -206,15 +230,18 @@ impl<'a> Transaction<'a> {
         })
     }
 
-    /// Appends the effects of the transaction on the slots of `item`.
+    /// Appends the effects of the transaction on the slots of `item`. `create_counts` counts the creates so far, by their board and
+    /// the key of the first with their id.
     fn fold_item(
         &self,
         item: &OpenItem<'a>,
+        create_counts: &mut BTreeMap<(BoardId, ItemKey<'a>), u32>,
         effects: &mut Vec<(BoardId, SliceOperation<'a>)>,
     ) -> Result<(), OperationError> {
         let draft = &item.draft;
         draft.check_size()?;
         let time = self.choose_time(item);
+        let stamp = time.map_or(self.stamp, |time| time.stamp);
         let mut add_effect = |board: BoardId, key: ItemKey<'a>, effect: Effect<'a>| {
             let stated_count = match (&effect, self.get_slot(board, key)) {
                 (Effect::Update { .. }, _) => None,
@@ -231,36 +258,37 @@ impl<'a> Transaction<'a> {
         };
         if let Some((source, slot)) = item.source {
             let key = slot.key();
-            let is_taken = |board| {
-                key.birth == Birth::Unknown
-                    && self
-                        .get_slot(board, key)
-                        .is_some_and(|other| is_other_item((source, slot), (board, other)))
-            };
-            let delete = Effect::Delete { is_supply: draft.kind() == ItemKind::Supply };
             match item.board {
-                None => add_effect(source, key, delete),
+                None => add_effect(source, key, draft.to_delete(stamp)),
                 Some(board) if board == source => {
                     draft.to_update()?.into_iter().for_each(|effect| add_effect(board, key, effect));
                 }
                 Some(board) => {
                     let mut moved_key = key;
-                    if is_taken(board) {
+                    if key.birth == Birth::Unknown && holds_other_item(self.boards, (source, slot), board) {
                         // A missing value would be sent to the old key.
                         if draft.is_pending() {
                             return Err(OperationError::ItemExists { board, item: item.id.into() });
                         }
-                        add_effect(source, key, delete);
+                        add_effect(source, key, Effect::Delete { is_supply: false });
                         moved_key = slot.parse().get_successor_key(source);
                     }
-                    let [departure, arrival] =
-                        draft.to_move(board, time.map_or(self.stamp, |time| time.stamp));
+                    let [departure, arrival] = draft.to_move(board, stamp);
                     add_effect(source, moved_key, departure);
                     add_effect(board, moved_key, arrival);
                 }
             }
         } else if let Some(board) = item.board {
-            add_effect(board, self.choose_key(board, item.id, draft.kind()), draft.to_create()?);
+            let key = self.choose_key(item.first_board, item.id, draft.kind());
+            // The transaction can create an id again after it has moved the first task away.
+            let create_count = create_counts.entry((item.first_board, key)).or_default();
+            let key =
+                ItemKey { birth: key.birth.with_generation(key.birth.generation() + *create_count), ..key };
+            *create_count += 1;
+            add_effect(board, key, draft.to_create()?);
+            if board != item.first_board {
+                add_effect(item.first_board, key, draft.to_first_departure(board, stamp));
+            }
         }
         Ok(())
     }
@@ -274,9 +302,11 @@ impl<'a> Transaction<'a> {
             let is_staying = item.board == Some(source);
             let has_moved = data.locations.iter().any(|key| key.stamp != data.content.created);
             // The transaction may follow an edit or a move that is still on one of the task's other boards.
-            if has_moved && item.draft.kind() == ItemKind::Task {
-                return self.stamp;
-            }
+            let bound = if has_moved && item.draft.kind() == ItemKind::Task {
+                (self.get_bound)(data.id)
+            } else {
+                Stamp(0)
+            };
             let fields =
                 data.content.registers(source).filter(|field| !is_staying || item.draft.writes(field.name));
             // A board orders the departures of all tasks with one id by their stamps.
@@ -288,8 +318,7 @@ impl<'a> Transaction<'a> {
                 .iter()
                 .filter(|counter| counter.value() < 0 && item.draft.adds_to(counter.name));
             (fields.map(|field| field.stamp).chain(keys).chain(counters.map(|counter| counter.changed)))
-                .max()
-                .unwrap_or_default()
+                .fold(bound, Stamp::max)
         });
         Some(WriteTime { wall_s, stamp: overwritten.follow_at(wall_s).min(self.stamp) })
     }
@@ -311,13 +340,4 @@ impl<'a> Transaction<'a> {
         let generation = earlier.last().map_or(0, |birth| birth.generation().wrapping_add(1));
         ItemKey { id: id.as_bytes(), birth: first.with_generation(generation) }
     }
-}
-
-/// Whether the slot `other` holds another item than the task in `slot`, although neither has a birth to tell them apart.
-fn is_other_item((board, slot): (BoardId, &Slot), (other_board, other): (BoardId, &Slot)) -> bool {
-    let (task, other_data) = (slot.parse(), other.parse());
-    other.is_located()
-        || !other_data.counters.is_empty()
-        || (other_data.content.created != Stamp(0) && task.differs_in_create(&other_data))
-        || (task.has_create(board) && other_data.has_create(other_board))
 }

@@ -5,9 +5,9 @@
 
 use smallvec::SmallVec;
 
-use super::repair_scope::list_linked_boards;
-use super::reserved_names::MERGED_FIELD;
-use super::{Birth, Content, SlotData, StampedField, ValueRef};
+use super::repair_scope::{RepairScope, list_linked_boards};
+use super::reserved_names::{MERGED_FIELD, UNRELATED_PREFIX, format_name};
+use super::{Birth, BoardMap, Content, ItemKey, Slot, SlotData, StampedField, ValueRef};
 use crate::{BoardId, Stamp};
 
 /// The slots of one key on the boards of a device.
@@ -66,6 +66,51 @@ impl<'s, 'a> UnjoinedCopies<'s, 'a> {
     }
 }
 
+/// Whether `destination` has a slot with the key of `slot` on `source` that holds another item, although neither has a
+/// birth to tell them apart.
+pub(super) fn holds_other_item(
+    boards: &BoardMap,
+    (source, slot): (BoardId, &Slot),
+    destination: BoardId,
+) -> bool {
+    let key = slot.key();
+    let Some(other) = boards.get(&destination).and_then(|state| state.get_slot_by_key(key)) else {
+        return false;
+    };
+    let (task, other_data) = (slot.parse(), other.parse());
+    if other.is_located()
+        || !other_data.counters.is_empty()
+        || boards[&destination].get_slot_by_key(other_data.get_successor_key(destination)).is_some()
+        || task.content.get_stamp(&format_name(UNRELATED_PREFIX, destination)).is_some()
+        || (other_data.content.created != Stamp(0) && task.differs_in_create(&other_data))
+        || (task.has_create(source) && other_data.has_create(destination))
+    {
+        return true;
+    }
+    // A forwarding record has no values, so only the slots that it leads to can differ.
+    let path = RepairScope::new(boards, [destination].into_iter(), key);
+    if path.get_slot(source).is_some() {
+        return false;
+    }
+    let mut slots = path.slots().iter().filter(|(_, slot)| slot.content.created != Stamp(0));
+    slots.clone().any(|(_, slot)| task.differs_in_create(slot))
+        || (slots.any(|(board, slot)| slot.has_create(*board))
+            && list_origins(boards, source, key).any(|origin| path.get_slot(origin).is_none()))
+}
+
+/// The boards that have a create of `key`, which has no birth, and whose location keys lead to `board`.
+pub(super) fn list_origins(
+    boards: &BoardMap,
+    board: BoardId,
+    key: ItemKey<'_>,
+) -> impl Iterator<Item = BoardId> {
+    let origins = boards.iter().filter(move |&(&origin, state)| {
+        state.get_slot_by_key(key).is_some_and(|slot| slot.parse().has_create(origin))
+            && RepairScope::new(boards, [origin].into_iter(), key).get_slot(board).is_some()
+    });
+    origins.map(|(origin, _)| *origin)
+}
+
 impl SlotData<'_> {
     /// Whether this slot on `board` still has the location key of the item's create.
     pub(super) fn has_create(&self, board: BoardId) -> bool {
@@ -119,7 +164,7 @@ impl SlotData<'_> {
 impl Content<'_> {
     /// Whether the two creates differ in their stamp, or in a value that both still have. One transaction can create an
     /// id on several boards, with one stamp.
-    fn contradicts_create(&self, other: &Content<'_>) -> bool {
+    pub(super) fn contradicts_create(&self, other: &Content<'_>) -> bool {
         let has_other_value = |own: &StampedField<'_>| {
             let index = other.fields.binary_search_by_key(&own.name, |field| field.name);
             index.is_ok_and(|index| {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use super::Replica;
 use crate::items::{
-    Birth, BoardMap, ItemKey, add_wall_time, build_orphan_repair, build_restoration, find_substituted_copy,
-    is_orphan, needs_restoration, parse_slice, visit_changed_slots,
+    Birth, BoardMap, ItemKey, LoggedOperation, add_wall_time, build_orphan_repair, build_restoration,
+    find_substituted_copy, is_orphan, needs_restoration, parse_slice, visit_changed_slots,
 };
 use crate::state::derive_reissued_dot;
 use crate::store::{Store, StoreError};
@@ -20,6 +20,9 @@ const MAX_RESTORATION_COUNT: usize = 8;
 
 /// The id and the birth of a slot's key, and its board.
 type SlotKey = (Vec<u8>, Birth, BoardId);
+
+/// The board of an operation, the stamp of its entry, and its encoding.
+type EncodedOperation = (BoardId, Stamp, Vec<u8>);
 
 /// What an archive has examined in this run.
 #[derive(Debug, Default)]
@@ -40,8 +43,8 @@ pub(super) struct RestorationProgress {
 struct LogSearch {
     slots: Vec<SlotKey>,
     scanned: DotSet,
-    /// For the id of each of `slots`, the encoded operations so far, with the stamps of their entries.
-    operations: BTreeMap<Vec<u8>, Vec<(Stamp, Vec<u8>)>>,
+    /// For the id of each of `slots`, the operations so far.
+    operations: BTreeMap<Vec<u8>, Vec<EncodedOperation>>,
 }
 
 impl<S: Store> Replica<S> {
@@ -104,9 +107,11 @@ impl<S: Store> Replica<S> {
         let unscanned = self.state.visible.intersection(&self.state.whole).difference(&search.scanned);
         let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
         self.store.scan_entries(&ranges, &mut |entry| {
-            for operation in entry.slices().flat_map(|(_, slice)| parse_slice(slice)) {
-                if let Some(operations) = search.operations.get_mut(operation.item) {
-                    operation.write(&mut operations.push_mut((entry.stamp, Vec::new())).1);
+            for (board, slice) in entry.slices() {
+                for operation in parse_slice(slice) {
+                    if let Some(operations) = search.operations.get_mut(operation.item) {
+                        operation.write(&mut operations.push_mut((board, entry.stamp, Vec::new())).2);
+                    }
                 }
             }
         })?;
@@ -119,8 +124,10 @@ impl<S: Store> Replica<S> {
         for (id, birth, board) in search.slots {
             let key = ItemKey { id: &id, birth };
             let log: Vec<_> = (search.operations[&id].iter())
-                .flat_map(|(stamp, bytes)| parse_slice(bytes).map(|operation| (*stamp, operation)))
-                .filter(|(_, operation)| operation.birth == birth)
+                .filter_map(|(board, stamp, bytes)| {
+                    let operation = parse_slice(bytes).find(|operation| operation.birth == birth)?;
+                    Some(LoggedOperation::new(*board, *stamp, operation))
+                })
                 .collect();
             for _ in 0..MAX_RESTORATION_COUNT {
                 let mut restoration =
@@ -166,7 +173,10 @@ impl<S: Store> Replica<S> {
             for (board, slice) in entry.slices() {
                 progress.queued.extend(parse_slice(slice).filter_map(|operation| {
                     let ItemKey { id, birth } = operation.key();
-                    let board = find_substituted_copy(&state.boards, board, &(entry.stamp, operation))?;
+                    let board = find_substituted_copy(
+                        &state.boards,
+                        &LoggedOperation::new(board, entry.stamp, operation),
+                    )?;
                     Some((id.to_vec(), birth, board))
                 }));
             }

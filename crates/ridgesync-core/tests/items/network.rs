@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Item, ItemKey, Operation, OperationError, TaskIndex, Value,
+    BoardMap, BoardState, Item, ItemKey, LoggedOperation, Operation, OperationError, TaskIndex, Value,
     build_repair_with_limit, build_restoration, build_slices, coalesce_entries, collect_slices,
     compress_paths, needs_restoration, parse_slice, validate_slice,
 };
@@ -252,10 +252,12 @@ impl Network {
             slots.filter(|(board, slot)| needs_restoration(boards, *board, slot)).map(|(board, slot)| {
                 let mut log = Vec::new();
                 for LoggedEntry { stamp, slices, .. } in applied.iter().map(|&index| &self.log[index]) {
-                    let operations = slices.iter().flat_map(|(_, slice)| parse_slice(slice));
-                    log.extend(
-                        operations.filter(|other| other.key() == slot.key()).map(|other| (*stamp, other)),
-                    );
+                    for (board, slice) in slices {
+                        let operations = parse_slice(slice).filter(|other| other.key() == slot.key());
+                        log.extend(
+                            operations.map(|operation| LoggedOperation::new(*board, *stamp, operation)),
+                        );
+                    }
                 }
                 build_restoration(boards, (board, slot.key()), &log, true).slices
             });

@@ -148,3 +148,46 @@ fn oversized_empty_and_non_finite_transactions_are_refused() {
         assert!(message.contains(expected), "{message}");
     }
 }
+
+#[test]
+fn a_task_that_moves_in_the_transaction_of_its_create_has_the_birth_of_its_first_board() {
+    let mut network = Network::new(&[[X, Y, Z]; 2]);
+    let create = |board, value| create_task(board, "t", &[("a", value)]);
+    network.commit(1, &[create(Y, 1)]);
+    network.commit(0, &[create(X, 2), move_task(X, "t", Y), create(X, 3), move_task(X, "t", Z)]);
+    network.deliver_until_converged();
+    let boards = network.devices[1].boards.iter();
+    let items =
+        boards.flat_map(|(&board, state)| state.items(board).map(move |(_, item)| (board.0, item.fields)));
+    let expected = serde_json::json!([[2, {"a": 2}], [2, {"a": 1}], [3, {"a": 3}]]);
+    assert_eq!((serde_json::json!(Vec::from_iter(items)), network.repair_count), (expected, 0));
+}
+
+#[test]
+fn such_a_task_merges_with_a_concurrent_create_on_its_first_board() {
+    for expected_board in [X, Y] {
+        let mut network = Network::new(&[&[X, Y][..], &[X]]);
+        let mut commits = [
+            (0, vec![create_task(X, "t", &[("a", 1)]), move_task(X, "t", Y)]),
+            (1, vec![create_task(X, "t", &[("b", 2)])]),
+        ];
+        commits.rotate_left(usize::from(expected_board == Y));
+        commits.iter().for_each(|(device, operations)| _ = network.commit(*device, operations));
+        network.deliver_until_converged();
+        network.assert_task("t", expected_board, serde_json::json!({"a": 1, "b": 2}));
+    }
+}
+
+#[test]
+fn a_set_counts_if_the_delete_of_its_transaction_loses() {
+    let mut network = Network::new(&[&[X, Y, Z][..], &[X]]);
+    network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+    [(X, Z), (Z, X)].into_iter().for_each(|(board, to)| _ = network.commit(0, &[move_task(board, "t", to)]));
+    network.deliver_all();
+    network.commit(1, &[set_field(X, "t", "a", Some(2)), delete_item(X, "t")]);
+    assert_eq!(network.devices[1].boards[&X].count_items(), 0);
+    assert_eq!(list_due_slots(&network.devices[1].boards), []);
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.deliver_until_converged();
+    network.assert_task("t", Y, serde_json::json!({"a": 2}));
+}

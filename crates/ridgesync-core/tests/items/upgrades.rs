@@ -1,5 +1,7 @@
 //! Tasks that release 0.3 created, which have no birth.
 
+use rand::prelude::*;
+use rand_chacha::ChaCha8Rng;
 use ridgesync_core::BoardId;
 use ridgesync_core::items::Conflict;
 use ridgesync_core::items::limits::MAX_NAME_LENGTH;
@@ -116,7 +118,7 @@ fn an_edit_follows_a_concurrent_move_to_a_board_whose_slot_belongs_to_another_ta
 }
 
 #[test]
-fn such_a_move_beats_a_concurrent_one_and_keeps_its_edits() {
+fn the_later_of_such_a_move_and_a_concurrent_one_wins_with_every_edit() {
     let other_board = BoardId(5);
     for is_later in [false, true] {
         let mut network = create_twins([1, 2], &[W, other_board]);
@@ -127,11 +129,63 @@ fn such_a_move_beats_a_concurrent_one_and_keeps_its_edits() {
         commits.rotate_left(usize::from(is_later));
         commits.iter().for_each(|(device, operations)| _ = network.commit(*device, operations));
         network.deliver_until_converged();
-        let actual = [X, other_board].map(|board| read_task(&network, 0, board));
+        let [winner, loser] = if is_later { [X, other_board] } else { [other_board, X] };
+        let actual = [winner, loser].map(|board| read_task(&network, 0, board));
         assert_eq!(actual, [json!({"a": 2, "b": 3}), json!(null)], "is_later {is_later}");
-        let conflicts = network.devices[0].boards[&other_board].list_conflicts(other_board);
-        assert!(matches!(conflicts[..], [Conflict::SupersededMove { to, .. }] if to == other_board));
+        let conflicts = network.devices[0].boards[&loser].list_conflicts(loser);
+        let [Conflict::SupersededMove { to, winner: reported, .. }] = conflicts[..] else {
+            panic!("{conflicts:?}")
+        };
+        assert_eq!((to, reported), (loser, Some(winner)));
     }
+}
+
+#[test]
+fn such_a_move_leaves_one_task_after_a_concurrent_return_and_after_equal_moves() {
+    for (path, has_equal_moves) in [(&[Y, W, Y][..], false), (&[Y, W, Y], true), (&[Y, W], true)] {
+        let mut network = create_released_network(&[&[X, Y, Z, W], &[X, Y, Z, W]]);
+        network.commit(0, &[create_task(Z, "t", &[])]);
+        network.commit(0, &[delete_item(Z, "t"), create_task(X, "t", &[("a", 1)])]);
+        network.deliver_all();
+        upgrade_all(&mut network);
+        (0..=usize::from(has_equal_moves))
+            .for_each(|device| _ = network.commit(device, &[move_task(X, "t", Y)]));
+        network.deliver_until_converged();
+        network.commit(0, &[move_task(Y, "t", Z)]);
+        path.windows(2).for_each(|step| _ = network.commit(1, &[move_task(step[0], "t", step[1])]));
+        network.deliver_until_converged();
+        network.assert_task("t", *path.last().unwrap(), json!({"a": 1}));
+    }
+}
+
+#[test]
+fn a_task_does_not_merge_with_the_forwarding_record_of_its_twin() {
+    for values in [[1, 2], [1, 1]] {
+        let mut network = create_released_network(&[&[X, Y, Z, W]]);
+        network
+            .commit(0, &[create_task(X, "t", &[("a", values[0])]), create_task(Y, "t", &[("a", values[1])])]);
+        network.upgrade(0);
+        network.commit(0, &[set_field(X, "t", "b", Some(3))]);
+        [(X, W), (Y, Z), (Z, X)]
+            .into_iter()
+            .for_each(|(board, to)| _ = network.commit(0, &[move_task(board, "t", to)]));
+        network.deliver_until_converged();
+        let expected = [json!({"a": values[0], "b": 3}), json!({"a": values[1]})];
+        assert_eq!([W, X].map(|board| read_task(&network, 0, board)), expected);
+    }
+}
+
+#[test]
+fn an_archive_separates_two_tasks_that_concurrent_moves_have_merged() {
+    let destination = BoardId(5);
+    let mut network = create_twins([1, 2], &[Z, W, destination]);
+    network.commit(0, &[set_field(Z, "t", "b", Some(3)), move_task(Z, "t", destination)]);
+    network.commit(1, &[set_field(W, "t", "c", Some(4)), move_task(W, "t", destination)]);
+    network.deliver_until_converged();
+    let items = network.devices[1].boards[&destination].items(destination);
+    let mut tasks: Vec<_> = items.map(|(_, item)| json!(item.fields)).collect();
+    tasks.sort_by_key(Value::to_string);
+    assert_eq!(tasks, [json!({"a": 1, "b": 3}), json!({"a": 2, "c": 4})]);
 }
 
 #[test]
@@ -156,10 +210,11 @@ fn two_such_moves_from_different_boards_leave_one_task_with_every_edit() {
         }
         network.deliver_until_converged();
         let expected = json!({"a": 1, "on 2": 1, "on 3": 1, "on 4": 1, "on 5": 1});
-        network.assert_task("t", Y, expected.clone());
+        let last_board = if first_author == 1 { V } else { Y };
+        network.assert_task("t", last_board, expected.clone());
         network.expire_slots(0).unwrap();
         network.deliver_until_converged();
-        network.assert_task("t", Y, expected);
+        network.assert_task("t", last_board, expected);
     }
 }
 
@@ -234,4 +289,47 @@ fn a_task_of_an_earlier_release_does_not_merge_with_another_that_had_its_id() {
     network.deliver_until_converged();
     let copies = network.find_copies("t");
     assert_eq!(json!([copies[&Y].fields, copies[&Z].fields]), json!([{"a": 1}, {"b": 2}]));
+}
+
+#[test]
+fn random_moves_among_boards_that_have_held_the_id_leave_one_task_with_every_edit() {
+    let boards: Vec<BoardId> = (1..=6).map(BoardId).collect();
+    for seed in 0..3_000 {
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        let mut replica_sets = vec![boards.clone()];
+        replica_sets.extend((0..4).map(|_| boards.choose_multiple(&mut rng, 4).copied().collect::<Vec<_>>()));
+        let mut network = create_released_network(&Vec::from_iter(replica_sets.iter().map(Vec::as_slice)));
+        network.make_archive(0);
+        for &board in &boards[4..] {
+            network.commit(0, &[create_task(board, "t", &[])]);
+            network.commit(0, &[delete_item(board, "t")]);
+        }
+        network.commit(0, &[create_task(X, "t", &[("a", 1)])]);
+        network.deliver_all();
+        upgrade_all(&mut network);
+        let (mut expected_board, mut expected) = (X, json!({"a": 1}));
+        for step in 0..rng.random_range(5..40) {
+            let device = rng.random_range(0..replica_sets.len());
+            let located = network.devices[device].boards.iter().filter_map(|(&board, state)| {
+                Some((board, state.slots().find(|slot| slot.is_located())?.id().to_owned()))
+            });
+            let (Some((board, id)), 0..3) = (located.choose(&mut rng), rng.random_range(0..5)) else {
+                network.deliver(device, rng.random_range(0..network.log.len()));
+                continue;
+            };
+            network.devices.iter_mut().for_each(|device| device.time_s += 1);
+            let to = *replica_sets[device].choose(&mut rng).unwrap();
+            let name = format!("field {}", step % 7);
+            let operations = [set_field(board, &id, &name, Some(step as i64)), move_task(board, &id, to)];
+            if network.try_commit(device, &operations).is_ok() {
+                expected[name] = json!(step);
+                expected_board = if to == board { expected_board } else { to };
+            }
+        }
+        println!("seed {seed}");
+        network.deliver_until_converged();
+        network.assert_task("t", expected_board, expected);
+        let slots = network.devices[0].boards.values().flat_map(|state| state.slots());
+        assert_eq!(slots.filter(|slot| slot.is_located()).count(), 1);
+    }
 }

@@ -124,8 +124,10 @@ pub(super) fn build_change(
     other_op_count: usize,
 ) -> (HistoryChange, Vec<SlotKey>) {
     // An item must leave its board before another with its id is created there.
-    ops.sort_by_key(|(operation, _)| match operation {
-        Operation::Delete { .. } => 0,
+    let deletes = ops.iter().filter(|(operation, _)| matches!(operation, Operation::Delete { .. }));
+    let deleted: HashSet<SlotKey> = deletes.map(|(_, slot)| *slot).collect();
+    ops.sort_by_key(|(operation, slot)| match operation {
+        _ if deleted.contains(slot) => 0,
         Operation::Move { .. } => 1,
         _ => 2,
     });
@@ -198,14 +200,20 @@ fn push_operations(
                 .filter(|field| field.stamp == operation.get_stamp(entry.stamp));
             written_fields = fields.map(|field| Field { name: field.name, value: field.value }).collect();
         }
-        Effect::Delete { .. } => output.push_with(|| Operation::Delete { board, item: item() }),
-        Effect::Repair { .. } => {}
+        Effect::Repair { content, .. } if operation.effect.is_delete() => {
+            written_fields =
+                content.fields.iter().map(|field| Field { name: field.name, value: field.value }).collect();
+        }
+        Effect::Delete { .. } | Effect::Repair { .. } => {}
     }
     written_fields
         .retain(|field| !(operation.item.is_empty() && field.name.starts_with(FINGERPRINTS_PREFIX)));
     if !written_fields.is_empty() {
         let fields = written_fields.iter().map(|field| (copy_text(field.name), field.value.to_value()));
         output.push_with(|| Operation::Set { board, item: item(), fields: BTreeMap::from_iter(fields) });
+    }
+    if operation.effect.is_delete() {
+        output.push_with(|| Operation::Delete { board, item: item() });
     }
     for &Amount { name, value } in additions {
         output.push_with(|| Operation::Add { board, item: item(), counter: copy_text(name), delta: value });

@@ -40,14 +40,16 @@ impl SlotHashModel {
         Self { boards, slots, patterns, is_hashed, count_widths }
     }
 
-    /// Codes and returns `key`, which the receiver has on `board`. Returns `None` if the caller must code it.
+    /// Codes and returns `key`, which the receiver has on `board` unless it `is_new`. Returns `None` if the caller must code it.
     pub fn code<'a, C: Coder>(
         &'a mut self,
         coder: &mut C,
         key: ItemKey<'a>,
         board: BoardId,
+        is_new: bool,
     ) -> Result<Option<ItemKey<'a>>, DecodeError> {
         let is_hashed = C::IS_ENCODER
+            && !is_new
             && key.id.len() >= MIN_ID_LENGTH
             && self.patterns.insert(xxh3_64(&extract_pattern(key.id)));
         if !self.is_hashed.code(coder, is_hashed) {

@@ -116,7 +116,11 @@ impl TargetModel {
                     let known_key = match (target.payload_slot, &mut self.hashes) {
                         (Some(slot), _) => Some(shared.slots.get_key(slot)),
                         (None, Some(hashes)) if has_slot => {
-                            hashes.code(coder, key, shared.boards.get_id(board))?
+                            // A task can leave its first board in the entry that gives it its birth.
+                            let source = context.source.operations.get(target.source);
+                            let is_new =
+                                source.is_some_and(|source| source.operation.stated_count == Some(0));
+                            hashes.code(coder, key, shared.boards.get_id(board), is_new)?
                         }
                         _ => None,
                     };
