@@ -14,9 +14,9 @@ from functools import partial
 from pathlib import Path
 
 from backlog import Backlog
-from client import Client
+from client import DISTINCT_IDS, PREFIX_IDS, Client
 from faults import DAY_S, FaultInjector
-from fleet import ApiError, Fleet, Node, NodeUnavailable, require
+from fleet import RELEASE_0_4, ApiError, Fleet, Node, NodeUnavailable, read_release, require
 from history import Checker, History, Items, decode_ledger
 from proxy import NO_BYTE_LIMIT, Proxy
 
@@ -24,6 +24,8 @@ TABLET_COUNT = 6
 MAX_ROUND_TRIP_COUNT = 4
 LIVE_CONVERGENCE_TIMEOUT_S = 150
 COMMON_FAULTS = ("restart", "restart", "pause", "clock", "compact", "compact")
+# These pass after the last write. The second exceeds the error of every clock.
+IDLE_DURATIONS_S = (8 * DAY_S, 400 * DAY_S)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -55,6 +57,8 @@ class Profile:
     max_final_round_count: int = 8
     # The simulated time between the final rounds. A relay evicts only once a minute.
     final_round_duration_s: int = 0
+    # The devices that keep the previous release to the end. No two of them meet.
+    outdated_devices: tuple[str, ...] = ()
 
 
 DIRECT_PROFILES = {
@@ -67,6 +71,9 @@ DIRECT_PROFILES = {
     "disk-full": Profile(1, ("fill", "fill"), ("archive0", "tablet0", "tablet1")),
     "live-mesh": Profile(2, is_live=True),
     "live-archive-loss": Profile(2, ("restore", "empty"), ("archive0",), is_live=True),
+    "mixed-releases": Profile(
+        2, relays=("gateway0", "gateway1"), outdated_devices=("tablet0", "tablet3", "gateway0")
+    ),
     "coalescing": Profile(catch_up=Backlog.catch_up_separately, tasks_per_board=50),
     "partial-coalescing": Profile(
         catch_up=Backlog.catch_up_separately, tasks_per_board=50, length_factor=2, omitted_board_count=3
@@ -95,6 +102,10 @@ def format_task_id(board_number: int, index: int) -> str:
     return f"{name}-{hashlib.sha256(name.encode()).hexdigest()[:12]}" if index % 2 else name
 
 
+def list_differences(items: Items, reference: Items) -> list[str]:
+    return [key for key in items | reference if items.get(key) != reference.get(key)]
+
+
 class Campaign:
     def __init__(self, fleet: Fleet, profile: Profile, seed: int) -> None:
         self.fleet = fleet
@@ -105,7 +116,7 @@ class Campaign:
         self.counts: Counter[str] = Counter()
         self.archives = [self.add_node(f"archive{index}") for index in range(profile.archive_count)]
         self.history.archives = self.archives
-        self.history.has_births = not fleet.is_upgrade_pending()
+        self.history.has_births = read_release(fleet.binary) >= RELEASE_0_4
         self.tablets = [self.add_node(f"tablet{index}") for index in range(profile.tablet_count)]
         self.boards = [tablet.create_board() for tablet in self.tablets[:TABLET_COUNT]]
         self.relays = [self.add_node(name) for name in profile.relays]
@@ -115,8 +126,7 @@ class Campaign:
             node.name: Client(node, self.history, self.boards, self.generator.getrandbits(32))
             for node in fleet.nodes
         }
-        for client in self.clients.values():
-            client.records_tasks = not fleet.is_upgrade_pending()
+        self.update_reused_ids()
         self.victims = [self.clients[name] for name in profile.victims]
         self.injector = FaultInjector(fleet, self.history, list(self.clients.values()), seed)
 
@@ -195,12 +205,17 @@ class Campaign:
         with client.node.client_lock:
             client.run_iteration()
 
+    def can_meet(self, node: Node, peer: Node) -> bool:
+        return not {node.name, peer.name} <= set(self.profile.outdated_devices)
+
     def run_random_meeting(self, generator: random.Random) -> None:
         if self.profile.is_live:
             time.sleep(2)
             generator.choice(self.proxies).cut_connections()
             return
-        node, peer = generator.sample(self.fleet.nodes, 2)
+        node, peer = generator.sample([client.node for client in self.clients.values()], 2)
+        if not self.can_meet(node, peer):
+            return
         # The last tablet is rarely met, so it falls behind the retention period.
         if self.tablets[-1] in (node, peer) and generator.random() < 0.8:
             return
@@ -214,23 +229,35 @@ class Campaign:
 
     def check_meeting_error(self, error: ApiError, releases: set[Path]) -> None:
         """`releases` has the binaries of both devices, before and after the meeting."""
-        if error.code != "peer_unreachable" and not (error.code == "peer_rejected" and len(releases) > 1):
+        has_two_protocols = len({read_release(binary) < RELEASE_0_4 for binary in releases}) > 1
+        if error.code != "peer_unreachable" and not (error.code == "peer_rejected" and has_two_protocols):
             raise error
 
     def upgrade_client(self, client: Client) -> None:
         self.injector.upgrade_node(client, self.fleet.binary)
-        client.records_tasks = True
+        self.update_reused_ids()
+
+    def list_nodes_to_upgrade(self) -> list[Node]:
+        nodes = [node for node in self.fleet.nodes if self.fleet.upgrade_binary not in (None, node.binary)]
+        return [node for node in nodes if node.name not in self.profile.outdated_devices]
+
+    def update_reused_ids(self) -> None:
+        """With `PREFIX_IDS`, a snapshot between two devices of release 0.4 loses items."""
+        for client in self.clients.values():
+            client.reused_ids = DISTINCT_IDS if self.list_nodes_to_upgrade() else PREFIX_IDS
 
     def list_late_nodes(self) -> list[Node]:
         """The nodes that keep the previous release when the others are upgraded."""
         return []
 
     def upgrade_under_load(self, binary: Path) -> None:
-        """Upgrades one node after another, between the other faults."""
+        """Upgrades one node after another, between the other faults. From 0.4, archives come first."""
+        nodes = [node for node in self.list_nodes_to_upgrade() if node not in self.list_late_nodes()]
+        self.generator.shuffle(nodes)
+        if read_release(self.fleet.binary) == RELEASE_0_4:
+            nodes.sort(key=lambda node: node.is_archive)
         self.fleet.binary = binary
-        late_nodes = self.list_late_nodes()
-        self.upgrade_queue = [client for client in self.clients.values() if client.node not in late_nodes]
-        self.generator.shuffle(self.upgrade_queue)
+        self.upgrade_queue = [self.clients[node.name] for node in nodes]
         while self.upgrade_queue:
             Campaign.run_load(self, 2)
 
@@ -293,7 +320,7 @@ class Campaign:
             for board, items in shown.items():
                 reference = boards.setdefault(board, items)
                 if items != reference:
-                    differing = [key for key in items | reference if items.get(key) != reference.get(key)]
+                    differing = list_differences(items, reference)
                     behind = (decode_ledger(reference) & ~decode_ledger(items)).bit_count()
                     problems.append(
                         f"{name} differs on {board} in {differing[:4]}, {behind} transactions behind"
@@ -329,6 +356,19 @@ class Campaign:
             require(has_time, f"convergent: after {round_index} rounds: {(failures + problems)[:6]}")
         return boards
 
+    def check_idle_days(self, expected: dict[str, Items]) -> None:
+        """Expiry and eviction must not change what any board shows."""
+        for duration_s in IDLE_DURATIONS_S:
+            for client in self.clients.values():
+                client.node.advance_clock(duration_s)
+            for client in self.clients.values():
+                self.injector.compact_history(client)
+            for board, items in Campaign.wait_for_convergence(self).items():
+                differing = list_differences(items, expected[board])
+                require(
+                    not differing, f"saved: {differing[:4]} on {board} changed in {duration_s} idle seconds"
+                )
+
     def run(self, duration_s: float) -> Counter[str]:
         """The nodes change to `fleet.upgrade_binary` after the backlog, or during an additional load."""
         self.populate_boards()
@@ -338,8 +378,7 @@ class Campaign:
             backlog = self.write_backlog() if self.profile.catch_up else None
             if self.fleet.upgrade_binary and backlog:
                 self.fleet.upgrade_nodes(self.fleet.upgrade_binary)
-                for client in self.clients.values():
-                    client.records_tasks = True
+                self.update_reused_ids()
             elif self.fleet.upgrade_binary:
                 self.run_load(duration_s)
                 self.upgrade_under_load(self.fleet.upgrade_binary)
@@ -349,6 +388,7 @@ class Campaign:
             self.run_load(duration_s)
             Checker(self.history).check_records()
             boards = self.wait_for_convergence()
+            self.check_idle_days(boards)
             checker = Checker(self.history)
             checker.check_records()
             checker.check_final_state(boards)

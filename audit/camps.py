@@ -12,7 +12,7 @@ from backlog import Backlog
 from campaign import LIVE_CONVERGENCE_TIMEOUT_S, Campaign, Profile
 from client import Client
 from faults import DAY_S
-from fleet import ApiError, Fleet, Node, require
+from fleet import RELEASE_0_4, ApiError, Fleet, Node, require
 from history import Items, decode_ledger, format_bits
 from proxy import NO_BYTE_LIMIT, Proxy
 
@@ -47,6 +47,7 @@ CAMP_PROFILES = {
     "gateways-archive-loss": Profile(1, ("restore", "empty"), ("archive0",), RELAYS),
     "gateways-write-off": Profile(1, relays=RELAYS, has_write_offs=True),
     "gateways-live": Profile(2, ("restore", "empty"), ("archive0",), RELAYS[:2], is_live=True),
+    "gateways-mixed-releases": Profile(1, relays=RELAYS, outdated_devices=("gateway0", "courier", "tablet3")),
     "gateways-small-budget": create_small_budget_profile("archive0"),
     "gateways-small-budget-tablet-loss": create_small_budget_profile("tablet0", "tablet3", "tablet5"),
     "gateways-backlog": Profile(
@@ -97,7 +98,7 @@ class CampCampaign(Campaign):
         return Backlog(self.relays[0], authors, readers, [], partial(self.relays[0].sync, self.archives[0]))
 
     def list_late_nodes(self) -> list[Node]:
-        return self.absentees
+        return [] if self.profile.outdated_devices else self.absentees
 
     def connect_mesh(self) -> None:
         def get_target(node: Node, peer: Node) -> tuple[str, int] | None:
@@ -115,7 +116,7 @@ class CampCampaign(Campaign):
     def run_meeting(self, node: Node, peer: Node, proxy: Proxy) -> bool:
         """Returns whether the meeting completed."""
         with contextlib.closing(proxy):
-            is_metered = (node, peer) in self.metered_links and self.clients[node.name].records_tasks
+            is_metered = (node, peer) in self.metered_links and node.get_release() >= RELEASE_0_4
             result = node.dial_metered(proxy.address) if is_metered else node.dial_address(proxy.address)
         self.history.append("meet", node.name, peer=peer.name, day=self.day, result=result)
         return bool(result["complete"])
@@ -163,7 +164,7 @@ class CampCampaign(Campaign):
         self.day += 1
         for node in self.fleet.nodes:
             node.advance_clock(DAY_S)
-            if self.day == OFFLINE_DAYS.stop and node.binary != self.fleet.binary:
+            if self.day == OFFLINE_DAYS.stop and node in self.list_nodes_to_upgrade():
                 self.upgrade_client(self.clients[node.name])
         if self.is_connected and self.day == OFFLINE_DAYS.start:
             for link, proxy in zip(self.list_links(), self.proxies, strict=True):

@@ -4,13 +4,17 @@ import random
 import time
 from typing import Any
 
-from fleet import ApiError, Node, NodeUnavailable, require
+from fleet import RELEASE_0_4, ApiError, Node, NodeUnavailable, require
 from history import History, Items, decode_ledger
 from tasks import collect_copies
 
 STATES = ["saved", "forwarded", "archived"]
 # Another device's transaction can arrive between a client's read and its commit.
 RACE_CODES = {"item_not_found", "item_exists"}
+CLOSED_CODES = {"board_closed", "board_not_replicated"}
+# Each is a prefix of checked ids, which therefore sort between it and its form with a suffix.
+PREFIX_IDS = ["led", "ta", "task", "task-0", "task-1", "task-2"]
+DISTINCT_IDS = [f"reused-{index}" for index in range(6)]
 
 
 class Client:
@@ -24,10 +28,15 @@ class Client:
         self.pinned_boards: set[str] = set()
         self.refusal_codes = set(RACE_CODES)
         self.is_damaged = False
+        self.restore_count = 0
         # A written-off transaction has the state of its reissue, which starts as `saved`.
         self.has_write_offs = False
-        # Releases before 0.4.0 promise nothing for a task while its conflict is open.
-        self.records_tasks = True
+        # The ids that every client creates, moves and deletes, so two items of a board can share one.
+        self.reused_ids = PREFIX_IDS
+        # The length of a random text in each such item.
+        self.reused_text_length = 0
+        # The share of the operations on other tasks that delete them.
+        self.delete_share = 0.01
         # Ages are comparable only while the archives' clocks are right.
         self.records_ages = False
         self.pending_tasks: dict[str, Items] = {}
@@ -46,7 +55,8 @@ class Client:
             self.commit_transaction(self.generate_operations(boards))
 
     def read_boards(self) -> dict[str, Items]:
-        stop_count, records_tasks = self.node.stop_count, self.records_tasks
+        # Releases before 0.4.0 promise nothing for a task while its conflict is open.
+        stop_count, records_tasks = self.node.stop_count, self.node.get_release() >= RELEASE_0_4
         details: dict[str, Any] = {}
         if self.records_ages and not self.node.is_archive:
             details["ages"] = self.list_ages()
@@ -63,13 +73,24 @@ class Client:
             require(
                 set(boards) <= self.replica_set, f"{self.node.name} shows a board outside its replica set"
             )
-            shown = {board: decode_ledger(items) for board, items in boards.items()}
+            # A board that is created under load can be joined before its first transaction arrives.
+            shown = {
+                board: decode_ledger(items) if items or board not in self.history.created_boards else 0
+                for board, items in boards.items()
+            }
+            self.forget_left_boards(self.replica_set - set(boards))
         events = self.list_events(response["cursor"])
         if records_tasks and all(boards.values()):
             details["copies"] = collect_copies(response["boards"])
         self.history.append("read", self.node.name, shown=shown, events=events, **details)
         self.cursor = response["cursor"], stop_count
         return {board: items for board, items in boards.items() if items}
+
+    def forget_left_boards(self, inactive_boards: set[str]) -> None:
+        """A tablet leaves a closed board by itself."""
+        if closed_boards := inactive_boards & self.history.closed_boards:
+            replicated = self.node.call("GET", "/v1/boards?replicated_only=true")["boards"]
+            self.replica_set -= closed_boards - {board["id"] for board in replicated}
 
     def list_ages(self) -> dict[str, int | None]:
         boards = self.node.call("GET", "/v1/boards")["boards"]
@@ -106,18 +127,20 @@ class Client:
         operations: dict[str, dict[str, Any]] = {}
         for _ in range(generator.randint(1, 3)):
             board, choice = generator.choice(names), generator.random()
-            item = generator.choice(sorted(boards[board] | self.pending_tasks[board]))
+            item = generator.choice(sorted({*boards[board], *self.pending_tasks[board]} - {"draws"}))
             operation: dict[str, Any] = {"op": "set", "board": board, "item": item, "fields": {}}
             if choice < 0.08:
-                operation.update(op="create", item=f"reused-{generator.randrange(6)}")
+                operation.update(op="create", item=generator.choice(self.reused_ids))
                 operation["fields"]["author"] = self.node.name
+                if self.reused_text_length:
+                    operation["fields"]["text"] = generator.randbytes(self.reused_text_length // 2).hex()
             elif item == "ledger" or choice < 0.1:
                 length = generator.choice([8] * 30 + [1_000] * 5 + [20_000])
                 operation["fields"]["text"] = generator.randbytes(length).hex()
             elif choice < 0.35 and len(names) > 1:
                 destination = generator.choice([name for name in names if name != board])
                 operation = {"op": "move", "board": board, "item": item, "to": destination}
-            elif choice > (0.7 if item.startswith("reused") else 0.99):
+            elif choice > (0.7 if item in PREFIX_IDS + DISTINCT_IDS else 1 - self.delete_share):
                 operation = {"op": "delete", "board": board, "item": item}
             operations[operation["item"]] = operation
         return list(operations.values())
@@ -142,7 +165,8 @@ class Client:
         try:
             transaction_id = self.send_transaction(index)
         except ApiError as error:
-            if error.code not in self.refusal_codes:
+            may_be_closed = any(operation["board"] in self.history.closed_boards for operation in operations)
+            if error.code not in self.refusal_codes and not (may_be_closed and error.code in CLOSED_CODES):
                 raise
             self.history.append("refuse", self.node.name, index=index, code=error.code)
             return

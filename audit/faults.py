@@ -121,6 +121,7 @@ class FaultInjector:
         )
         self.archive_loss_count += client.node.is_archive
         client.node.replace_directory(path)
+        client.restore_count += 1
         client.states.clear()
         client.cursor = None
 

@@ -1,6 +1,7 @@
 """Real `ridgesync node` processes on loopback, and their HTTP API."""
 
 import contextlib
+import functools
 import http.client
 import itertools
 import json
@@ -17,6 +18,10 @@ from proxy import NO_BYTE_LIMIT, Address, Proxy
 
 REQUEST_TIMEOUT_S = 90
 DEFAULT_RETENTION_S = 604_800
+# It exceeds every difference between two clocks.
+UNLIMITED_RETENTION_S = 10**10
+# The first release that has the present protocol version, and whose tasks have births.
+RELEASE_0_4 = (0, 4)
 # No fault changes the bytes of a session, so a decoding error is a defect, even if a retry succeeds.
 DEFECT_PATTERN = re.compile("panicked|session failed.*(malformed data|protocol violation)")
 
@@ -45,6 +50,13 @@ def parse_address(text: str) -> Address:
     return host, int(port)
 
 
+@functools.cache
+def read_release(binary: Path) -> tuple[int, int]:
+    """The major and minor version of `binary`."""
+    major, minor, _ = subprocess.check_output([binary, "--version"], text=True).split()[1].split(".", 2)
+    return int(major), int(minor)
+
+
 class Node:
     def __init__(self, binary: Path, directory: Path, is_archive: bool, options: list[str]) -> None:
         self.binary = binary
@@ -52,6 +64,8 @@ class Node:
         self.name = directory.name
         self.is_archive = is_archive
         self.options = options
+        # While the node runs this binary, its retention period is unlimited.
+        self.binary_without_expiry: Path | None = None
         self.log_path = directory.with_suffix(".log")
         self.token = (directory / "api-token").read_text().strip()
         self.process: subprocess.Popen[bytes] | None = None
@@ -66,10 +80,24 @@ class Node:
         # Held for one iteration of the client, so that a disk is never replaced in the middle of it.
         self.client_lock = threading.Lock()
 
+    def get_release(self) -> tuple[int, int]:
+        return read_release(self.binary)
+
+    def list_options(self) -> list[str]:
+        if self.binary != self.binary_without_expiry:
+            return self.options
+        index = [*self.options, "--retention-s"].index("--retention-s")
+        return [
+            *self.options[:index],
+            "--retention-s",
+            str(UNLIMITED_RETENTION_S),
+            *self.options[index + 2 :],
+        ]
+
     def build_command(self) -> list[str]:
         command = [str(self.binary), "node", "--data-dir", str(self.directory), "--no-discovery"]
         command += ["--clock-offset-s", str(self.elapsed_s)] if self.elapsed_s else []
-        return [*command, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", *self.options]
+        return [*command, "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0", *self.list_options()]
 
     def start(self, *command_prefix: str) -> None:
         self.clock_error_s = 0
@@ -173,7 +201,7 @@ class Node:
 
     def get_horizon_s(self) -> float:
         """What is older than this time can have outlasted the retention period on this node's clock."""
-        options = dict(itertools.pairwise(self.options))
+        options = dict(itertools.pairwise(self.list_options()))
         return time.time() + self.max_clock_offset_s - int(options.get("--retention-s", DEFAULT_RETENTION_S))
 
     def advance_clock(self, duration_s: int) -> None:
@@ -227,6 +255,9 @@ class Fleet:
         shutil.copytree(directory, self.directory / f"{name}.empty")
         node = Node(self.binary, directory, is_archive, list(options))
         node.log_path = self.directory / f"{name}.log"
+        if is_archive and self.is_upgrade_pending() and node.get_release() == RELEASE_0_4:
+            # The expiry of that release destroys live tasks, which the checker must not excuse.
+            node.binary_without_expiry = node.binary
         self.nodes.append(node)
         node.start()
         return node

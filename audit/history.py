@@ -56,6 +56,9 @@ class History:
         self.start_s = int(time.time())
         # The first board of each task.
         self.initial_boards: dict[str, str] = {}
+        # The boards that were created under load, and those that a client has ever tried to close.
+        self.created_boards: list[str] = []
+        self.closed_boards: set[str] = set()
         self.transactions: list[Transaction] = []
         self.records: list[dict[str, Any]] = []
 
@@ -102,7 +105,7 @@ class Checker:
         self.refused = sum(1 << record["index"] for record in history.records if record["kind"] == "refuse")
         self.losable = 0
         self.tasks = TaskChecker(
-            history.initial_boards,
+            dict(history.initial_boards),
             lambda index: self.transactions[index].past,
             self.is_expirable,
             history.has_births,
@@ -139,6 +142,8 @@ class Checker:
                 case "acknowledge":
                     self.acknowledged |= 1 << record["index"]
                     self.past[device] |= 1 << record["index"]
+                case "create_board":
+                    self.tasks.add_board(record["board"], record["tasks"])
                 case "back_up":
                     self.backups[device] = self.past[device]
                 case "restore":
@@ -230,9 +235,13 @@ class Checker:
         for index in iterate_bits(shown):
             for operation in self.transactions[index].operations:
                 writes[operation["item"], operation["op"] == "set"][index] = operation
-        for task, initial_board in self.history.initial_boards.items():
+        for task, initial_board in self.tasks.initial_boards.items():
             moves = writes[task, False]
-            expected = {moves[index].get("to") for index in self.select_maximal(moves)} or {initial_board}
+            winners = set(self.select_maximal(moves))
+            # A delete that has lost can win only if the move that beat it was destroyed with a disk.
+            if set(self.tasks.locations[task].values) <= set(moves):
+                winners -= self.tasks.lost_deletes[task]
+            expected = {moves[index].get("to") for index in winners} if moves else {initial_board}
             actual: list[str | None] = [board for board, items in boards.items() if task in items]
             require(
                 len(actual) <= 1 and (actual or [None])[0] in expected,

@@ -15,9 +15,26 @@ from pathlib import Path
 from campaign import DIRECT_PROFILES, Campaign
 from camps import CAMP_PROFILES, CampCampaign
 from cases import CASES, SLOW_CASES, UPGRADE_CASES
-from fleet import Fleet
+from fleet import RELEASE_0_4, Fleet, read_release
+from lifecycle import LIFECYCLE_PROFILES, LifecycleCampaign
+from repeated_requests import REPEATED_REQUEST_PROFILES, RepeatedRequestCampaign
+from revocation import REVOCATION_PROFILES, RevocationCampaign
 
-PROFILES = CAMP_PROFILES | DIRECT_PROFILES
+# These start on `--previous-binary`. The other campaigns check promises that release 0.4 breaks.
+UPGRADE_PROFILES = CAMP_PROFILES | DIRECT_PROFILES
+PROFILES_BY_TYPE = {
+    CampCampaign: CAMP_PROFILES,
+    Campaign: DIRECT_PROFILES,
+    LifecycleCampaign: LIFECYCLE_PROFILES,
+    RepeatedRequestCampaign: REPEATED_REQUEST_PROFILES,
+    RevocationCampaign: REVOCATION_PROFILES,
+}
+PROFILES = {name: profile for profiles in PROFILES_BY_TYPE.values() for name, profile in profiles.items()}
+MIXED_PROFILES = {name for name, profile in PROFILES.items() if profile.outdated_devices}
+UPGRADE_CHECKS = UPGRADE_CASES | MIXED_PROFILES
+# The checks that need a previous release before 0.4, and those that need a later one.
+CHECKS_BEFORE_0_4 = {"previous-protocol", "upgraded-tasks"}
+CHECKS_FROM_0_4 = {"common-protocol", *MIXED_PROFILES}
 # A private mount namespace, in which an unprivileged user may mount a small file system.
 UNSHARE = ["unshare", "--user", "--map-root-user", "--mount"]
 REQUIRED_TOOLS = {
@@ -49,14 +66,14 @@ def parse_arguments() -> argparse.Namespace:
         if path and not path.is_file():
             parser.error(f"{option} {path} is not a file")
     slow_names = SLOW_CASES | {name for name, profile in PROFILES.items() if profile.catch_up}
-    slow_names |= set(CAMP_PROFILES) - {"gateways", "gateways-archive-loss"}
+    slow_names |= set(CAMP_PROFILES) - {"gateways", "gateways-archive-loss", "gateways-mixed-releases"}
     names = [*PROFILES, *CASES]
     if arguments.upgrades == "only":
         if not arguments.previous_binary:
             parser.error("--upgrades only needs --previous-binary")
-        names = [name for name in names if name in PROFILES or name in UPGRADE_CASES]
+        names = [name for name in names if name in UPGRADE_PROFILES or name in UPGRADE_CASES]
     elif arguments.upgrades == "omit":
-        names = [name for name in names if name not in UPGRADE_CASES]
+        names = [name for name in names if name not in UPGRADE_CHECKS]
     if not (arguments.only or arguments.long):
         omitted_count = len(slow_names.intersection(names))
         print(f"skip {omitted_count} slow checks: they need --long", flush=True)
@@ -71,12 +88,12 @@ def run_worker(arguments: argparse.Namespace) -> int:
     """Runs one campaign or case, and prints its counts as JSON."""
     name, counts = arguments.only[0], Counter[str]()
     binary, upgrade_binary = arguments.binary.resolve(), None
-    if arguments.previous_binary and (name in PROFILES or name in UPGRADE_CASES):
+    if arguments.previous_binary and (name in UPGRADE_PROFILES or name in UPGRADE_CASES):
         binary, upgrade_binary = arguments.previous_binary.resolve(), binary
     fleet = Fleet(binary, arguments.worker_directory, upgrade_binary)
     try:
         if name in PROFILES:
-            campaign_type = CampCampaign if name in CAMP_PROFILES else Campaign
+            campaign_type = next(key for key, profiles in PROFILES_BY_TYPE.items() if name in profiles)
             counts = campaign_type(fleet, PROFILES[name], arguments.seed).run(arguments.duration_s)
         else:
             CASES[name](fleet)
@@ -92,15 +109,22 @@ def run_worker(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def start_worker(arguments: argparse.Namespace, name: str, seed: int) -> Counter[str]:
+def find_skip_reason(name: str, previous_binary: Path | None) -> str | None:
     tool = REQUIRED_TOOLS.get(name)
-    prefix = UNSHARE if tool == UNSHARE else []
     if tool and not (shutil.which(tool[0]) and subprocess.run([*tool, "true"], check=False).returncode == 0):
-        print(f"skip {name}: `{' '.join(tool)}` cannot run here")
+        return f"`{' '.join(tool)}` cannot run here"
+    if not previous_binary:
+        return "it needs --previous-binary" if name in UPGRADE_CHECKS else None
+    if read_release(previous_binary.resolve()) < RELEASE_0_4:
+        return "it needs a --previous-binary of release 0.4 or later" if name in CHECKS_FROM_0_4 else None
+    return "it needs a --previous-binary before release 0.4" if name in CHECKS_BEFORE_0_4 else None
+
+
+def start_worker(arguments: argparse.Namespace, name: str, seed: int) -> Counter[str]:
+    if reason := find_skip_reason(name, arguments.previous_binary):
+        print(f"skip {name}: {reason}", flush=True)
         return Counter(skipped=1)
-    if name in UPGRADE_CASES and not arguments.previous_binary:
-        print(f"skip {name}: it needs --previous-binary")
-        return Counter(skipped=1)
+    prefix = UNSHARE if REQUIRED_TOOLS.get(name) == UNSHARE else []
     directory = tempfile.mkdtemp(prefix=f"ridgesync-audit-{name}-{seed}-")
     command = [*prefix, sys.executable, __file__, "--binary", str(arguments.binary), "--only", name]
     command += [

@@ -74,6 +74,12 @@ class TaskChecker:
         self.has_births = has_births
         self.locations: dict[str, Register] = defaultdict(Register)
         self.fields: dict[tuple[str, str], Register] = defaultdict(Register)
+        # The deletes of each task that a device had applied while it showed that task.
+        self.lost_deletes: dict[str, set[int]] = defaultdict(set)
+
+    def add_board(self, board: str, tasks: list[str]) -> None:
+        self.initial_boards.update(dict.fromkeys(tasks, board))
+        self.board_count += 1
 
     def add_operation(self, index: int, operation: dict[str, Any]) -> None:
         task, board = operation["item"], operation["board"]
@@ -137,6 +143,10 @@ class TaskChecker:
             actual.add(None)
         if not actual & expected:
             return f"location: {task} is on {actual}, expected one of {expected},"
+        if self.has_births and any(copy.missing_fields is None for copy in copies):
+            self.lost_deletes[task].update(
+                index for index in iterate_bits(applied) if location.values[index] is None
+            )
         for copy in copies:
             may_need_archive = copy.missing_fields and self.has_births and self.has_expirable_delete(task)
             if copy.missing_fields is not None and len(shown) >= self.board_count and not may_need_archive:

@@ -90,6 +90,22 @@ class CheckerTest(unittest.TestCase):
         with self.assertRaisesRegex(Violation, "age"):
             check_age(101)
 
+    def test_rejects_a_delete_that_wins_after_it_has_lost(self) -> None:
+        def check_absence(*copies: Copy) -> None:
+            history = create_history()
+            history.initial_boards["task"] = "X"
+            history.begin_transaction("deleter", [{"op": "delete", "board": "X", "item": "task"}])
+            history.append(
+                "read", "reader", shown={"X": 0b101, "Y": 1}, events=None, copies={"task": [*copies]}
+            )
+            checker = Checker(history)
+            checker.check_records()
+            checker.check_final_state({"X": create_board(0b101), "Y": create_board(1), "Z": create_board(2)})
+
+        check_absence()
+        with self.assertRaisesRegex(Violation, "conflicts"):
+            check_absence(Copy("Y", {}, None))
+
     def test_rejects_wrong_final_states(self) -> None:
         history = create_history()
         history.initial_boards["task"] = "X"

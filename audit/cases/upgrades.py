@@ -1,9 +1,9 @@
-"""A fleet in which only some devices have a new protocol version."""
+"""A fleet that starts on the previous release."""
 
 from contextlib import suppress
 
 from faults import write_filler
-from fleet import ApiError, Fleet, Node, Violation, require
+from fleet import RELEASE_0_4, ApiError, Fleet, Node, Violation, require
 
 from .support import (
     KIB,
@@ -49,6 +49,33 @@ def check_previous_protocol(fleet: Fleet) -> None:
         node.sync(archive)
     require(set(archive.read_items(board)) == expected, "saved: the archive lacks a transaction")
     require_equal_boards(board, archive, early, late)
+    require_settled(*fleet.nodes)
+
+
+@register_case
+def check_common_protocol(fleet: Fleet) -> None:
+    """Whichever release dials, each joins a board of the other, and both exchange their edits."""
+    archive, early = fleet.add_node("archive", is_archive=True), fleet.add_node("early")
+    late = fleet.add_node("late")
+    boards = [share_board(archive, early, late)]
+    assert fleet.upgrade_binary
+    for node in (archive, early):
+        node.binary = fleet.upgrade_binary
+        node.restart()
+    early.sync(archive)
+    for client, server in ((early, late), (late, early)):
+        for holder, joiner in ((client, server), (server, client)):
+            boards.append(share_board(holder))
+            joiner.join_boards(boards[-1])
+            holder.commit(build_create(boards[0], f"{holder.name}-{len(boards)}"))
+        client.sync(server)
+        for board in boards:
+            require_equal_boards(board, early, late)
+    late.sync(archive)
+    require(len(archive.read_items(boards[0])) == 5, "saved: the archive lacks a transaction")
+    for board in boards:
+        require_equal_boards(board, archive, early, late)
+    early.sync(late)
     require_settled(*fleet.nodes)
 
 
@@ -127,7 +154,8 @@ def check_upgrade_on_full_disk(fleet: Fleet) -> None:
     editor.commit(build_set(source, "moved", status="done"))
     for node, peer in ((holder, editor), (courier, mover), (holder, courier)):
         node.sync(peer)
-    require(not holder.read_items(destination)["moved"]["fields"], "set-up: the edit is not stranded")
+    if holder.get_release() < RELEASE_0_4:
+        require(not holder.read_items(destination)["moved"]["fields"], "set-up: the edit is not stranded")
     write_filler(disk / "filler")
     with suppress(ApiError):
         for index in range(1_000):
