@@ -26,7 +26,7 @@ pub(super) struct ItemLogs<'a> {
     /// By item, then by entry, then in the order of the transaction.
     operations: Vec<LoggedOperation<'a>>,
     offsets: Vec<u32>,
-    /// For each board, the items with an operation that names it, ascending.
+    /// For each board, the items with an operation that names it, and its initial items that have any operation. Ascending.
     pub items_by_board: Vec<Vec<u32>>,
     /// What commits with an unknown outcome named.
     pub uncertain_items: FixedBitSet,
@@ -51,7 +51,12 @@ impl<'a> ItemLogs<'a> {
         let mut offsets = Vec::with_capacity(catalog.item_count() + 1);
         for (index, logged) in operations.iter().enumerate() {
             offsets.resize(logged.item as usize + 1, index as u32);
-            logged.operation.boards().for_each(|board| items_by_board[board].push(logged.item));
+            let initial_board = catalog.find_initial_position(logged.item).map(|(board, _)| board);
+            logged
+                .operation
+                .boards()
+                .chain(initial_board)
+                .for_each(|board| items_by_board[board].push(logged.item));
         }
         offsets.resize(catalog.item_count() + 1, operations.len() as u32);
         items_by_board.iter_mut().for_each(Vec::dedup);

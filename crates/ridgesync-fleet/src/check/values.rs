@@ -285,10 +285,13 @@ fn check_item(
         let locations = model.list_locations(&reach);
         (locations.contains(&Some(board)), locations.iter().all(|&location| location == Some(board)))
     };
+    // A device that knows of a later move to a board that it does not store lists the earlier copy as pending.
+    let is_withheld =
+        copies.is_empty() && model.needs_repair() && !reach.is_complete && model.was_ever_on(board);
     match (copies.len() + usize::from(is_pending), is_pending) {
         (0, _) if is_required => fail("it is missing"),
         (0, _) => Ok(()),
-        _ if !is_allowed => fail("it does not belong there"),
+        _ if !is_allowed && !is_withheld => fail("it does not belong there"),
         (_, true) if (!model.needs_repair() || reach.is_complete) && !reach.has_expired_delete => {
             fail("it is pending, although every value is here")
         }

@@ -17,7 +17,12 @@ pub(super) fn generate_faults(layout: &Layout, device: usize) -> Vec<Event> {
     // The final phase needs headquarters, and a fleet needs a tablet.
     // With --relays-only it needs the relays too.
     let is_needed_relay = options.relays_only && device >= layout.tablets().end;
-    let can_be_destroyed = device != HEADQUARTERS && device != layout.tablets().start && !is_needed_relay;
+    // The set-up entry has no author in the scenario, so only the second archive can return it to a wiped first one.
+    let keeps_set_up = options.archive_loss_hour.is_some()
+        && device != HEADQUARTERS
+        && layout.headquarters().contains(&device);
+    let can_be_destroyed =
+        device != HEADQUARTERS && device != layout.tablets().start && !is_needed_relay && !keeps_set_up;
     let scripted = list_scripted_faults(layout, device);
     let can_lose_data = device != HEADQUARTERS || options.archives == 0 || options.archive_data_loss;
     let create_event = |&(at, fault): &(f64, Fault)| Event { at, kind: EventKind::Fault { device, fault } };
@@ -37,7 +42,7 @@ pub(super) fn generate_faults(layout: &Layout, device: usize) -> Vec<Event> {
             15..27 => Fault::ClockSkew { offset_s: draw_element(random, CLOCK_OFFSETS_S) },
             27..57 if has_backup && can_lose_data => Fault::Restore,
             27..62 => Fault::Backup,
-            62..70 if can_lose_data => Fault::Wipe,
+            62..70 if can_lose_data && !keeps_set_up => Fault::Wipe,
             70..74 if can_be_destroyed => Fault::Destroy,
             _ => Fault::Kill { duration_s },
         };

@@ -9,7 +9,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use super::faults::generate_faults;
 use super::layout::{HEADQUARTERS, Layout, WIFI};
 use super::random::{Random, Stream, create_random, draw_daytime_times, draw_times};
-use super::{GenerateOptions, HOUR_S};
+use super::{DAY_S, GenerateOptions, HOUR_S};
 use crate::scenario::{Event, EventKind, Fault};
 
 /// Without an archive, a holder may wait 72 hours before it repairs a task.
@@ -53,7 +53,12 @@ pub(super) fn generate_meetings(layout: &Layout) -> (Vec<Event>, f64) {
     } else if options.final_relays {
         schedule.add_relayed_final_phase()
     } else {
-        schedule.add_final_phase()
+        let end_s = schedule.add_final_phase(options.active_duration_s());
+        if options.idle_days > 0.0 {
+            schedule.add_final_phase(end_s + options.idle_days * DAY_S)
+        } else {
+            end_s
+        }
     };
     (schedule.events, duration_s)
 }
@@ -179,7 +184,7 @@ impl Schedule<'_> {
     }
 
     /// Adds hours in which every device meets headquarters several times. Returns the end of the last.
-    fn add_final_phase(&mut self) -> f64 {
+    fn add_final_phase(&mut self, first_start_s: f64) -> f64 {
         // One round collects and one distributes. Lost disks, joins through a relay, and the repairs that tablets write
         // between the steps of a long catch-up need more.
         let GenerateOptions { archives, faults_per_day, tablets, .. } = *self.options;
@@ -192,7 +197,7 @@ impl Schedule<'_> {
         let visitors = self.layout.tablets().start..self.layout.couriers().end;
         let mut end_s = 0.0;
         for hour in 0..hour_count {
-            let start_s = self.options.active_duration_s() + hour as f64 * (REPAIR_PERIOD_S + HOUR_S);
+            let start_s = first_start_s + hour as f64 * (REPAIR_PERIOD_S + HOUR_S);
             end_s = start_s + HOUR_S;
             self.add_meeting(start_s + 60.0, HOUR_S - 60.0, WIFI, self.layout.headquarters().collect());
             for round in (0..round_count).rev() {

@@ -28,13 +28,16 @@ pub struct GenerateArguments {
     /// The file to write, compressed if its name ends in .zst [default: standard output].
     #[arg(long, short)]
     pub output: Option<PathBuf>,
-    /// Ignore every option but --seed, --relays-only and --backlogs, and draw a scenario of a few devices with random
-    /// variations.
+    /// Ignore every option but --seed, --relays-only, --backlogs and --seasons, and draw a scenario of a few devices
+    /// with random variations.
     #[arg(long)]
     pub tiny: bool,
     /// With --tiny: draw about 2,500 transactions, and slow satellite links that often stall.
     #[arg(long, requires = "tiny", conflicts_with = "relays_only")]
     pub backlogs: bool,
+    /// With --tiny: draw many deletes, duplicate ids and joins, and idle days after the last write.
+    #[arg(long, requires = "tiny", conflicts_with_all = ["relays_only", "backlogs"])]
+    pub seasons: bool,
     #[command(flatten)]
     #[allow(missing_docs)]
     pub options: GenerateOptions,
@@ -44,7 +47,10 @@ pub struct GenerateArguments {
 pub fn write_scenario(arguments: &GenerateArguments) -> Result<()> {
     let options = &arguments.options;
     let scenario = if arguments.tiny {
-        generate_tiny_scenario(options.seed, TinyKind::from_flags(options.relays_only, arguments.backlogs))
+        generate_tiny_scenario(
+            options.seed,
+            TinyKind::from_flags(options.relays_only, arguments.backlogs, arguments.seasons),
+        )
     } else {
         generate_scenario(options)?
     };
@@ -65,14 +71,17 @@ pub enum TinyKind {
     RelaysOnly,
     /// See [`GenerateOptions::draw_tiny_backlogs`].
     Backlogs,
+    /// See [`GenerateOptions::draw_tiny_seasons`].
+    Seasons,
 }
 
 impl TinyKind {
-    /// The kind that `--relays-only` and `--backlogs` select.
-    pub fn from_flags(relays_only: bool, backlogs: bool) -> Self {
-        match (relays_only, backlogs) {
-            (true, _) => Self::RelaysOnly,
-            (_, true) => Self::Backlogs,
+    /// The kind that `--relays-only`, `--backlogs` and `--seasons` select.
+    pub fn from_flags(relays_only: bool, backlogs: bool, seasons: bool) -> Self {
+        match (relays_only, backlogs, seasons) {
+            (true, _, _) => Self::RelaysOnly,
+            (_, true, _) => Self::Backlogs,
+            (_, _, true) => Self::Seasons,
             _ => Self::Direct,
         }
     }
@@ -84,6 +93,7 @@ pub fn generate_tiny_scenario(seed: u64, kind: TinyKind) -> Scenario {
         TinyKind::Direct => GenerateOptions::draw_tiny,
         TinyKind::RelaysOnly => GenerateOptions::draw_tiny_relayed,
         TinyKind::Backlogs => GenerateOptions::draw_tiny_backlogs,
+        TinyKind::Seasons => GenerateOptions::draw_tiny_seasons,
     };
     generate_scenario(&draw_options(seed)).expect("tiny options are within their ranges")
 }

@@ -101,6 +101,10 @@ pub struct GenerateOptions {
     /// The share of transactions that delete an item or create a deleted one anew, from 0 to 1.
     #[arg(long, default_value_t = 0.0, default_value_if("workload", "hot", "0.02"))]
     pub delete_share: f64,
+    /// The share of transactions that create a task with one of a few ids, which are prefixes of the other tasks' ids.
+    /// From 0 to 1.
+    #[arg(long, default_value_t = 0.0)]
+    pub duplicate_id_share: f64,
     /// Multiplies the rate of Wi-Fi meetings and camp passes.
     #[arg(long, default_value_t = 1.0)]
     pub meeting_rate: f64,
@@ -141,6 +145,9 @@ pub struct GenerateOptions {
     /// With --relays-only: how often the relays travel to headquarters and back in the final phase.
     #[arg(long, value_name = "COUNT", default_value_t = 4)]
     pub final_rounds: usize,
+    /// Repeat the final phase after this many days without writes or meetings.
+    #[arg(long, value_name = "DAYS", default_value_t = 0.0, conflicts_with_all = ["final_relays", "relays_only"])]
+    pub idle_days: f64,
     /// The relay budget of every gateway and courier [default: the engine's].
     #[arg(long, value_name = "BYTES")]
     pub gateway_budget_bytes: Option<u64>,
@@ -284,6 +291,23 @@ impl GenerateOptions {
         }
     }
 
+    /// Random options like those of [`Self::draw_tiny`], with many deletes, duplicate ids and joins, and with idle days that
+    /// outlast the retention period.
+    pub fn draw_tiny_seasons(seed: u64) -> Self {
+        let tiny = Self::draw_tiny(seed);
+        let random = &mut create_random(seed, Stream::Options, 2);
+        Self {
+            archives: tiny.archives.max(1),
+            items_per_board: draw_element(random, &[4, 12, 40]),
+            replica_changes_per_day: 3.0 * tiny.replica_changes_per_day,
+            uuid_ids: false,
+            delete_share: 0.15,
+            duplicate_id_share: 0.1,
+            idle_days: draw_element(random, &[8.0, 400.0]),
+            ..tiny
+        }
+    }
+
     pub(super) fn board_count(&self) -> usize {
         self.boards.unwrap_or(self.tablets * 5)
     }
@@ -328,6 +352,8 @@ impl GenerateOptions {
             ("busy-board-share", self.busy_board_share, 0.0, 1.0),
             ("busy-write-share", self.busy_write_share, 0.0, 1.0),
             ("delete-share", self.delete_share, 0.0, 1.0),
+            ("duplicate-id-share", self.duplicate_id_share, 0.0, 1.0),
+            ("idle-days", self.idle_days, 0.0, 1_000.0),
             ("meeting-rate", self.meeting_rate, 0.001, 1e4),
             ("wifi-bytes-per-s", self.wifi_bytes_per_s, 100.0, 1e10),
             ("satellite-bytes-per-s", self.satellite_bytes_per_s, 100.0, 1e9),

@@ -17,6 +17,8 @@ const STORED_SHARE: f64 = 0.95;
 const LEAD_SHARE: f64 = 0.6;
 /// How many operations a transaction has beyond its first two.
 const EXTRA_OPERATION_COUNTS: &[usize] = &[0, 0, 0, 0, 0, 1, 1, 1, 1, 2, 2, 2, 3, 4];
+/// Other tasks' ids sort between each of these and its form with a suffix.
+const DUPLICATE_IDS: &[&str] = &["t", "t", "t1"];
 
 /// The boards of one tablet at time 0.
 pub(super) type ReplicaSet = (usize, Vec<usize>);
@@ -154,6 +156,9 @@ impl CrewWriter<'_> {
         let choice: f64 = self.random.random();
         let mut operations = if self.random.random_bool(self.options.delete_share) {
             vec![self.draw_deletion_or_recreation(source), self.draw_add(supply)]
+        } else if choice >= 1.0 - self.options.duplicate_id_share {
+            let item = ItemSelector::Id(draw_element(&mut self.random, DUPLICATE_IDS).into());
+            vec![Operation { item, ..self.draw_create(source) }, self.draw_add(supply)]
         } else if choice < 0.6 && source != destination {
             vec![self.draw_pick(source, Action::Move { to: destination }), self.draw_add(supply)]
         } else if choice < 0.7 {

@@ -30,6 +30,9 @@ pub struct CampaignArguments {
     /// Draw about 2,500 transactions, slow satellite links that often stall, and dictionary faults.
     #[arg(long, conflicts_with = "relays_only")]
     pub backlogs: bool,
+    /// Draw many deletes, duplicate ids and joins, and let the retention period pass after the last write.
+    #[arg(long, conflicts_with_all = ["relays_only", "backlogs"])]
+    pub seasons: bool,
     /// Also fail a seed in which a transaction misses the meeting at whose end it is due. It is off because metering can
     /// take more than the one round trip that the checker allows. See journal/round-trip-check.md.
     #[arg(long)]
@@ -47,7 +50,7 @@ pub fn run_campaign(arguments: &CampaignArguments) -> Result<()> {
     let (next_offset, failed_seeds) = (AtomicU64::new(0), Mutex::new(Vec::new()));
     let path_counts = Mutex::new(PathCounts::default());
     let progress = ProgressBar::new(arguments.seed_count);
-    let kind = TinyKind::from_flags(arguments.relays_only, arguments.backlogs);
+    let kind = TinyKind::from_flags(arguments.relays_only, arguments.backlogs, arguments.seasons);
     let run_worker = || {
         while lock(&failed_seeds).len() < arguments.max_failure_count.max(1)
             && let offset = next_offset.fetch_add(1, Ordering::Relaxed)
@@ -100,7 +103,9 @@ fn draw_options(seed: u64, kind: TinyKind) -> SimulationOptions {
     let retentions_s: &[u64] = match kind {
         TinyKind::RelaysOnly => &[6 * 3600, 24 * 3600, 72 * 3600, defaults.retention_s],
         TinyKind::Backlogs => &[defaults.retention_s],
-        TinyKind::Direct => &[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s],
+        TinyKind::Direct | TinyKind::Seasons => {
+            &[60, 600, 3600, 6 * 3600, defaults.retention_s, defaults.retention_s]
+        }
     };
     SimulationOptions {
         seed,
@@ -124,6 +129,7 @@ fn format_commands(seed: u64, kind: TinyKind) -> String {
             TinyKind::Direct => "",
             TinyKind::RelaysOnly => " --relays-only",
             TinyKind::Backlogs => " --backlogs",
+            TinyKind::Seasons => " --seasons",
         },
         if silent_cuts { " --silent-cuts" } else { "" },
         if random_tuning { " --random-tuning" } else { "" },

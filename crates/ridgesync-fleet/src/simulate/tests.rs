@@ -269,6 +269,27 @@ fn a_share_of_the_campaign_passes() {
 }
 
 #[test]
+fn a_share_of_the_campaign_with_idle_days_passes() {
+    for seed in 0..20 {
+        campaign::check_seed(seed, TinyKind::Seasons)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
+#[test]
+fn a_pending_copy_passes_if_its_task_has_moved_to_a_board_that_is_not_stored() {
+    campaign::check_seed(500_133, TinyKind::Backlogs).unwrap();
+}
+
+#[test]
+fn the_second_archive_keeps_the_set_up_entry_if_the_first_is_wiped() {
+    for seed in [500_006, 501_077] {
+        campaign::check_seed(seed, TinyKind::RelaysOnly)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}
+
+#[test]
 fn a_pushed_entry_whose_causal_past_the_budget_refused_shows_in_the_same_meeting() {
     let (report, _) = campaign::check_seed(214, TinyKind::Direct).unwrap();
     report.ensure_no_late_delivery().unwrap();
