@@ -17,11 +17,14 @@ from typing import Any
 
 from cases.notices import lose_transaction
 from cases.support import build_create, build_set, generate_text
+from faults import DAY_S
 from fleet import Fleet, Node, require
 
 STATUS_KEYS = ["held_back_count", "needs_snapshots", "unforwarded_count", "unarchived_count", "repair_count"]
 # After each of these meetings, the dialer shows data that the listener stores and does not show.
-MEETINGS = [("held-back", "relay"), ("joiner", "leaver"), ("joiner", "relay")]
+MEETINGS = [("held-back", "relay"), ("joiner", "leaver"), ("joiner", "gateway"), ("staged", "archive")]
+# It cuts the state transfer near its middle.
+TRANSFER_BYTE_LIMIT = 60_000
 
 
 def build_move(board: str, item: str, destination: str) -> dict[str, Any]:
@@ -80,12 +83,48 @@ def write_conflicts(left: Node, right: Node, boards: list[str], first_index: int
     right.commit(twice_created | {"fields": {"right": 2}, "counters": {"count": 2}})
 
 
+def write_duplicate_id(dispatcher: Node, archive: Node, boards: list[str]) -> None:
+    north, south, *_ = boards
+    archive.commit(build_create(north, "twin", title="First"))
+    dispatcher.commit(build_create(south, "twin", title="Second"))
+    dispatcher.commit(build_move(south, "twin", north))
+    dispatcher.sync(archive)
+    require(any(item.startswith("twin~") for item in dispatcher.read_items(north)), "no id has a suffix")
+
+
+def accept_conflicts(dispatcher: Node, boards: list[str]) -> None:
+    """Accepts a superseded move and two overdrawn supplies, of which `fuel` changes again later."""
+    dispatcher.commit(build_add(boards[3], "hose", -50))
+    conflicts = dispatcher.call("GET", "/v1/conflicts")["conflicts"]
+    ids = [conflict["id"] for conflict in conflicts if conflict["type"] != "duplicate_id"]
+    require(len(ids) == 3, f"expected 3 conflicts to accept in {conflicts}")
+    dispatcher.call("POST", "/v1/conflicts/accept", {"conflicts": ids})
+
+
+def write_board_updates(fleet: Fleet, archive: Node) -> None:
+    """A closed board with a concurrent edit, a reopened one, and an expired delete on that."""
+    closer = fleet.add_node("closer")
+    closer.set_clock(-8 * DAY_S)
+    closed, reopened = closer.create_board(), closer.create_board()
+    closer.commit(build_create(closed, "mop-up"), build_create(reopened, "expired", title="Deleted long ago"))
+    closer.commit(build_delete(reopened, "expired"))
+    closer.set_clock(0)
+    closer.sync(archive)
+    archive.compact()
+    require(archive.get_status()["unforwarded_count"], "the archive has expired no delete")
+    archive.commit(build_set(closed, "mop-up", status="Edited after the close"))
+    for board, is_closed in ((closed, True), (reopened, True), (reopened, False)):
+        closer.call("PATCH", f"/v1/boards/{board}", {"closed": is_closed})
+    closer.sync(archive)
+
+
 def write_coalesced_step(author: Node, archive: Node, receiver: Node, boards: list[str]) -> None:
-    north, _, _, supplies, _ = boards
+    north, south, _, supplies, _ = boards
     cursor = receiver.call("POST", "/v1/read", {})["cursor"]
     for index in range(260):
         restart_node(author, signal.SIGKILL)
         author.commit(build_set(north, "task-20", shift=index))
+        author.commit(build_create(south, f"shift-{index}", note=generate_text(800, index)))
         for _ in range(15):
             author.commit(build_add(supplies, "water", -1))
     author.sync(archive)
@@ -103,9 +142,13 @@ def write_history(fleet: Fleet) -> None:
     boards = [dispatcher.call("POST", "/v1/boards", {"name": name})["id"] for name in names]
     north, south, east, supplies, camp = boards
     write_items(dispatcher, boards)
+    write_board_updates(fleet, archive)
     dispatcher.sync(archive)
+    write_duplicate_id(dispatcher, archive, boards)
     crew, relay = add_tablet(fleet, "crew", archive, boards), add_tablet(fleet, "relay", archive, [])
-    coalesced = add_tablet(fleet, "coalesced", archive, [north, south, supplies])
+    coalesced, staged = (
+        add_tablet(fleet, name, archive, [north, south, supplies]) for name in ("coalesced", "staged")
+    )
     held_back = add_tablet(fleet, "held-back", archive, [east, camp])
     scoped = add_tablet(fleet, "scoped", archive, [south, camp], "--relay-budget", "0")
     bystander, leaver = (add_tablet(fleet, name, archive, [north]) for name in ("bystander", "leaver"))
@@ -114,11 +157,18 @@ def write_history(fleet: Fleet) -> None:
     for node in (dispatcher, crew, dispatcher):
         node.sync(archive)
     write_coalesced_step(crew, archive, coalesced, boards)
+    result = staged.meet(archive, relay=False, round_trip_s=0.11, byte_limit=TRANSFER_BYTE_LIMIT)
+    require(not result["complete"], "the state transfer was not cut")
+    accept_conflicts(dispatcher, boards)
+    dispatcher.call("PATCH", f"/v1/boards/{south}", {"name": "South ridge"})
     for node in (dispatcher, relay, scoped, bystander, leaver):
         node.sync(archive, relay=node is not scoped)
     for node in (crew, bystander, leaver):
         node.compact()
     joiner = add_tablet(fleet, "joiner", archive, [], "--relay-budget", "0")
+    gateway = add_tablet(fleet, "gateway", archive, [])
+    for peer in (dispatcher, archive):
+        gateway.sync(peer)
     for node in (archive, crew, relay):
         restart_node(node, signal.SIGTERM)
 
@@ -132,11 +182,13 @@ def write_history(fleet: Fleet) -> None:
     left_board = leaver.create_board()
     leaver.commit(build_create(left_board, "only-copy", title="On a board without holders"))
     leaver.call("PATCH", "/v1/replica-set", {"leave": [left_board]})
-    joiner.join_boards(left_board, east)
+    joiner.join_boards(left_board)
     joiner.sync(relay)
+    joiner.join_boards(east)
     relay.sync(dispatcher)
     write_conflicts(dispatcher, crew, boards, 15)
     dispatcher.commit(build_add(supplies, "hose", -1), request_id="unforwarded")
+    dispatcher.call("PATCH", f"/v1/boards/{east}", {"name": "East flank"})
     archive.commit(build_set(north, "task-21", status="Edited at the archive"))
 
 
@@ -164,6 +216,7 @@ def compute_expected(nodes: dict[str, Node]) -> dict[str, Any]:
         require(items != before, f"{dialer} shows nothing new after meeting {listener}")
         meetings.append({"dialer": dialer, "listener": listener, "items": items})
     archive = nodes["archive"]
+    require(archive.get_status()["totals"]["path_counts"]["transfer_resumed"], "no transfer was staged")
     for tablet in [node for node in nodes.values() if node is not archive] * 3:
         tablet.sync(archive)
     converged = observe_node(archive)["items"]

@@ -13,8 +13,11 @@ use serde::Deserialize;
 
 use crate::support::*;
 
-const FIXTURES: [&[u8]; 2] =
-    [include_bytes!("fixtures/store-format-2.tar.zst"), include_bytes!("fixtures/store-format-3.tar.zst")];
+const FIXTURES: [&[u8]; 3] = [
+    include_bytes!("fixtures/store-format-2.tar.zst"),
+    include_bytes!("fixtures/store-format-3.tar.zst"),
+    include_bytes!("fixtures/store-format-4.tar.zst"),
+];
 const YEAR_S: i64 = 365 * 86_400;
 
 type Items = BTreeMap<BoardId, BoardContent>;
@@ -129,7 +132,12 @@ async fn every_device_shows_what_the_released_binary_showed() {
             released.start_all().await;
             for (name, expected) in &released.expected.devices {
                 let node = &released.nodes[name];
-                assert_eq!(node.view().list_boards(), expected.boards, "{name}");
+                // The API dates an archive's boards with the time of the request, which its view lacks.
+                let mut expected_boards = expected.boards.clone();
+                if node.info().is_archive {
+                    expected_boards.iter_mut().for_each(|board| board.current_as_of_s = None);
+                }
+                assert_eq!(node.view().list_boards(), expected_boards, "{name}");
                 assert_eq!(read_items(node).await, expected.items, "{name}");
                 let conflicts = call_api(node, |client| client.list_conflicts(None).unwrap()).await;
                 assert_eq!(conflicts.len(), expected.conflicts.len(), "the conflicts of {name}");
@@ -192,7 +200,8 @@ async fn commits_a_year_later_survive_a_restart_and_spread() {
         let mut expected = released.expected.converged.clone();
         for (name, node) in &released.nodes {
             node.maintain().await.unwrap();
-            for board in node.view().boards().keys() {
+            let view = node.view();
+            for board in view.boards().keys().filter(|board| !view.get_board_info(**board).closed) {
                 let item = format!("{name}-{board}");
                 let create = serde_json::json!([{"op": "create", "board": board, "item": item}]);
                 node.commit(serde_json::from_value(create).unwrap(), None).await.unwrap();
