@@ -1,6 +1,6 @@
 # The audit's campaigns and cases
 
-As of release 0.4.0. [Test tools](../docs/tools.md) has the commands.
+As of release 0.5.0. [Test tools](../docs/tools.md) has the commands.
 
 ## Audit campaigns
 
@@ -19,6 +19,10 @@ stops, pauses, clock jumps and compactions.
 | `disk-full` | Their file systems fill up. It is skipped unless `unshare` can create a mount namespace. |
 | `live-mesh` | Only `--peer` sessions: two camps on fast links, with slow links to the archives. |
 | `live-archive-loss` | The same, and one archive is restored or emptied. |
+| `mixed-releases` | Two tablets and a relay keep the previous release to the end, and meet only upgraded devices. |
+| `lifecycle` | Boards are created, closed and reopened under load, with more deletes and long tasks that share one id. After eight days a new archive meets the tablets before it meets the other archive. |
+| `revocation-and-damage` | A revoked tablet dials each device whose files have just been damaged. |
+| `repeated-requests` | Restored tablets repeat requests that their backup lacks. Each archived one must count once in the end, and no other more than once. |
 | `coalescing` | Four tablets first catch up on about 5,000 transactions of 270 writers, in windows of 30 kB and with edits between them. One resumes a state transfer, one does so while the archive crashes, one crashes itself, and one also meets an author. |
 | `partial-coalescing` | The same for tablets with three of the six boards, so that most tasks pass through boards that they do not store. |
 | `coalesced-steps` | The same with 200 MB of entries, so that one catch-up has several state transfers. |
@@ -38,14 +42,15 @@ Links also stall in one direction, and some relays have a budget of 600 kB.
 | `gateways-tablet-loss`, `gateways-archive-loss` | Three tablets, or the only archive, are restored or emptied. |
 | `gateways-write-off` | An author is emptied and the archive restored. The archive then writes off all that it lists as missing. |
 | `gateways-live` | Only `--peer` and `--metered-peer` sessions, with two archives and no courier. One archive is restored or emptied. |
+| `gateways-mixed-releases` | One gateway, the courier and a tablet of the other camp keep the previous release to the end. |
 | `gateways-small-budget`, `gateways-small-budget-tablet-loss` | Every relay has 250 kB, about five round trips' writes. The archive, or three tablets, are restored or emptied. A delivery may take 16 round trips. |
 | `gateways-backlog` | First 5,400 transactions of 270 writers pass through a gateway, where three tablets catch up in windows. The later joins are on boards with that many writers. |
 
-Of these, the quick mode runs `gateways` and `gateways-archive-loss`. It omits the campaigns with a backlog, and the slowest cases.
+Of these, the quick mode runs `gateways`, `gateways-archive-loss` and `gateways-mixed-releases`. It omits the campaigns with a backlog, and the slowest cases.
 With `--previous-binary`, each campaign first runs on that release. One node after another is then killed while the clients write, and continues on
 `--binary` with the same directory and the same record. Half are killed again around their migration, and the absent tablets are upgraded a week later.
-After a backlog all are upgraded at once. The upgrade cases need that option, and a release with
-another protocol version. `--upgrades only` runs just the campaigns and those cases, and `--upgrades omit` leaves the cases out.
+After a backlog all are upgraded at once. The upgrade cases need that option, and are skipped if they are
+about another release. `--upgrades only` runs just the campaigns and those cases, and `--upgrades omit` leaves the cases out.
 
 Each transaction adds its own bit to a counter on every board that it touches, so each read reveals exactly
 which transactions each board shows.
@@ -54,7 +59,7 @@ which transactions each board shows.
 |---|---|
 | Atomic, causal, joins | Every read shows, on all its boards, what it shows on any, their causal past, and all that the device showed or wrote before. |
 | Saved | The final state has every acknowledged transaction, except those that were unarchived when their author's disk was replaced. No read shows a refused one. |
-| Convergent | All holders end with equal boards. Each task has the board and the field of a write that no other follows. |
+| Convergent | All holders end with equal boards. Each task has the board and the field of a write that no other follows, and a delete that any read showed to have lost does not win. Idle days then change nothing. |
 | Tasks | No read shows a task twice, on a board that it has left, or with a value that an applied write overwrote. None is missing, and none is pending on a device that stores every board. If a board of the conflict is not stored, a losing copy may be listed as pending, and for a task from before 0.4 also beside the winning one. |
 | Round trips | On some days the faults stop while the clients write, and the chains make round trips. After the [stated number](../docs/guarantees.md#conditions), every tablet must show all that the archive did before them. The summary counts how many each delivery took. |
 | Ages | A board has all that an archive showed before its `current_as_of_s`, and at the end that time is of the same day. |
