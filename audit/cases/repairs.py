@@ -56,8 +56,12 @@ class RepairBacklog:
         commit_long_backlog(first, self.other_board)
         first.sync(archive, relay=False)
         self.backup = back_up_node(archive)
+        # An author would take all repairs on its boards in the meeting of its upload.
+        self.courier = fleet.add_node("courier")
+        share_board(self.courier)
         for node in (second, editor):
-            node.sync(archive, relay=False)
+            self.courier.sync(node)
+        self.courier.sync(archive, relay=False)
 
     def hand_over_share(self, custodian: Node) -> None:
         count = self.archive.get_status()["unarchived_count"]
@@ -71,15 +75,14 @@ class RepairBacklog:
         """The reader gets the custodians' shares trimmed and the rest whole, and writes after all of them."""
         for custodian in self.custodians:
             self.hand_over_share(custodian)
-        for _ in range(2):
-            self.reader.sync_directly(self.archive, relay=False)
+        self.reader.sync_directly(self.archive, relay=False)
         wait_until("all repairs are archived", lambda: not self.archive.get_status()["unarchived_count"])
         self.require_repaired(self.reader)
         self.reader.commit(build_create(self.other_board, "after-repairs"))
 
     def refill_archive(self) -> None:
         """The tablets first evict all that they may. Then the archive must serve a new device."""
-        tablets = [self.reader, *reversed(self.authors + self.custodians)]
+        tablets = [self.reader, *reversed(self.authors + self.custodians), self.courier]
         for node in tablets:
             node.compact()
         joiner = self.fleet.add_node("joiner")
