@@ -4,6 +4,7 @@
 """
 
 import signal
+from pathlib import Path
 
 from support.api import find_count
 from support.case import IS_CONTROL, check_condition
@@ -31,7 +32,7 @@ for _ in range(3):
         break
     except ValueError:
         tablet.kill()
-check_condition(tablet.process, "3 starts failed: " + open(tablet.directory + ".log").read().splitlines()[-1])
+check_condition(tablet.process, "3 starts failed: " + Path(tablet.directory + ".log").read_text().splitlines()[-1])
 try:
     tablet.commit_operations(build_draw(board, 1))
 except ApiError as error:

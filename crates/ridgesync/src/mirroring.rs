@@ -77,7 +77,7 @@ pub(crate) fn trim_mirror(store: &DiskStore, view: &View) -> Result<(), StoreErr
         return Ok(());
     }
     // Decoding skips the partial record at the start.
-    let mut bytes = read_mirror(&store.directory_lock().path).unwrap_or_default();
+    let mut bytes = read_mirror(&store.directory_lock().path)?;
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));
     bytes.extend(encode_missing_records(&bytes, store, view)?);
     store.replace_mirror(&bytes)

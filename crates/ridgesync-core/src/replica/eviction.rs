@@ -262,7 +262,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Removes the cached values of each peer whose last meeting is within `times_s`.
-    fn remove_cached_values(&mut self, times_s: impl RangeBounds<u64>) -> Result<(), StoreError> {
+    pub(super) fn remove_cached_values(&mut self, times_s: impl RangeBounds<u64>) -> Result<(), StoreError> {
         let meetings = self.state.meetings.iter().filter(|(_, (met_s, _))| times_s.contains(met_s));
         let mut keys = meetings.flat_map(|(peer, _)| CacheKey::list_peer_keys(*peer));
         keys.try_for_each(|key| self.store.put_value(Table::Baselines, &key.to_bytes(), None))

@@ -6,7 +6,7 @@
 use super::Replica;
 use crate::board_set::{BoardFilter, Scope};
 use crate::state::Event;
-use crate::store::{Store, StoreError, Table};
+use crate::store::{Store, StoreError};
 use crate::{BoardSet, DotSet};
 
 /// One call of [`Replica::drop_entries`] rewrites the blocks of about this many bytes of the log.
@@ -60,7 +60,7 @@ impl<S: Store> Replica<S> {
 
     /// Stages the removal of the peers' baselines and interrupted frames.
     pub fn drop_cached_values(&mut self) -> Result<(), StoreError> {
-        self.run_staged(|replica| replica.store.clear_table(Table::Baselines))
+        self.run_staged(|replica| replica.remove_cached_values(..))
     }
 
     /// Stages the removal of the boards and the snapshots that only other devices need.

@@ -1,11 +1,11 @@
 //! Stores what sessions deliver. Showing it is the job of `advance`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::Replica;
 use crate::state::{Age, Event, JoinRequest};
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardId, Cut, Delivery, Dot, DotSet, Entry, EntryRef, SignedNotice, Stamp, Time};
+use crate::{BoardId, Cut, Delivery, DotSet, Entry, EntryRef, SignedNotice, Stamp, Time};
 
 impl<S: Store> Replica<S> {
     /// Stages `delivery`. Call [`Replica::advance`] afterwards.
@@ -199,21 +199,6 @@ impl<S: Store> Replica<S> {
         let whole: DotSet =
             entries.iter().filter(|entry| entry.as_ref().is_whole()).map(|entry| entry.dot).collect();
         if whole.is_empty() { Ok(()) } else { self.record(Event::Stored(whole)) }
-    }
-
-    fn recover_entries(&mut self, entries: Vec<Entry>) -> Result<(), StoreError> {
-        let state = &self.state;
-        let known = state.visible.union(&state.whole).union(&state.archived);
-        let own = entries
-            .iter()
-            .filter(|entry| entry.dot.writer.device() == state.device && !known.contains(entry.dot));
-        let commit_order: BTreeSet<(Stamp, Dot)> = own.map(|entry| (entry.stamp, entry.dot)).collect();
-        self.store_entries(entries)?;
-        if commit_order.is_empty() {
-            Ok(())
-        } else {
-            self.record(Event::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))
-        }
     }
 
     fn learn_archived(&mut self, cut: &DotSet) -> Result<(), StoreError> {

@@ -58,17 +58,6 @@ impl<S: Store> Replica<S> {
         Ok(board)
     }
 
-    /// Shows `boards` as empty, so that salvaged entries can rebuild them. The visible cut must be empty.
-    pub fn restore_boards(&mut self, boards: &[BoardId]) -> Result<(), ReplicaError> {
-        if !self.state.visible.is_empty() {
-            return Err(ReplicaError::InvalidRequest(
-                "boards can be restored only on an empty replica".to_owned(),
-            ));
-        }
-        Ok(self
-            .run_staged(|replica| replica.record(Event::BoardsCreated(boards.iter().copied().collect())))?)
-    }
-
     /// Starts joining the boards `join`, and hides the boards `leave` at once.
     pub fn change_replica_set(&mut self, join: &[BoardId], leave: &[BoardId]) -> Result<(), ReplicaError> {
         let (join, leave): (BoardSet, BoardSet) =

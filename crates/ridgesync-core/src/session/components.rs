@@ -38,6 +38,8 @@ pub(super) struct Components {
     pub reports: ReportExchange,
     reassembly: Reassembly,
     retired_set_count: usize,
+    /// See [`Session::serve_only`](super::Session::serve_only).
+    pub is_serving_only: bool,
     /// What the peer and the replica have been told.
     is_unsubscribed: bool,
     has_sent_synced: bool,
@@ -61,6 +63,7 @@ impl Components {
             reports: ReportExchange::default(),
             reassembly,
             retired_set_count: 0,
+            is_serving_only: false,
             is_unsubscribed: false,
             has_sent_synced: false,
             download: None,
@@ -240,7 +243,7 @@ impl Components {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
         if self.opening.has_sets {
-            if may_fetch && self.unsent_requests.is_none() {
+            if may_fetch && !self.is_serving_only && self.unsent_requests.is_none() {
                 let requests = self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel);
                 self.unsent_requests = Some((inputs.view.clone(), requests.into()));
             }
@@ -251,7 +254,11 @@ impl Components {
             self.poll_responses(inputs)?;
             self.reports.poll_reports(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
         }
-        self.report_progress(inputs);
+        match (self.is_serving_only, self.peer.is_synced) {
+            (false, _) => self.report_progress(inputs),
+            (true, false) => {}
+            (true, true) => return Err(StoreError::Full.into()),
+        }
         Ok(())
     }
 

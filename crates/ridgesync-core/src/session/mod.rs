@@ -52,7 +52,7 @@ const MAX_BATCH_LENGTH: u64 = 32 << 10;
 /// After every [`Session::receive`] or [`Session::poll_transmit`], failed ones included, the host ingests
 /// [`Session::take_deliveries`], advances and flushes the replica, and only then polls the session again.
 /// It need not wait for deliveries that are all [`Delivery::is_advisory`].
-/// It may call `receive` meanwhile, and must drop the session if an ingest fails.
+/// It may call `receive` meanwhile, and must drop the session or call [`Session::serve_only`] if an ingest fails.
 /// It polls until `None`, and again when bytes arrive, the view or [`Hub::version`] changes, or
 /// [`Session::next_deadline_ms`] passes. [`crate::local`] is the smallest such host.
 pub struct Session {
@@ -108,6 +108,14 @@ impl Session {
     pub fn set_relay(&mut self, relay: bool) {
         self.components.peer.news_count += u64::from(relay && !self.config.relay);
         self.config.relay = relay;
+    }
+
+    /// Continues after an ingest that failed on a full disk, so that this device's entries still leave it. The session asks
+    /// for nothing more, delivers only damage, and fails with [`StoreError::Full`] once the peer has all that it asked for.
+    pub fn serve_only(&mut self) {
+        let components = &mut self.components;
+        (components.is_serving_only, components.reports.is_discarding) = (true, true);
+        components.channel.progress.is_complete = false;
     }
 
     /// Tells the session that the host has computed, written or queued for it for `working_ms` since the last such call,
@@ -234,7 +242,10 @@ impl Session {
 
     /// What the replica must ingest, in order, before the next poll.
     pub fn take_deliveries(&mut self) -> Vec<Delivery> {
-        std::mem::take(&mut self.components.channel.deliveries)
+        let mut deliveries = std::mem::take(&mut self.components.channel.deliveries);
+        deliveries
+            .retain(|delivery| !self.components.is_serving_only || matches!(delivery, Delivery::Damaged(_)));
+        deliveries
     }
 
     /// The monotonic time of the next poll, unless something else causes one earlier.

@@ -141,6 +141,14 @@ impl State {
             | RefillRequested(..)
             | JoinRequested { .. } => self.volatile.update_count += 1,
             CutLearned(_) => self.volatile.step_count += 1,
+            BoardsRestored(ref boards) => self.added.restored_boards = boards.clone(),
+            Committed(_) => self.added.restored_boards = BoardSet::default(),
+            Met { .. }
+                if !(self.added.restored_boards.is_empty() || self.archived.is_empty())
+                    && self.archived.is_subset(&self.visible) =>
+            {
+                self.added.restored_boards = BoardSet::default()
+            }
             _ => {}
         }
         match event {
@@ -307,7 +315,7 @@ impl State {
     }
 
     /// Removes from `unforwarded` the entries up to `dot`.
-    pub(super) fn mark_forwarded(&mut self, dot: Dot) {
+    fn mark_forwarded(&mut self, dot: Dot) {
         let is_reached = |range: &DotRange| range.writer == dot.writer && range.first <= dot.sequence;
         let Some(index) = self.unforwarded.iter().position(is_reached) else { return };
         self.unforwarded[index].first = dot.sequence + 1;

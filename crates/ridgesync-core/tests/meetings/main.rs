@@ -14,6 +14,7 @@ mod malformed;
 mod names;
 mod random_chains;
 mod rebases;
+mod recoveries;
 mod refills;
 mod relaying;
 mod repairs;

@@ -12,7 +12,8 @@ use crate::fleet::Fleet;
 
 fn copy_entries(fleet: &Fleet, device: usize) -> Vec<Entry> {
     let (replica, mut entries) = (&fleet.replicas[device], Vec::new());
-    let mut copy_entry = |entry: ridgesync_core::EntryRef<'_>| entries.extend(entry.is_whole().then(|| entry.to_entry()));
+    let mut copy_entry =
+        |entry: ridgesync_core::EntryRef<'_>| entries.extend(entry.is_whole().then(|| entry.to_entry()));
     replica.store().scan_dots(replica.view().visible_cut(), &mut copy_entry).unwrap();
     entries
 }
@@ -55,8 +56,9 @@ fn a_recovery_keeps_revocations_and_counts_a_reissue_once() {
 fn a_reissue_without_its_write_off_is_not_recovered() {
     let mut fleet = Fleet::new(&["X"]);
     let (earlier_store, dot) = (fleet.replicas[0].store().clone(), fleet.add(0, "X"));
+    let mut entries = copy_entries(&fleet, 0);
     submit_notice(&mut fleet, 0, Notice::WriteOff { range: dot.into() });
-    let entries = copy_entries(&fleet, 0);
+    entries.extend(copy_entries(&fleet, 0).into_iter().filter(|entry| entry.dot != dot));
     fleet.replicas[0] = fleet.open_replica(0, false, earlier_store);
     apply_deliveries(&mut fleet.replicas[0], vec![Delivery::Recovered(entries)], fleet.now).unwrap();
     assert_eq!(fleet.get_count(0, 'X'), Some(1));
@@ -69,7 +71,8 @@ fn a_board_that_was_created_and_left_in_lost_commits_can_be_joined() {
         let store = if is_store_lost { MemoryStore::new() } else { fleet.replicas[0].store().clone() };
         let board = fleet.replicas[0].create_board("Y").unwrap();
         fleet.boards.insert('Y', board);
-        fleet.commit(0, json!([{"op": "create", "board": board, "item": "supply", "counters": {"count": 7}}]));
+        fleet
+            .commit(0, json!([{"op": "create", "board": board, "item": "supply", "counters": {"count": 7}}]));
         fleet.change_replica_set(0, "", "Y");
         recover_tablet(&mut fleet, 0, store);
         assert_eq!(fleet.replicas[0].view().get_board_info(board).state, BoardStatus::Absent);
@@ -122,6 +125,26 @@ fn a_rebuilt_tablet_still_keeps_the_second_copy_of_an_archives_entry() {
     fleet.meet_all();
     fleet.compact(tablet);
     assert!(copy_entries(&fleet, tablet).iter().any(|entry| entry.dot == dot));
+}
+
+#[test]
+fn a_restored_board_yields_to_a_join_unless_it_has_been_written() {
+    for is_written in [false, true] {
+        let (mut fleet, [holder, tablet]) = (Fleet::new(&["X", "X", "XY", "*"]), [1, 2]);
+        [holder, tablet].into_iter().for_each(|device| fleet.compact(device));
+        recover_tablet(&mut fleet, tablet, MemoryStore::new());
+        if is_written {
+            fleet.add(tablet, "Y");
+        }
+        (0..2).for_each(|_| _ = fleet.run_meeting(tablet, holder, true));
+        let expected = if is_written { [None, Some(1)] } else { [Some(0), None] };
+        assert_eq!(['X', 'Y'].map(|board| fleet.get_count(tablet, board)), expected);
+        fleet.meet_all();
+        assert_eq!(
+            ['X', 'Y'].map(|board| fleet.get_count(tablet, board)),
+            [Some(0), Some(is_written.into())]
+        );
+    }
 }
 
 /// Replaces the store of `device` by an empty one, as a running node does whose whole log is damaged.

@@ -2,8 +2,10 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use ridgesync_core::store::StoreError;
 use ridgesync_core::{Delivery, Download, PendingWork, Progress, SessionError, Work};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -14,7 +16,7 @@ use super::work_queue::Permit;
 use super::{SessionHandle, SessionHost};
 use crate::changes::PublishedState;
 use crate::net::{Connection, close_stream};
-use crate::{SessionKind, SyncOptions};
+use crate::{Error, SessionKind, SyncOptions};
 
 /// How long a complete meeting may take to write its last frames.
 const COMPLETION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -205,11 +207,22 @@ impl<'a> Driver<'a> {
     /// all the bytes, since the session is not polled in between.
     async fn call_and_ingest(&mut self, engine: Engine) -> Result<(Engine, CallOutcome, bool), String> {
         let (host, generation) = (self.host, self.generation);
+        let is_disk_full = AtomicBool::new(false);
         let ingest = async |outcome: &mut CallOutcome| {
             let deliveries = std::mem::take(&mut outcome.deliveries);
+            // They rely on the deliveries that were not stored.
+            if is_disk_full.load(Ordering::Relaxed) {
+                return Ok(());
+            }
+            let can_serve = !host.writer.publisher.get_state().view.is_archive()
+                && !deliveries.iter().any(|delivery| matches!(delivery, Delivery::Damaged(_)));
             // An upload starts with a cached value, and must go on although the disk is full.
             let is_optional = deliveries.iter().all(|delivery| matches!(delivery, Delivery::Cache(..)));
             match host.writer.ingest(deliveries, Some(generation)).await {
+                Err(Error::Store(StoreError::Full)) if !is_optional && can_serve => {
+                    is_disk_full.store(true, Ordering::Relaxed);
+                    Ok(())
+                }
                 Err(error) if !is_optional => Err(error.to_string()),
                 _ => Ok(()),
             }
@@ -246,6 +259,10 @@ impl<'a> Driver<'a> {
             }
         }
         drop(upload_permit);
+        if is_disk_full.into_inner() {
+            engine.serve_only();
+            outcome.progress.is_complete = false;
+        }
         Ok((engine, outcome, has_delivered))
     }
 

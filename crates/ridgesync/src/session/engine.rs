@@ -81,6 +81,11 @@ impl Engine {
         self.work_start += duration;
     }
 
+    /// See [`Session::serve_only`].
+    pub(super) fn serve_only(&mut self) {
+        self.session.iter_mut().for_each(Session::serve_only);
+    }
+
     /// See [`Session::postpone_input`].
     pub(super) fn postpone_input(&mut self, bytes: &[u8]) -> bool {
         self.session.as_mut().is_some_and(|session| session.postpone_input(bytes, self.host.clock.now()))

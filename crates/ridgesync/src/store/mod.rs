@@ -187,6 +187,7 @@ impl DiskStore {
 
     /// Until [`DiskStore::end_recovery`], commits leave the mirror unchanged, and a restart finds lost commits.
     pub(crate) fn begin_recovery(&self) -> Result<(), StoreError> {
+        self.reader.randomize_removal_count();
         Ok(self.writer.borrow_mut().begin_recovery()?)
     }
 

@@ -56,6 +56,11 @@ impl DiskReader {
         self.0.removal_count.fetch_add(1, Ordering::SeqCst);
     }
 
+    /// Makes the count differ from every count of the store that this one replaces, which invalidates caches of its log.
+    pub(super) fn randomize_removal_count(&self) {
+        self.0.removal_count.store(rand::random::<u64>() >> 1, Ordering::SeqCst);
+    }
+
     pub(super) fn close(&self) {
         *self.0.pool.write() = None;
     }

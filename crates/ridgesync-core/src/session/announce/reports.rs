@@ -39,6 +39,8 @@ const MAX_TEXT_LENGTH: usize = 256;
 pub struct ReportExchange {
     /// Without a name, this device sends no report of its own.
     pub device_name: Option<Arc<str>>,
+    /// Whether received reports are not stored. They are confirmed as lacking their profiles, so the peer keeps them.
+    pub is_discarding: bool,
     checked_view: Option<ViewId>,
     next_round_ms: u64,
     /// The last report of each device that has been sent.
@@ -71,10 +73,11 @@ impl ReportExchange {
         let Inputs { state, config, now, .. } = *inputs;
         if !self.received.is_empty() {
             let lacks_profile = |(device, hash): &(DeviceId, u32)| {
-                state
-                    .reports
-                    .get(device)
-                    .is_some_and(|stored| stored.report.profile_hash == *hash && !stored.has_profile())
+                self.is_discarding
+                    || state
+                        .reports
+                        .get(device)
+                        .is_some_and(|stored| stored.report.profile_hash == *hash && !stored.has_profile())
             };
             let (count, received) = (self.received.len() as u32, self.received.drain(..));
             let without_profile = received.filter(lacks_profile).map(|(device, _)| device).collect();

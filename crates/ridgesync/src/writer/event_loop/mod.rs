@@ -123,6 +123,10 @@ impl EventLoop {
                 self.handle_failure(&error)?;
             }
         }
+        if let Err(error) = self.check_database_file() {
+            self.replica().roll_back();
+            self.handle_failure(&error)?;
+        }
         // The save point only shortens the next start, so its failure is not the shutdown's.
         if let Err(error) =
             self.replica().save().and_then(|()| self.flush()).and_then(|()| self.save_peer_names())
@@ -311,11 +315,13 @@ impl EventLoop {
         self.store().restore_reserve();
         self.store().reader().release_memory();
         self.check_database_file()?;
+        let view = self.replica().view();
+        if let Err(error) = trim_mirror(self.store(), &view) {
+            tracing::warn!(%error, "cannot trim the mirror");
+        }
         self.complete_mirror()?;
         if !self.store().is_full() {
             self.save_peer_names()?;
-            let view = self.replica().view();
-            trim_mirror(self.store(), &view)?;
             self.needs_merge = self.store().get_replay_length() > IDLE_REPLAY_LENGTH;
         }
         self.needs_advance = true;
