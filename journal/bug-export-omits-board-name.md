@@ -6,7 +6,7 @@
 
 **Cause.** Names were read before the snapshot.
 
-**Fix.** `POST /v1/read` with `include_names` gives them from the same view.
+**Fix.** `POST /v1/read` with `include_properties` gives them from the same view.
 
 **Test.** `export_omits_board_name`.
 

@@ -54,11 +54,9 @@ impl Directory {
         Self { boards, ids_by_key }
     }
 
-    /// The same directory, in which the boards of `names` have those names.
-    pub fn replace_names(self, names: Vec<(BoardId, Option<String>)>) -> Self {
-        let renamed =
-            Vec::from_iter(names.into_iter().map(|(id, name)| BoardInfo { name, ..self.get_summary(id) }));
-        Self::new(self.boards.into_values().chain(renamed).collect())
+    /// The same directory, with `boards` in place of those that have their ids.
+    pub fn replace_boards(self, boards: Vec<BoardInfo>) -> Self {
+        Self::new(self.boards.into_values().chain(boards).collect())
     }
 
     pub fn get_board(&self, id: BoardId) -> Option<&BoardInfo> {

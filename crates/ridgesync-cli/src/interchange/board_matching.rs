@@ -107,6 +107,7 @@ fn merge_spellings(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result
                 first.line
             );
         }
+        first.is_closed |= board.is_closed;
         first.items.append(&mut board.items);
     }
     Ok(targets)

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use ridgesync::core::BoardId;
 use ridgesync::http::client::Client;
-use ridgesync::http::types::{BoardContent, Item, PendingTask, ReadRequest};
+use ridgesync::http::types::{BoardContent, BoardInfo, Item, PendingTask, ReadRequest};
 use ridgesync::text::{Accents, fold_text};
 use serde_json::json;
 use serde_json::value::RawValue;
@@ -40,7 +40,7 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
         .collect::<Result<Vec<_>>>()?;
     let request = ReadRequest {
         boards: Some(ids).filter(|ids| !ids.is_empty()),
-        include_names: true,
+        include_properties: true,
         ..ReadRequest::default()
     };
     if let missing_count @ 1.. = count_missing_transactions(client)? {
@@ -49,11 +49,11 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
     }
     let json = client.read_json(&request)?;
     let mut boards = Vec::from_iter(serde_json::from_slice::<UnparsedResponse>(&json)?.boards);
-    let mut names = Vec::new();
+    let mut properties = Vec::new();
     for &(id, json) in &boards {
-        let BoardHeader { name, pending } = serde_json::from_str(json.get())?;
+        let BoardHeader { name, closed, pending } = serde_json::from_str(json.get())?;
         let board = name.clone().unwrap_or_else(|| id.to_string());
-        names.push((id, name));
+        properties.push(BoardInfo { name, closed, ..directory.get_summary(id) });
         for (item, PendingTask { missing_fields: missing, .. }) in pending {
             let consequence = match missing.is_empty() {
                 true => "may be on another board".to_owned(),
@@ -62,7 +62,7 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
             print_warning(&format!("task {item:?} on {board:?} is pending, and {consequence}"));
         }
     }
-    let directory = directory.replace_names(names);
+    let directory = directory.replace_boards(properties);
     boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
     let snapshot = Snapshot { boards, directory: &directory, board_counts: count_boards_by_name(&directory) };
 
@@ -90,6 +90,8 @@ struct UnparsedResponse<'a> {
 struct BoardHeader {
     name: Option<String>,
     #[serde(default)]
+    closed: bool,
+    #[serde(default)]
     pending: BTreeMap<String, PendingTask>,
 }
 
@@ -110,17 +112,19 @@ impl Snapshot<'_> {
         }
     }
 
-    /// A board's id is included only where its name does not suffice.
+    /// A board's id is included only where its name does not suffice, or where it is closed: an import must not close
+    /// that same board again after a reopening.
     fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
         let BoardContent { mut items, pending, .. } = serde_json::from_str(json.get())?;
         items.extend(
             pending.into_iter().map(|(id, task)| (id, Item { fields: task.fields, ..Item::default() })),
         );
-        let name = self.directory.get_summary(id).name;
+        let BoardInfo { name, closed: board_closed, .. } = self.directory.get_summary(id);
         let is_name_unique =
             name.as_ref().is_some_and(|name| self.board_counts[&fold_text(name, Accents::Ignore)] == 1);
-        let board_id = (!is_name_unique || items.is_empty()).then(|| id.to_string());
-        let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
+        let board_id = (!is_name_unique || items.is_empty() || board_closed).then(|| id.to_string());
+        let create_row =
+            || Row { board: name.clone(), board_id: board_id.clone(), board_closed, ..Row::default() };
         if items.is_empty() {
             return Ok(vec![create_row()]);
         }

@@ -9,9 +9,10 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use rayon::prelude::*;
-use ridgesync::core::BoardId;
 use ridgesync::core::items::limits;
+use ridgesync::core::{BoardId, RequestOutcome};
 use ridgesync::http::client::Client;
+use ridgesync::http::types::UpdateBoardRequest;
 use ridgesync::text::{Accents, fold_text};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -186,6 +187,12 @@ fn write_boards(
                 progress.inc(items.len() as u64);
                 Ok(())
             })?;
+            if board.is_closed && board.id != Some(id) && is_imported_board(&name, id, client)? {
+                // With the request id, a board that is reopened afterwards stays open.
+                let request_id = Some(format!("import-close-{id}"));
+                client
+                    .update_board(id, &UpdateBoardRequest { name: None, closed: Some(true), request_id })?;
+            }
         }
         Ok(())
     })
@@ -201,12 +208,27 @@ fn create_board(
 ) -> Result<BoardId> {
     loop {
         *request_count += 1;
-        let request_id = format!("import-board-{:032x}-{request_count}", xxh3_128(name.as_bytes()));
-        let id = client.create_board_once(name, Some(&request_id))?;
+        let id = client.create_board_once(name, Some(&format_request_id(name, *request_count)))?;
         if directory.get_board(id).is_none() {
             return Ok(id);
         }
     }
+}
+
+/// Whether this import or an earlier one on this device has created the board `id`.
+fn is_imported_board(name: &str, id: BoardId, client: &Client) -> Result<bool> {
+    let outcomes =
+        (1..).map_while(|number| client.find_request(&format_request_id(name, number)).transpose());
+    for outcome in outcomes {
+        if outcome? == (RequestOutcome::BoardCreated { id }) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn format_request_id(board_name: &str, number: usize) -> String {
+    format!("import-board-{:032x}-{number}", xxh3_128(board_name.as_bytes()))
 }
 
 fn split_transactions(mut items: &[FileItem]) -> Vec<&[FileItem]> {

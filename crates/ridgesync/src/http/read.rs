@@ -12,7 +12,7 @@ use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures_util::{StreamExt, stream};
 use ridgesync_core::items::BoardState;
-use ridgesync_core::{BoardId, View};
+use ridgesync_core::{BoardId, BoardInfo, View};
 
 use super::blocking::run_blocking;
 use super::cut_json::write_cut;
@@ -99,11 +99,8 @@ impl SnapshotWriter {
                     write_json(&mut output, &pending);
                 }
             }
-            if let Some(name) =
-                self.request.include_names.then(|| self.view.get_board_info(*board).name).flatten()
-            {
-                write_key(&mut output, b"name");
-                write_json(&mut output, &name);
+            if self.request.include_properties {
+                write_properties(&mut output, self.view.get_board_info(*board));
             }
             if self.request.include_departures {
                 write_departures(&mut output, *board, state);
@@ -138,6 +135,18 @@ fn write_items(output: &mut Vec<u8>, state: &BoardState, start: &str) -> Option<
         write_item(output, slot);
     }
     None
+}
+
+/// Appends `name` if it has arrived, and `closed` if it is true.
+fn write_properties(output: &mut Vec<u8>, board: BoardInfo) {
+    if let Some(name) = board.name {
+        write_key(output, b"name");
+        write_json(output, &name);
+    }
+    if board.closed {
+        write_key(output, b"closed");
+        write_json(output, &true);
+    }
 }
 
 /// Appends `"departures":{..}`, unless no task has left `board`.

@@ -176,9 +176,9 @@ pub struct ReadRequest {
     /// Adds `departures` to each board.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub include_departures: bool,
-    /// Adds `name` to each board.
+    /// Adds `name` and `closed` to each board.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub include_names: bool,
+    pub include_properties: bool,
     /// Returns each board's `hash` instead of its `items`.
     pub hashes_only: bool,
 }
@@ -213,9 +213,12 @@ pub struct BoardContent {
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     #[schema(value_type = BTreeMap<String, String>)]
     pub departures: BTreeMap<String, BoardId>,
-    /// With `include_names`: the board's name in this snapshot. Absent until it has arrived.
+    /// With `include_properties`: the board's name in this snapshot. Absent until it has arrived.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub name: Option<String>,
+    /// With `include_properties`: whether the board is closed. Absent if it is open.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub closed: bool,
     /// With `hashes_only`: 16 hexadecimal digits that depend only on the items.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hash: Option<String>,

@@ -7,7 +7,7 @@ use indicatif::ProgressBar;
 use ridgesync::core::items::Value;
 use ridgesync::text::fold_name;
 
-use super::cell::parse_cell;
+use super::cell::{parse_boolean, parse_cell};
 use super::column::Column;
 use super::date::DateOrder;
 use super::header::{ColumnType, parse_header};
@@ -301,6 +301,11 @@ impl Table<'_> {
             match column.declared_type {
                 ColumnType::Board => row.board = Some(text.to_owned()),
                 ColumnType::BoardId => row.board_id = Some(text.to_owned()),
+                ColumnType::BoardClosed => {
+                    row.board_closed = parse_boolean(text).with_context(|| {
+                        format!("board_closed is {:?}. Write true or false", shorten_value(text))
+                    })?;
+                }
                 ColumnType::Item if is_plain_rounded_id => bail!(
                     "item {:?} is an id that a spreadsheet has rounded. Format the column as text and enter the \
                      digits again",

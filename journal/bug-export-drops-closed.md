@@ -1,0 +1,13 @@
+# The import of an export gave a closed board as open
+
+**Found by** an independent model tester of field use.
+
+**How it showed.** The imported board accepted edits.
+
+**Cause.** Neither format had that property.
+
+**Fix.** The rows of a closed board have `board_closed`. An import closes a board once, and only if an import on this device has created it.
+
+**Test.** `a_closed_board_is_imported_closed_and_stays_open_once_reopened`.
+
+**Cost.** Release 0.4.0 refuses such a JSON Lines file, and reads the CSV column as a field.
