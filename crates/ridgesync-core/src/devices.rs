@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::arrivals::{find_arrival, load_row};
 use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
-use crate::state::{Age, Profile, Report, derive_reissued_dot};
+use crate::state::{Age, Profile, Report};
 use crate::store::{StoreError, StoreReader};
 use crate::{BoardId, BoardSet, Delivery, DeviceId, Dot, View};
 
@@ -113,9 +113,10 @@ impl View {
         board: Option<BoardId>,
     ) -> Result<Option<Holders>, StoreError> {
         if self.0.applied_write_offs.contains(transaction)
-            && self.0.visible.contains(derive_reissued_dot(transaction))
+            && let reissue = self.0.compute_reissued_dots().get_dot(transaction)
+            && self.0.visible.contains(reissue)
         {
-            return self.list_board_holders(store, derive_reissued_dot(transaction), board);
+            return self.list_board_holders(store, reissue, board);
         }
         let is_selected = |other: &BoardId| board.is_none_or(|board| board == *other);
         let (state, mut touched) = (&self.0, None::<BoardSet>);

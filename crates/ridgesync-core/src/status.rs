@@ -149,7 +149,10 @@ impl View {
                 format!("this archive has {dot}")
             }
             Some(dot) => format!("this archive has no evidence that {dot} exists"),
-            None => return Ok(()),
+            None => match state.find_reissue_collision(&DotSet::from_iter([range])) {
+                Some(dot) => format!("{dot} would be issued again under the same id as an earlier write-off"),
+                None => return Ok(()),
+            },
         };
         Err(ReplicaError::InvalidRequest(format!("cannot write off {first} to {last}: {problem}")))
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::items::{BoardMap, BoardState};
-use crate::state::{KnownCut, State, derive_reissued_dot};
+use crate::state::{KnownCut, State};
 use crate::{BoardId, Cursor, Delivery, DeviceId, Dot, DotSet, Notice, ReplicaError, SignedNotice};
 
 /// An immutable state that has been synced to disk. Cloning is O(1).
@@ -156,7 +156,7 @@ impl View {
     pub fn get_transaction_state(&self, dot: Dot) -> Option<TransactionState> {
         let state = &self.0;
         if state.applied_write_offs.contains(dot) {
-            return self.get_transaction_state(derive_reissued_dot(dot));
+            return self.get_transaction_state(self.0.compute_reissued_dots().get_dot(dot));
         }
         (dot.writer.device() == state.device && (state.visible.contains(dot) || state.whole.contains(dot)))
             .then(|| {

@@ -168,6 +168,14 @@ impl<'a> SlotData<'a> {
             self.merge_locations(&[Location { is_superseded: true, ..key }]);
         }
         self.settle_locations(board, settled.into_iter());
+        // A winning delete settles no key, but its repair too knows better which moves only led on to it.
+        if locations.iter().map(Location::rank).max().is_some_and(|(_, winner)| winner.is_none()) {
+            for key in locations.iter().filter(|key| !key.is_superseded && key.is_open_elsewhere(board)) {
+                if let Some(index) = find_key(&self.locations, key) {
+                    self.locations[index].is_superseded = false;
+                }
+            }
+        }
         has_changed
     }
 

@@ -1,7 +1,7 @@
 //! Brings back from an archive's log what no slot has any more: a value that an expiry or a write-off has removed, and a
 //! move that release 0.4 has overruled with an expired delete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::expiry::FINAL_DELETE_FIELD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
@@ -47,23 +47,38 @@ struct Version<'a> {
     is_original: bool,
 }
 
-/// Whether `slot` on `board` of an archive lacks a value, has merged two tasks, or may have lost its task to an expired delete.
+/// Whether `slot` on `board` of an archive lacks a value, has merged two tasks, or may have lost its task or an edit to an
+/// expiry of release 0.4. The tombstones of such an expiry, and the values that replace them, beat edits that arrive late.
 pub fn needs_restoration(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
-    slot.is_pending()
-        || (slot.may_have_conflict() && slot.parse().has_merged_items())
-        || find_overruled_move(boards, board, slot).is_some()
+    if matches!(slot.key().birth, Birth::Supply { .. }) {
+        return false;
+    }
+    let data = slot.parse();
+    match data.location().map(|winner| winner.board) {
+        Some(Some(_)) => {
+            slot.is_pending()
+                || data.has_merged_items()
+                || data.content.get_stamp(FINAL_DELETE_FIELD).is_some()
+        }
+        Some(None) => find_overruled_move(boards, board, slot).is_some(),
+        None => false,
+    }
+}
+
+/// The board that has the task of the slot of `key` on `board`, and its slot there.
+fn find_copy<'a>(boards: &'a BoardMap, board: BoardId, key: ItemKey<'a>) -> Option<(BoardId, SlotData<'a>)> {
+    let scope = RepairScope::new(boards, key.birth.board().into_iter().chain([board]), key);
+    scope.slots().iter().find(|(board, slot)| slot.is_located(*board)).cloned()
 }
 
 /// The board that shows the task of `logged`, if it has a substitute for a value of `logged`.
 pub(crate) fn find_substituted_copy(boards: &BoardMap, logged: &LoggedOperation<'_>) -> Option<BoardId> {
-    let key = logged.operation.key();
-    let scope = RepairScope::new(boards, key.birth.board().into_iter().chain([logged.board]), key);
-    let (board, slot) = scope.slots().iter().find(|(board, slot)| slot.is_located(*board))?;
+    let (board, slot) = find_copy(boards, logged.board, logged.operation.key())?;
     let is_substituted = |Version { field, .. }: Version<'_>| {
-        let own = slot.content.get_register(*board, field.name);
+        let own = slot.content.get_register(board, field.name);
         own.is_some_and(|own| own.stamp == field.stamp && own.value != Some(field.value))
     };
-    list_versions(logged).any(is_substituted).then_some(*board)
+    list_versions(logged).any(is_substituted).then_some(board)
 }
 
 /// Restores the slot of `key` on `board`. `boards` must be all boards, and `log` the operations on `key` that they have
@@ -77,8 +92,7 @@ pub fn build_restoration(
     let Some(slot) = boards.get(&board).and_then(|state| state.get_slot_by_key(key)) else {
         return Restoration::default();
     };
-    if slot.is_located() {
-        let data = slot.parse();
+    if let Some((board, data)) = find_copy(boards, board, key) {
         let separation =
             data.has_merged_items().then(|| build_separation((board, &boards[&board]), &data, log));
         return match separation.flatten() {
@@ -212,6 +226,14 @@ fn collect_versions<'a>(
     for version in log.iter().filter(is_own).flat_map(list_versions) {
         if version.is_original || version.field.value != ValueRef::Null || is_inherited(version.field) {
             versions.entry(version.field.name).or_default().push(version);
+        }
+    }
+    // Then a value without an original has replaced a tombstone of release 0.4, and has its stamp.
+    if slot.content.find_final_delete().is_some() && slot.birth.generation() < FIRST_SUCCESSOR_GENERATION {
+        for versions in versions.values_mut() {
+            let originals = versions.iter().filter(|version| version.is_original);
+            let stamps: BTreeSet<Stamp> = originals.map(|version| version.field.stamp).collect();
+            versions.retain(|version| stamps.contains(&version.field.stamp));
         }
     }
     versions

@@ -8,7 +8,6 @@ use crate::items::{
     Birth, BoardMap, ItemKey, LoggedOperation, add_wall_time, build_orphan_repair, build_restoration,
     find_substituted_copy, is_orphan, needs_restoration, parse_slice, visit_changed_slots,
 };
-use crate::state::derive_reissued_dot;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time};
 
@@ -160,7 +159,7 @@ impl<S: Store> Replica<S> {
         if progress.write_offs != state.applied_write_offs {
             *progress = RestorationProgress {
                 write_offs: state.applied_write_offs.clone(),
-                unexamined_reissues: state.applied_write_offs.iter().map(derive_reissued_dot).collect(),
+                unexamined_reissues: state.compute_reissued_dots().map_dots(&state.applied_write_offs),
                 ..RestorationProgress::default()
             };
         }

@@ -1,7 +1,9 @@
 //! What a write-off does to the log. `state::write_offs` explains the rule.
 
+use std::cell::LazyCell;
+
 use super::{Frontier, Replica};
-use crate::state::{Event, create_placeholder, derive_reissued_dot, reissue_entry};
+use crate::state::{Event, create_placeholder};
 use crate::store::{Store, StoreError};
 use crate::{DotRange, DotSet, Entry};
 
@@ -14,8 +16,11 @@ impl<S: Store> Replica<S> {
         if dots.is_empty() {
             return self.complete_write_offs();
         }
+        let reissued_dots = state.compute_reissued_dots();
         let (mut entries, mut reissued, mut empty) = (Vec::new(), Vec::new(), Vec::new());
-        self.store.scan_dots(&dots.intersection(&state.whole), &mut |entry| match reissue_entry(entry) {
+        self.store.scan_dots(&dots.intersection(&state.whole), &mut |entry| match reissued_dots
+            .reissue_entry(entry)
+        {
             Some(reissue) => {
                 entries.push(reissue);
                 reissued.push(entry.dot);
@@ -31,9 +36,10 @@ impl<S: Store> Replica<S> {
         }
         let state = &mut self.state;
         let known = state.whole.union(&state.archived);
-        let own =
-            state.select_own_dots(&reissued.iter().map(derive_reissued_dot).collect()).difference(&known);
+        let own = state.select_own_dots(&reissued_dots.map_dots(&reissued)).difference(&known);
         state.unforwarded.splice(..0, own.iter().map(DotRange::from));
+        state.pinned_dots =
+            state.pinned_dots.union(&reissued_dots.map_dots(&reissued.intersection(&state.pinned_dots)));
         entries.extend(dots.iter().map(create_placeholder));
         self.remove_entries(&dots)?;
         self.store_entries(entries)?;
@@ -42,7 +48,7 @@ impl<S: Store> Replica<S> {
     }
 
     /// Reacts to reissues of unverified write-offs, stores evicted placeholders again, and rebuilds the boards of an
-    /// archive, which takes no snapshots.
+    /// archive, which takes no snapshots, or of a tablet in a fleet without one, where no peer may have them.
     fn complete_write_offs(&mut self) -> Result<bool, StoreError> {
         let state = &self.state;
         let evicted = state.applied_write_offs.difference(&state.whole);
@@ -54,7 +60,10 @@ impl<S: Store> Replica<S> {
             self.write_save_point()?;
         } else if !evicted.is_empty() {
             self.store_entries(evicted.iter().map(create_placeholder).collect())?;
-        } else if state.is_archive && state.shows_written_off() && state.visible.is_subset(&state.whole) {
+        } else if (state.is_archive || state.archived.is_empty())
+            && state.shows_written_off()
+            && state.visible.is_subset(&state.whole)
+        {
             self.record(Event::BoardsRebuilt)?;
         } else {
             return Ok(false);
@@ -65,12 +74,13 @@ impl<S: Store> Replica<S> {
     /// Replaces each of `entries` that is written off by its placeholder, and adds its reissue.
     pub(super) fn replace_written_off(&self, entries: &mut Vec<Entry>) {
         let write_offs = &self.state.applied_write_offs;
+        let reissued_dots = LazyCell::new(|| self.state.compute_reissued_dots());
         let mut index = 0;
         // A reissue can be written off in turn.
         while let Some(entry) = entries.get_mut(index).filter(|_| !write_offs.is_empty()) {
             if write_offs.contains(entry.dot) {
                 let original = std::mem::replace(entry, create_placeholder(entry.dot));
-                entries.extend(reissue_entry(original.as_ref()));
+                entries.extend(reissued_dots.reissue_entry(original.as_ref()));
             }
             index += 1;
         }

@@ -46,7 +46,7 @@ pub(crate) use self::snapshots::Snapshots;
 pub use self::snapshots::{Origin, Piece, StagingOptions};
 pub(crate) use self::stored::{PresentFormat, SavedBoard, StoredFormat, take_value};
 pub use self::transfer::StateTransfer;
-pub(crate) use self::write_offs::{create_placeholder, derive_reissued_dot, reissue_entry};
+pub(crate) use self::write_offs::create_placeholder;
 use crate::board_set::BoardFilter;
 use crate::clock::Clock;
 use crate::coverage::Coverage;

@@ -104,10 +104,12 @@ impl State {
             let Some(slots) = self.boards.get_mut(board) else { continue };
             prepared.apply(index, slots, |slots| slots.apply_difference(*board, bytes));
         }
-        // The sender may not have known of a write-off.
-        self.mark_written_off(
-            &self.applied_write_offs.intersection(&transfer.cut).difference(&transfer.base),
-        );
+        // Only a step of release 0.3 in a converted journal can have another digest.
+        if transfer.write_off_digest != self.compute_write_off_digest() {
+            self.mark_written_off(
+                &self.applied_write_offs.intersection(&transfer.cut).difference(&transfer.base),
+            );
+        }
         self.dependencies = transfer.summary.replace_dominated(&self.dependencies);
         self.counters.clock.observe(transfer.summary.stamp);
         self.visible = self.visible.extend(&transfer.archived.intersection(&transfer.cut));

@@ -3,6 +3,8 @@
 //! A written-off dot is an empty entry on every device. A device that still holds the entry whole *reissues* it
 //! under a dot that derives from the old one, so its content reaches every device once, as an ordinary entry.
 
+use std::cell::LazyCell;
+
 use super::slice_batch::SliceBatch;
 use super::{Origin, State};
 use crate::board_set::BoardFilter;
@@ -19,20 +21,45 @@ pub(crate) fn create_placeholder(dot: Dot) -> Entry {
     Entry::new(dot, Stamp::default(), Some(&[]), [])
 }
 
-/// The dot under which every device reissues the written-off `dot`.
-pub(crate) fn derive_reissued_dot(dot: Dot) -> Dot {
-    let nonce = compute_hash(&(dot.writer.0, dot.sequence)) as u32;
-    Dot::new(WriterId::new(dot.writer.device(), nonce), 1)
+/// The dots under which every device reissues the written-off entries.
+///
+/// Such a dot has a hash of 32 bits. Of the written-off dots of one device that have equal hashes, all but the lowest take a
+/// second hash.
+pub(crate) struct ReissuedDots {
+    rehashed: DotSet,
 }
 
-/// The written-off `entry` under its derived dot, unless it is trimmed or empty. Some slices alone would show part
-/// of a transaction.
-pub(crate) fn reissue_entry(entry: EntryRef<'_>) -> Option<Entry> {
-    entry.slices().next().filter(|_| entry.is_whole())?;
-    let dependencies = DotSet::from_prefixes(entry.dependencies().chain([entry.dot]));
-    let request = entry.request_hash().map(|hash| hash.to_header_dot());
-    let header: Vec<Dot> = request.into_iter().chain(dependencies.last_dots()).collect();
-    Some(Entry::new(derive_reissued_dot(entry.dot), entry.stamp, Some(&header), entry.slices()))
+impl ReissuedDots {
+    fn new(write_offs: &DotSet) -> Self {
+        let mut taken = foldhash::HashSet::default();
+        Self { rehashed: write_offs.iter().filter(|&dot| !taken.insert(hash_dot(dot, false))).collect() }
+    }
+
+    /// The dot of the reissue of the written-off `dot`.
+    pub fn get_dot(&self, dot: Dot) -> Dot {
+        hash_dot(dot, self.rehashed.contains(dot))
+    }
+
+    /// Like [`ReissuedDots::get_dot`], for each of `dots`.
+    pub fn map_dots(&self, dots: &DotSet) -> DotSet {
+        dots.iter().map(|dot| self.get_dot(dot)).collect()
+    }
+
+    /// The written-off `entry` under its new dot, unless it is trimmed or empty. Some slices alone would show part of a
+    /// transaction.
+    pub fn reissue_entry(&self, entry: EntryRef<'_>) -> Option<Entry> {
+        entry.slices().next().filter(|_| entry.is_whole())?;
+        let dependencies = DotSet::from_prefixes(entry.dependencies().chain([entry.dot]));
+        let request = entry.request_hash().map(|hash| hash.to_header_dot());
+        let header: Vec<Dot> = request.into_iter().chain(dependencies.last_dots()).collect();
+        Some(Entry::new(self.get_dot(entry.dot), entry.stamp, Some(&header), entry.slices()))
+    }
+}
+
+fn hash_dot(dot: Dot, is_rehashed: bool) -> Dot {
+    let hash = compute_hash(&(dot.writer.0, dot.sequence));
+    let nonce = if is_rehashed { hash >> u32::BITS } else { hash };
+    Dot::new(WriterId::new(dot.writer.device(), nonce as u32), 1)
 }
 
 impl State {
@@ -41,6 +68,19 @@ impl State {
         let get_range =
             |notice: &Notice| if let Notice::WriteOff { range } = notice { Some(*range) } else { None };
         self.notices.keys().filter_map(get_range).collect()
+    }
+
+    /// It takes time in proportion to the number of written-off dots.
+    pub fn compute_reissued_dots(&self) -> ReissuedDots {
+        ReissuedDots::new(&self.collect_write_offs().union(&self.applied_write_offs))
+    }
+
+    /// A member of `dots` whose write-off would change the dot of an earlier write-off's reissue.
+    pub fn find_reissue_collision(&self, dots: &DotSet) -> Option<Dot> {
+        let write_offs = self.collect_write_offs();
+        let rehashed = ReissuedDots::new(&write_offs.union(dots)).rehashed.intersection(&write_offs);
+        let displaced = rehashed.difference(&self.compute_reissued_dots().rehashed).iter().next()?;
+        dots.iter().find(|&dot| hash_dot(dot, false) == hash_dot(displaced, false))
     }
 
     /// Whether the active boards may differ from the slices of the visible cut. If so, they are no source of
@@ -65,7 +105,8 @@ impl State {
     /// may still show the written-off entry, so it must not be stored yet.
     pub fn precedes_write_off(&self, entry: EntryRef<'_>) -> bool {
         let is_unknown = |dot: Dot| !self.applied_write_offs.contains(dot);
-        let is_original = |dot: Dot| derive_reissued_dot(dot) == entry.dot;
+        let is_original =
+            |dot: Dot| [false, true].map(|is_rehashed| hash_dot(dot, is_rehashed)).contains(&entry.dot);
         (entry.stamp == Stamp::default() && is_unknown(entry.dot))
             || (entry.dot.sequence == 1
                 && entry.dependencies().any(|dot| is_original(dot) && is_unknown(dot)))
@@ -73,8 +114,9 @@ impl State {
 
     /// The members of `unverified_write_offs` that an archive has reissued, so it had them after all.
     pub fn find_reissued_unverified(&self) -> DotSet {
+        let reissued_dots = LazyCell::new(|| self.compute_reissued_dots());
         let is_reissued = |dot: &Dot| {
-            let reissue = derive_reissued_dot(*dot);
+            let reissue = reissued_dots.get_dot(*dot);
             self.archived.contains(reissue) || self.whole.contains(reissue)
         };
         self.unverified_write_offs.iter().filter(is_reissued).collect()
@@ -82,21 +124,31 @@ impl State {
 
     /// The reissued entries whose content the active boards may already show under the written-off dot.
     pub(super) fn list_shown_reissues(&self) -> DotSet {
-        self.written_off.iter().map(derive_reissued_dot).collect()
+        let reissued_dots = LazyCell::new(|| self.compute_reissued_dots());
+        let (mut reissues, mut originals) = (DotSet::new(), self.written_off.clone());
+        // A reissue can be written off in turn.
+        while !originals.is_empty() {
+            let added = reissued_dots.map_dots(&originals).difference(&reissues);
+            reissues = reissues.union(&added);
+            originals = added.intersection(&self.applied_write_offs);
+        }
+        reissues
     }
 
     /// Accounts for the new write-offs `dots`. The log held `reissued` of them whole, and now holds their reissues.
     pub fn apply_write_offs(&mut self, dots: &DotSet, reissued: &DotSet) {
         self.applied_write_offs = self.applied_write_offs.union(dots);
         let mut shown = dots.intersection(&self.visible);
+        let reissued_dots = self.compute_reissued_dots();
         // The boards stay as they are if the reissue becomes visible without being applied.
         let is_replaced = |dot: &Dot| {
-            let reissue = derive_reissued_dot(*dot);
+            let reissue = reissued_dots.get_dot(*dot);
             !self.visible.contains(reissue) && !self.applied_write_offs.contains(reissue)
         };
         let replaced: DotSet = reissued.intersection(&shown).iter().filter(is_replaced).collect();
         if !replaced.is_empty() {
-            let reissues: DotSet = replaced.iter().map(derive_reissued_dot).collect();
+            let reissues = reissued_dots.map_dots(&replaced);
+            self.add_reissues_to_retained(&replaced, &reissued_dots);
             self.visible = self.visible.extend(&reissues);
             // Heads can follow an entry only through a written-off one, whose dependencies now are the reissue's.
             self.dependencies = self.dependencies.union(&reissues);
@@ -117,6 +169,27 @@ impl State {
         let (staged, retained) =
             (staged.map(|(board, _)| *board).collect(), retained.map(|(board, _)| *board).collect());
         self.drop_snapshots(&staged, &retained);
+    }
+
+    /// Makes each retained snapshot count the members of `replaced` as empty, and their reissues as applied. Without an
+    /// archive, it can be the only copy of its board.
+    fn add_reissues_to_retained(&mut self, replaced: &DotSet, reissued_dots: &ReissuedDots) {
+        for (board, mut piece) in self.snapshots.retained.clone() {
+            let mut origin = self.snapshots.origins[&piece.origin_id].clone();
+            let originals = replaced.intersection(&origin.cut);
+            let reissues = reissued_dots.map_dots(&originals);
+            origin.write_offs = origin.write_offs.union(&originals);
+            origin.cut = origin.cut.extend(&reissues);
+            if !origin.dependencies.is_empty() {
+                origin.dependencies = origin.dependencies.union(&reissues);
+            }
+            if !piece.heads.is_empty() {
+                piece.heads = piece.heads.union(&reissues);
+            }
+            piece.origin_id = origin.compute_id();
+            self.snapshots.origins.insert(piece.origin_id, origin);
+            self.snapshots.retained.insert(board, piece);
+        }
     }
 
     /// Records that the active boards may show the content of the written-off `dots`.
@@ -145,5 +218,25 @@ impl State {
         self.dependencies = self.dependencies.union(&DotSet::from_prefixes(all_heads));
         self.written_off = DotSet::new();
         Ok(self.activate_boards(&self.active.clone()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{DeviceId, DotRange, SignedNotice};
+
+    #[test]
+    fn written_off_dots_with_equal_hashes_get_different_reissues_or_are_refused() {
+        let range = DotRange { writer: WriterId::new(DeviceId(1), 1), first: 1, last: 200_000 };
+        let dots = DotSet::from_iter([range]);
+        let reissued_dots = ReissuedDots::new(&dots);
+        assert_eq!(reissued_dots.map_dots(&dots).count_dots(), dots.count_dots());
+
+        let higher = reissued_dots.rehashed.iter().next().expect("no two of the dots have equal hashes");
+        let (mut state, notice) = (State::default(), Notice::WriteOff { range: higher.into() });
+        assert_eq!(state.find_reissue_collision(&dots), None);
+        state.notices.insert(notice, SignedNotice { notice, signature: Vec::new() });
+        assert!(state.find_reissue_collision(&dots).is_some_and(|lower| lower < higher));
     }
 }

@@ -300,3 +300,27 @@ fn a_move_or_a_delete_that_follows_a_written_off_move_removes_the_task_from_its_
         assert_eq!(list_copies(&fleet, ARCHIVE), expected);
     }
 }
+
+#[test]
+fn a_tablet_that_waits_for_snapshots_does_not_count_the_reissue_of_a_reissue() {
+    let (mut fleet, lost) = lose_transaction(&[]);
+    let mut dot = lost;
+    for _ in 0..2 {
+        let list_dots =
+            |fleet: &Fleet| fleet.replicas[AUTHOR].view().visible_cut().iter().collect::<Vec<_>>();
+        let earlier_dots = list_dots(&fleet);
+        let notice = SignedNotice { notice: Notice::WriteOff { range: dot.into() }, signature: Vec::new() };
+        for device in [AUTHOR, TABLET] {
+            apply_deliveries(
+                &mut fleet.replicas[device],
+                vec![Delivery::Notices(vec![notice.clone()])],
+                fleet.now,
+            )
+            .unwrap();
+        }
+        dot = list_dots(&fleet).into_iter().find(|dot| !earlier_dots.contains(dot)).unwrap();
+    }
+    fleet.copy_entry(dot, AUTHOR, TABLET);
+    assert!(fleet.replicas[TABLET].view().visible_cut().contains(dot));
+    assert_eq!(fleet.get_count(TABLET, 'X'), Some(2));
+}
