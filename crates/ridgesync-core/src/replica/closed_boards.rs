@@ -41,7 +41,10 @@ impl<S: Store> Replica<S> {
         if !std::mem::take(&mut self.state.volatile.has_met_archive) {
             return Ok(());
         }
-        let is_open = |board: &BoardId| self.state.boards.get(board).is_some_and(|slots| !slots.is_closed());
+        let is_open = |board: &BoardId| {
+            !self.state.added.rejoined_boards.contains(*board)
+                && self.state.boards.get(board).is_some_and(|slots| !slots.is_closed())
+        };
         self.confirm_joins(Vec::from_iter(self.state.added.join_times_s.keys().copied().filter(is_open)))
     }
 

@@ -19,6 +19,8 @@ pub(crate) struct AddedState {
     pub returned_requests: crate::DotSet,
     /// The wall time at which a user joined each board, until its state is known to be no older than that.
     pub join_times_s: imbl::OrdMap<crate::BoardId, u64>,
+    /// Those of which this device had retained a copy. That copy can be shown, still outdated, at the end of a download.
+    pub rejoined_boards: crate::BoardSet,
     /// The joined boards that have no such time yet.
     pub undated_joins: crate::BoardSet,
     /// The name from the directory of each board that a rename has labeled. It returns if the rename is written off.

@@ -202,15 +202,20 @@ impl State {
                 self.closing_boards = self.closing_boards.union(&BoardSet::from_iter([board]))
             }
             ReplicaSetChanged { join, leave } => {
-                let replica_set = self.active.union(&self.joining).difference(&self.hidden);
-                self.added.undated_joins =
-                    self.added.undated_joins.union(&join.difference(&replica_set)).difference(&leave);
+                if !self.needs_upgrade() {
+                    let replica_set = self.active.union(&self.joining).difference(&self.hidden);
+                    self.added.undated_joins =
+                        self.added.undated_joins.union(&join.difference(&replica_set)).difference(&leave);
+                }
                 leave.iter().for_each(|board| _ = self.added.join_times_s.remove(&board));
                 self.closing_boards = self.closing_boards.difference(&join);
                 return Ok(self.change_replica_set(&join, &leave));
             }
             JoinsDated { wall_s } => {
                 let boards = std::mem::take(&mut self.added.undated_joins);
+                let rejoined =
+                    boards.iter().filter(|board| self.snapshots.retained.contains_key(board)).collect();
+                self.added.rejoined_boards = self.added.rejoined_boards.difference(&boards).union(&rejoined);
                 self.added.join_times_s.extend(boards.iter().map(|board| (board, wall_s)));
             }
             JoinsConfirmed(boards) => {
