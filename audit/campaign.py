@@ -299,14 +299,14 @@ class Campaign:
         """Every tablet meets every archive, or every tablet if there is none. Returns the failures."""
         pairs = [*itertools.product(self.tablets, self.archives), *itertools.combinations(self.archives, 2)]
         pairs += itertools.product(self.relays, self.archives)
-        results = [
-            (node, peer, node.meet(peer)) for node, peer in pairs or itertools.combinations(self.tablets, 2)
-        ]
-        return [
-            f"{node.name} with {peer.name}: {result}"
-            for node, peer, result in results
-            if not result["complete"]
-        ]
+        failures = []
+        for node, peer in pairs or itertools.combinations(self.tablets, 2):
+            result = node.meet(peer)
+            if not result["complete"]:
+                failures.append(f"{node.name} with {peer.name}: {result}")
+            elif peer.is_archive and not node.is_archive and not self.fleet.is_upgrade_pending():
+                node.require_caught_up(peer, result)
+        return failures
 
     def compare_devices(self) -> tuple[dict[str, Items], list[str]]:
         """Returns every board, and what is not yet final."""

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import http.client
 import itertools
+import itertools
 import json
 import re
 import shutil
@@ -227,6 +228,20 @@ class Node:
         """A meeting that must complete."""
         result = self.meet(peer, relay)
         require(result["complete"], f"the meeting of {self.name} with {peer.name} is incomplete: {result}")
+
+    def require_caught_up(self, archive: "Node", result: Any) -> None:
+        """`result` is that of a complete meeting with `archive`, to which nobody else is writing."""
+        # An archive that has lost entries cannot show those that follow them.
+        if archive.get_status()["missing_count"]:
+            return
+        label = f"one meeting: after a complete meeting with {archive.name}, {self.name}"
+        for key in ("unarchived_count", "needs_snapshots"):
+            require(not result[key], f"{label} has {key} {result[key]}")
+        shown, expected = (node.call("POST", "/v1/read", {})["boards"] for node in (self, archive))
+        for board, part in itertools.product(shown, ("items", "pending")):
+            own, other = (boards.get(board, {}).get(part, {}) for boards in (shown, expected))
+            differing = sorted(item for item in own | other if own.get(item) != other.get(item))
+            require(not differing, f"{label} differs on {board} in the {part} {differing[:4]}")
 
     def sync_directly(self, peer: "Node", relay: bool = True) -> None:
         """Like `sync`, without the proxy, whose immediate close can discard this node's last receipt."""

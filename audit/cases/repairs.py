@@ -104,6 +104,16 @@ class RepairBacklog:
 
 
 @register_case
+def check_repairs_in_one_meeting(fleet: Fleet) -> None:
+    """The archive defers most repairs of a long catch-up, and the tablet then writes some of its own."""
+    backlog = RepairBacklog(fleet)
+    for tablet in reversed(backlog.authors):
+        result = tablet.meet(backlog.archive, relay=False, round_trip_s=0.11)
+        require(result["complete"], f"the meeting of {tablet.name} is incomplete: {result}")
+        tablet.require_caught_up(backlog.archive, result)
+
+
+@register_case
 def check_repair_shares_after_empty_archive(fleet: Fleet) -> None:
     backlog = RepairBacklog(fleet)
     backlog.hand_over_all()
