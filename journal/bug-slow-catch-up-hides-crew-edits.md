@@ -1,0 +1,13 @@
+# K61: One conflict in a slow catch-up hid a crew mate's live edits
+
+**Found by** an independent model tester of stress.
+
+**How it showed.** A pushed edit on another board was stored, but not shown during a download of five minutes.
+
+**Cause.** After a step that needs a repair, the whole visible cut waits for the end of a response, which may hold that repair. A push ends no response.
+
+**Fix.** A new entry on an active board that arrives outside such a response also ends the wait.
+
+**Test.** The case `slow_catch_up_hides_crew_edits`.
+
+**Cost.** The tablet then writes the repairs that the rest of the download would have brought. Not measured.
