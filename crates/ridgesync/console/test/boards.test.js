@@ -97,12 +97,17 @@ test("the header counts a new board until a peer has met this device", async (co
   const [device, peer] = await startDevices(context, "dispatcher", "engine-12");
   const { page, assertClean } = await openConsole(context, device);
   for (const name of ["Division A", "Division B"]) {
-    await tapButton(page, "New board");
-    await submitForm(page, { Name: name });
+    await device.createBoard(name);
     await page.getByText("1 board only on this device").waitFor();
     await device.syncWith(peer);
     await page.getByText("No edits waiting").waitFor();
   }
+  // The form sends a request_id, which a transaction carries to the other devices.
+  await tapButton(page, "New board");
+  await submitForm(page, { Name: "Division C" });
+  await page.getByText("1 board and 1 edit only on this device").waitFor();
+  await device.syncWith(peer);
+  await page.getByText("All edits on a peer").waitFor();
   assertClean();
 });
 
