@@ -23,11 +23,7 @@ impl<S: Store> Replica<S> {
     pub(super) fn compensate_repeated_requests(&mut self, now: Time) -> Result<bool, StoreError> {
         let state = &self.state;
         let returned = state.added.returned_requests.intersection(&state.visible);
-        if returned.is_empty()
-            || state.is_gateway()
-            || self.is_fork
-            || self.downloads.is_open(Download::Other, now)
-        {
+        if returned.is_empty() || self.is_fork || self.downloads.is_open(Download::Other, now) {
             return Ok(false);
         }
         let (mut returned_hashes, mut stored_hashes) = (BTreeSet::new(), BTreeSet::new());
@@ -60,6 +56,7 @@ impl<S: Store> Replica<S> {
         copies: &[(Dot, Stamp)],
         now: Time,
     ) -> Result<(), StoreError> {
+        self.drop_gateway_boards()?;
         let state = &mut self.state;
         state.dependencies =
             state.dependencies.union(&DotSet::from_prefixes(copies.iter().map(|(dot, _)| *dot)));
