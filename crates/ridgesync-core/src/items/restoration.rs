@@ -118,8 +118,8 @@ pub fn build_restoration(
     restoration
 }
 
-/// The slots of the task and the stamp of its winning delete, if that is just above the move to `board`, and later than
-/// an expired delete of release 0.4. A repair of that release writes such a delete.
+/// The slots of the task and the stamp of its winning delete, if that is just above the move to `board`, and the task has
+/// another delete that release 0.4 may have expired. A repair of that release writes such a delete.
 fn find_overruled_move<'a>(
     boards: &'a BoardMap,
     board: BoardId,
@@ -135,7 +135,7 @@ fn find_overruled_move<'a>(
     }
     let scope = RepairScope::new(boards, [birth_board, board].into_iter(), key);
     let mut final_deletes = scope.slots().iter().filter_map(|(_, slot)| slot.content.find_final_delete());
-    let is_overruled = final_deletes.any(|field| field.stamp < delete.stamp)
+    let is_overruled = final_deletes.any(|field| field.stamp < delete.stamp || arrival.is_superseded)
         && scope.find_winner().is_some_and(|winner| winner.rank() == delete.rank())
         && !is_losing_successor(boards, key);
     is_overruled.then_some((scope, delete.stamp))
