@@ -245,7 +245,8 @@ fn format_pending_tasks(directory: &Directory, tasks: &BTreeMap<String, PendingT
         } else {
             task.missing_fields.join(", ")
         };
-        [id.clone(), missing, sources.join(", "), fields.join(", ")]
+        let source = if sources.is_empty() { "an archive".to_owned() } else { sources.join(", ") };
+        [id.clone(), missing, source, fields.join(", ")]
     });
     (!tasks.is_empty()).then(|| format_list(["PENDING TASK", "WAITS FOR", "FROM", "KNOWN FIELDS"], rows, ""))
 }

@@ -89,8 +89,9 @@ function createItemRow(board, item, ...notes) {
 /** @param {Board} board @param {string} id @param {PendingTask} task @param {(board: string) => string} getBoardName */
 function createPendingRow(board, id, task, getBoardName) {
   const [names, sources] = [task.missing_fields.map(isolateText), task.waiting_for.map(getBoardName)];
+  const origin = sources.length ? `on ${sources.join(", ")}` : "before a delete that lost";
   const note = names.length
-    ? `Pending: ${names.join(", ")} changed on ${sources.join(", ")}, and the new value has not arrived.`
+    ? `Pending: ${names.join(", ")} changed ${origin}, and the new value has not arrived.`
     : `Pending: this task may have been moved or deleted on ${sources.join(", ")}.`;
   return createItemRow(
     board,
