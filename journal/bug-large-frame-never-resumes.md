@@ -8,7 +8,7 @@ two peers in turn.
 **Cause:** Chunks resume by the hash of their frame. A state transfer coded a large slot with models that later entries change,
 and a large entry was compressed in one part per thread.
 
-**Fix:** A catch-up in which the changes of one item exceed 24 KiB is sent as steps, also if small entries add up to that. A frame
+**Fix:** An interrupted catch-up in which the changes of one item exceed 24 KiB is sent as steps, also if small entries add up to that. A frame
 of one entry is compressed in one part.
 
 **Test:** `progress/transfer_large_item_never_resumes`, `progress/transfer_with_large_value_never_ends`,

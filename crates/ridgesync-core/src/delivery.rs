@@ -49,6 +49,12 @@ pub enum Delivery {
     Archived(DotSet),
     /// Entries that the peer, an archive, wrote itself. This device keeps the unarchived ones for good.
     Pinned(DotSet),
+    /// Entries of the peer, an archive, that has recorded this device as the holder of their second copy.
+    CopiesAssigned(DotSet),
+    /// The peer is to keep the second copy of these entries of this archive.
+    CopyHolder(DeviceId, DotSet),
+    /// Boards whose names the peer has.
+    PeerNames(crate::BoardSet),
     /// Entries that the peer stores.
     PeerStores(DotSet),
     /// The unarchived entries that a peer nearer to an archive stores.
@@ -116,7 +122,14 @@ pub enum Download {
 impl Delivery {
     /// Whether its session can go on before the replica has ingested it.
     pub fn is_advisory(&self) -> bool {
-        matches!(self, Self::PeerStores(_) | Self::Met { .. } | Self::Cache(..))
+        matches!(
+            self,
+            Self::PeerStores(_)
+                | Self::CopyHolder(..)
+                | Self::PeerNames(_)
+                | Self::Met { .. }
+                | Self::Cache(..)
+        )
     }
 }
 

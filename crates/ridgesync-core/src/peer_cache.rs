@@ -11,7 +11,7 @@ use crate::store::{StoreReader, Table};
 #[derive(Clone, Copy, Debug, Serialize)]
 pub(crate) enum CacheKey {
     Baselines(DeviceId),
-    /// An archive keeps one for each peer, and a tablet one for all.
+    /// One for each peer, and on a tablet also the latest from any peer.
     PartialFrame(Option<DeviceId>),
     /// The round trip of the last session with the peer, if that was measured as an uplink.
     UplinkRoundTrip(DeviceId),
@@ -25,12 +25,19 @@ pub(crate) enum CacheKey {
     ArrivalBlock(DeviceId, u32),
     /// Present from an upload ahead of a request until a catch-up from an archive has ended.
     UnconfirmedUpload,
+    /// The hash of the neighbors' boards that the peer was last told, and the wall time of that.
+    SentNeighbors(DeviceId),
 }
 
 impl CacheKey {
     /// The keys that only sessions with `peer` use.
-    pub fn list_peer_keys(peer: DeviceId) -> [Self; 3] {
-        [Self::Baselines(peer), Self::PartialFrame(Some(peer)), Self::UplinkRoundTrip(peer)]
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 4] {
+        [
+            Self::Baselines(peer),
+            Self::PartialFrame(Some(peer)),
+            Self::UplinkRoundTrip(peer),
+            Self::SentNeighbors(peer),
+        ]
     }
 
     /// These bytes are part of the store format.

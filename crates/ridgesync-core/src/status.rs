@@ -47,7 +47,7 @@ pub struct ReplicaStatus {
     pub undelivered_count: u64,
     /// See [`View::get_current_as_of_s`].
     pub current_as_of_s: Option<u64>,
-    /// Boards that were created here after the last meeting, so that no peer knows them.
+    /// Boards that were created here, and whose names no peer is known to have.
     pub unshared_board_count: u64,
     /// Slots that this device has repaired.
     pub repair_count: u64,

@@ -25,11 +25,14 @@ pub struct Tuning {
     pub max_backlog_count: u32,
     /// One tablet's upload causes fewer repair entries than this. An archive divides more among its sessions.
     pub max_undivided_repair_count: usize,
-    /// While the planned responses of relay data of all sessions hold this much memory, no further one is planned.
+    /// While the planned responses of relay data of all sessions hold this much memory, no further one is planned. Those on
+    /// the peers' active boards get shorter as they approach the same amount.
     pub max_planned_bytes: usize,
     /// Requests for about the same boards share one state transfer, which is longer than each one's own, once the first
     /// has waited this long. With 0, a single request takes that path too.
     pub min_shared_wait_ms: u64,
+    /// Up to this many notices are sent without finding out which of them the peer lacks.
+    pub max_unsummarized_notice_count: usize,
 }
 
 impl Default for Tuning {
@@ -47,6 +50,7 @@ impl Default for Tuning {
             max_undivided_repair_count: 48,
             max_planned_bytes: 512 << 20,
             min_shared_wait_ms: 1_000,
+            max_unsummarized_notice_count: 16,
         }
     }
 }
@@ -73,6 +77,7 @@ impl Tuning {
             // A small value would let one slow link use up another's meeting, which delivery checks do not allow for.
             max_planned_bytes: default.max_planned_bytes,
             min_shared_wait_ms: choose(10, [0, default.min_shared_wait_ms as usize, 0]) as u64,
+            max_unsummarized_notice_count: choose(11, [1, 0, default.max_unsummarized_notice_count]),
         }
     }
 }

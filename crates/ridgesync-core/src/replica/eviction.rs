@@ -6,9 +6,9 @@ use std::ops::RangeBounds;
 use super::{Frontier, Replica};
 use crate::board_set::Scope;
 use crate::peer_cache::CacheKey;
-use crate::state::{Age, Event, RefillRequest};
+use crate::state::{Age, Event};
 use crate::store::{Store, StoreError, Table};
-use crate::{BoardSet, Cut, Dot, DotSet, Notice, Stamp, Time};
+use crate::{BoardSet, Cut, Dot, DotSet, Stamp, Time};
 
 /// History expires in this many parts per retention period.
 const CHECKPOINTS_PER_RETENTION: u64 = 10;
@@ -19,15 +19,12 @@ const CACHE_LIFETIME_S: u64 = 14 * 86_400;
 /// A state transfer is kept this long after it was made, for the tablets of the crew that come a little later.
 const APPLIED_TRANSFER_LIFETIME_S: u64 = 600;
 
-/// A refill request ends if it is not renewed for this long, which is far more than a courier's round trip.
-const REFILL_REQUEST_LIFETIME_S: u64 = 14 * 86_400;
-
 impl<S: Store> Replica<S> {
     /// Stages the periodic work: expiry, eviction, delayed repairs and save points.
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
-            replica.close_refill_requests(wall_s)?;
+            replica.maintain_refill_requests(wall_s)?;
             // A checkpoint from before a clock jump expires early, which costs bytes but is safe.
             let retention_checkpoints = &replica.state.retention_checkpoints;
             if let Some(index) = retention_checkpoints
@@ -96,23 +93,6 @@ impl<S: Store> Replica<S> {
         })
     }
 
-    /// Replaces each refill request whose device is revoked, or has not renewed it, by a later empty one. Other relays
-    /// would send a removed one back.
-    fn close_refill_requests(&mut self, wall_s: u64) -> Result<(), StoreError> {
-        for (device, time_s) in Vec::from_iter(self.state.neighborhood.list_open_refill_requests()) {
-            let arrival_s = self.state.added.refill_arrivals_s.get(&device);
-            if self.state.notices.contains_key(&Notice::Revocation { device })
-                || arrival_s.is_some_and(|arrival_s| arrival_s.abs_diff(wall_s) >= REFILL_REQUEST_LIFETIME_S)
-            {
-                let request = RefillRequest { time_s: time_s.saturating_add(1), dots: DotSet::new() };
-                self.record(Event::RefillRequested(device, request))?;
-            } else if arrival_s.is_none() {
-                self.record(Event::RefillRequestDated(device, wall_s))?;
-            }
-        }
-        Ok(())
-    }
-
     /// Frees what only the sessions of the last minutes needed.
     fn release_transient_state(&mut self, wall_s: u64) {
         let state = &mut self.state;
@@ -148,6 +128,19 @@ impl<S: Store> Replica<S> {
         Ok(())
     }
 
+    /// A join or a leave changes which of the stored entries are relay data.
+    fn recount_foreign_bytes(&mut self) -> Result<(), StoreError> {
+        let state = &self.state;
+        let has_foreign_dots = || {
+            let stored = state.whole.union(&state.coverage.collect_dots());
+            stored != state.select_own_dots(&stored)
+        };
+        if state.is_archive || state.added.has_counted_foreign_bytes || !has_foreign_dots() {
+            return Ok(());
+        }
+        self.finish_removal()
+    }
+
     fn fits_relay_budget(&self, needed_bytes: u64) -> bool {
         self.state.count_relay_bytes().saturating_add(needed_bytes) <= self.config.relay_budget_bytes
     }
@@ -168,6 +161,7 @@ impl<S: Store> Replica<S> {
 
     /// Evicts archived relay data, oldest first, until `needed_bytes` more fit in the budget.
     pub(super) fn free_relay_budget(&mut self, needed_bytes: u64) -> Result<(), StoreError> {
+        self.recount_foreign_bytes()?;
         if self.fits_relay_budget(needed_bytes) {
             return Ok(());
         }
@@ -328,6 +322,7 @@ impl<S: Store> Replica<S> {
                 Ok((custody_bytes, relay_bytes)) => {
                     self.state.counters.custody_bytes = custody_bytes;
                     self.state.counters.foreign_bytes = custody_bytes + relay_bytes;
+                    self.state.added.has_counted_foreign_bytes = true;
                     break;
                 }
                 Err(StoreError::DamagedEntries(range)) => {

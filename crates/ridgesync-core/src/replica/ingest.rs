@@ -56,8 +56,15 @@ impl<S: Store> Replica<S> {
             Delivery::Age(age, cut) => self.record(Event::AgeLearned(limit_age(age, wall_s), cut)),
             Delivery::KnownDots(dots) => self.record(Event::DotsLearned(dots)),
             Delivery::Archived(cut) => self.learn_archived(&cut),
-            Delivery::Pinned(dots) if dots.is_subset(&state.archived) => Ok(()),
-            Delivery::Pinned(dots) => self.record(Event::Pinned(dots.difference(&state.archived))),
+            Delivery::Pinned(dots) => self.pin_entries(&dots.difference(&state.archived)),
+            Delivery::CopiesAssigned(dots) => self.pin_entries(&dots),
+            Delivery::CopyHolder(device, _)
+                if state.notices.contains_key(&crate::Notice::Revocation { device }) =>
+            {
+                Ok(())
+            }
+            Delivery::CopyHolder(device, dots) => self.record(Event::CopiesAssigned(device, dots)),
+            Delivery::PeerNames(boards) => self.record(Event::NamesShared(boards)),
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::StoredUpstream(dots) => self.record(Event::StoredUpstream(dots)),
             Delivery::Snapshots(origin, pieces, options) => self.stage_snapshots(origin, pieces, options),
@@ -101,6 +108,7 @@ impl<S: Store> Replica<S> {
                 if is_archive && self.state.is_stale_gateway() {
                     self.drop_gateway_boards()?;
                 }
+                self.publish_refill_request(wall_s)?;
                 self.record(Event::Met { peer, is_archive, wall_s })
             }
             Delivery::Report(report, profile) => self.learn_report(report, profile, wall_s),

@@ -14,6 +14,7 @@ mod local_writes;
 mod persistence;
 mod private_boards;
 mod recovery;
+mod refills;
 mod repair;
 mod repeated_requests;
 mod reports;

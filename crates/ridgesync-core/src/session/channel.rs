@@ -47,6 +47,8 @@ impl Inputs<'_> {
 #[derive(Debug, Default)]
 pub(super) struct Peer {
     pub hello: Option<Hello>,
+    /// The hash of each long response that it has in part, and the length of that part.
+    pub partial_frames: Vec<(u64, u32)>,
     pub inventory: Option<Inventory>,
     /// The dots of its inventories, and the whole entries that the session has carried in either direction.
     pub known_dots: DotSet,
@@ -70,6 +72,11 @@ pub(super) struct Peer {
 }
 
 impl Peer {
+    /// Whether a further inventory will have the rest of its directory.
+    pub fn has_partial_directory(&self) -> bool {
+        self.inventory.as_ref().is_some_and(Inventory::has_partial_directory)
+    }
+
     /// Whether its `Hello` has arrived, with the bit `feature`.
     pub fn has_feature(&self, feature: u64) -> bool {
         self.hello.as_ref().is_some_and(|hello| hello.features & feature != 0)
@@ -91,6 +98,8 @@ pub(super) struct Channel {
     pub codec: Arc<dyn EntryCodec>,
     /// What both sides know before a stream of whole entries: the cut and the scope of the base.
     entry_context: (DotSet, BoardSet),
+    /// The boards of the directories in the base and in the inventories of both sides.
+    pub known_directory: BoardSet,
     /// Whether the peer has rejected a base since it lacks a part of its cut.
     pub has_base_mismatch: bool,
     pub output: Vec<u8>,
@@ -118,6 +127,7 @@ impl Channel {
             encoding,
             codec,
             entry_context: Default::default(),
+            known_directory: BoardSet::default(),
             has_base_mismatch: false,
             output: Vec::new(),
             is_output_timed: false,
@@ -136,6 +146,7 @@ impl Channel {
         self.sets = Sets::new(&base, self.encoding, tuning.max_set_range_count);
         self.has_table = false;
         self.entry_context = (base.cut, base.scope);
+        self.known_directory = base.directory;
     }
 
     /// Moves the long-lived sets to the replica's present writer table. Otherwise each would keep an old table alive,

@@ -1,6 +1,6 @@
 //! Splits a long response into chunks, so that its transfer resumes in a later session.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -14,12 +14,12 @@ use crate::{DecodeError, Delivery, DeviceId};
 
 const CHUNK_LENGTH: usize = 8 << 10;
 
-/// Returns `response` as chunks if it is long, without the part that the peer announced as `partial_frame`. A frame
+/// Returns `response` as chunks if it is long, without the part that the peer announced in `partial_frames`. A frame
 /// is long if it exceeds the usual compact one, and the link's `bulk_length`.
 pub(super) fn split_response(
     response: Response,
     bulk_length: Option<usize>,
-    partial_frame: Option<(u64, u32)>,
+    partial_frames: &[(u64, u32)],
 ) -> Vec<Response> {
     let max_length = bulk_length.unwrap_or(0).max(LARGE_VALUE_LENGTH / 2);
     if response.get_frame().is_none_or(|frame| frame.as_bytes().len() <= max_length) {
@@ -27,8 +27,8 @@ pub(super) fn split_response(
     }
     let bytes = serialize(&response);
     let hash = xxh3_64(&bytes);
-    let known_length =
-        partial_frame.filter(|(known, _)| *known == hash).map_or(0, |(_, length)| length as usize);
+    let known = partial_frames.iter().filter(|(known, _)| *known == hash).max();
+    let known_length = known.map_or(0, |(_, length)| *length as usize);
     let create_chunk = |offset: usize| {
         Response::Chunk(Chunk {
             hash,
@@ -48,25 +48,40 @@ pub(super) fn hash_response(response: &Response) -> u64 {
 /// A hash, and the start of the bytes that have it.
 type Part = (u64, Vec<u8>);
 
-/// The receiving side.
+/// The receiving side. It stores a part for each peer, so that two peers' frames do not displace each other. A tablet
+/// also stores the latest part from any peer, since the next one probably has the same frame.
 #[derive(Debug)]
 pub(super) struct Reassembly {
-    key: CacheKey,
-    /// The part from an earlier session, which the peer may continue at any time.
-    resumable: Option<Part>,
+    /// The peer's key, and on a tablet the shared one, each with its part from an earlier session.
+    resumable: Vec<(CacheKey, Option<Part>)>,
+    /// Those of these parts that are no longer stored. The peer may still continue them in this session.
+    obsolete_hashes: BTreeSet<u64>,
     current: BTreeMap<Stream, Part>,
-    saved_length: usize,
+    /// The hash and the length of the part that this session has stored under those keys.
+    saved: Option<(u64, usize)>,
 }
 
 impl Reassembly {
-    /// An archive keeps a part for each `peer`; a tablet passes `None` and keeps one for all peers.
-    pub fn load(store: &dyn StoreReader, peer: Option<DeviceId>) -> Self {
-        let key = CacheKey::PartialFrame(peer);
-        Self { key, resumable: key.load_value(store), current: BTreeMap::new(), saved_length: 0 }
+    pub fn load(store: &dyn StoreReader, peer: DeviceId, is_archive: bool) -> Self {
+        let owners = std::iter::once(Some(peer)).chain((!is_archive).then_some(None));
+        let resumable = owners.map(CacheKey::PartialFrame).map(|key| (key, key.load_value(store))).collect();
+        Self { resumable, obsolete_hashes: BTreeSet::new(), current: BTreeMap::new(), saved: None }
     }
 
-    pub fn describe_partial_frame(&self) -> Option<(u64, u32)> {
-        self.resumable.as_ref().map(|(hash, bytes)| (*hash, bytes.len() as u32))
+    /// The hash and the length of each part that the peer may continue.
+    pub fn list_partial_frames(&self) -> Vec<(u64, u32)> {
+        let parts = self.list_parts().filter_map(|(hash, _)| self.find_longest_part(*hash));
+        let mut frames: Vec<_> = parts.map(|(hash, bytes)| (*hash, bytes.len() as u32)).collect();
+        frames.dedup();
+        frames
+    }
+
+    fn list_parts(&self) -> impl Iterator<Item = &Part> {
+        self.resumable.iter().filter_map(|(_, part)| part.as_ref())
+    }
+
+    fn find_longest_part(&self, hash: u64) -> Option<&Part> {
+        self.list_parts().filter(|(known, _)| *known == hash).max_by_key(|(_, bytes)| bytes.len())
     }
 
     /// Returns `response`, or if it is a chunk, the response that it completes.
@@ -79,7 +94,7 @@ impl Reassembly {
         let current = self.current.remove(&stream);
         let Response::Chunk(chunk) = response else { return Ok(Some(response)) };
         let has_hash = |(known, _): &Part| *known == chunk.hash;
-        let known = current.filter(has_hash).or_else(|| self.resumable.clone().filter(has_hash));
+        let known = current.filter(has_hash).or_else(|| self.find_longest_part(chunk.hash).cloned());
         let mut bytes = known.map(|(_, bytes)| bytes).unwrap_or_default();
         if chunk.offset as usize > bytes.len() {
             return Err(DecodeError::Malformed("a chunk's offset skips bytes"));
@@ -91,8 +106,17 @@ impl Reassembly {
             self.current.insert(stream, (chunk.hash, bytes));
             return Ok(None);
         }
-        if std::mem::take(&mut self.saved_length) > 0 || self.resumable.as_ref().is_some_and(has_hash) {
-            deliveries.push(self.key.remove_value());
+        let is_overwritten = self.saved.take().is_some();
+        for (key, part) in &self.resumable {
+            let is_shared = matches!(key, CacheKey::PartialFrame(None));
+            // The peer's earlier part is stored again if only a more urgent frame has replaced it.
+            let is_completed = part.as_ref().is_some_and(has_hash);
+            self.obsolete_hashes.extend(is_completed.then_some(chunk.hash));
+            if is_completed || is_overwritten {
+                let kept =
+                    part.as_ref().filter(|(hash, _)| !is_shared && !self.obsolete_hashes.contains(hash));
+                deliveries.push(kept.map_or(key.remove_value(), |part| key.store_value(part)));
+            }
         }
         if xxh3_64(&bytes) != chunk.hash {
             return Err(DecodeError::Malformed("chunks do not match their hash"));
@@ -105,11 +129,23 @@ impl Reassembly {
             .ok_or(DecodeError::Malformed("chunks hold no frame"))
     }
 
-    /// The delivery that stores the most urgent part, if it has grown enough to be worth rewriting.
-    pub fn take_delivery(&mut self) -> Option<Delivery> {
-        let part = self.current.values().next();
-        let part = part.filter(|(_, bytes)| bytes.len() > self.saved_length + self.saved_length / 128)?;
-        self.saved_length = part.1.len();
-        Some(self.key.store_value(part))
+    /// Stores the most urgent part, if it has grown enough to be worth rewriting.
+    pub fn save_part(&mut self, deliveries: &mut Vec<Delivery>) {
+        let Some(part @ (hash, bytes)) = self.current.values().next() else { return };
+        if self
+            .saved
+            .is_none_or(|(saved_hash, length)| saved_hash != *hash || bytes.len() > length + length / 128)
+        {
+            self.saved = Some((*hash, bytes.len()));
+            deliveries.extend(self.resumable.iter().map(|(key, _)| key.store_value(part)));
+        }
+    }
+
+    /// Removes the peer's stored part, which no response of a whole meeting has continued.
+    pub fn remove_unused_part(&mut self, deliveries: &mut Vec<Delivery>) {
+        let (key, part) = &self.resumable[0];
+        if part.as_ref().is_some_and(|(hash, _)| self.obsolete_hashes.insert(*hash)) {
+            deliveries.push(key.remove_value());
+        }
     }
 }

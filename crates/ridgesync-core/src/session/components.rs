@@ -2,20 +2,24 @@
 
 use std::collections::VecDeque;
 
-use super::announce::{Announce, NeighborGossip, ReportExchange, receive_neighbors};
+use super::announce::{Announce, CopyAssignments, NeighborGossip, ReportExchange, receive_neighbors};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
 use super::fetch::{CrewRole, Fetch};
+use super::notices::NoticeExchange;
 use super::opening::Opening;
-use super::peer_messages::{deliver_peer_boards, observe_request, receive_inventory, record_stored_entries};
+use super::peer_messages::{
+    deliver_peer_boards, observe_request, receive_inventory, record_first_copies, record_peer_names,
+    record_stored_entries,
+};
 use super::serve::{Holds, Serve};
 use super::sets::{Baseline, Encoding, WireSet};
 use super::wire::{self, Message, Phase, Purpose, Request, Stream};
 use crate::delivery::Download;
 use crate::state::{JoinRequest, RefillRequest};
 use crate::store::StoreError;
-use crate::{Delivery, DotSet, ProtocolPath, Time, View};
+use crate::{BoardSet, Delivery, DotSet, ProtocolPath, Time, View};
 
 /// The peer keeps a set until this side acknowledges its removal, which it does after this many.
 const MAX_RETIRED_SET_COUNT: usize = 4;
@@ -28,13 +32,19 @@ pub(super) struct Components {
     pub channel: Channel,
     pub peer: Peer,
     opening: Opening,
+    notices: NoticeExchange,
     pub crew: CrewRole,
     fetch: Fetch,
     /// The requests that wait for the end of an upload, and the view from which they were made.
     unsent_requests: Option<(View, VecDeque<(Stream, Request)>)>,
+    /// The stream of a request for all other names, which waits for the rest of this device's directory.
+    unsent_names_stream: Option<Stream>,
     pub serve: Serve,
     announce: Announce,
     gossip: NeighborGossip,
+    copies: CopyAssignments,
+    /// The unshared boards at the first poll. An archive has their names when it sends `Synced`.
+    offered_boards: Option<BoardSet>,
     pub reports: ReportExchange,
     reassembly: Reassembly,
     retired_set_count: usize,
@@ -54,12 +64,16 @@ impl Components {
             channel,
             peer: Peer::default(),
             opening,
+            notices: NoticeExchange::default(),
             crew: CrewRole::default(),
             fetch: Fetch::default(),
             unsent_requests: None,
+            unsent_names_stream: None,
             serve: Serve::default(),
             announce: Announce::default(),
             gossip: NeighborGossip::default(),
+            copies: CopyAssignments::default(),
+            offered_boards: None,
             reports: ReportExchange::default(),
             reassembly,
             retired_set_count: 0,
@@ -78,7 +92,11 @@ impl Components {
             return Err(SessionError::Unexpected { message: "Hello", circumstance: "twice, or not first" });
         }
         match message {
-            Message::Hello(hello) => self.opening.receive_hello(hello, peer, channel),
+            Message::Hello(hello) => Opening::receive_hello(hello, peer, channel),
+            Message::PartialFrame { hash, length } => {
+                peer.partial_frames.truncate(1);
+                peer.partial_frames.push((hash, length));
+            }
             Message::Ack(byte_count, working_ms) => {
                 channel.link.record_peer_work(working_ms);
                 if let Some(is_uplink) = channel.link.record_ack(byte_count, inputs.now.monotonic_ms) {
@@ -91,7 +109,8 @@ impl Components {
                 channel.link.record_class(is_uplink);
                 self.opening.remember_class(is_uplink, inputs, channel);
             }
-            Message::Notices(notices) => channel.deliveries.push(Delivery::Notices(notices)),
+            Message::Notices(notices) => self.notices.receive_notices(notices, channel),
+            Message::NoticeSummary(summary) => self.notices.receive_summary(summary)?,
             Message::Base(base) => self.opening.receive_base(&base, inputs, channel)?,
             Message::BaseRejected(mismatch) => {
                 self.opening.receive_rejection(mismatch.as_ref(), inputs, channel)?;
@@ -173,16 +192,29 @@ impl Components {
             Message::ClaimSeen(number) => inputs.hub.update_link(|link| link.seen_claim_number = number),
             Message::Subscribed(is_subscribed) => peer.is_unsubscribed = !is_subscribed,
             Message::Push(push) => self.announce.receive_push(&push, inputs, channel)?,
-            Message::Receipt(bytes) => record_stored_entries(
-                DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?,
-                inputs,
-                channel,
-            ),
+            Message::Receipt(bytes) => {
+                let dots = DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?;
+                record_first_copies(&dots, &DotSet::new(), inputs, channel);
+                record_stored_entries(dots, inputs, channel);
+            }
+            Message::Copies(bytes) => {
+                let dots = DotSet::decode(&bytes, &DotSet::new(), Encoding::Plain)?
+                    .select_device(inputs.config.peer);
+                peer.news_count += u64::from(!dots.is_subset(&inputs.state.whole));
+                let is_new = inputs.config.is_peer_archive && !dots.is_subset(&inputs.state.pinned_dots);
+                channel.deliveries.extend(is_new.then_some(Delivery::CopiesAssigned(dots)));
+            }
+            Message::NamesStored(boards) => record_peer_names(&boards, inputs, channel),
             Message::Report(report) => self.reports.receive_report(report, inputs, channel)?,
             Message::ReportsStored { count, without_profile } => {
                 self.reports.receive_confirmation(count, &without_profile, inputs, channel)?
             }
-            Message::Synced => peer.is_synced = true,
+            Message::Synced => {
+                peer.is_synced = true;
+                if let Some(boards) = self.offered_boards.as_ref().filter(|_| inputs.config.is_peer_archive) {
+                    record_peer_names(boards, inputs, channel);
+                }
+            }
             Message::Request(stream, request) => {
                 observe_request(stream, &request, inputs, peer, channel);
                 self.serve.receive_request((stream, *request), inputs, peer, channel)?;
@@ -204,7 +236,7 @@ impl Components {
     pub fn finish_receiving(&mut self, first_index: usize, inputs: &Inputs<'_>) {
         let (channel, config) = (&mut self.channel, inputs.config);
         self.fetch.deliver_buffered(channel);
-        channel.deliveries.extend(self.reassembly.take_delivery());
+        self.reassembly.save_part(&mut channel.deliveries);
         self.announce.count_peer_steps(&channel.deliveries[first_index..]);
         let has_deliveries = channel.deliveries.len() > first_index;
         // It precedes the entries, so that they are never stored without being pinned.
@@ -230,7 +262,10 @@ impl Components {
         channel.share_table(peer, inputs.state);
         channel.link.local_link_count = inputs.hub.lock_scheduler().count_local_links();
         inputs.hub.lock_scheduler().is_gateway = inputs.state.is_gateway();
-        self.opening.send_notices(inputs.state, channel);
+        self.offered_boards.get_or_insert_with(|| inputs.state.unshared_boards.clone());
+        if !self.notices.poll_notices(inputs, peer, channel) {
+            return Ok(());
+        }
         let due_news = peer.delayed_news_ms.take_if(|due_ms| !channel.wait_until(*due_ms, inputs.now));
         peer.news_count += u64::from(due_news.is_some());
         let may_fetch = self.crew.poll_start(inputs, channel);
@@ -252,6 +287,7 @@ impl Components {
             }
             self.poll_announcements(inputs)?;
             self.poll_responses(inputs)?;
+            self.poll_directory(inputs)?;
             self.reports.poll_reports(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
         }
         match (self.is_serving_only, self.peer.is_synced) {
@@ -280,7 +316,11 @@ impl Components {
                     Err(error) => channel.deliveries.push(report_damage(error)?),
                 }
             }
-            channel.send(Message::Request(stream, Box::new(request)));
+            if request == Request::Names(None) && self.announce.has_partial_directory() {
+                self.unsent_names_stream = Some(stream);
+            } else {
+                channel.send(Message::Request(stream, Box::new(request)));
+            }
         }
         self.unsent_requests = None;
         Ok(true)
@@ -290,6 +330,7 @@ impl Components {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         self.announce.poll_announcements(self.serve.is_serving_urgent(), inputs, peer, channel)?;
         self.gossip.poll_requests(inputs, peer, channel);
+        self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel);
         let claim = self.gossip.take_changed_claim(inputs, channel);
         for message in claim.into_iter().chain(peer.unconfirmed_claim_number.take().map(Message::ClaimSeen)) {
             // A leader needs its followers' cuts, and they need to know what it has got.
@@ -322,6 +363,20 @@ impl Components {
         Ok(())
     }
 
+    /// The rest of a long directory cannot resume, so it follows all entries and snapshots in both directions.
+    fn poll_directory(&mut self, inputs: &Inputs<'_>) -> Result<(), StoreError> {
+        let channel = &mut self.channel;
+        let is_idle = channel.progress.is_current && self.serve.is_idle() && !self.fetch.is_awaiting_data();
+        if is_idle && self.announce.has_partial_directory() {
+            self.announce.complete_directory(inputs, channel)?;
+        }
+        if let Some(stream) = self.unsent_names_stream.take_if(|_| !self.announce.has_partial_directory()) {
+            channel.send(Message::Request(stream, Box::new(Request::Names(None))));
+        }
+        self.opening.complete_baseline(inputs, &self.peer, channel);
+        Ok(())
+    }
+
     fn report_progress(&mut self, inputs: &Inputs<'_>) {
         let (channel, Inputs { state, config, now, .. }) = (&mut self.channel, *inputs);
         // A leader's download can have brought all that the archive had at the start of this session.
@@ -338,6 +393,7 @@ impl Components {
             && self.reports.is_settled(inputs)
             && !std::mem::replace(&mut self.has_sent_synced, true)
         {
+            self.reassembly.remove_unused_part(&mut channel.deliveries);
             channel.send(Message::Synced);
         }
         channel.progress.is_complete = self.has_sent_synced && self.peer.is_synced;

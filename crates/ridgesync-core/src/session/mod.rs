@@ -15,6 +15,7 @@ mod history;
 mod hub;
 mod link;
 mod names;
+mod notices;
 mod opening;
 mod peer_messages;
 mod serve;
@@ -71,10 +72,10 @@ impl Session {
         let encoding = if config.has_common_codec { Encoding::Compact } else { Encoding::Plain };
         let mut channel =
             Channel::new(Link::new(&config, state.is_archive, now_ms), encoding, Arc::new(WireCodec));
-        let reassembly = Reassembly::load(context.store, state.is_archive.then_some(config.peer));
+        let reassembly = Reassembly::load(context.store, config.peer, state.is_archive);
         let opening = Opening::start(
             &create_inputs(&config, &hub, context),
-            reassembly.describe_partial_frame(),
+            &reassembly.list_partial_frames(),
             &mut channel,
         );
         if !state.is_archive {

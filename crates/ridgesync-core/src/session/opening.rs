@@ -1,12 +1,11 @@
-//! The start of a session: `Hello`, notices, and the agreement on the first sets.
+//! The start of a session: `Hello`, and the agreement on the first sets.
 
 use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
+use super::notices::compute_notice_digest;
 use super::sets::{Baseline, BaselineHint, Proposer, resolve_base};
 use super::wire::{Base, BaselineSets, Hello, Message, Mismatch, features};
 use crate::peer_cache::CacheKey;
-use crate::serialization::compute_hash;
-use crate::state::State;
 use crate::{DotSet, ProtocolPath};
 
 /// A live session renews its baseline this often.
@@ -18,9 +17,9 @@ pub(super) struct Opening {
     pub has_sets: bool,
     /// On the dialer, until the listener has shown that it accepts.
     proposer: Option<Proposer>,
-    /// The digest of the notices that the peer is known to have.
-    peer_notice_digest: Option<u32>,
     next_baseline_ms: u64,
+    /// The cut of the last baseline, if that has only a part of the dialer's directory.
+    partial_baseline_cut: Option<DotSet>,
     /// On the listener, the baseline of the accepted base, until the first renewal.
     proposed_baseline_id: Option<u32>,
     /// The round trip of an earlier session with the peer, if that was measured as an uplink.
@@ -28,7 +27,7 @@ pub(super) struct Opening {
 }
 
 impl Opening {
-    pub fn start(inputs: &Inputs<'_>, partial_frame: Option<(u64, u32)>, channel: &mut Channel) -> Self {
+    pub fn start(inputs: &Inputs<'_>, partial_frames: &[(u64, u32)], channel: &mut Channel) -> Self {
         let Inputs { state, store, config, now, .. } = *inputs;
         channel.send(Message::Hello(Hello {
             features: features::SUPPORTED,
@@ -36,9 +35,13 @@ impl Opening {
             is_courier: config.is_courier,
             is_metered: config.is_metered,
             notice_digest: compute_notice_digest(state),
-            partial_frame,
+            partial_frame: partial_frames.first().copied(),
             archive_time_s: state.is_archive.then_some(now.wall_s),
         }));
+        partial_frames
+            .iter()
+            .skip(1)
+            .for_each(|&(hash, length)| channel.send(Message::PartialFrame { hash, length }));
         // The same peer at about the same round trip is probably behind the same link, which saves measuring it again.
         let remembered_ms: Option<u64> =
             config.is_dialer.then(|| CacheKey::UplinkRoundTrip(config.peer).load_value(store)).flatten();
@@ -51,11 +54,11 @@ impl Opening {
         Self { remembered_round_trip_ms: remembered_ms, ..Self::default() }
     }
 
-    pub fn receive_hello(&mut self, hello: Hello, peer: &mut Peer, channel: &mut Channel) {
+    pub fn receive_hello(hello: Hello, peer: &mut Peer, channel: &mut Channel) {
         if hello.is_metered {
             channel.link.declare_metered();
         }
-        self.peer_notice_digest = Some(hello.notice_digest);
+        peer.partial_frames.extend(hello.partial_frame);
         peer.hello = Some(hello);
     }
 
@@ -70,15 +73,6 @@ impl Opening {
             } else {
                 key.remove_value()
             });
-        }
-    }
-
-    /// Sends the notices if the peer may lack any. They precede everything that is built from the same view.
-    pub fn send_notices(&mut self, state: &State, channel: &mut Channel) {
-        let digest = compute_notice_digest(state);
-        if self.peer_notice_digest.is_some_and(|known| known != digest) {
-            self.peer_notice_digest = Some(digest);
-            channel.send(Message::Notices(state.notices.values().cloned().collect()));
         }
     }
 
@@ -170,6 +164,18 @@ impl Opening {
             return;
         }
         self.next_baseline_ms = inputs.now.monotonic_ms + BASELINE_INTERVAL_MS;
+        self.store_baseline(cut, inputs, peer, channel);
+    }
+
+    /// Adds the rest of the dialer's directory to the last baseline, once it has arrived.
+    pub fn complete_baseline(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        if let Some(cut) = self.partial_baseline_cut.take_if(|_| !peer.has_partial_directory()) {
+            self.store_baseline(cut, inputs, peer, channel);
+        }
+    }
+
+    fn store_baseline(&mut self, cut: DotSet, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        self.partial_baseline_cut = peer.has_partial_directory().then(|| cut.clone());
         let directory =
             peer.inventory.as_ref().and_then(|inventory| inventory.directory.clone()).unwrap_or_default();
         let sets = BaselineSets { cut: cut.into(), scope: peer.active.clone().into(), directory };
@@ -177,8 +183,4 @@ impl Opening {
         channel.deliveries.extend(Baseline::from(&sets).store(inputs.store, inputs.config.peer, proposed_id));
         channel.send(Message::Baseline(sets));
     }
-}
-
-fn compute_notice_digest(state: &State) -> u32 {
-    if state.notices.is_empty() { 0 } else { compute_hash(&state.notices.keys().collect::<Vec<_>>()) as u32 }
 }

@@ -28,6 +28,8 @@ pub(super) fn receive_inventory(
     channel.deliveries.extend(age.map(|age| Delivery::Age(age, inventory.archived.set.clone())));
     record_stored_entries(inventory.stored.set.clone(), inputs, channel);
     record_upstream_entries(&inventory, inputs, channel);
+    record_first_copies(&inventory.stored, &inventory.archived, inputs, channel);
+    inventory.directory.iter().for_each(|directory| record_peer_names(directory, inputs, channel));
     // An archive chooses its requests from the inventory alone.
     if peer.inventory.is_some() && (inventory.has_news || state.is_archive) {
         if inputs.is_standby() {
@@ -35,6 +37,9 @@ pub(super) fn receive_inventory(
         } else {
             peer.news_count += 1;
         }
+    }
+    if let Some(directory) = &inventory.directory {
+        channel.known_directory = channel.known_directory.union(directory);
     }
     peer.steps_count += u64::from(inventory.has_steps);
     peer.known_dots = inventory.stored.union(&peer.known_dots);
@@ -77,6 +82,29 @@ pub(super) fn record_stored_entries(mut dots: DotSet, inputs: &Inputs<'_>, chann
     if inputs.state.find_forwarded(&dots).is_some() {
         channel.deliveries.push(Delivery::PeerStores(dots));
     }
+}
+
+/// Records the peer as the holder of those of this archive's entries that it has `stored` before they were archived.
+pub(super) fn record_first_copies(
+    stored: &DotSet,
+    peer_archived: &DotSet,
+    inputs: &Inputs<'_>,
+    channel: &mut Channel,
+) {
+    let state = inputs.state;
+    if state.is_archive {
+        let unarchived = state.select_own_dots(stored).difference(&state.archived).difference(peer_archived);
+        let dots = state.added.copy_holders.select_unassigned(&unarchived);
+        channel
+            .deliveries
+            .extend((!dots.is_empty()).then_some(Delivery::CopyHolder(inputs.config.peer, dots)));
+    }
+}
+
+/// Tells the replica which of its unshared boards are among `boards`, whose names the peer has.
+pub(super) fn record_peer_names(boards: &BoardSet, inputs: &Inputs<'_>, channel: &mut Channel) {
+    let shared = inputs.state.unshared_boards.intersection(boards);
+    channel.deliveries.extend((!shared.is_empty()).then_some(Delivery::PeerNames(shared)));
 }
 
 /// Learns the peer's boards from its request.

@@ -28,6 +28,9 @@ pub(crate) struct AddedState {
     pub unverified: Unverified,
     /// The boards that a recovery has restarted, until the next commit or a meeting that brings them up to date.
     pub restored_boards: crate::BoardSet,
+    pub copy_holders: super::second_copies::CopyHolders,
+    /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
+    pub has_counted_foreign_bytes: bool,
 }
 
 impl State {

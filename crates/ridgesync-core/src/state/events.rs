@@ -123,6 +123,10 @@ pub(crate) enum Event {
     StagedUnverified(BoardSet),
     /// A device that has shown nothing returns to this lower cut.
     VisibleCutLowered(Cut),
+    /// The device keeps the second copy of these entries of this archive.
+    CopiesAssigned(DeviceId, DotSet),
+    /// A peer has the names of these boards.
+    NamesShared(BoardSet),
 }
 
 impl State {
@@ -157,6 +161,8 @@ impl State {
             CutLearned(known) => self.learn_cut(known),
             Archived(dots) => self.archived = Cut::find_within(self.archived.union(&dots)),
             Pinned(dots) => self.pinned_dots = self.pinned_dots.union(&dots),
+            CopiesAssigned(holder, dots) => self.added.copy_holders.assign_dots(holder, &dots),
+            NamesShared(boards) => self.unshared_boards = self.unshared_boards.difference(&boards),
             StoredUpstream(dots) => self.upstream_dots = dots,
             StoreUpgraded => {
                 self.mark_all_unverified();
@@ -178,7 +184,8 @@ impl State {
                 if !omitted.is_empty() {
                     self.coverage.insert(Scope::Only(boards.clone()), &omitted, &self.whole);
                 }
-                self.unshared_boards = self.unshared_boards.union(&boards);
+                let own_boards = boards.iter().filter(|board| board.creator() == self.device).collect();
+                self.unshared_boards = self.unshared_boards.union(&own_boards);
                 return Ok(Some(self.activate_boards(&boards)));
             }
             BoardsNamed(names) => {
@@ -202,6 +209,7 @@ impl State {
                 self.closing_boards = self.closing_boards.union(&BoardSet::from_iter([board]))
             }
             ReplicaSetChanged { join, leave } => {
+                self.added.has_counted_foreign_bytes = false;
                 if !self.needs_upgrade() {
                     let replica_set = self.active.union(&self.joining).difference(&self.hidden);
                     self.added.undated_joins =
@@ -277,7 +285,12 @@ impl State {
             RetentionCheckpointSet { wall_s } => {
                 self.retention_checkpoints.push((wall_s, self.find_evictable()))
             }
-            NoticeLearned(signed) => drop(self.notices.insert(signed.notice, signed)),
+            NoticeLearned(signed) => {
+                if let crate::Notice::Revocation { device } = signed.notice {
+                    self.added.copy_holders.remove_holder(device);
+                }
+                self.notices.insert(signed.notice, signed);
+            }
             BoardsHidden(boards) => {
                 self.hidden = self.hidden.union(&boards);
                 let removed_boards = boards.intersection(&self.active).iter().collect();
@@ -406,7 +419,6 @@ impl State {
     }
 
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {
-        self.unshared_boards = BoardSet::default();
         let previous = self.meetings.insert(peer, (wall_s, is_archive));
         self.update_lag(previous.map(|(previous_s, _)| previous_s), wall_s);
         if is_archive || self.archived.is_subset(&self.visible) {

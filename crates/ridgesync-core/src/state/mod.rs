@@ -14,6 +14,7 @@ mod neighborhood;
 mod prepared_boards;
 mod recovery;
 mod reports;
+mod second_copies;
 mod slice_batch;
 mod snapshot_needs;
 mod snapshots;
@@ -36,7 +37,7 @@ pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
 pub(crate) use self::labels::BoardLabel;
 pub(crate) use self::lag::MAX_LAG_S;
-pub(crate) use self::neighborhood::{BoardsByDistance, Neighborhood};
+pub(crate) use self::neighborhood::{BoardsByDistance, Neighborhood, REFILL_RENEWAL_S};
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
@@ -73,7 +74,7 @@ pub(crate) struct State {
     pub own_dependencies: Option<DotSet>,
     /// The entries committed here that no other device is known to store, in commit order.
     pub unforwarded: Vec<DotRange>,
-    /// An archive's own entries of which this device took the first copy. Like its own, it never evicts
+    /// An archive's own entries of which this device took the first copy, or that it was assigned. Like its own, it never evicts
     /// them, so every entry outlives the loss of an archive's disk.
     pub pinned_dots: DotSet,
     /// The unarchived entries that the last peer nearer to an archive stored, or knew to be stored further on. Empty
@@ -120,7 +121,7 @@ pub(crate) struct State {
     pub names: OrdMap<BoardId, Arc<str>>,
     /// The keys of `names`.
     pub directory: BoardSet,
-    /// The boards that were created here after the last meeting.
+    /// The boards that were created here, and whose names no peer is known to have.
     pub unshared_boards: BoardSet,
     /// The boards that are known to have been renamed or closed.
     pub labels: OrdMap<BoardId, BoardLabel>,

@@ -19,11 +19,12 @@ const MAX_REQUEST_COUNT: usize = 128;
 /// The most relays between a joiner and a holder.
 const MAX_HOP_COUNT: u8 = 16;
 
-/// The most archives whose requests a device keeps.
-const MAX_REFILL_REQUEST_COUNT: usize = 16;
+/// The most closed refill requests that a device keeps. It keeps every open one, so that restored tablets never keep
+/// out an archive's.
+const MAX_CLOSED_REFILL_REQUEST_COUNT: usize = 16;
 
 /// A refill request with the same entries is news if it is this much later.
-const REFILL_RENEWAL_S: u64 = 86_400;
+pub(crate) const REFILL_RENEWAL_S: u64 = 86_400;
 
 /// The most boards in all sets and requests together. With any replica set, a peer still decodes their union.
 const MAX_NEIGHBORHOOD_BOARD_COUNT: usize = 750_000;
@@ -42,7 +43,7 @@ pub struct JoinRequest {
     pub(crate) snapshot_boards: BoardSet,
 }
 
-/// The entries that an archive knows to be archived and lacks. An empty set closes its earlier request.
+/// The entries that a device knows to be archived, must keep whole, and lacks. An empty set closes its earlier request.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RefillRequest {
     /// Orders the archive's requests: its Unix time, or more.
@@ -159,10 +160,7 @@ impl Neighborhood {
                     !request.dots.is_empty() && request.time_s.abs_diff(known.time_s) >= REFILL_RENEWAL_S;
                 (known.dots != request.dots || is_renewed) && (is_direct || request.time_s > known.time_s)
             }
-            None => {
-                !request.dots.is_empty()
-                    && self.list_open_refill_requests().count() < MAX_REFILL_REQUEST_COUNT
-            }
+            None => !request.dots.is_empty(),
         }
     }
 
@@ -170,21 +168,18 @@ impl Neighborhood {
         let min_time_s = self.refill_requests.get(&archive).map_or(0, |known| known.time_s.saturating_add(1));
         self.refill_requests
             .insert(archive, RefillRequest { time_s: request.time_s.max(min_time_s), ..request });
-        let closed = self.refill_requests.iter().filter(|(_, request)| request.dots.is_empty());
-        if self.refill_requests.len() > MAX_REFILL_REQUEST_COUNT
+        let closed = self
+            .refill_requests
+            .iter()
+            .filter(|(device, request)| **device != archive && request.dots.is_empty());
+        if closed.clone().count() >= MAX_CLOSED_REFILL_REQUEST_COUNT
             && let Some((&device, _)) = closed.min_by_key(|(_, request)| request.time_s)
         {
             self.refill_requests.remove(&device);
         }
     }
 
-    /// The device and the time of each refill request that names any entry.
-    pub fn list_open_refill_requests(&self) -> impl Iterator<Item = (DeviceId, u64)> {
-        let open = self.refill_requests.iter().filter(|(_, request)| !request.dots.is_empty());
-        open.map(|(device, request)| (*device, request.time_s))
-    }
-
-    /// The entries that archives other than `excluded` ask for.
+    /// The entries that devices other than `excluded` ask for.
     pub fn collect_refill_dots(&self, excluded: DeviceId) -> DotSet {
         let requests = self.refill_requests.iter().filter(|(archive, _)| **archive != excluded);
         requests.fold(DotSet::new(), |dots, (_, request)| dots.union(&request.dots))

@@ -114,6 +114,16 @@ impl Fleet {
         apply_deliveries(&mut self.replicas[receiver], vec![Delivery::Entries(entries)], self.now).unwrap();
     }
 
+    /// Gives `device` a revocation of each of `revoked`.
+    pub fn revoke_devices(&mut self, device: usize, revoked: impl IntoIterator<Item = u32>) {
+        let create_notice = |index| ridgesync_core::SignedNotice {
+            notice: ridgesync_core::Notice::Revocation { device: DeviceId(index) },
+            signature: vec![0; 64],
+        };
+        let notices = Delivery::Notices(revoked.into_iter().map(create_notice).collect());
+        apply_deliveries(&mut self.replicas[device], vec![notices], self.now).unwrap();
+    }
+
     /// Moves the wall clock on by a day, and lets every device do its periodic work.
     pub fn pass_day(&mut self) {
         self.pass_time(86_400);

@@ -3,6 +3,8 @@
 use ridgesync_core::local::{apply_deliveries, run_meeting};
 use ridgesync_core::{BoardId, Delivery, DeviceId, MemoryStore, Replica, ReplicaConfig, Time};
 
+use crate::fleet::Fleet;
+
 #[test]
 fn a_new_tablet_learns_all_names_of_a_full_size_fleet_in_one_meeting() {
     let open_replica = |index, is_archive| {
@@ -17,5 +19,18 @@ fn a_new_tablet_learns_all_names_of_a_full_size_fleet_in_one_meeting() {
     run_meeting(&mut other_tablet, &mut tablet, true, Time::default()).unwrap();
     for replica in [tablet, other_tablet] {
         assert_eq!(replica.view().list_boards().iter().filter(|board| board.name.is_some()).count(), 20_000);
+    }
+}
+
+#[test]
+fn a_board_is_unshared_until_a_peer_has_its_name() {
+    let (archive, creator, mate) = (0, 1, 2);
+    let mut fleet = Fleet::new(&["*", "A", "A"]);
+    for peer in [mate, archive] {
+        fleet.replicas[creator].create_board("cache").unwrap();
+        fleet.run_meeting(mate, creator, false);
+        assert_eq!(fleet.get_status(creator).unshared_board_count, 1);
+        fleet.run_meeting(creator, peer, false);
+        assert_eq!([creator, archive].map(|device| fleet.get_status(device).unshared_board_count), [0; 2]);
     }
 }

@@ -71,3 +71,44 @@ fn a_relay_carries_a_refill_only_while_the_request_is_renewed() {
         assert_eq!(relay_bytes > BUDGET_BYTES / 2, is_renewed, "relay_bytes {relay_bytes}");
     }
 }
+
+/// Lets `tablet` and the archive exchange everything through `relay`, whose uplink is metered, and then evicts the history.
+fn run_round_trips(network: &mut Network, [tablet, relay]: [usize; 2]) {
+    network.configure = |config| ridgesync_core::SessionConfig { relay: true, is_metered: true, ..config };
+    for _ in 0..3 {
+        network.fleet.run_meeting(tablet, relay, true);
+        network.meet_archive(relay);
+        network.fleet.run_meeting(tablet, relay, true);
+    }
+    [tablet, relay].into_iter().for_each(|device| network.fleet.compact(device));
+}
+
+#[test]
+fn a_restored_device_regains_the_copies_that_outlive_the_archive() {
+    for (author, restored) in [(AUTHOR, AUTHOR), (ARCHIVE, COURIER)] {
+        let mut network = Network::new(Fleet::new(&["*", "A", ""]), ARCHIVE);
+        let backup = network.fleet.replicas[restored].store().clone();
+        network.fleet.add(author, "A");
+        for (device, store) in [(restored, backup), (ARCHIVE, Default::default())] {
+            run_round_trips(&mut network, [AUTHOR, COURIER]);
+            network.fleet.replicas[device] = network.fleet.open_replica(device, device == ARCHIVE, store);
+            network.hubs[device] = Default::default();
+        }
+        run_round_trips(&mut network, [AUTHOR, COURIER]);
+        assert_eq!(network.fleet.get_count(ARCHIVE, 'A'), Some(1), "author {author}");
+    }
+}
+
+#[test]
+fn the_copies_of_a_revoked_device_go_to_the_next_peer() {
+    let mut fleet = Fleet::new(&["*", "A", "", "A"]);
+    let lost = 3;
+    fleet.add(ARCHIVE, "A");
+    fleet.run_meeting(lost, ARCHIVE, true);
+    fleet.revoke_devices(ARCHIVE, [lost as u32]);
+    let mut network = Network::new(fleet, ARCHIVE);
+    run_round_trips(&mut network, [AUTHOR, COURIER]);
+    network.fleet.replicas[ARCHIVE] = network.fleet.open_replica(ARCHIVE, true, Default::default());
+    run_round_trips(&mut network, [AUTHOR, COURIER]);
+    assert_eq!(network.fleet.get_count(ARCHIVE, 'A'), Some(1));
+}

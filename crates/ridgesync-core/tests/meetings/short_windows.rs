@@ -90,3 +90,54 @@ fn a_transfer_that_is_overtaken_once_a_day_gives_way_to_steps() {
     }
     assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
 }
+
+#[test]
+fn many_notices_of_both_sides_are_exchanged_in_short_windows() {
+    let mut fleet = Fleet::new(&["*", "A"]);
+    fleet.revoke_devices(ARCHIVE, 100..700);
+    fleet.revoke_devices(TABLET, 400..1_000);
+    fleet.add(ARCHIVE, "A");
+    let mut network = Network::new(fleet, ARCHIVE);
+    assert_converges_in_windows(&mut network, 40);
+    for replica in &network.fleet.replicas {
+        assert!((100..1_000).all(|index| replica.view().is_revoked(DeviceId(index))));
+    }
+}
+
+#[test]
+fn a_long_directory_delays_no_entry_and_arrives_in_one_complete_meeting() {
+    for listener_boards in ["*", "A"] {
+        let mut fleet = Fleet::new(&[listener_boards, "A"]);
+        fleet.tuning.max_set_range_count = 640;
+        for index in 0..500 {
+            fleet.restart(TABLET);
+            fleet.replicas[TABLET].create_board(&index.to_string()).unwrap();
+            fleet.flush(TABLET);
+        }
+        let carrier = fleet.add_device("A");
+        fleet.run_meeting(carrier, TABLET, true);
+        assert_eq!(fleet.get_status(TABLET).unshared_board_count, 0);
+        // The carrier forgets its neighborhood, and keeps the names.
+        (0..7).for_each(|_| fleet.pass_day());
+        fleet.add(0, "A");
+        fleet.meet_briefly(carrier, 0, 800);
+        assert_eq!(fleet.get_count(carrier, 'A'), Some(1));
+        fleet.run_meeting(carrier, 0, true);
+        assert_eq!(fleet.replicas[0].view().list_boards().len(), 501);
+        assert!(fleet.run_meeting(carrier, 0, true) < 800);
+    }
+}
+
+#[test]
+fn a_catch_up_above_the_memory_limit_arrives_in_several_responses() {
+    let mut fleet = Fleet::new(&["*", "A", "A"]);
+    (fleet.tuning.max_planned_bytes, fleet.tuning.min_long_span) = (1, 1);
+    fleet.restart(ARCHIVE);
+    (0..80).for_each(|index| fleet.create_large_item(2, 'A', &index.to_string(), 1, 20_000));
+    fleet.run_meeting(2, ARCHIVE, false);
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.connect([TABLET, ARCHIVE], 1);
+    network.complete_meetings();
+    assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::LongCatchUp), 3);
+}

@@ -1,9 +1,11 @@
 //! What a device tells a peer unasked: its inventory, new entries, receipts and its neighbors' needs.
 
+mod copies;
 mod neighbors;
 mod push;
 mod reports;
 
+pub(super) use self::copies::CopyAssignments;
 pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
 use self::push::Pushes;
 pub(super) use self::reports::ReportExchange;
@@ -15,7 +17,7 @@ use super::work::{PendingWork, Work};
 use crate::state::Age;
 use crate::store::StoreError;
 use crate::view::ViewId;
-use crate::{DecodeError, Delivery, DotSet};
+use crate::{BoardSet, DecodeError, Delivery, DotSet};
 
 /// The least time since the last inventory, by [`Urgency`], on a local link and on an uplink. The last is below the
 /// keep-alive interval of an idle uplink, so that one message serves for both.
@@ -24,6 +26,10 @@ const UPLINK_INTERVALS_MS: [u64; 3] = [5_000, 30_000, IDLE_KEEP_ALIVE_INTERVAL_M
 
 /// An archive sends an inventory at least this often, which renews the age of the peer's boards.
 const AGE_INTERVAL_MS: u64 = UPLINK_INTERVALS_MS[2];
+
+/// An inventory adds this fraction of `max_set_range_count` to the ranges of boards that the session has named as a
+/// directory: about 1 kB. The rest follows when nothing else is open.
+const DIRECTORY_PART_DIVISOR: usize = 64;
 
 /// How soon the peer should learn of a change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +75,8 @@ pub(super) struct Announce {
     /// The step count at the last inventory, plus the steps from the peer since, which are no news to it.
     known_step_count: u64,
     pushes: Pushes,
+    /// The size of the directory when it was last searched for the peer's boards, and those boards.
+    peer_boards: Option<(usize, BoardSet)>,
 }
 
 impl Announce {
@@ -102,6 +110,7 @@ impl Announce {
             self.send_inventory(false, inputs, channel)?;
         }
         self.pushes.confirm_upload(inputs, channel);
+        self.acknowledge_names(inputs, channel);
         self.acknowledge_entries(inputs, peer, channel)?;
         if is_serving_urgent || (!inputs.config.is_live && channel.progress.is_complete) {
             return Ok(());
@@ -157,7 +166,7 @@ impl Announce {
             stored: state.archived.union(&state.whole).into(),
             upstream: state.upstream_dots.clone().into(),
             directory: (!state.is_archive || inputs.config.is_peer_archive)
-                .then(|| state.directory.clone().into()),
+                .then(|| select_directory(inputs, channel).into()),
             name_count: state.directory.len() as u32,
             age: state.find_age(&state.archived, inputs.store, inputs.now.wall_s)?,
             archive_hop_count: state.lag.archive_hop_count,
@@ -174,6 +183,21 @@ impl Announce {
         Ok(())
     }
 
+    /// Whether the last inventory had only a part of the directory.
+    pub fn has_partial_directory(&self) -> bool {
+        self.sent_inventory.as_ref().is_some_and(Inventory::has_partial_directory)
+    }
+
+    /// Sends an inventory with the whole directory.
+    pub fn complete_directory(
+        &mut self,
+        inputs: &Inputs<'_>,
+        channel: &mut Channel,
+    ) -> Result<(), StoreError> {
+        channel.known_directory = channel.known_directory.union(&inputs.state.directory);
+        self.send_inventory(false, inputs, channel)
+    }
+
     /// Steps from the peer are no news to it.
     pub fn count_peer_steps(&mut self, deliveries: &[Delivery]) {
         self.known_step_count +=
@@ -187,6 +211,21 @@ impl Announce {
         channel: &mut Channel,
     ) -> Result<(), DecodeError> {
         self.pushes.receive_push(push, inputs, channel)
+    }
+
+    /// Reports the boards that the peer has created, and whose names have been stored since the last call.
+    fn acknowledge_names(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let directory = &inputs.state.directory;
+        if self.peer_boards.as_ref().is_some_and(|(name_count, _)| *name_count == inputs.state.names.len()) {
+            return;
+        }
+        let ranges = directory.ranges().iter().filter(|range| range.first.creator() == inputs.config.peer);
+        let boards = BoardSet::from_ranges(ranges.copied());
+        if let Some((_, known)) = self.peer_boards.replace((inputs.state.names.len(), boards.clone()))
+            && known != boards
+        {
+            channel.send(Message::NamesStored(boards.difference(&known)));
+        }
     }
 
     /// Reports which of the peer's own entries are now stored, and asks for what pushed entries wait for.
@@ -258,4 +297,15 @@ impl Announce {
         let inventories = self.sent_inventory.iter().chain(&peer.inventory);
         inventories.fold(DotSet::new(), |union, inventory| union.union(&inventory.archived))
     }
+}
+
+/// The directory of the next inventory. Of the boards that are new to the session, the active ones go first.
+fn select_directory(inputs: &Inputs<'_>, channel: &mut Channel) -> BoardSet {
+    let state = inputs.state;
+    let new = state.directory.difference(&channel.known_directory);
+    let (active, others) = (new.intersection(&state.active), new.difference(&state.active));
+    let max_range_count = inputs.get_tuning().max_set_range_count.div_ceil(DIRECTORY_PART_DIVISOR);
+    let part = active.ranges().iter().chain(others.ranges()).take(max_range_count);
+    channel.known_directory = channel.known_directory.union(&BoardSet::from_ranges(part.copied()));
+    state.directory.intersection(&channel.known_directory)
 }

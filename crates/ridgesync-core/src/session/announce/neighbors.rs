@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use crate::peer_cache::CacheKey;
+use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Claim, Message};
 use crate::view::ViewId;
 use crate::{BoardSet, Delivery, DeviceId, ProtocolPath, Stamp};
 
-/// Unless they have grown, the boards of neighbors are sent only to a peer that has not been met for this long.
+/// Unless they have changed, the boards of neighbors are sent to a peer at most this often.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
 
 /// An archive repeats an open refill request this often.
@@ -19,6 +21,8 @@ pub struct NeighborGossip {
     /// When the neighborhood had last grown, as of the last look at it.
     neighbors_learned_s: Option<u64>,
     sent_neighbors: Option<[BoardSet; 2]>,
+    /// Until a tablet is known to have received those, the stream offset of their end.
+    unconfirmed_offset: Option<u64>,
     /// The versions of the requests that the peer has sent or been sent.
     join_versions: BTreeMap<DeviceId, Stamp>,
     refill_times_s: BTreeMap<DeviceId, u64>,
@@ -34,6 +38,14 @@ impl NeighborGossip {
         }
         if !peer.is_relaying() || peer.inventory.is_none() {
             return;
+        }
+        if self
+            .unconfirmed_offset
+            .take_if(|offset| peer.is_synced || channel.link.acked_bytes >= *offset)
+            .is_some()
+        {
+            let value = (compute_hash(&self.sent_neighbors), inputs.now.wall_s);
+            channel.deliveries.push(CacheKey::SentNeighbors(inputs.config.peer).store_value(&value));
         }
         let is_checked =
             self.checked_view.replace(ViewId::new(inputs.view)).is_some_and(|view| view.is_same(inputs.view));
@@ -103,15 +115,19 @@ impl NeighborGossip {
         }
         let one_hop = state.neighborhood.get_boards(0);
         let boards = [one_hop.clone(), state.neighborhood.get_boards(1).union(&one_hop)];
-        let is_informed = |(met_s, _): &(u64, bool)| {
-            *met_s >= learned_s && met_s.abs_diff(inputs.now.wall_s) < NEIGHBORS_INTERVAL_S
-        };
         let is_known = match self.sent_neighbors.replace(boards.clone()) {
             Some(sent) => sent == boards,
-            None => boards[1].is_empty() || state.meetings.get(&inputs.config.peer).is_some_and(is_informed),
+            None if boards[1].is_empty() => true,
+            None => CacheKey::SentNeighbors(inputs.config.peer).load_value(inputs.store).is_some_and(
+                |(hash, sent_s): (u64, u64)| {
+                    hash == compute_hash(&self.sent_neighbors)
+                        && sent_s.abs_diff(inputs.now.wall_s) < NEIGHBORS_INTERVAL_S
+                },
+            ),
         };
         if !is_known {
             channel.send(Message::Neighbors(boards.map(Into::into)));
+            self.unconfirmed_offset = Some(channel.link.sent_bytes + channel.output.len() as u64);
         }
     }
 

@@ -27,6 +27,8 @@ pub struct CrewRole {
     /// Since when a follower has known that its leader is served.
     forwarding_start_ms: Option<u64>,
     has_started: bool,
+    /// Whether the session downloaded relay data at the last poll. A quota can change that.
+    was_relaying: bool,
     pub has_followed: bool,
     /// The baseline of a local peer that has been served, and this session's own.
     pub leader_baseline: Option<BaselineHint>,
@@ -36,6 +38,10 @@ pub struct CrewRole {
 impl CrewRole {
     /// Whether the session may make its first request.
     pub fn poll_start(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
+        let relay = inputs.is_relaying();
+        if std::mem::replace(&mut self.was_relaying, relay) != relay {
+            inputs.hub.update_link(|link| link.claim.iter_mut().for_each(|claim| claim.relay = relay));
+        }
         if !channel.link.is_uplink() || inputs.state.is_archive {
             self.set_phase(None, inputs);
             self.has_started = true;

@@ -78,6 +78,11 @@ impl Fetch {
         !self.streams.is_empty()
     }
 
+    /// Whether any response other than that with names is open.
+    pub fn is_awaiting_data(&self) -> bool {
+        self.streams.keys().any(|stream| *stream != NAMES)
+    }
+
     pub fn is_awaiting_urgent(&self) -> bool {
         self.streams.keys().next().is_some_and(|stream| stream.is_urgent())
     }
@@ -263,7 +268,8 @@ impl Fetch {
         }
         // Most needs follow from the peer's inventory.
         let round = self.rounds[index].as_mut().expect("the caller has started the round");
-        round.is_listed = peer.inventory.is_some() && deferred_boards.is_empty();
+        let awaits_directory = index == RELAY && is_allowed(NAMES) && peer.has_partial_directory();
+        round.is_listed = peer.inventory.is_some() && deferred_boards.is_empty() && !awaits_directory;
         requests
     }
 

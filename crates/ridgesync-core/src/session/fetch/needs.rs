@@ -20,7 +20,7 @@ pub const SNAPSHOTS: Stream = Stream(2);
 pub const GAPS: Stream = Stream(3);
 /// On an uplink, the boards of the tablets on this device's local links.
 pub const CREW_BOARDS: Stream = Stream(4);
-/// This device's own entries, which a restored disk lacks.
+/// This device's own and pinned entries, which a restored disk lacks.
 pub const OWN_ENTRIES: Stream = Stream(5);
 
 /// The entries that an archive has lost. They come first, since it holds back all that follow them.

@@ -1,7 +1,9 @@
 //! The requests for relay data: what other devices need from this one.
 
 use super::carried_snapshots::request_carried_snapshots;
-use super::needs::{ARCHIVED, CARRIED_SNAPSHOTS, NAMES, NEIGHBORHOOD, REFILL, Situation, UNARCHIVED};
+use super::needs::{
+    ARCHIVED, CARRIED_SNAPSHOTS, MAX_REQUEST_COUNT, NAMES, NEIGHBORHOOD, REFILL, Situation, UNARCHIVED,
+};
 use super::neighborhood::request_neighborhood;
 use super::requests::{collect_boards, request_entries, request_own_boards};
 use crate::session::channel::Inputs;
@@ -18,7 +20,12 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
         NAMES if round.is_due(stream) && config.requests_known_names => {
             Some(Request::Names(Some(state.directory.clone().into())))
         }
-        NAMES if round.is_due(stream) => request_names(situation, inventory),
+        // The peer's directory can arrive in two parts.
+        NAMES => request_names(situation, inventory).filter(|request| {
+            round.is_due(stream)
+                || (round.count_requests(stream) < MAX_REQUEST_COUNT
+                    && round.get_request(stream) != Some(request))
+        }),
         UNARCHIVED if round.is_due(stream) => {
             let unarchived = inventory.stored.difference(&inventory.archived);
             request_undelivered_entries(state, unarchived.difference(&state.relay_floor))

@@ -54,7 +54,7 @@ pub fn create_urgent_request(stream: Stream, situation: &Situation<'_>) -> Optio
             request_neighborhood(stream, &collect_boards(situation.crew), &floor, situation)
         }
         OWN_ENTRIES if round.is_due(stream) && situation.has_active_response() => {
-            let own = state.select_own_dots(&peer.inventory.as_ref()?.stored);
+            let own = state.select_lasting_dots(&peer.inventory.as_ref()?.stored);
             request_entries(own.difference(&state.whole), u64::MAX)
         }
         _ => None,

@@ -37,7 +37,9 @@ struct Shared {
     repair_claims: Mutex<RepairClaims>,
     transfer_groups: Mutex<TransferGroups>,
     reported_boards: Mutex<ReportedBoards>,
+    /// Of the responses of relay data, and of those on the peers' active boards.
     planned_bytes: PlannedBytes,
+    catch_up_bytes: PlannedBytes,
     large_pieces: LargePieces,
     path_counts: [AtomicU64; ProtocolPath::ALL.len()],
 }
@@ -97,6 +99,10 @@ impl Registration {
 
     pub fn get_large_pieces(&self) -> &LargePieces {
         &self.hub.0.large_pieces
+    }
+
+    pub fn get_catch_up_bytes(&self) -> &PlannedBytes {
+        &self.hub.0.catch_up_bytes
     }
 
     pub fn count_path(&self, path: ProtocolPath) {

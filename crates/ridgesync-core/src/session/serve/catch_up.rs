@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::memory::{CountedSource, limit_target, reserve_selection};
 use super::plan::Plan;
 use super::shared_transfer::{awaits_uploads, encode_transfer, is_sharing_due, send_transfer};
 use super::source::Source;
@@ -40,7 +41,7 @@ pub fn plan_catch_up(
         inputs.hub.count_path(path);
         let cut = header.sets.cut.set.clone();
         opening.push(Response::Transfer(header));
-        Ok(Some(CatchUpReply { opening, source: Box::new(source), cut }))
+        CatchUpReply { opening, source: Box::new(source), cut }
     };
     // Only a member that encodes the group's transfer keeps the lock.
     let encoded = shared.as_ref().and_then(|(_, result)| (**result).clone().flatten());
@@ -50,18 +51,18 @@ pub fn plan_catch_up(
     }
     let mut plan = Plan::new(inputs, request, peer)?;
     if let Some(started) = encoded.map(|transfer| send_transfer(&plan, &transfer)).transpose()?.flatten() {
-        return create_reply(started, Vec::new(), ProtocolPath::TransferShared);
+        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared)));
     } else if let Some(started) = TransferSource::resume(&plan, channel)? {
-        return create_reply(started, Vec::new(), ProtocolPath::TransferResumed);
+        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferResumed)));
     } else if let Some(started) = TransferSource::forward(&plan, channel)? {
-        return create_reply(started, Vec::new(), ProtocolPath::TransferForwarded);
+        return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferForwarded)));
     }
     if let Some((group, mut result)) = shared {
         let encoded = result.insert(encode_transfer(&mut plan, group, channel)?.map(Arc::new));
         if let Some(started) =
             encoded.as_ref().map(|transfer| send_transfer(&plan, transfer)).transpose()?.flatten()
         {
-            return create_reply(started, Vec::new(), ProtocolPath::TransferShared);
+            return Ok(Some(create_reply(started, Vec::new(), ProtocolPath::TransferShared)));
         }
         plan.repairs = Default::default();
     }
@@ -74,14 +75,25 @@ pub fn plan_catch_up(
         if min_count.is_some() { inputs.state.applied_write_offs.clone() } else { plan.collect_known() };
     let uses_dictionary = has_boards && plan.active.is_some_and(|active| active.allows_dictionary);
     let mut selection = plan.select_entries(archived, &skipped, uses_dictionary || min_count.is_some())?;
-    if min_count.is_some_and(|count| selection.entries.len() >= count as usize)
+    let is_limited = limit_target(&mut plan, &selection);
+    if is_limited {
+        // A dictionary would need the entries above the target too.
+        drop(selection);
+        selection = plan.select_entries(archived, &plan.collect_known(), false)?;
+    }
+    let reservation = reserve_selection(&plan, &selection);
+    let mut reply = if !is_limited
+        && min_count.is_some_and(|count| selection.entries.len() >= count as usize)
         && let Some(started) = TransferSource::start(&plan, &mut selection, channel)?
     {
-        return create_reply(started, opening, ProtocolPath::TransferStarted);
-    }
-    let (source, header) = StepSource::new(&plan, selection, uses_dictionary, channel)?;
-    opening.push(Response::Steps(header));
-    Ok(Some(CatchUpReply { opening, source: Box::new(source), cut: plan.target }))
+        create_reply(started, opening, ProtocolPath::TransferStarted)
+    } else {
+        let (source, header) = StepSource::new(&plan, selection, uses_dictionary && !is_limited, channel)?;
+        opening.push(Response::Steps(header));
+        CatchUpReply { opening, source: Box::new(source), cut: plan.target }
+    };
+    reply.source = Box::new(CountedSource::new(reply.source, reservation, is_limited));
+    Ok(Some(reply))
 }
 
 /// The least number of entries for a state transfer, if the request and the link allow one. It saves bytes, and costs

@@ -3,6 +3,7 @@
 mod backlog;
 mod catch_up;
 mod entries;
+mod memory;
 mod plan;
 mod repairs;
 mod shared_transfer;
@@ -174,7 +175,7 @@ impl Serve {
             }
             if reply.queue.is_empty() {
                 if !channel.permit.request_work(reply.classify_work(stream, inputs, self.is_peer_current)) {
-                    reply.send_early_share(stream, inputs, channel)?;
+                    reply.send_early_share(stream, inputs, peer, channel)?;
                     break;
                 } else if !reply.plan(stream, inputs, peer, channel)? {
                     break;
@@ -257,17 +258,24 @@ impl Reply {
         &mut self,
         stream: Stream,
         inputs: &Inputs<'_>,
+        peer: &Peer,
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
+        // A share can fill a short meeting, so the peer gets no further one until it shows the last. It would
+        // also displace a partial frame.
+        let shows_share = || inputs.state.select_own_dots(&peer.known_dots).is_subset(&peer.visible);
         if inputs.state.is_archive
             && self.membership.is_some()
             && !std::mem::replace(&mut self.has_early_share, true)
+            && peer.partial_frames.is_empty()
+            && shows_share()
         {
             let entries = read_entries(inputs.store, &claim_early_share(inputs)?)?;
             let mut entries = &entries[..];
             while !entries.is_empty() {
                 let (entry_count, frame) = encode_bulk_entries(entries, usize::MAX, channel);
-                channel.send(Message::Response(stream, Response::Entries(frame)));
+                let parts = split_response(Response::Entries(frame), None, &[]);
+                parts.into_iter().for_each(|part| channel.send(Message::Response(stream, part)));
                 entries = &entries[entry_count..];
             }
         }
@@ -427,8 +435,7 @@ impl Reply {
             self.source = None;
         }
         for response in responses {
-            let partial_frame = peer.hello.as_ref().and_then(|hello| hello.partial_frame);
-            let parts = split_response(response, channel.link.get_bulk_frame_length(), partial_frame);
+            let parts = split_response(response, channel.link.get_bulk_frame_length(), &peer.partial_frames);
             self.queue_responses(parts, std::mem::take(&mut counts));
         }
         Ok(())

@@ -119,8 +119,7 @@ impl SnapshotSource {
                 parts.push_back(Part { board, name: name.take(), piece, is_large, is_verified });
             }
         }
-        let partial_frame = peer.hello.as_ref().and_then(|hello| hello.partial_frame);
-        if let Some(kept) = partial_frame.and_then(|(hash, _)| large_pieces.find_piece(hash))
+        if let Some(kept) = peer.partial_frames.iter().find_map(|(hash, _)| large_pieces.find_piece(*hash))
             && let Some(part) = parts.iter_mut().find(|part| {
                 (part.board, &part.piece.start, &part.piece.end)
                     == (kept.board, &kept.piece.start, &kept.piece.end)

@@ -22,6 +22,9 @@ use crate::{DotSet, Entry, Stamp};
 /// An entry that a later one overwrites counts as this many bits in the estimate of a transfer's gain.
 const OVERWRITTEN_ENTRY_BITS: f64 = 16.0;
 
+/// The most bytes of one id's slots in any transfer. The compact encoder's models must hold them at once.
+const MAX_ITEM_LENGTH: usize = 512 << 10;
+
 pub struct TransferSource {
     /// The whole entries that have not been sent, in stamp order.
     entries: Vec<Entry>,
@@ -58,23 +61,25 @@ impl TransferSource {
         (std::iter::from_fn(|| Some(self.slot_frames.take_frame()?.0)).collect(), self.has_more)
     }
 
-    /// A transfer of `selection`, unless it would save too little or has a large item. Then `selection` is as it was.
+    /// A transfer of `selection`, unless it would save too little or has too long an item. Then `selection` is as it was.
     pub fn start(
         plan: &Plan<'_>,
         selection: &mut Selection,
         channel: &Channel,
     ) -> Result<Started, StoreError> {
         let Inputs { state, store, .. } = plan.inputs;
-        let cut = limit_cut(plan, selection);
+        let cut = limit_cut(plan, selection, plan.inputs.get_tuning().max_transfer_length);
         let archived = cut.intersection(&state.archived);
         let (difference, entry_count, entry_length) = compute_difference(plan, selection, &archived);
         let difference_length: usize = difference.iter().map(|(_, bytes)| bytes.len()).sum();
         // Dots take the bits that tell the writers apart, and only the last value of a field travels.
         let overwritten_share = 1.0 - (difference_length as f64 / entry_length.max(1) as f64).min(1.0);
         let writer_bits = (cut.difference(&plan.base).count_ranges() as f64).log2();
+        let is_interrupted = plan.active.is_some_and(|active| active.resumption.is_some());
+        let max_item_length = if is_interrupted { LARGE_VALUE_LENGTH } else { MAX_ITEM_LENGTH };
         if writer_bits + OVERWRITTEN_ENTRY_BITS * overwritten_share
             < plan.inputs.get_tuning().min_transfer_gain_bits.into()
-            || has_large_item(&difference, &SlotPosition::default())
+            || has_long_item(&difference, &SlotPosition::default(), max_item_length)
         {
             return Ok(None);
         }
@@ -141,7 +146,7 @@ impl TransferSource {
         }
         let selection = plan.select_entries(&sets.archived, &state.applied_write_offs, true)?;
         let (difference, entry_count, _) = compute_difference(&plan, &selection, &sets.archived);
-        if has_large_item(&difference, start) {
+        if has_long_item(&difference, start, LARGE_VALUE_LENGTH) {
             return Ok(None);
         }
         let (heads, stamp) = if *start == SlotPosition::default() {
@@ -297,21 +302,21 @@ fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transf
     }
 }
 
-/// Whether the slots of any id from `start` on exceed `LARGE_VALUE_LENGTH`. Their frame would depend on the sender's
-/// later entries, so its chunks would not resume as those of steps do.
-fn has_large_item(difference: &Difference, start: &SlotPosition) -> bool {
-    let long_boards = difference.clone().into_iter().filter(|(_, slots)| slots.len() > LARGE_VALUE_LENGTH);
+/// Whether the slots of any id from `start` on exceed `max_length`. Their frame depends on the sender's later entries,
+/// so its chunks do not resume. After an interruption, such an item therefore travels in steps.
+fn has_long_item(difference: &Difference, start: &SlotPosition, max_length: usize) -> bool {
+    let long_boards = difference.clone().into_iter().filter(move |(_, slots)| slots.len() > max_length);
     let mut splitter = PieceSplitter::new(long_boards, start);
     std::iter::from_fn(|| splitter.take_piece(1))
-        .any(|piece| piece.difference.iter().any(|(_, slots)| slots.len() > LARGE_VALUE_LENGTH))
+        .any(|piece| piece.difference.iter().any(|(_, slots)| slots.len() > max_length))
 }
 
-/// The target, or a lower cut if the entries up to that are more than the requester should stage at once.
-fn limit_cut(plan: &Plan<'_>, selection: &Selection) -> DotSet {
+/// The target, or a lower cut if the entries up to that have more than `max_length` bytes.
+pub fn limit_cut(plan: &Plan<'_>, selection: &Selection, max_length: usize) -> DotSet {
     let (added, mut length) = (plan.target.difference(&plan.base), 0);
     let excess = selection.entries.iter().skip(1).find(|entry| {
         length += entry.body.len();
-        length > plan.inputs.get_tuning().max_transfer_length
+        length > max_length
     });
     // Dependencies have lower stamps, so the entries below any stamp are closed under them.
     match excess.filter(|_| added.is_subset(&plan.inputs.state.whole)) {

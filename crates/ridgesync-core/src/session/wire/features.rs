@@ -4,5 +4,11 @@
 /// [`Stream::VERIFIED_SNAPSHOTS`](super::Stream).
 pub(in crate::session) const VERIFIED_SNAPSHOTS: u64 = 1 << 0;
 
+/// The device answers `Message::NoticeSummary`.
+pub(in crate::session) const NOTICE_SUMMARY: u64 = 1 << 3;
+
+/// The device keeps the entries that `Message::Copies` names.
+pub(in crate::session) const COPY_ASSIGNMENTS: u64 = 1 << 4;
+
 /// The extensions that this release understands.
-pub(in crate::session) const SUPPORTED: u64 = VERIFIED_SNAPSHOTS;
+pub(in crate::session) const SUPPORTED: u64 = VERIFIED_SNAPSHOTS | NOTICE_SUMMARY | COPY_ASSIGNMENTS;

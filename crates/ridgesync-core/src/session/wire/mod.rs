@@ -23,7 +23,7 @@ pub const PROTOCOL_VERSION: u32 = 5;
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 25;
+const MESSAGE_KIND_COUNT: u64 = 29;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -76,6 +76,17 @@ pub(super) enum Message {
         count: u32,
         without_profile: Vec<DeviceId>,
     },
+    /// Follows `Hello`, and names a second [`Hello::partial_frame`].
+    PartialFrame {
+        hash: u64,
+        length: u32,
+    },
+    /// For each bucket of the sender's notices, their number and the sum of their hashes. The receiver answers with its own.
+    NoticeSummary(Vec<(u32, u32)>),
+    /// From an archive: the receiver keeps the second copy of these entries of the sender. They are in the plain encoding.
+    Copies(Vec<u8>),
+    /// The sender has stored the names of these boards, which the receiver has created.
+    NamesStored(BoardSet),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -165,7 +176,8 @@ pub(super) struct Inventory {
     pub stored: SetRef<DotSet>,
     /// If the sender's relay budget is nearly full, the unarchived entries that are stored nearer to an archive.
     pub upstream: SetRef<DotSet>,
-    /// The boards whose names the sender has. An archive sends a tablet only their number.
+    /// The boards whose names the sender has. An archive sends a tablet only their number. Of a long set, the first
+    /// inventories have only a part.
     pub directory: Option<SetRef<BoardSet>>,
     pub name_count: u32,
     /// `archived` has all that an archive had then.
@@ -175,6 +187,12 @@ pub(super) struct Inventory {
     /// Whether the receiver should ask again, and whether also for its neighborhood.
     pub has_news: bool,
     pub has_steps: bool,
+}
+
+impl Inventory {
+    pub fn has_partial_directory(&self) -> bool {
+        self.directory.as_ref().is_some_and(|directory| directory.len() < self.name_count as usize)
+    }
 }
 
 /// See [`crate::state::JoinRequest`].

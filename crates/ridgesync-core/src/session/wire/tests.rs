@@ -167,6 +167,10 @@ fn list_messages() -> Vec<Message> {
             boards: refer(4),
             ranges: Vec::new(),
         })),
+        Message::PartialFrame { hash: 9, length: 8_192 },
+        Message::NoticeSummary(vec![(0, 0), (2, 300)]),
+        Message::Copies(vec![1, 2]),
+        Message::NamesStored(BoardSet::from_iter([BoardId(7)])),
     ]
 }
 

@@ -1,0 +1,48 @@
+//! Which device keeps the second copy of an archived entry: a tablet that of its own entries, and a recorded holder
+//! that of each entry of an archive.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::{DeviceId, DotSet};
+
+/// On an archive, the holders of its own entries.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct CopyHolders {
+    /// Disjoint sets.
+    by_device: OrdMap<DeviceId, DotSet>,
+    /// Their union.
+    assigned: DotSet,
+}
+
+impl CopyHolders {
+    pub fn get_dots(&self, holder: DeviceId) -> DotSet {
+        self.by_device.get(&holder).cloned().unwrap_or_default()
+    }
+
+    pub fn select_unassigned(&self, dots: &DotSet) -> DotSet {
+        dots.difference(&self.assigned)
+    }
+
+    /// Makes `holder` the holder of those of `dots` that have none.
+    pub fn assign_dots(&mut self, holder: DeviceId, dots: &DotSet) {
+        // The copy shares no writer table, of which each holder's set would keep another version alive.
+        let added: DotSet = self.select_unassigned(dots).ranges().collect();
+        self.assigned = self.assigned.union(&added);
+        self.by_device.insert(holder, self.get_dots(holder).union(&added));
+    }
+
+    pub fn remove_holder(&mut self, holder: DeviceId) {
+        if let Some(dots) = self.by_device.remove(&holder) {
+            self.assigned = self.assigned.difference(&dots);
+        }
+    }
+}
+
+impl State {
+    /// The members of `dots` that this tablet keeps whole for good.
+    pub fn select_lasting_dots(&self, dots: &DotSet) -> DotSet {
+        self.select_own_dots(dots).union(&self.pinned_dots.intersection(dots))
+    }
+}

@@ -1,0 +1,16 @@
+# K24: after a restore, nothing renewed the second copy of an archive's own entries
+
+**Found by:** an independent model tester of operations.
+
+**Symptom:** A gateway was restored and caught up. Weeks later the archive lost its disk, and with it a draw that it had
+committed.
+
+**Cause:** Only the first receiver knew that it kept that copy.
+
+**Fix:** The archive records the holder of each of its entries, and tells that device in every session. The holder pins them, and
+fetches those that it lacks, also through relays. Entries without a recorded holder go to the next relaying peers: those of a
+revoked device, of an earlier release, or of an archive that has refilled.
+
+**Test:** `safety/restore_drops_only_copy_of_archive_entry`, and `tests/meetings/refills.rs`.
+
+**Cost:** A few bytes for each range of entries, in the archive's state and in each session of its holder. Not measured.
