@@ -10,4 +10,5 @@
   the node is written again.
 - **Test.** `notices_outcomes_and_created_boards_survive_each_recovery`, `a_mirror_that_is_removed_under_a_node_is_written_again`, and
   the regression cases `mirror_gap_on_full_disk` and `damage_after_power_loss`.
-- **Cost.** A group of local commits takes two syncs instead of one.
+- **Cost.** A group of local commits takes two syncs instead of one. The median of 1,000 sequential commits over HTTP was 1.8 to 2.0 ms in three
+  runs, against 1.2 to 1.8 ms for 0.4.0 (ext4 on an overloaded virtual machine; the new build was less optimized).

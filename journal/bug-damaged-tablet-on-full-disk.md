@@ -3,7 +3,8 @@
 - **Found by** an independent model tester of the operator's tools and storage.
 - **Symptom.** Each start failed with "the disk is full".
 - **Cause.** The reserve moved to `salvage/` with the damaged store, and nothing released either.
-- **Fix.** The rebuild deletes that reserve. If two stores still do not fit, a tablet reads the entries into memory and deletes the
-  damaged store first. A full disk also deletes a tablet's `quarantine/`.
+- **Fix.** The rebuild deletes that reserve. If two stores still do not fit, a tablet starts with what the mirror has, and copies the
+  other entries once it has space. If not even the mirror's entries fit, it does not start until space is freed: the only other source
+  of space is the damaged store, and deleting that first lost entries.
 - **Test.** The regression cases `damaged_tablet_on_full_disk` and `tablet_rebuild_on_full_disk`.
 - **Cost.** Not measured.

@@ -7,8 +7,8 @@
   pages also passed intact rows.
 - **Fix.** A row is skipped only if it is damaged or on a bad sector. Any other error fails the start and keeps `salvage/`, and so does
   a full disk on an archive. The header and the schema are replaced before reading, the old reserve is freed, and a long step is
-  retraced. A tablet without space for two stores holds the entries in memory and deletes the damaged store first; a crash just then
-  leaves it only the mirror.
+  retraced. A tablet without space for two stores
+  copies the entries later.
 - **Test.** `a_damaged_first_page_hides_no_entry_of_an_archive`, and the regression cases `archive_rebuild_on_full_disk`,
   `archive_rebuild_on_small_disk`, `failed_read_during_rebuild` and `tablet_rebuild_on_full_disk`.
 - **Cost.** Not measured.

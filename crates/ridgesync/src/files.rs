@@ -1,7 +1,7 @@
 //! Files and directories that only their owner can read, and durable replacement of a file.
 
 use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, Read, Seek, SeekFrom, Write};
 #[cfg(unix)]
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
@@ -44,6 +44,26 @@ pub(crate) fn is_file_at(file: &File, path: &Path) -> bool {
         (_, Err(error)) => error.kind() != io::ErrorKind::NotFound,
         _ => true,
     }
+}
+
+/// Replaces the content of `target` by that of `source`, and syncs it. If `source` has no name any more, it shrinks as
+/// `target` grows, so this needs no free space.
+pub(crate) fn move_content(mut source: &File, mut target: &File) -> io::Result<()> {
+    const PART_LENGTH: u64 = 1 << 20;
+    let metadata = source.metadata()?;
+    target.set_len(0)?;
+    for offset in (0..metadata.len().div_ceil(PART_LENGTH)).rev().map(|index| index * PART_LENGTH) {
+        let mut part = Vec::new();
+        source.seek(SeekFrom::Start(offset))?;
+        source.take(PART_LENGTH).read_to_end(&mut part)?;
+        #[cfg(unix)]
+        if metadata.nlink() == 0 {
+            source.set_len(offset)?;
+        }
+        target.seek(SeekFrom::Start(offset))?;
+        target.write_all(&part)?;
+    }
+    target.sync_all()
 }
 
 /// Makes the creation or renaming of `path` durable.

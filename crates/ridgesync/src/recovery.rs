@@ -17,6 +17,7 @@ use crate::store::{DamagedStore, DirectoryLock, STORE_DIRECTORY_NAME, read_mirro
 use crate::{DiskStore, Error, Result, read_device_info};
 
 const SALVAGE_DIRECTORY_NAME: &str = "salvage";
+const PENDING_DIRECTORY_NAME: &str = "pending-salvage";
 const QUARANTINE_DIRECTORY_NAME: &str = "quarantine";
 
 /// The bytes of recovered entries that are written in one commit. The write-ahead log needs as much space again.
@@ -133,34 +134,83 @@ pub(crate) fn rebuild_replica(
         damaged_store.scan_entries(|entries| recovery.add_entries(entries))?;
         Ok(recovery.finish()?)
     });
-    // An archive keeps `salvage` until an operator adds space. A tablet must start, so it reuses that store's space.
-    let replica = if is_full(&result) && !config.is_archive {
-        tracing::warn!("the disk has no space for two stores; replacing the damaged one");
-        let mut entries = Vec::new();
-        damaged_store.scan_entries(|row_entries| {
-            entries.extend(row_entries);
-            Ok(())
-        })?;
-        drop(damaged_store);
-        remove_files(&salvage_path).map_err(Error::for_path("remove the files in", &salvage_path))?;
-        let recover = |last_view| {
-            let mut recovery = begin_recovery(last_view)?;
-            match recovery.add_entries(entries.iter().cloned()).and_then(|()| recovery.commit_batch()) {
-                Err(StoreError::Full) => {
-                    tracing::warn!("the disk is full; the remaining entries must come from peers")
-                }
-                result => result?,
-            }
-            Ok(recovery.finish()?)
-        };
+    drop(damaged_store);
+    // An archive keeps `salvage` until an operator adds space. A tablet starts with what the mirror has.
+    let (replica, target_path) = if is_full(&result) && !config.is_archive {
+        tracing::warn!(
+            "the disk has no space for two stores; the damaged store's entries follow when it has"
+        );
+        let recover = |last_view| Ok(begin_recovery(last_view)?.finish()?);
         let result = recover(last_view);
-        if is_full(&result) && last_view.is_some() { recover(None)? } else { result? }
+        let replica = if is_full(&result) && last_view.is_some() { recover(None)? } else { result? };
+        replica.store().release_reserve()?;
+        let directory = lock.path.join(PENDING_DIRECTORY_NAME);
+        create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
+        (replica, directory.join(format!("{:016x}", rand::random::<u64>())))
     } else {
-        drop(damaged_store);
-        result?
+        (result?, quarantine_path)
     };
-    rename_durably(&salvage_path, &quarantine_path).map_err(Error::for_path("rename", &salvage_path))?;
+    rename_durably(&salvage_path, &target_path)
+        .and_then(|()| sync_parent_directory(&salvage_path))
+        .map_err(Error::for_path("rename", &salvage_path))?;
     Ok(replica)
+}
+
+/// Copies the entries of the damaged stores for which a tablet's rebuild had no space.
+#[derive(Default)]
+pub(crate) struct PendingSalvage {
+    /// The size of the archived cut at the last attempt that lacked space, and the free bytes that it needed.
+    shortage: Option<(u64, u64)>,
+}
+
+impl PendingSalvage {
+    /// Deletes each such store once the replica has all of its entries that no archive has, or that it must keep.
+    /// `commit` stages a delivery and flushes.
+    pub(crate) fn resume(
+        &mut self,
+        data_directory: &Path,
+        view: &View,
+        mut commit: impl FnMut(Delivery) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let Ok(directories) = fs::read_dir(data_directory.join(PENDING_DIRECTORY_NAME)) else {
+            return Ok(());
+        };
+        let archived_count = view.archived_cut().count_dots();
+        let fits = |byte_count| fs4::available_space(data_directory).unwrap_or(u64::MAX) >= byte_count;
+        if self.shortage.is_some_and(|(count, byte_count)| count == archived_count && !fits(byte_count)) {
+            return Ok(());
+        }
+        for path in directories.flatten().map(|directory| directory.path()) {
+            let (damaged_store, mut needed_bytes) = (DamagedStore::open(&path)?, 0);
+            let is_needed = |entry: &Entry| entry.as_ref().is_whole() && view.needs_salvaged_entry(entry.dot);
+            let count_bytes = |entry: &Entry| entry.body.len() as u64;
+            damaged_store.scan_entries(|entries| {
+                needed_bytes +=
+                    2 * entries.iter().filter(|entry| is_needed(entry)).map(count_bytes).sum::<u64>();
+                Ok(())
+            })?;
+            if !fits(needed_bytes) {
+                self.shortage = Some((archived_count, needed_bytes));
+                continue;
+            }
+            let (mut batch, mut batch_length) = (Vec::new(), 0);
+            damaged_store.scan_entries(|entries| {
+                batch.extend(
+                    entries.into_iter().filter(is_needed).inspect(|entry| batch_length += entry.body.len()),
+                );
+                if batch_length < BATCH_LENGTH {
+                    return Ok(());
+                }
+                batch_length = 0;
+                commit(Delivery::Recovered(std::mem::take(&mut batch)))
+            })?;
+            commit(Delivery::Recovered(batch))?;
+            drop(damaged_store);
+            remove_directory(&path)
+                .map_err(|error| StoreError::Io(format!("cannot remove {}: {error}", path.display())))?;
+        }
+        Ok(())
+    }
 }
 
 /// Frees the space of the store that the last rebuild has replaced.
@@ -320,10 +370,6 @@ fn reseed(config: &ReplicaConfig) -> ReplicaConfig {
 fn remove_directory(path: &Path) -> io::Result<()> {
     fs::remove_dir_all(path)
         .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) })
-}
-
-fn remove_files(directory: &Path) -> io::Result<()> {
-    fs::read_dir(directory)?.try_for_each(|entry| fs::remove_file(entry?.path()))
 }
 
 fn rename_durably(from: &Path, to: &Path) -> io::Result<()> {

@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{BoardId, BoardSet, DotRange, DotSet, Notice, SignedNotice, View};
+use crate::{BoardId, BoardSet, Dot, DotRange, DotSet, Notice, SignedNotice, View};
 
 /// What a tablet keeps of a board. The variant order is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +99,15 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
 }
 
 impl View {
+    /// Whether the log lacks `dot`, and this device may have its last copy or must never evict it.
+    pub fn needs_salvaged_entry(&self, dot: Dot) -> bool {
+        let state = &self.0;
+        !state.whole.contains(dot)
+            && (!state.archived.contains(dot)
+                || dot.writer.device() == state.device
+                || state.pinned_dots.contains(dot))
+    }
+
     /// The records that bring `copy` to the state of this view.
     pub fn list_recovery_records(&self, copy: &RecoveryState) -> Vec<RecoveryRecord> {
         self.0.list_recovery_records(copy)

@@ -63,17 +63,26 @@ impl ApiServer {
     /// Removes the address file, ends change streams and meetings that the API started, and waits briefly
     /// for other responses. Call it before [`Node::shutdown`].
     pub async fn stop(self) {
-        fs::remove_file(&self.address_path).ok();
+        fs::rename(&self.address_path, get_spare_path(&self.address_path))
+            .or_else(|_| fs::remove_file(&self.address_path))
+            .ok();
         drop(self.stop_guard);
         tokio::time::timeout(STOP_TIMEOUT, self.tasks.wait()).await.ok();
     }
 }
 
-/// The file is not synced, since each start writes it.
+/// The file is not synced, since each start writes it. It reuses the last run's disk space, which a full disk would not give again.
 fn write_address(path: &Path, address: SocketAddr) -> io::Result<()> {
-    let mut file = open_private_file(path)?;
-    file.set_len(0)?;
-    file.write_all(format!("{address}\n").as_bytes())
+    let (spare_path, line) = (get_spare_path(path), format!("{address}\n"));
+    fs::rename(path, &spare_path).ok();
+    let mut file = open_private_file(&spare_path)?;
+    file.write_all(line.as_bytes())?;
+    file.set_len(line.len() as u64)?;
+    fs::rename(spare_path, path)
+}
+
+fn get_spare_path(address_path: &Path) -> PathBuf {
+    address_path.with_added_extension("spare")
 }
 
 /// Returns an address at which a local client reaches a socket that is bound to `address`.

@@ -74,11 +74,13 @@ pub(crate) fn read_mirror(data_directory: &Path) -> Result<Vec<u8>, StoreError> 
     })
 }
 
-/// The commit count at the last append, or 0 if the mirror has none.
-pub(super) fn find_commit_count(content: &[u8]) -> u64 {
-    decode_mirror(content).fold(0, |last_count, record| match record {
-        MirrorRecord::Commit { commit_count } => commit_count,
-        _ => last_count,
+/// The commit count at the last append from `offset` on, or 0 if there is none.
+pub(super) fn find_commit_count(content: &[u8], offset: u64) -> u64 {
+    decode_mirror(content.get(offset as usize..).unwrap_or_default()).fold(0, |last_count, record| {
+        match record {
+            MirrorRecord::Commit { commit_count } => commit_count,
+            _ => last_count,
+        }
     })
 }
 
@@ -102,7 +104,7 @@ pub(crate) struct Mirror {
     path: PathBuf,
     file: File,
     /// The offset of the next append.
-    length: u64,
+    pub(super) length: u64,
     /// The records whose append has failed. The next one repeats them.
     pending_records: Vec<u8>,
     /// The file's length, less that of its last replacement in this run.

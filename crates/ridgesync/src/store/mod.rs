@@ -23,7 +23,6 @@ mod writer;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::fs::File;
-use std::io::Seek;
 use std::path::Path;
 
 use ridgesync_core::store::{Store, StoreError, StoreReader, Table};
@@ -39,7 +38,7 @@ pub(crate) use self::mirror::{MirrorRecord, MirrorVerifier, decode_mirror, read_
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;
 use self::writer::{Contents, StoreWriter};
-use crate::files::{create_private_directory, is_file_at, open_private_file};
+use crate::files::{create_private_directory, is_file_at, move_content, open_private_file};
 use crate::{Error, Result};
 
 /// The subdirectory of a data directory that holds the database.
@@ -110,14 +109,10 @@ impl DiskStore {
         // The write-ahead log may have been removed too.
         let _ = self.release_reserve();
         let directory = self.lock.path.join(STORE_DIRECTORY_NAME);
-        let mut source = self.writer.borrow().database_file.try_clone()?;
+        let source = self.writer.borrow().database_file.try_clone()?;
         drop(self);
         create_private_directory(&directory)?;
-        let mut target = open_private_file(&directory.join(DATABASE_FILE_NAME))?;
-        target.set_len(0)?;
-        source.rewind()?;
-        std::io::copy(&mut source, &mut target)?;
-        target.sync_all()
+        move_content(&source, &open_private_file(&directory.join(DATABASE_FILE_NAME))?)
     }
 
     pub(crate) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {

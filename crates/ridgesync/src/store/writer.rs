@@ -7,7 +7,7 @@ use ridgesync_core::store::StoreError;
 use rusqlite::Connection;
 
 use super::checkpoint::Checkpointer;
-use super::counter::CommitCounter;
+use super::counter::{CommitCounter, CounterRecord};
 use super::database::{self, LogIndex, STORE_FORMAT_VERSION};
 use super::error::{DiskError, DiskResult, is_commit_recoverable, is_space_error};
 use super::free_pages::deallocate_free_pages;
@@ -73,11 +73,12 @@ impl StoreWriter {
         let directory = data_directory.join(STORE_DIRECTORY_NAME);
         let path = directory.join(DATABASE_FILE_NAME);
         create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
-        let (reserve, mirror, (counter, recorded_commit_count, mirror_digest)) = (|| {
+        let (reserve, mirror, (counter, record)) = (|| {
             let counter = CommitCounter::open(&directory.join("commit-count"))?;
             Ok((Reserve::open(&directory.join(RESERVE_FILE_NAME))?, Mirror::open(data_directory)?, counter))
         })()
         .map_err(Error::for_path("open the files in", data_directory))?;
+        let CounterRecord { commit_count: recorded_commit_count, mirror_digest, mirror_length } = record;
         // Creates the file, whose mode SQLite also gives to the write-ahead log.
         let database_file = open_private_file(&path).map_err(DiskError::from)?;
         // SQLite would delete the write-ahead log of an empty file, from which a rebuild can salvage rows.
@@ -119,7 +120,8 @@ impl StoreWriter {
         // After a power loss the counter can be stale, and so differs from the mirror.
         let has_lost_commits = recorded_commit_count > commit_count
             || !mirror.has_recorded_digest()
-                && find_commit_count(&read_mirror(data_directory).unwrap_or_default()) > commit_count;
+                && find_commit_count(&read_mirror(data_directory).unwrap_or_default(), mirror_length)
+                    > commit_count;
         let reader = DiskReader::new(path.clone(), contents.recent.clone());
         let mut writer = Self {
             checkpointer: Checkpointer::new(path),
@@ -258,12 +260,14 @@ impl StoreWriter {
         self.is_recovering = false;
         self.mirror.append(&prefix_commit_count(self.committed.recent.get_commit_count(), &[]));
         self.write_counter();
+        self.counter.sync_record();
     }
 
     pub(super) fn complete_mirror(&mut self, content: &[u8], records: &[u8]) {
         self.mirror
             .append_missing(content, &prefix_commit_count(self.committed.recent.get_commit_count(), records));
         self.write_counter();
+        self.counter.sync_record();
     }
 
     pub(super) fn replace_mirror(&mut self, records: &[u8]) -> DiskResult<()> {
@@ -271,11 +275,16 @@ impl StoreWriter {
             &[records, &prefix_commit_count(self.committed.recent.get_commit_count(), &[])].concat(),
         )?;
         self.write_counter();
+        self.counter.sync_record();
         Ok(())
     }
 
     fn write_counter(&mut self) {
-        self.counter.write(self.committed.recent.get_commit_count(), self.mirror.get_digest());
+        self.counter.write(CounterRecord {
+            commit_count: self.committed.recent.get_commit_count(),
+            mirror_digest: self.mirror.get_digest(),
+            mirror_length: self.mirror.length,
+        });
     }
 
     /// Makes an empty commit after one that failed with `error`. Its frames overwrite the first of the failed

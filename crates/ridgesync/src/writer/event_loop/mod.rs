@@ -19,7 +19,7 @@ use super::request::{IngestJob, LocalWrite, MaintenanceRequest, Reply, Request, 
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
 use crate::mirroring::{complete_mirror, trim_mirror};
-use crate::recovery::{open_or_recover, restore_own_entries};
+use crate::recovery::{PendingSalvage, open_or_recover, restore_own_entries};
 use crate::store::{DirectoryLock, MirrorVerifier};
 use crate::{DiskStore, Result};
 
@@ -61,6 +61,7 @@ pub(super) struct EventLoop {
     /// Where the next maintenance continues to save boards, or `None` once it has passed them all.
     next_saved_board: Option<BoardId>,
     mirror_verifier: Option<MirrorVerifier>,
+    pending_salvage: PendingSalvage,
     needs_advance: bool,
     /// The monotonic time at which `needs_advance` is set again.
     advance_deadline_ms: Option<u64>,
@@ -96,6 +97,7 @@ impl EventLoop {
             unsaved_peer_names: Vec::new(),
             next_saved_board: Some(BoardId(0)),
             mirror_verifier,
+            pending_salvage: PendingSalvage::default(),
             needs_advance: true,
             advance_deadline_ms: None,
             needs_merge: false,
@@ -111,7 +113,7 @@ impl EventLoop {
 
     /// Runs until it is told to stop, or a damaged store cannot be rebuilt.
     pub(super) fn run(mut self, requests: Receiver<Request>) -> Result<()> {
-        if let Err(error) = self.complete_mirror() {
+        if let Err(error) = self.complete_mirror().and_then(|()| self.resume_salvage()) {
             self.handle_failure(&error)?;
         }
         while !self.is_stopping || !self.local_writes.is_empty() || self.mirror_verifier.is_some() {
@@ -320,6 +322,9 @@ impl EventLoop {
             tracing::warn!(%error, "cannot trim the mirror");
         }
         self.complete_mirror()?;
+        if let Err(error) = self.resume_salvage() {
+            tracing::warn!(%error, "cannot copy the entries of a damaged store");
+        }
         if !self.store().is_full() {
             self.save_peer_names()?;
             self.needs_merge = self.store().get_replay_length() > IDLE_REPLAY_LENGTH;
@@ -332,6 +337,15 @@ impl EventLoop {
     fn complete_mirror(&mut self) -> Result<(), StoreError> {
         let view = self.replica().view();
         complete_mirror(self.store(), &view)
+    }
+
+    fn resume_salvage(&mut self) -> Result<(), StoreError> {
+        let (view, directory) = (self.replica().view(), self.lock.path.clone());
+        let mut salvage = std::mem::take(&mut self.pending_salvage);
+        let result =
+            salvage.resume(&directory, &view, |delivery| self.ingest(delivery).and_then(|()| self.flush()));
+        self.pending_salvage = salvage;
+        result
     }
 
     fn save_peer_names(&mut self) -> Result<(), StoreError> {
