@@ -14,3 +14,5 @@
 If the earlier entry's causal past is lost too, a commit cannot follow it until a meeting has returned that past. A commit is shown at once, and a
 cut that has it must have all that it follows, so following that entry would mean refusing every write until then. The commit does get a
 later stamp, so it wins against the earlier one.
+
+The regression case `commit_after_rebuild_with_lost_past` shows what remains open, as an expected failure.

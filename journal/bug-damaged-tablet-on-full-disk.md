@@ -8,3 +8,5 @@
   of space is the damaged store, and deleting that first lost entries.
 - **Test.** The regression cases `damaged_tablet_on_full_disk` and `tablet_rebuild_on_full_disk`.
 - **Cost.** Not measured.
+
+The regression case `damaged_tablet_without_reserve` shows what remains open, as an expected failure.

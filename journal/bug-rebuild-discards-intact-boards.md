@@ -14,3 +14,5 @@
 
 If a start cannot load the state, joined boards are still `joining` until a meeting. They came from snapshots, so the log does not determine
 them, and keeping them would take a second copy of every save point and of all received entries.
+
+The regression case `joined_board_unavailable_after_rebuild` shows what remains open, as an expected failure.

@@ -12,3 +12,5 @@
 
 Showing both is not possible. The expired history may have a transaction on both boards, and neither device can tell, so the tablet could show half of it.
 If the restored boards have been written since, or are more, they stay and the join waits, as on any stale tablet. Leaving them ends that wait.
+
+The regression case `rejoin_blocked_by_written_board` shows what remains open, as an expected failure.

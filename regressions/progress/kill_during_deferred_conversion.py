@@ -3,12 +3,13 @@ later conversion (B1, B6, O12).
 0.4.0: every write fails with `storage_full`.
 """
 
+import contextlib
 import random
 import signal
 
 from support.api import find_count
 from support.case import IS_CONTROL, check_condition
-from support.fleet import Fleet
+from support.fleet import ApiError, Fleet
 from support.operations import build_add, build_create, build_supply
 from support.upgrades import use_binary_under_test, use_previous_release
 from support.volumes import Volume
@@ -28,7 +29,8 @@ tablet.kill()
 use_binary_under_test()
 counts = []
 for signal_number in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL, signal.SIGTERM, signal.SIGKILL):
-    tablet.start().attempt_commit(build_add(board, "hose", 1))
+    with contextlib.suppress(ApiError):
+        tablet.start().commit_operations(build_add(board, "hose", 1))
     counts.append(find_count(tablet, board, "hose"))
     assert tablet.get_status()["totals"]["damage_count"] == 0
     if len(counts) == 3 and not IS_CONTROL:
