@@ -6,7 +6,7 @@
 
 **Cause.** The tablet left at any flush, on an intermediate state, and took every change from open to closed for a closing after its join.
 
-**Fix.** It leaves only while no download is open, it shows all archived entries, and no reopening is held back. After a join, a closing counts only if it is the tablet's own, if the tablet has since been current with an archive, or if its stamp is in a later second than the join. Where the clocks mislead, the tablet keeps a closed board or leaves one, and loses no edit.
+**Fix.** It leaves only while no download is open, it shows all archived entries, and no reopening is held back. After a join, a closing counts only if it is the tablet's own, if the tablet has since been current with an archive or a gateway, or if its stamp is in a later second than the join. Where the clocks mislead, the tablet keeps a closed board or leaves one, and loses no edit.
 
 **Test.** `catch_up_leaves_reopened_board`, `reopened_board_left_after_rebuild`, `rejoined_closed_board_is_left`, `closed_board_rejoined_after_rebuild`, `joined_closed_board_is_left`.
 

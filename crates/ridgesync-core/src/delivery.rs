@@ -72,6 +72,8 @@ pub enum Delivery {
     Download(DeviceId, Download),
     /// A peer has served a join, which therefore does not wait for another peer's response.
     JoinServed,
+    /// The active boards are current with an archive or a gateway.
+    BoardsCurrent,
     /// Board names.
     Names(Vec<(BoardId, String)>),
     /// The host must drop the notices whose signature is invalid before it ingests these.

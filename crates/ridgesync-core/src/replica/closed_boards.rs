@@ -17,7 +17,8 @@ impl<S: Store> Replica<S> {
     }
 
     /// Whether the closing of `board` with `closed_stamp`, which is about to be shown, came after this tablet's join. A join
-    /// can bring an outdated, open copy of a closed board, so the clocks decide until the tablet has met an archive.
+    /// can bring an outdated, open copy of a closed board, so the clocks decide until the tablet has met an archive
+    /// or a gateway.
     pub(super) fn is_closed_after_join(&self, board: BoardId, closed_stamp: Stamp) -> bool {
         let was_open = self.flushed.0.boards.get(&board).is_some_and(|earlier| !earlier.is_closed());
         let joined_s = self.state.added.join_times_s.get(&board);
@@ -36,9 +37,10 @@ impl<S: Store> Replica<S> {
         if boards.is_empty() { Ok(()) } else { self.record(Event::JoinsConfirmed(boards)) }
     }
 
-    /// Confirms the joins of the boards that are open after a meeting with an archive. Call it once that has been applied.
+    /// Confirms the joins of the boards that are open after a meeting with an archive or a gateway. Call it once that has
+    /// been applied.
     fn confirm_open_joins(&mut self) -> Result<(), StoreError> {
-        if !std::mem::take(&mut self.state.volatile.has_met_archive) {
+        if !std::mem::take(&mut self.state.volatile.can_confirm_joins) {
             return Ok(());
         }
         let is_open = |board: &BoardId| {

@@ -102,8 +102,11 @@ impl<S: Store> Replica<S> {
                 self.record(Event::RefillRequested(archive, request))?;
                 self.recount_undelivered_bytes()
             }
+            Delivery::BoardsCurrent => {
+                self.state.volatile.can_confirm_joins = true;
+                Ok(())
+            }
             Delivery::Met { peer, is_archive } => {
-                self.state.volatile.has_met_archive |= is_archive;
                 // The archive has not been able to replace every board, so the gateway joins each on its own.
                 if is_archive && self.state.is_stale_gateway() {
                     self.drop_gateway_boards()?;

@@ -177,8 +177,8 @@ pub(crate) struct Volatile {
     pub lowering_count: u64,
     /// When the neighborhood last grew, in Unix seconds.
     pub neighbors_learned_s: u64,
-    /// Whether this device has become current with an archive since it last confirmed its joins.
-    pub has_met_archive: bool,
+    /// Whether this device has become current with an archive or a gateway since it last confirmed its joins.
+    pub can_confirm_joins: bool,
     pub tuning: Tuning,
     /// The last state transfer, which the tablets of this device's crew can apply too.
     pub applied_transfer: Option<Arc<StateTransfer>>,
