@@ -4,7 +4,6 @@ import contextlib
 import functools
 import http.client
 import itertools
-import itertools
 import json
 import re
 import shutil

@@ -87,7 +87,11 @@ def check_merged_item_within_limit(fleet: Fleet) -> None:
 
 @register_case
 def check_merged_item_above_frame_limit(fleet: Fleet) -> None:
-    """A task of 22 MB is repaired by several entries, and must not stop the sync of its holders."""
-    _, tablet, _, destination = move_merged_task(fleet, 44)
-    field_count = len(tablet.read_items(destination)["wide"]["fields"])
-    require(field_count == 88, f"the moved task has {field_count} fields, expected 88")
+    """A task of 22 MB is repaired by several entries, and must stop neither its holders nor a joiner."""
+    archive, tablet, _, destination = move_merged_task(fleet, 44)
+    joiner = fleet.add_node("joiner")
+    joiner.join_boards(destination)
+    joiner.sync(archive, relay=False)
+    for node in (tablet, joiner):
+        field_count = len(node.read_items(destination)["wide"]["fields"])
+        require(field_count == 88, f"the moved task has {field_count} fields on {node.name}, expected 88")

@@ -169,6 +169,12 @@ impl State {
         let (staged, retained) =
             (staged.map(|(board, _)| *board).collect(), retained.map(|(board, _)| *board).collect());
         self.drop_snapshots(&staged, &retained);
+        // Without an archive a retained snapshot can be the last. A joiner then gets the whole history anyway.
+        for board in retained.iter().filter(|_| self.archived.is_empty()) {
+            let origin_id = Origin::default().compute_id();
+            self.snapshots.origins.insert(origin_id, Origin::default());
+            self.snapshots.retained.insert(board, super::Piece { origin_id, ..Default::default() });
+        }
     }
 
     /// Makes each retained snapshot count the members of `replaced` as empty, and their reissues as applied. Without an

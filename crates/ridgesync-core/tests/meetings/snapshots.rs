@@ -1,6 +1,8 @@
 //! What a snapshot must keep: every item, and the dependency on every entry in it.
 
+use ridgesync_core::local::apply_deliveries;
 use ridgesync_core::store::StoreReader;
+use ridgesync_core::{Delivery, Notice, SignedNotice};
 use serde_json::json;
 
 use crate::fleet::Fleet;
@@ -52,4 +54,16 @@ fn a_commit_follows_a_joined_entry_that_a_crew_mate_had_only_as_a_head() {
     let store = fleet.replicas[joiner].store();
     store.scan_entries(&[effect.into()], &mut |entry| dependencies.extend(entry.dependencies())).unwrap();
     assert!(dependencies.contains(&cause), "{dependencies:?} lacks {cause}");
+}
+
+#[test]
+fn without_an_archive_a_left_board_can_be_joined_after_a_write_off() {
+    let mut fleet = Fleet::new(&["X"]);
+    let dot = fleet.add(0, "X");
+    fleet.change_replica_set(0, "", "X");
+    let notice = SignedNotice { notice: Notice::WriteOff { range: dot.into() }, signature: Vec::new() };
+    apply_deliveries(&mut fleet.replicas[0], vec![Delivery::Notices(vec![notice])], fleet.now).unwrap();
+    let joiner = fleet.add_device("X");
+    fleet.meet_all();
+    assert_eq!(fleet.get_count(joiner, 'X'), Some(1));
 }

@@ -12,15 +12,15 @@ pub fn request_verified_snapshots(_: Stream, situation: &Situation<'_>) -> Optio
     let boards = state.added.unverified.active.difference(&round.snapshot_boards);
     // The urgent responses move the visible cut, and a rebase replaces the boards anyway.
     if boards.is_empty()
-        || peer.inventory.is_none()
         || !(config.is_peer_archive || peer.has_feature(features::VERIFIED_SNAPSHOTS))
         || situation.open_streams.first().is_some_and(|open| open.is_urgent())
         || state.needs_rebase()
     {
         return None;
     }
-    // An archive is usually ahead of its last inventory.
-    let replayed = match config.is_peer_archive {
+    // An archive is usually ahead of its last inventory, unless it is refilling.
+    let inventory = peer.inventory.as_ref()?;
+    let replayed = match config.is_peer_archive && inventory.archived.is_subset(&inventory.visible) {
         true => DotSet::new(),
         false => state.visible.difference(&peer.visible).difference(&state.whole),
     };
