@@ -6,7 +6,7 @@
 
 **Cause.** An expiry overwrote a deleted slot's values with tombstones, so it had to make the delete beat every move. No archive can know that no such move exists.
 
-**Fix.** An expiry only evicts. It lists each value as absent, with its own stamp and the lowest address that beats it, so a winning move's copy outranks it. A value that the move lacks leaves the task pending, and an archive restores it from its log. Supplies no longer expire: one cannot be pending, and a concurrent create would show it without its fields.
+**Fix.** An expiry only evicts. It lists each value as absent, with its own stamp and the lowest address that beats it, so a winning move's copy outranks it. A value that the move lacks leaves the task pending, and an archive restores it from its log. A [supply](bug-deleted-supply-never-expires.md) is treated alike.
 
 Tasks that 0.4.0 has destroyed come back. That release overrules a move with a delete one stamp above it, which the log tells from a user's. The archive repeats the move with the delete's stamp, treats the tombstones as expired values, and raises `created` above the mark `final_delete`, which voids it on 0.4.0 too. All of that is ordinary repairs, so both releases show the same. A restored value has its tombstone's stamp, so the archive checks such a task against its log at each change, and an older edit that arrives late still counts.
 
@@ -16,4 +16,4 @@ A first version missed a task whose mark a second expiry of 0.4.0 had replaced, 
 
 **Test.** The seven cases `*_live_task` and `slow_clock_delete_expires_at_once`, `destroyed_task_returns_after_upgrade`, `late_writes_win_among_mixed_releases`, `tests/items/expiry.rs` and `repair_model.rs`.
 
-**Cost.** Such a task is pending until a meeting with an archive, which reads its whole log once. A deleted supply keeps its fields. An archive parses every slot once after its start. None of that is measured.
+**Cost.** Such a task is pending until a meeting with an archive, which reads its whole log once. An archive parses every slot once after its start. None of that is measured.

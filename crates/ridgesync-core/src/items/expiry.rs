@@ -1,15 +1,15 @@
-//! Expiry of the values of deleted tasks.
+//! Expiry of the values of deleted items.
 //!
 //! An archive lists them as absent, with their own stamps, in an ordinary [`Effect::Repair`]. So every conflict has the
 //! winner that it would have had, and `restoration` brings a value back from the log if a late move or create needs it.
+//! A supply cannot be pending, so its values become tombstones with their stamps instead.
 //! No slot is ever removed: its keys and stamps are what a device needs to merge an operation of any age.
 
 use smallvec::SmallVec;
 
 use super::reserved_names::is_version_marker;
 use super::{
-    AbsentField, Address, Birth, Content, Effect, Register, SliceOperation, Slot, SlotData, StampedField,
-    ValueRef,
+    Address, Birth, Content, Effect, Register, SliceOperation, Slot, SlotData, StampedField, ValueRef,
 };
 use crate::{BoardId, Stamp};
 
@@ -62,6 +62,16 @@ impl<'a> Content<'a> {
 }
 
 impl SlotData<'_> {
+    /// Whether this is a supply with a tombstone of an expiry. No other tombstone of a supply has an arrival.
+    pub(super) fn has_expired_supply_field(&self) -> bool {
+        matches!(self.birth, Birth::Supply { .. })
+            && self
+                .content
+                .fields
+                .iter()
+                .any(|field| field.value == ValueRef::Null && field.arrival != Stamp(0))
+    }
+
     /// Whether the winning key is a move that a device of release 0.4 would overrule. A repair prevents that.
     #[inline]
     pub(super) fn has_move_after_final_delete(&self) -> bool {
@@ -71,27 +81,26 @@ impl SlotData<'_> {
 }
 
 impl Slot {
-    /// The operation that expires this slot, if its task was deleted before `horizon` and has not been written since.
+    /// The operation that expires this slot, if its item was deleted before `horizon` and has not been written since.
     pub fn build_expiry(&self, horizon: Stamp) -> Option<SliceOperation<'_>> {
-        // The log cannot tell the values of items of unknown birth apart. A supply cannot be pending, and a concurrent
-        // create would show it without its fields.
-        if self.is_located() || self.is_due() || !matches!(self.key().birth, Birth::Task { .. }) {
+        // The log cannot always tell the values of items of unknown birth apart.
+        if self.is_located() || self.is_due() || self.key().birth == Birth::Unknown {
             return None;
         }
         let data = self.parse();
         data.location().filter(|key| key.board.is_none() && key.stamp < horizon)?;
-        let Content { created, fields, .. } = &data.content;
-        let absent: SmallVec<_> = (fields.iter().filter(|field| field.value != ValueRef::Null))
-            .map(|field| AbsentField {
+        let values = data.content.fields.iter().filter(|field| field.value != ValueRef::Null);
+        values.clone().map(|field| field.stamp).max().filter(|latest| *latest < horizon)?;
+        let mut content = Content { created: data.content.created, ..Content::default() };
+        let value = matches!(data.birth, Birth::Supply { .. }).then_some(ValueRef::Null);
+        for field in values {
+            content.push(Register {
                 name: field.name,
                 stamp: field.stamp,
                 address: field.to_expired_address(),
-            })
-            .collect();
-        if absent.is_empty() || absent.iter().any(|field: &AbsentField<'_>| field.stamp >= horizon) {
-            return None;
+                value,
+            });
         }
-        let content = Content { created: *created, absent, ..Content::default() };
         Some(SliceOperation {
             item: data.id,
             birth: data.birth,

@@ -14,6 +14,9 @@ pub(super) const LINEAGE_PREFIX: &[u8] = b"\0lineage:";
 /// A tombstone with this name says that the slot has merged two unrelated items without a birth.
 pub(super) const MERGED_FIELD: &[u8] = b"\0merged";
 
+/// A tombstone with this name says that an archive has replaced a written-off value of the item.
+pub(super) const SUBSTITUTE_FIELD: &[u8] = b"\0substitute";
+
 /// The hexadecimal digits of a board in a name.
 const BOARD_LENGTH: usize = 16;
 
@@ -43,7 +46,7 @@ pub(super) fn format_name(prefix: &[u8], board: BoardId) -> Vec<u8> {
 /// Whether `name` is one of the reserved names of this module.
 #[inline]
 pub(super) fn is_version_marker(name: &[u8]) -> bool {
-    name == MERGED_FIELD
+    [MERGED_FIELD, SUBSTITUTE_FIELD].contains(&name)
         || [MINIMUM_PREFIX, UNRELATED_PREFIX, LINEAGE_PREFIX].iter().any(|prefix| name.starts_with(prefix))
 }
 

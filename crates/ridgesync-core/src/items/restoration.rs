@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::expiry::FINAL_DELETE_FIELD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
-use super::reserved_names::{MERGED_FIELD, Target, is_version_marker};
+use super::reserved_names::{MERGED_FIELD, SUBSTITUTE_FIELD, Target, is_version_marker};
 use super::separation::build_separation;
 use super::succession::{FIRST_SUCCESSOR_GENERATION, is_losing_successor};
 use super::{
@@ -41,27 +41,31 @@ pub struct Restoration {
 
 /// A value in the log.
 #[derive(Clone, Copy)]
-struct Version<'a> {
-    field: StampedField<'a>,
+pub(super) struct Version<'a> {
+    pub field: StampedField<'a>,
     /// Whether the operation wrote it, and did not only carry it.
-    is_original: bool,
+    pub is_original: bool,
 }
 
-/// Whether `slot` on `board` of an archive lacks a value, has merged two tasks, or may have lost its task or an edit to an
-/// expiry of release 0.4. The tombstones of such an expiry, and the values that replace them, beat edits that arrive late.
+/// Whether `slot` on `board` of an archive lacks a value, may have a substitute for one, has merged two tasks, or may have
+/// lost its task to an expiry of release 0.4.
 pub fn needs_restoration(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
-    if matches!(slot.key().birth, Birth::Supply { .. }) {
-        return false;
-    }
     let data = slot.parse();
     match data.location().map(|winner| winner.board) {
-        Some(Some(_)) => {
-            slot.is_pending()
-                || data.has_merged_items()
-                || data.content.get_stamp(FINAL_DELETE_FIELD).is_some()
-        }
+        Some(Some(_)) => slot.is_pending() || data.has_merged_items() || data.may_have_substitute(),
         Some(None) => find_overruled_move(boards, board, slot).is_some(),
         None => false,
+    }
+}
+
+impl SlotData<'_> {
+    /// Whether an archive has written a value or a tombstone of this item that no client wrote with that stamp. A late edit
+    /// can lose to it, and a late move can bring it back, so each change is compared with the log.
+    fn may_have_substitute(&self) -> bool {
+        self.has_expired_supply_field()
+            || [FINAL_DELETE_FIELD, SUBSTITUTE_FIELD]
+                .iter()
+                .any(|name| self.content.get_stamp(name).is_some())
     }
 }
 
@@ -93,12 +97,13 @@ pub fn build_restoration(
         return Restoration::default();
     };
     if let Some((board, data)) = find_copy(boards, board, key) {
-        let separation =
-            data.has_merged_items().then(|| build_separation((board, &boards[&board]), &data, log));
-        return match separation.flatten() {
-            Some(slice) => Restoration { slices: vec![(board, slice)], is_deferred: false },
-            None => restore_values(board, &data, log, is_log_complete),
-        };
+        let mut restoration = restore_values(board, &data, log, is_log_complete);
+        if restoration.slices.is_empty() && data.has_merged_items() {
+            let slice = is_log_complete.then(|| build_separation((board, &boards[&board]), &data, log));
+            restoration.is_deferred |= slice.is_none();
+            restoration.slices.extend(slice.filter(|slice| !slice.is_empty()).map(|slice| (board, slice)));
+        }
+        return restoration;
     }
     let mut restoration = Restoration::default();
     let Some((scope, delete_stamp)) = find_overruled_move(boards, board, slot) else { return restoration };
@@ -153,6 +158,7 @@ fn restore_values(
     let versions = collect_versions(slot, log);
     let winner = Location::find_winning_address(&slot.locations);
     let (mut content, mut length, mut restoration) = (Content::default(), 0, Restoration::default());
+    let mut has_substitute = false;
     for register in slot.content.registers(board) {
         let is_reserved = register.name == FINAL_DELETE_FIELD || is_version_marker(register.name);
         if Target::parse(register.name).is_some()
@@ -190,8 +196,13 @@ fn restore_values(
         if restored.rank() <= register.rank() {
             restored.stamp = Stamp(register.stamp.0.saturating_add(1));
         }
+        has_substitute |= latest_stamp != Some(register.stamp) && !is_reserved;
         length += measure_register(&restored);
         content.push(restored);
+    }
+    if has_substitute && !slot.may_have_substitute() {
+        let mark = StampedField::new(SUBSTITUTE_FIELD, slot.content.created, ValueRef::Null);
+        content.merge_fields(board, [StampedField { arrival: winner.stamp, ..mark }].into_iter());
     }
     if !content.fields.is_empty() {
         restoration.slices.push((board, slot.encode_repair(content)));
@@ -239,7 +250,7 @@ fn collect_versions<'a>(
     versions
 }
 
-fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
+pub(super) fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {
     let (stamp, operation) = (logged.stamp, &logged.operation);
     let written = match &operation.effect {
         Effect::Create { fields, .. } | Effect::Update { fields, .. } => &fields[..],

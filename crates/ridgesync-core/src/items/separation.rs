@@ -1,84 +1,138 @@
-//! Separates two tasks without a birth that concurrent moves have merged in one slot. Only a log has the values of both.
+//! Separates tasks without a birth that concurrent moves have merged in one slot. Only a log tells their values apart.
+//!
+//! Such a task is known by its *origin*, the board of its create, since concurrent creates on one board are one task.
 
 use std::collections::BTreeMap;
 
-use smallvec::smallvec;
-
-use super::restoration::LoggedOperation;
+use super::restoration::{LoggedOperation, list_versions};
 use super::succession::FIRST_SUCCESSOR_GENERATION;
 use super::{Birth, BoardState, Content, Effect, Location, SlotData, StampedField, ValueRef};
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
 
-/// The slice on `board` that gives one of the tasks in `merged` a birth and a slot of its own, and gives `merged` the
-/// values of the other. `None` if `state` has a slot for each already, or if the task has left `board` since the moves.
+/// The operations of clients on one key and incarnation.
+struct SharedLog<'l, 'a>(Vec<&'l LoggedOperation<'a>>);
+
+/// The slice on `board` that gives each task in `merged` but one a birth and a slot of its own, and gives every task its
+/// own values. It is empty if `state` has those already.
 pub(super) fn build_separation(
     (board, state): (BoardId, &BoardState),
     merged: &SlotData<'_>,
     log: &[LoggedOperation<'_>],
-) -> Option<Vec<u8>> {
-    let arrivals = list_arrivals(board, merged, log);
-    let kept = arrivals.iter().max_by_key(|content| (content.created, hash_create(content)))?;
-    let (others, own): (Vec<&Content<'_>>, Vec<_>) =
-        arrivals.iter().partition(|content| content.contradicts_create(kept));
-    // Equal moves of one task must give one birth.
-    let mut tasks = others.iter().enumerate().filter_map(|(index, content)| {
-        let birth = Birth::Task { board, generation: FIRST_SUCCESSOR_GENERATION | hash_create(content) };
-        let fields = content.fields.iter().copied().collect();
-        let is_first = others[..index].iter().all(|earlier| earlier.contradicts_create(content));
-        is_first.then(|| SlotData {
-            id: merged.id,
-            birth,
-            content: Content { created: content.created, fields, ..Content::default() },
-            ..SlotData::default()
-        })
-    });
-    let separated = tasks.find(|task| state.get_slot_by_key(task.key()).is_none())?;
-
-    let mut corrections = Content::default();
-    for field in &separated.content.fields {
-        let is_shown = merged.content.get_stamp(field.name) == Some(field.stamp);
-        let own_fields = own.iter().flat_map(|content| &content.fields).filter(|own| own.name == field.name);
-        let value =
-            own_fields.max_by_key(|own| (own.stamp, own.value)).map_or(ValueRef::Null, |own| own.value);
-        if is_shown && value != field.value {
-            let stamp = Stamp(field.stamp.0.saturating_add(1));
-            corrections.fields.push(StampedField::new(field.name, stamp, value));
+) -> Vec<u8> {
+    let is_edit = |LoggedOperation { operation, .. }: &&LoggedOperation<'_>| {
+        !operation.effect.is_maintenance()
+            && (operation.incarnation == merged.incarnation || operation.effect.is_delete())
+    };
+    let log = SharedLog(log.iter().filter(is_edit).collect());
+    let mut tasks = log.list_arrived_tasks(board);
+    // `merged` has the greatest create stamp.
+    let kept = tasks.iter().map(|(origin, created)| (*created, *origin)).max();
+    let (Some((_, kept)), Some(winner)) = (kept, merged.location()) else { return Vec::new() };
+    tasks.remove(&kept);
+    let own_fields = log.collect_fields(|origins| origins.contains(&Some(kept)));
+    let (mut corrections, mut operations) = (BTreeMap::new(), BTreeMap::new());
+    for (origin, created) in tasks {
+        let birth =
+            Birth::Task { board, generation: FIRST_SUCCESSOR_GENERATION | compute_hash(&origin) as u32 };
+        let mut task = SlotData { id: merged.id, birth, ..SlotData::default() };
+        task.content.created = created;
+        let slot = state.get_slot_by_key(task.key()).map(|slot| slot.parse());
+        let mut content = Content::default();
+        for (name, field) in log.collect_fields(|origins| origins.iter().all(|other| *other == Some(origin)))
+        {
+            if slot.as_ref().and_then(|slot| slot.content.get_stamp(name)) < Some(field.stamp) {
+                content.fields.push(field);
+            }
+            let value = own_fields.get(name).map_or(ValueRef::Null, |own| own.value);
+            if let Some(shown) =
+                merged.content.get_register(board, name).filter(|shown| shown.value != Some(value))
+            {
+                corrections
+                    .insert(name, StampedField::new(name, Stamp(shown.stamp.0.saturating_add(1)), value));
+            }
+        }
+        // The later arrival gets the suffix, so `merged` keeps the id that clients know.
+        let arrival =
+            slot.is_none().then(|| Location::new(Some(board), Stamp(winner.stamp.0.saturating_add(1))));
+        if arrival.is_some() || !content.fields.is_empty() {
+            operations.insert(birth, task.encode_repair_with_keys(content, arrival.into_iter().collect()));
         }
     }
-    let mut slice =
-        if corrections.fields.is_empty() { Vec::new() } else { merged.encode_repair(corrections) };
-    // The later arrival gets the suffix, so `merged` keeps the id that clients know.
-    let key = Location::new(Some(board), Stamp(merged.location()?.stamp.0.saturating_add(1)));
-    let content = Content { fields: separated.content.fields.clone(), ..Content::default() };
-    slice.extend(separated.encode_repair_with_keys(content, smallvec![key]));
-    Some(slice)
-}
-
-/// The payloads of the moves to `board` that are later than each move from it and each delete on it, ascending by stamp.
-fn list_arrivals<'l, 'a>(
-    board: BoardId,
-    merged: &SlotData<'_>,
-    log: &'l [LoggedOperation<'a>],
-) -> Vec<&'l Content<'a>> {
-    let (mut arrivals, mut departure) = (BTreeMap::new(), Stamp(0));
-    for LoggedOperation { stamp, operation, .. } in log.iter().filter(|logged| logged.board == board) {
-        match &operation.effect {
-            Effect::MoveIn { content } if operation.incarnation == merged.incarnation => {
-                arrivals.insert((*stamp, hash_create(content)), content);
-            }
-            effect if effect.is_delete() || matches!(effect, Effect::MoveOut { .. }) => {
-                departure = departure.max(*stamp);
-            }
-            _ => {}
-        }
+    if !corrections.is_empty() {
+        let content = Content { fields: corrections.into_values().collect(), ..Content::default() };
+        operations.insert(merged.birth, merged.encode_repair(content));
     }
-    arrivals.into_iter().filter(|((stamp, _), _)| *stamp > departure).map(|(_, content)| content).collect()
+    operations.into_values().flatten().collect()
 }
 
-/// A hash of the stamp of the create, and of its values that `content` still has.
-fn hash_create(content: &Content<'_>) -> u32 {
-    let initial = content.fields.iter().filter(|field| field.stamp == content.created);
-    let fields: Vec<_> = initial.map(|field| (field.name, field.value.to_value())).collect();
-    compute_hash(&(content.created, fields)) as u32
+impl<'a> SharedLog<'_, 'a> {
+    /// The origin and the create stamp of each task that has moved to `board` after the last departure and delete there.
+    fn list_arrived_tasks(&self, board: BoardId) -> BTreeMap<BoardId, Stamp> {
+        let operations = self.0.iter().filter(|logged| logged.board == board);
+        let departures = operations.clone().filter(|LoggedOperation { operation, .. }| {
+            operation.effect.is_delete() || matches!(operation.effect, Effect::MoveOut { .. })
+        });
+        let (departure, mut tasks) = (departures.map(|logged| logged.stamp).max(), BTreeMap::new());
+        for logged in operations.filter(|logged| Some(logged.stamp) > departure) {
+            if let Some(origin) = self.find_origin(logged) {
+                let created =
+                    logged.operation.effect.content().map_or(logged.stamp, |content| content.created);
+                let latest: &mut Stamp = tasks.entry(origin).or_default();
+                *latest = created.max(*latest);
+            }
+        }
+        tasks
+    }
+
+    /// The origin of the task that `logged` creates or brings to its board, if only one create fits its values.
+    fn find_origin(&self, logged: &LoggedOperation<'_>) -> Option<BoardId> {
+        let content = match &logged.operation.effect {
+            Effect::Create { .. } => return Some(logged.board),
+            Effect::MoveIn { content } => content,
+            _ => return None,
+        };
+        let creates = self.0.iter().filter(|create| match &create.operation.effect {
+            Effect::Create { fields, .. } if create.stamp == content.created => fields.iter().all(|field| {
+                content.get_register(logged.board, field.name).is_some_and(|moved| {
+                    moved.stamp != create.stamp || moved.value.is_none_or(|value| value == field.value)
+                })
+            }),
+            _ => false,
+        });
+        let mut boards = creates.map(|create| create.board);
+        boards.next().filter(|first| boards.all(|other| other == *first))
+    }
+
+    /// The latest write to each field, of those whose possible origins satisfy `is_selected`. A `set` can be on any task
+    /// that had reached its board by then.
+    fn collect_fields(
+        &self,
+        is_selected: impl Fn(&[Option<BoardId>]) -> bool,
+    ) -> BTreeMap<&'a [u8], StampedField<'a>> {
+        let mut arrivals = BTreeMap::<BoardId, Vec<_>>::new();
+        for logged in &self.0 {
+            if matches!(logged.operation.effect, Effect::Create { .. } | Effect::MoveIn { .. }) {
+                arrivals.entry(logged.board).or_default().push((logged.stamp, self.find_origin(logged)));
+            }
+        }
+        let mut fields = BTreeMap::new();
+        for logged in &self.0 {
+            let earlier =
+                arrivals.get(&logged.board).into_iter().flatten().filter(|(stamp, _)| *stamp <= logged.stamp);
+            let origins: Vec<_> = match self.find_origin(logged) {
+                None => earlier.map(|(_, origin)| *origin).collect(),
+                origin => vec![origin],
+            };
+            if !origins.is_empty() && is_selected(&origins) {
+                for field in
+                    list_versions(logged).filter(|version| version.is_original).map(|version| version.field)
+                {
+                    let latest = fields.entry(field.name).or_insert(field);
+                    *latest = std::cmp::max_by_key(*latest, field, |field| (field.stamp, field.value));
+                }
+            }
+        }
+        fields
+    }
 }

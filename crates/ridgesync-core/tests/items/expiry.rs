@@ -200,7 +200,7 @@ fn a_late_create_shows_the_fields_of_a_deleted_supply() {
     network.commit(CURRENT, &[delete_item(X, "s")]);
     network.commit(LATE, &[create_supply(X, "s", 2)]);
     network.deliver(ARCHIVE, 1);
-    network.expire_slots(ARCHIVE);
+    assert!(network.expire_slots(ARCHIVE).is_some());
     network.deliver_until_converged();
     network.assert_item("s", X, json!({"fields": {"a": 1}, "counters": {"count": 2}}));
 }
