@@ -1,6 +1,6 @@
 //! The token, other origins, idle connections and the address file.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use ridgesync::http::MAX_UNAUTHENTICATED_CONNECTION_COUNT;
@@ -95,4 +95,27 @@ fn idle_connections_displace_only_each_other() {
     assert_eq!(idle_sockets[0].read(&mut [0]).unwrap(), 0);
     device.create_sample_board();
     changes.next().unwrap().unwrap();
+}
+
+#[test]
+fn each_of_600_simultaneous_connections_gets_its_response() {
+    // This process holds both ends of each connection.
+    ridgesync::raise_descriptor_limit();
+    let fleet = Fleet::new();
+    let device = fleet.start_device("tablet");
+    let request = format!(
+        "POST /v1/boards HTTP/1.1\r\nAuthorization: Bearer {}\r\nConnection: close\r\nContent-Length: 12\r\n\r\n{}",
+        device.token, r#"{"name":"A"}"#
+    );
+    let send_request = |_| {
+        let mut socket = TcpStream::connect(device.client.address()).unwrap();
+        socket.write_all(request.as_bytes()).unwrap();
+        socket
+    };
+    for mut socket in Vec::from_iter((0..600).map(send_request)) {
+        let mut response = String::new();
+        socket.read_to_string(&mut response).unwrap();
+        assert!(response.starts_with("HTTP/1.1 200"), "{response}");
+    }
+    assert_eq!(device.client.list_boards().unwrap().len(), 600);
 }
