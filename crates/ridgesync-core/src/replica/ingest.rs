@@ -134,6 +134,7 @@ impl<S: Store> Replica<S> {
             return Ok(entries);
         }
         entries.retain(|entry| !self.state.whole.contains(entry.dot));
+        self.state.remove_oversized_entries(&mut entries);
         let foreign_bytes = entries.iter().map(|entry| self.state.count_foreign_bytes(entry.as_ref())).sum();
         if foreign_bytes > self.state.count_free_relay_bytes() {
             self.free_relay_budget(foreign_bytes)?;

@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::State;
-use crate::{BoardId, BoardSet, Cut, DotSet, EntryRef};
+use crate::{BoardId, BoardSet, Cut, DotSet, Entry, EntryRef};
 
 /// Snapshots are in memory, so a tablet carries at most this many bytes of them, whatever its relay budget.
 const MAX_CARRIED_BYTES: u64 = 32 << 20;
@@ -36,6 +36,16 @@ impl State {
                     self.volatile.active_filter.contains(board) || self.joining.contains(board)
                 }));
         if is_foreign { entry.count_stored_bytes() } else { 0 }
+    }
+
+    /// Moves those of `entries` that can never fit in the relay budget to `oversized_dots`. That counts as an update, so
+    /// that a response which one of them has ended is continued.
+    pub fn remove_oversized_entries(&mut self, entries: &mut Vec<Entry>) {
+        let is_oversized =
+            |entry: &mut Entry| self.count_foreign_bytes(entry.as_ref()) > self.volatile.relay_budget_bytes;
+        let dots: DotSet = entries.extract_if(.., is_oversized).map(|entry| entry.dot).collect();
+        self.volatile.update_count += u64::from(!dots.is_subset(&self.volatile.oversized_dots));
+        self.volatile.oversized_dots.insert_all(&dots);
     }
 
     /// The bytes that count against the relay budget.

@@ -191,6 +191,8 @@ pub(crate) struct Volatile {
     /// The relay data that is on its way to an archive. It is measured from the time that the budget is exceeded until
     /// it fits in the reserve.
     pub undelivered_bytes: u64,
+    /// The entries that have arrived in this run and exceed the whole relay budget. They are not asked for again.
+    pub oversized_dots: DotSet,
     /// Whether the log is known to have nothing to evict within `relay_floor`.
     pub is_floor_trimmed: bool,
     /// The table that the sets share. The store has it as its extensions.

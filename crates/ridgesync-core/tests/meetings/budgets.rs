@@ -201,3 +201,18 @@ fn a_stale_tablet_gives_a_relay_no_snapshots_while_it_hears_from_an_archive() {
         assert_eq!(fleet.get_count(joiner, 'A'), expected_count, "after {day_count} days");
     }
 }
+
+#[test]
+fn an_entry_above_the_whole_budget_blocks_no_unrelated_one() {
+    let mut fleet = Fleet::new(&["*", "A", "B", "Y", "Z"]);
+    let (photographer, author, camp, courier) = (1, 2, 3, 4);
+    fleet.set_relay_budget(courier, BUDGET_BYTES);
+    fleet.create_large_item(photographer, 'A', "photo", 1, 50_000);
+    fleet.pass_time(10);
+    fleet.add(author, "B");
+    for [dialer, listener] in [[photographer, camp], [author, camp], [courier, camp], [courier, ARCHIVE]] {
+        fleet.run_meeting(dialer, listener, true);
+    }
+    assert_eq!(fleet.get_count(ARCHIVE, 'B'), Some(1));
+    assert!(fleet.run_meeting(courier, camp, true) < 2_000);
+}

@@ -60,7 +60,8 @@ pub fn is_history_metered(inputs: &Inputs<'_>, link: &Link) -> bool {
 /// Asks for those of `dots`, which an archive lacks, that fit in the budget or in place of upstream entries. Unarchived
 /// ones also displace those of a refill.
 fn request_undelivered_entries(state: &State, dots: DotSet) -> Option<Request> {
-    let dots = Some(dots.difference(&state.whole)).filter(|dots| !dots.is_empty())?;
+    let dots = Some(dots.difference(&state.whole).difference(&state.volatile.oversized_dots))
+        .filter(|dots| !dots.is_empty())?;
     let (byte_limit, reserve_bytes) = (state.count_claimable_bytes(), state.get_relay_reserve_bytes());
     let can_displace_refill =
         || !dots.is_subset(&state.archived) && !state.collect_carried_refill_dots().is_empty();
