@@ -40,6 +40,7 @@ associative and commutative, which makes it a total order. A follows E, so E < A
 **Why tasks that have moved are included.** A can follow an edit that is still on a board which P does not store. P cannot see that stamp, so it takes the entry's. With its wall
 time instead, A would lose to a write that it follows. "P stores every board of the task" is not decidable, since repairs remove settled keys. "An archive has repaired
 that edit" is not either, since the move can be unarchived while the edit is archived and trimmed. An exact test needs the set of tasks with future stamps in every cut's summary, which was not built.
+A device that holds the entries [reads them instead](bug-fast-clock-on-other-item.md).
 
 **Leads above 12 days.** Two first writes above F can choose different blocks if the lead passes a power of two between them. The chance is about their distance in time divided by the
 lead. To exclude it, the end of the block must not fall as the lead shrinks, so a lead of one second would jump as far as one of a year does: 32 seconds. Ordinary skew between tablets would then cause the first case all the time.

@@ -7,7 +7,7 @@ use crate::causality::Walker;
 use crate::delivery::Download;
 use crate::state::{Event, JoinRequest, KnownCut, LoadedStep, State};
 use crate::store::{Store, StoreError};
-use crate::{BoardSet, Cut, Dot, DotSet, Time};
+use crate::{BoardSet, Cut, Dot, DotSet, Stamp, Time};
 
 /// The most entries that one call walks, so that a local commit does not wait long.
 const WALK_LIMIT: u64 = 8_192;
@@ -77,6 +77,7 @@ impl<S: Store> Replica<S> {
                 || replica.leave_closed_boards(now)?
                 || replica.expire_backlog(now)?;
             replica.state.counters.clock.compare(now.wall_s);
+            replica.skip_past_stamps(now.wall_s);
             if !has_worked {
                 replica.publish_join_request(now)?;
                 replica.measure_cached_boards();
@@ -190,7 +191,11 @@ impl<S: Store> Replica<S> {
         }
         let request = JoinRequest {
             device: state.device,
-            version: self.state.counters.clock.issue_stamp(now.wall_s),
+            // A request is no write, so a wrong wall clock must not advance the logical clock through it.
+            version: published
+                .map_or(Stamp(0), |(request, _)| request.version)
+                .max(state.counters.clock.latest)
+                .follow_at(now.wall_s),
             boards,
             hop_count: 0,
             snapshot_boards,

@@ -21,7 +21,7 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
-        let dot = self.commit_slices(request_id, now, |state, stamp| {
+        let dot = self.commit_slices(request_id, now, |state, stamp, _| {
             if let Some(name) = update.name {
                 check_limit("name length", name.len(), MAX_BOARD_NAME_LENGTH)?;
                 if name.trim().is_empty() {
@@ -47,7 +47,7 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
-        self.commit_slices(request_id, now, |state, stamp| {
+        self.commit_slices(request_id, now, |state, stamp, _| {
             check_limit("conflict count", ids.len(), MAX_OPERATION_COUNT)?;
             if ids.is_empty() {
                 return Err(ReplicaError::InvalidRequest(

@@ -1,10 +1,11 @@
 //! What local clients change: boards, the replica set and transactions.
 
+use super::future_stamps::FutureStamps;
 use super::{Replica, RequestOutcome};
 use crate::entry::RequestHash;
 use crate::error::{ReplicaError, check_limit};
 use crate::items::limits::MAX_OPERATION_COUNT;
-use crate::items::{BoardUpdate, Operation, OperationError, build_slices_at};
+use crate::items::{BoardUpdate, Operation, OperationError, build_slices_with_bounds};
 use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, Dot, Entry, Precondition, Stamp, Time};
@@ -103,7 +104,7 @@ impl<S: Store> Replica<S> {
         request_id: Option<&str>,
         now: Time,
     ) -> Result<Dot, ReplicaError> {
-        self.commit_slices(request_id, now, |state, stamp| {
+        self.commit_slices(request_id, now, |state, stamp, future_stamps| {
             check_limit("precondition count", preconditions.len(), MAX_OPERATION_COUNT)?;
             preconditions.iter().try_for_each(|precondition| precondition.check(state))?;
             for board in operations.iter().flat_map(Operation::boards) {
@@ -111,7 +112,12 @@ impl<S: Store> Replica<S> {
                     return Err(ReplicaError::BoardClosed(board));
                 }
             }
-            Ok(build_slices_at(&state.select_client_boards(), operations, stamp, now.wall_s)?)
+            Ok(build_slices_with_bounds(
+                &state.select_client_boards(),
+                operations,
+                (stamp, now.wall_s),
+                &|id| future_stamps.get_bound(id),
+            )?)
         })
     }
 
@@ -182,7 +188,7 @@ impl<S: Store> Replica<S> {
         &mut self,
         request_id: Option<&str>,
         now: Time,
-        build: impl FnOnce(&State, Stamp) -> Result<Vec<(BoardId, Vec<u8>)>, ReplicaError>,
+        build: impl FnOnce(&State, Stamp, &FutureStamps) -> Result<Vec<(BoardId, Vec<u8>)>, ReplicaError>,
     ) -> Result<Dot, ReplicaError> {
         if let Some(request_id) = request_id {
             match self.find_request(request_id)? {
@@ -193,9 +199,10 @@ impl<S: Store> Replica<S> {
         }
         self.wall_s = now.wall_s;
         self.run_staged(Self::repair_inconsistent_tasks)?;
+        self.run_staged(|replica| replica.update_future_stamps(now.wall_s))?;
         let mut clock = self.state.counters.clock;
         let stamp = clock.issue_stamp(now.wall_s);
-        let slices = build(&self.state, stamp)?;
+        let slices = build(&self.state, stamp, &self.future_stamps)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;

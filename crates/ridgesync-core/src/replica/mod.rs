@@ -7,6 +7,7 @@ mod closed_boards;
 mod downloads;
 mod eviction;
 mod full_disk;
+mod future_stamps;
 mod gateway;
 mod hidden_boards;
 mod ingest;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 
 use self::advance::Frontier;
 use self::downloads::Downloads;
+use self::future_stamps::FutureStamps;
 pub use self::local_writes::{MAX_BOARD_NAME_LENGTH, MAX_REPLICA_SET_SIZE};
 pub use self::requests::{MAX_REQUEST_ID_LENGTH, RequestOutcome};
 use self::restoration::RestorationProgress;
@@ -114,6 +116,7 @@ pub struct Replica<S> {
     expiry: ExpiryProgress,
     task_index: TaskIndex,
     restoration: RestorationProgress,
+    future_stamps: FutureStamps,
     /// Whether anything but a local transaction has changed the boards since `task_index` was updated.
     has_unchecked_changes: bool,
     /// Set by [`Replica::fork`]. The original writes the repairs.
@@ -182,6 +185,7 @@ impl<S: Store> Replica<S> {
             wall_s: 0,
             frontier: Frontier::default(),
             restoration: RestorationProgress::default(),
+            future_stamps: FutureStamps::default(),
             expiry: ExpiryProgress::default(),
             task_index,
             has_unchecked_changes: true,
@@ -274,6 +278,7 @@ impl<S: Store> Replica<S> {
             expiry,
             task_index,
             restoration,
+            future_stamps,
             has_unchecked_changes,
             downloads,
             measured_update_count,
@@ -297,6 +302,7 @@ impl<S: Store> Replica<S> {
         *expiry = ExpiryProgress::default();
         *task_index = create_task_index(state);
         *restoration = RestorationProgress::default();
+        *future_stamps = FutureStamps::default();
         *has_unchecked_changes = true;
         downloads.discard_prepared_transfer();
         (*measured_update_count, *cache_cutoff_s) = (None, 0);

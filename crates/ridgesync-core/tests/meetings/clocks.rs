@@ -160,3 +160,23 @@ fn a_repair_has_its_true_time_after_a_stamp_from_the_future() {
     let repair = cut.iter().find(|dot| dot.writer.device().0 == archive as u32).unwrap();
     assert_eq!(read_wall_s(&fleet, archive, repair), fleet.now.wall_s);
 }
+
+#[test]
+fn the_later_edit_of_a_moved_task_wins_after_a_wrong_clock_wrote_another() {
+    let (wrong, informed, offline) = (0, 1, 2);
+    for error_s in CLOCK_ERRORS_S {
+        let mut fleet = create_fleet(&["XY", "XY", "XY"]);
+        move_task(&mut fleet, wrong, ('X', "first"), 'Y');
+        fleet.meet_all();
+        run_with_clock_error(&mut fleet, error_s, |fleet| {
+            set_field(fleet, wrong, ('X', "second"), "status", "wrong")
+        });
+        fleet.run_meeting(wrong, informed, true);
+        for (device, status) in [(informed, "was first"), (informed, "was earlier"), (offline, "later")] {
+            fleet.now.wall_s += 10;
+            set_field(&mut fleet, device, ('Y', "first"), "status", status);
+        }
+        fleet.meet_all();
+        assert_eq!(read_status(&fleet, ('Y', "first")).unwrap(), "later", "{error_s}");
+    }
+}
