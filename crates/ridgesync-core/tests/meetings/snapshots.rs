@@ -31,6 +31,8 @@ fn a_join_has_the_items_that_sort_between_an_id_and_its_suffixed_form() {
 fn a_commit_follows_a_joined_entry_that_a_crew_mate_had_only_as_a_head() {
     let (mut fleet, [mate, joiner, depot, holder, archive]) =
         (Fleet::new(&["T", "T", "S", "S", "*"]), [0, 1, 2, 3, 4]);
+    fleet.tuning.max_exact_head_count = 0;
+    fleet.restart(mate);
     let cause = fleet.add(holder, "S");
     for (device, board) in [(depot, "S"), (mate, "T")] {
         fleet.add(device, board);
@@ -66,4 +68,22 @@ fn without_an_archive_a_left_board_can_be_joined_after_a_write_off() {
     let joiner = fleet.add_device("X");
     fleet.meet_all();
     assert_eq!(fleet.get_count(joiner, 'X'), Some(1));
+}
+
+#[test]
+fn only_a_tablet_that_has_shown_nothing_joins_below_its_cut() {
+    for (replica_set, expected) in [("", Some(0)), ("Y", None)] {
+        let (mut fleet, [writer, holder, archive]) = (Fleet::new(&["XY", "X", "*"]), [0, 1, 2]);
+        fleet.add(writer, "XY");
+        fleet.run_meeting(writer, archive, false);
+        let tablet = fleet.add_device(replica_set);
+        fleet.run_meeting(tablet, archive, false);
+        fleet.compact(tablet);
+        fleet.change_replica_set(tablet, "X", replica_set);
+        fleet.run_meeting(tablet, holder, false);
+        fleet.restart(tablet);
+        assert_eq!(fleet.get_count(tablet, 'X'), expected);
+        fleet.run_meeting(tablet, archive, false);
+        assert_eq!(fleet.get_count(tablet, 'X'), Some(1));
+    }
 }

@@ -249,7 +249,8 @@ impl<'a> Plan<'a> {
         let relayed = entries().filter(|entry| !state.volatile.active_filter.is_touched_by(entry.as_ref()));
         let own_heads = own_heads.union(&DotSet::from_prefixes(relayed.map(|entry| entry.dot)));
         let stamp = entries().fold(stamp, |latest, entry| latest.max(entry.stamp));
-        if own_heads.count_ranges() < heads.count_ranges()
+        // They also follow this device's other boards, so the requester's next commit would wait for those.
+        if heads.count_ranges() > self.inputs.get_tuning().max_exact_head_count.max(own_heads.count_ranges())
             && self.scope.is_subset(&state.active)
             && !state.shows_written_off()
             && state.has_verified_boards(&state.active)
