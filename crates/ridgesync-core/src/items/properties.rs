@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::board::strip_suffix;
 use super::limits::MAX_VALUE_LENGTH;
 use super::value::to_str;
 use super::{
@@ -152,16 +153,16 @@ impl BoardState {
         let mut unmatched = HashCounts::from_iter(self.list_closed_fingerprints());
         let located = self.slots().filter(|slot| slot.is_located());
         let mut edited: Vec<_> =
-            located.filter(|slot| !unmatched.take_match(slot, compute_fingerprint)).collect();
+            located.filter(|slot| !unmatched.take_match(self, slot, compute_fingerprint)).collect();
         // The remaining fingerprints that no changed item explains are of items that were moved away or deleted.
         let mut removed =
             HashCounts::from_iter(unmatched.list_hashes().map(|hash| hash >> HALF_FINGERPRINT_BITS));
-        edited.iter().for_each(|slot| _ = removed.take_match(slot, hash_id));
+        edited.iter().for_each(|slot| _ = removed.take_match(self, slot, hash_id));
         // Of several earlier items with one id, the closer has shown the last to leave.
         let mut others: Vec<_> =
             self.slots().filter(|slot| !slot.is_located() && slot.id_bytes() != PROPERTIES_ID).collect();
         others.sort_by_cached_key(|slot| slot.parse().location().map(|key| key.stamp));
-        edited.extend(others.into_iter().rev().filter(|slot| removed.take_match(slot, hash_id)));
+        edited.extend(others.into_iter().rev().filter(|slot| removed.take_match(self, slot, hash_id)));
         let describe_edit = |slot: &Slot| Conflict::EditAfterClose {
             item: slot.id().to_owned(),
             version: if slot.is_located() { compute_fingerprint(&slot.with_suffix(false)) } else { 0 },
@@ -195,8 +196,10 @@ impl HashCounts {
 
     /// Removes one hash of `slot`, and returns whether there was one. The closer has hashed the id that it showed, and a
     /// suffix may have come or gone since.
-    fn take_match(&mut self, slot: &Slot, compute_hash: fn(&Slot) -> u64) -> bool {
-        [true, false].into_iter().any(|has_suffix| {
+    fn take_match(&mut self, state: &BoardState, slot: &Slot, compute_hash: fn(&Slot) -> u64) -> bool {
+        let may_have_suffix =
+            state.slots_with_id(slot.id_bytes()).nth(1).is_some() || strip_suffix(slot.id_bytes()).is_some();
+        may_have_suffix.then_some(true).into_iter().chain([false]).any(|has_suffix| {
             let count = self.0.get_mut(&compute_hash(&slot.with_suffix(has_suffix)));
             count.filter(|count| **count > 0).map(|count| *count -= 1).is_some()
         })
