@@ -19,7 +19,7 @@ const WIDE_BOARD_COUNT: usize = 70;
 pub struct Execution {
     pub random: ChaCha8Rng,
     pub network: Network,
-    boards: Vec<BoardId>,
+    pub boards: Vec<BoardId>,
     /// Boards of device 0 that no tablet joins.
     wide_boards: Vec<BoardId>,
     backup: Option<(usize, MemoryStore, Transactions)>,
@@ -105,7 +105,10 @@ impl Execution {
         let is_archive = self.network.devices[device].config.is_archive;
         self.network.elapsed_ms += self.random.random_range(0..300);
         match self.random.random_range(0..1_000) {
-            0..170 => self.commit(device),
+            0..170 => {
+                let board_count = self.random.random_range(1..4);
+                self.commit(device, board_count);
+            }
             170..290 => self.connect(device),
             290..800 => self.step_connection(),
             800..880 if !self.network.connections.is_empty() => {
@@ -162,17 +165,16 @@ impl Execution {
         board
     }
 
-    fn change_replica_set(&mut self, device: usize, join: &[BoardId], leave: &[BoardId]) {
+    pub fn change_replica_set(&mut self, device: usize, join: &[BoardId], leave: &[BoardId]) {
         self.network.devices[device].replica.change_replica_set(join, leave).unwrap();
         self.network.ingest_and_advance(device, Vec::new());
     }
 
-    fn commit(&mut self, device: usize) {
+    pub fn commit(&mut self, device: usize, board_count: usize) {
         let view = self.network.devices[device].replica.view();
         let has_supply = |board: &BoardId| {
             view.get_board(*board).is_ok_and(|slots| slots.get_item(*board, "supply").is_some())
         };
-        let board_count = self.random.random_range(1..4);
         let mut boards =
             self.boards.iter().copied().filter(has_supply).choose_multiple(&mut self.random, board_count);
         let mut payload_length = *[0, 0, 0, 0, 20, 20, 3_000, 9_000].choose(&mut self.random).unwrap();
@@ -248,7 +250,7 @@ impl Execution {
     }
 
     /// Everything that a surviving disk has seen reaches every holder, and every servable join completes.
-    fn check_delivery(&mut self) {
+    pub fn check_delivery(&mut self) {
         (0..3).for_each(|_| self.meet_all_pairs());
         let devices = self.list_devices().into_iter().map(|index| &self.network.devices[index]);
         self.check_boards(&devices.flat_map(|device| &device.observed).copied().collect());

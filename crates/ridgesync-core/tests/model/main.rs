@@ -1,5 +1,6 @@
 //! Random executions of a small fleet, checked in every state against true happens-before.
 
+mod crews;
 mod execution;
 mod heads;
 mod network;
@@ -13,6 +14,11 @@ use seeds::run_seeds;
 #[test]
 fn random_executions_keep_every_promise() {
     run_seeds(execution::run_execution);
+}
+
+#[test]
+fn random_joins_of_crews_keep_every_promise() {
+    run_seeds(crews::run_execution);
 }
 
 #[test]
