@@ -30,6 +30,8 @@ pub(super) struct ItemModel<'a> {
 pub(super) struct Reach {
     certain: FixedBitSet,
     possible: FixedBitSet,
+    /// The deletes that are known to have lost against a move.
+    lost_deletes: FixedBitSet,
     is_initial_location_certain: bool,
     /// Whether `possible` is just `certain` on all boards that the item was ever on.
     pub is_complete: bool,
@@ -124,13 +126,24 @@ impl<'a> ItemModel<'a> {
         };
         let is_initial_location_certain =
             self.initial.is_some_and(|(initial_board, _)| initial_board == board || is_complete);
-        Reach { certain, possible, is_initial_location_certain, is_complete, has_expired_delete: false }
+        Reach {
+            certain,
+            possible,
+            lost_deletes: FixedBitSet::new(),
+            is_initial_location_certain,
+            is_complete,
+            has_expired_delete: false,
+        }
     }
 
-    /// The reach on every board once the `surviving` entries and all their repairs have spread.
-    pub fn compute_final_reach(&self, surviving: &FixedBitSet) -> Reach {
+    /// The reach on every board once the `surviving` entries and all their repairs have spread. `is_lost` holds for
+    /// the index of each delete after which a read still showed the item.
+    pub fn compute_final_reach(&self, surviving: &FixedBitSet, is_lost: impl Fn(usize) -> bool) -> Reach {
         let certain = self.select_operations(|logged| surviving.contains(logged.entry as usize));
+        // With another create, the read may have shown another item. Without the winning move, the delete wins.
+        let is_loss_final = self.list_origins().count() == 1 && certain.count_ones(..) == self.log.len();
         Reach {
+            lost_deletes: (0..self.log.len()).filter(|&index| is_loss_final && is_lost(index)).collect(),
             possible: certain.clone(),
             certain,
             is_initial_location_certain: self.initial.is_some(),
@@ -163,6 +176,17 @@ impl<'a> ItemModel<'a> {
         let writes: Vec<_> =
             self.initial.map(|(board, _)| (None, Some(board))).into_iter().chain(logged).collect();
         let (mut locations, has_certain_write) = self.list_candidates(&writes, &reach.certain);
+        let is_overwritten = |delete: usize| {
+            reach
+                .certain
+                .ones()
+                .any(|index| self.log[index].is_move() && self.log[index].past.contains(delete))
+        };
+        let mut deletes =
+            writes.iter().filter(|(_, location)| location.is_none()).filter_map(|(index, _)| *index);
+        if deletes.all(|index| reach.lost_deletes.contains(index) || is_overwritten(index)) {
+            locations.retain(Option::is_some);
+        }
         if !has_certain_write && !reach.is_initial_location_certain {
             locations.push(None);
         }

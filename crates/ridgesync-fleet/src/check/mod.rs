@@ -111,7 +111,7 @@ pub fn check_history(scenario: &Scenario, catalog: &Catalog, segments: &[Segment
         findings = findings.merge(std::mem::take(&mut device.findings));
     }
 
-    let values = ValueChecker::new(run, &logs);
+    let values = ValueChecker::new(run, &logs, &devices);
     let ((lower_bound, read_findings), knowledge) = rayon::join(
         || {
             rayon::join(

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fixedbitset::FixedBitSet;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use rayon::prelude::*;
 
 use super::device::DeviceResult;
@@ -19,6 +19,8 @@ pub(super) struct ValueChecker<'a> {
     pub run: &'a Run<'a>,
     pub logs: &'a ItemLogs<'a>,
     non_sequential_items: FixedBitSet,
+    /// The item and the index in its log of each delete that a device had applied while it showed that item.
+    lost_deletes: HashSet<(u32, usize)>,
 }
 
 /// For each id, the sorted hashes of the values of each item that the board shows with it.
@@ -28,13 +30,31 @@ type BoardItems = BTreeMap<u32, Vec<Vec<ValueHash>>>;
 type Failure = (Promise, String);
 
 impl<'a> ValueChecker<'a> {
-    pub fn new(run: &'a Run<'a>, logs: &'a ItemLogs<'a>) -> Self {
+    pub fn new(run: &'a Run<'a>, logs: &'a ItemLogs<'a>, devices: &[DeviceResult]) -> Self {
         let is_initial = |item| run.catalog.find_initial_position(item).is_some();
         let items: Vec<_> = logs
             .list_items()
             .filter(|&item| !is_log_sequential(logs.get_log(item), is_initial(item)))
             .collect();
-        Self { run, logs, non_sequential_items: items.into_iter().map(|item| item as usize).collect() }
+        let non_sequential_items = items.into_iter().map(|item| item as usize).collect();
+        let checker = Self { run, logs, non_sequential_items, lost_deletes: HashSet::default() };
+        let reads = devices.par_iter().flat_map(|device| &device.detailed_reads);
+        let lost_deletes = reads.flat_map_iter(|read| checker.list_lost_deletes(read)).collect();
+        Self { lost_deletes, ..checker }
+    }
+
+    fn list_lost_deletes(&self, read: &DetailedRead) -> Vec<(u32, usize)> {
+        let mut deletes = Vec::new();
+        for (observation, pending) in &read.boards {
+            let changes = observation.changes.iter().flat_map(|changes| changes.iter());
+            for (item, _) in changes.filter(|(item, hashes)| hashes.is_some() && !pending.contains(item)) {
+                let log = self.logs.get_log(item);
+                let is_lost =
+                    |&index: &usize| log[index].get_location() == Some(None) && read.is_applied(item, index);
+                deletes.extend((0..log.len()).filter(is_lost).map(|index| (item, index)));
+            }
+        }
+        deletes
     }
 
     /// Checks every read by itself, and that reads with the same transactions agree where no repair matters.
@@ -95,8 +115,11 @@ impl<'a> ValueChecker<'a> {
                 .flat_map(|logged| logged.operation.boards())
                 .all(|board| read_boards.contains(board));
             let is_surviving = |index: usize| surviving.contains(model.log[index].entry as usize);
-            (is_held && !self.lacks_written_off_past(model, at, is_surviving))
-                .then(|| model.compute_final_reach(surviving))
+            (is_held && !self.lacks_written_off_past(model, at, is_surviving)).then(|| {
+                model.compute_final_reach(surviving, |index| {
+                    self.lost_deletes.contains(&(model.log[index].item, index))
+                })
+            })
         })
     }
 

@@ -194,6 +194,11 @@ impl Content<'_> {
         Fields::from_iter([("title", title), draw_status(random), draw_priority(random), draw_crew(random)])
     }
 
+    /// The fields of a task that is so long that a frame of a snapshot often ends with it.
+    pub fn draw_long_task_fields(self, random: &mut Random) -> Fields {
+        Fields::from_iter([("note", self.draw_sentence(random, 100, 1_000))])
+    }
+
     /// The fields of a `set`.
     pub fn draw_edit(self, random: &mut Random) -> Fields {
         let (note_share, max_word_count) = if self.0.free_text { (0.5, 40) } else { (0.15, 16) };

@@ -101,7 +101,7 @@ pub struct GenerateOptions {
     /// The share of transactions that delete an item or create a deleted one anew, from 0 to 1.
     #[arg(long, default_value_t = 0.0, default_value_if("workload", "hot", "0.02"))]
     pub delete_share: f64,
-    /// The share of transactions that create a task with one of a few ids, which are prefixes of the other tasks' ids.
+    /// The share of transactions that create a long task with one of a few ids, which are prefixes of the other tasks' ids.
     /// From 0 to 1.
     #[arg(long, default_value_t = 0.0)]
     pub duplicate_id_share: f64,
@@ -297,8 +297,11 @@ impl GenerateOptions {
         let tiny = Self::draw_tiny(seed);
         let random = &mut create_random(seed, Stream::Options, 2);
         Self {
+            boards: Some(4),
+            boards_per_tablet: Some(3),
+            transactions_per_day: 2.0 * tiny.transactions_per_day,
             archives: tiny.archives.max(1),
-            items_per_board: draw_element(random, &[4, 12, 40]),
+            items_per_board: draw_element(random, &[4, 8, 24]),
             replica_changes_per_day: 3.0 * tiny.replica_changes_per_day,
             uuid_ids: false,
             delete_share: 0.15,

@@ -158,7 +158,9 @@ impl CrewWriter<'_> {
             vec![self.draw_deletion_or_recreation(source), self.draw_add(supply)]
         } else if choice >= 1.0 - self.options.duplicate_id_share {
             let item = ItemSelector::Id(draw_element(&mut self.random, DUPLICATE_IDS).into());
-            vec![Operation { item, ..self.draw_create(source) }, self.draw_add(supply)]
+            let fields = Content(self.options).draw_long_task_fields(&mut self.random);
+            let action = Action::Create { fields, counters: Counters::default() };
+            vec![Operation { board: source, item, action }, self.draw_add(supply)]
         } else if choice < 0.6 && source != destination {
             vec![self.draw_pick(source, Action::Move { to: destination }), self.draw_add(supply)]
         } else if choice < 0.7 {
