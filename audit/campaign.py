@@ -55,8 +55,6 @@ class Profile:
     # The bound of docs/guarantees.md where a relay lacks the history that a tablet needs.
     max_round_trip_count: int = MAX_ROUND_TRIP_COUNT
     max_final_round_count: int = 8
-    # The simulated time between the final rounds. A relay evicts only once a minute.
-    final_round_duration_s: int = 0
     # The devices that keep the previous release to the end. No two of them meet.
     outdated_devices: tuple[str, ...] = ()
 
@@ -343,9 +341,6 @@ class Campaign:
                 # Without an archive, a holder that did not write a conflict repairs it after three days.
                 for node in self.tablets:
                     node.set_clock((400 + 4 * round_index) * DAY_S)
-            elif self.profile.final_round_duration_s:
-                for node in self.fleet.nodes:
-                    node.advance_clock(self.profile.final_round_duration_s)
             failures = [] if self.profile.is_live else self.run_meeting_round()
             boards, problems = self.compare_devices()
             if not failures + problems and boards == previous:

@@ -24,7 +24,6 @@ BACKUP_DAY, LOSS_DAY, WRITE_OFF_DAY = 3, 6, 9
 RELAYS = ("gateway0", "gateway1", "courier")
 # One round trip takes the news of a lost disk to the authors, and the next returns their entries.
 REFILL_ROUND_TRIP_COUNT = 2
-ROUND_TRIP_DURATION_S = 60
 
 
 def create_small_budget_profile(*victims: str) -> Profile:
@@ -37,7 +36,6 @@ def create_small_budget_profile(*victims: str) -> Profile:
         relay_budgets=("250000",),
         max_round_trip_count=16,
         max_final_round_count=24,
-        final_round_duration_s=ROUND_TRIP_DURATION_S,
     )
 
 
@@ -218,8 +216,6 @@ class CampCampaign(Campaign):
                 if self.profile.is_live:
                     time.sleep(0.5)
                     continue
-                for node in self.fleet.nodes:
-                    node.advance_clock(ROUND_TRIP_DURATION_S)
                 failures = self.run_meeting_round()
                 require(not failures, f"round trip: day {self.day}: {failures}")
             if not self.profile.is_live and not is_refilling:

@@ -230,6 +230,7 @@ class Checker:
         lost = self.acknowledged & ~self.losable & ~shown
         require(not lost, f"saved: the final state lacks {format_bits(lost)}")
         if self.is_order_lost:
+            self.check_state_after_write_off(boards, shown)
             return
         writes: dict[tuple[str, bool], dict[int, dict[str, Any]]] = defaultdict(dict)
         for index in iterate_bits(shown):
@@ -254,6 +255,17 @@ class Checker:
                     version in versions if versions else version is None,
                     f"conflicts: {task} has version {version}, expected one of {versions}",
                 )
+
+    def check_state_after_write_off(self, boards: dict[str, Items], shown: int) -> None:
+        """Each transaction is whole, and each task is on one board unless a shown transaction deletes it."""
+        for board, items in boards.items():
+            missing = shown & self.touching[board] & ~decode_ledger(items)
+            require(not missing, f"atomic: final state: {board} lacks {format_bits(missing)}")
+        for task in self.tasks.initial_boards:
+            locations = self.tasks.locations[task].values
+            has_delete = any(board is None and shown >> index & 1 for index, board in locations.items())
+            actual = [board for board, items in boards.items() if task in items]
+            require(len(actual) == 1 or (has_delete and not actual), f"one copy: {task} ends on {actual}")
 
     def select_maximal(self, writes: dict[int, Any]) -> list[int]:
         dominated = 0

@@ -106,6 +106,23 @@ class CheckerTest(unittest.TestCase):
         with self.assertRaisesRegex(Violation, "conflicts"):
             check_absence(Copy("Y", {}, None))
 
+    def test_rejects_wrong_states_after_a_write_off(self) -> None:
+        history = create_history()
+        history.initial_boards["task"] = "X"
+        history.append("write_off", "archive")
+        checker = Checker(history)
+        checker.check_records()
+        boards = {"X": create_board(1), "Y": create_board(1, "task"), "Z": create_board(2)}
+        checker.check_final_state(boards)
+        changes = [
+            ("atomic", {"X": create_board(0)}),
+            ("one copy", {"X": boards["Y"]}),
+            ("one copy", {"Y": boards["X"]}),
+        ]
+        for promise, change in changes:
+            with self.subTest(promise), self.assertRaisesRegex(Violation, promise):
+                checker.check_final_state(boards | change)
+
     def test_rejects_wrong_final_states(self) -> None:
         history = create_history()
         history.initial_boards["task"] = "X"

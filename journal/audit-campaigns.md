@@ -70,7 +70,7 @@ which transactions each board shows.
 | Sessions | No log reports a panic, a protocol violation or a frame that cannot be decoded. |
 
 A device whose files were damaged may show an older state, so its reads are not compared with its earlier
-ones, and its request ids from before the damage are not repeated. After a write-off only counts, delivery and convergence are checked.
+ones, and its request ids from before the damage are not repeated. After a write-off, reads are checked only for counts. The final state must also have whole transactions, and each task on one board.
 
 ## Scripted cases
 
@@ -86,7 +86,7 @@ Each module of `audit/cases/` covers one group of promises. `--help` lists the c
 | `limits` | Each stated limit holds, and an item that merges beyond it stops no sync. |
 | `links` | A meeting outlasts a stall of 70 s, and ends on a link that stays silent. |
 | `live_sessions` | Joins and edits pass a long download on a shared slow link, and a paused leader. |
-| `local_api` | Concurrent requests with one `request_id` apply once, and a full disk does not refuse a repeated one. New boards and overdrawn supplies are reported. |
+| `local_api` | Concurrent requests with one `request_id` apply once, and a full disk does not refuse a repeated one. New boards and overdrawn supplies are reported. 600 simultaneous connections are all answered. |
 | `mirror` | A torn, damaged or trimmed mirror still restores every unarchived transaction. |
 | `notices` | A write-off unblocks the fleet. A revocation ends sessions and keeps earlier transactions. |
 | `recovery` | States, cursors and error codes are true after a rebuild or restore. Crashes during a save point and evictions during a refill lose nothing. |

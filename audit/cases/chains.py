@@ -5,7 +5,6 @@ from collections.abc import Callable
 from contextlib import closing
 
 from campaign import MAX_ROUND_TRIP_COUNT
-from camps import ROUND_TRIP_DURATION_S
 from faults import DAY_S
 from fleet import Fleet, Node, require
 from proxy import Proxy
@@ -16,6 +15,8 @@ from .support import build_create, register_case, require_equal_boards, share_bo
 ABSENCE_S = 9 * DAY_S
 # A delivery that takes more round trips is reported as a stall.
 STALL_ROUND_TRIP_COUNT = 12
+# A tablet recognizes further news of an archive by its time, which is in whole seconds.
+ROUND_TRIP_DURATION_S = 1
 
 
 def sync_metered(node: Node, peer: Node) -> None:

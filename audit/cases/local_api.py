@@ -1,9 +1,11 @@
 """Request ids, conflicts and the change stream."""
 
+import http.client
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 from faults import write_filler
-from fleet import ApiError, Fleet, require
+from fleet import REQUEST_TIMEOUT_S, ApiError, Fleet, require
 
 from .support import KIB, build_add, build_create, build_supply, generate_text, register_case, share_board
 
@@ -20,6 +22,26 @@ def check_concurrent_request_id(fleet: Fleet) -> None:
         )
     count = tablet.read_items(board)["supply"]["counters"]["count"]
     require(len(ids) == count == 50, f"50 request ids gave {len(ids)} transaction ids and the count {count}")
+
+
+@register_case
+def check_connection_burst(fleet: Fleet) -> None:
+    """600 requests wait at once, on more connections than may be open without having shown the token."""
+    tablet = fleet.add_node("tablet")
+    assert tablet.process and tablet.api_address
+    connections = [
+        http.client.HTTPConnection(*tablet.api_address, timeout=REQUEST_TIMEOUT_S) for _ in range(600)
+    ]
+    tablet.process.send_signal(signal.SIGSTOP)
+    for connection in connections:
+        connection.request(
+            "POST", "/v1/boards", b'{"name":"board"}', {"Authorization": f"Bearer {tablet.token}"}
+        )
+    tablet.process.send_signal(signal.SIGCONT)
+    statuses = {connection.getresponse().status for connection in connections}
+    require(max(statuses) < 300, f"available: the responses have the statuses {statuses}")
+    count = tablet.get_status()["active_board_count"]
+    require(count == len(connections), f"available: {count} boards exist, expected {len(connections)}")
 
 
 @register_case
