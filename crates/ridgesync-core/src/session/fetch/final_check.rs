@@ -1,7 +1,7 @@
 //! Keeps a tablet's meeting with an archive open until neither has an entry that the meeting itself has caused.
 //!
-//! A tablet repairs conflicts after its download, and an archive after each upload. An upload can also release entries
-//! that the archive has held back. One more request on the active boards exchanges all of those.
+//! A tablet repairs conflicts and repeated requests after its download, and an archive repairs after each upload. An upload
+//! can also release entries that the archive has held back. One more request on the active boards exchanges all of those.
 
 use crate::session::channel::{Channel, Inputs};
 use crate::state::State;
@@ -11,25 +11,25 @@ const MAX_CHECK_COUNT: u32 = 6;
 
 #[derive(Default)]
 pub struct FinalCheck {
-    /// The number of slots repaired before the last request on the active boards, and of entries sent before the end
-    /// of its response.
+    /// The number of own entries at the last request on the active boards, and of entries sent before the end of its
+    /// response.
     counts: Option<(u64, u64)>,
     check_count: u32,
 }
 
 impl FinalCheck {
     pub fn is_needed(Inputs { state, config, .. }: &Inputs<'_>) -> bool {
-        config.is_peer_archive && !state.is_archive && !state.active.is_empty()
+        config.is_peer_archive && !state.is_archive
     }
 
     /// `state` is the one from which the request was made.
     pub fn record_response(&mut self, state: &State, channel: &Channel) {
-        self.counts = Some((state.counters.repair_count, channel.progress.entries_sent));
+        self.counts = Some(count_entries(state, channel));
     }
 
     /// Returns whether to ask again, and counts that.
     pub fn start_check(&mut self, inputs: &Inputs<'_>, channel: &Channel) -> bool {
-        let counts = (inputs.state.counters.repair_count, channel.progress.entries_sent);
+        let counts = count_entries(inputs.state, channel);
         let is_due = Self::is_needed(inputs)
             && !channel.progress.is_complete
             && self.check_count < MAX_CHECK_COUNT
@@ -37,4 +37,10 @@ impl FinalCheck {
         self.check_count += u32::from(is_due);
         is_due
     }
+}
+
+/// An upload causes nothing that a device without boards needs.
+fn count_entries(state: &State, channel: &Channel) -> (u64, u64) {
+    let sent_count = if state.active.is_empty() { 0 } else { channel.progress.entries_sent };
+    (state.select_own_dots(&state.visible).count_dots(), sent_count)
 }
