@@ -8,10 +8,10 @@ two peers in turn.
 **Cause:** Chunks resume by the hash of their frame. A state transfer coded a large slot with models that later entries change,
 and a large entry was compressed in one part per thread.
 
-**Fix:** An interrupted catch-up in which the changes of one item exceed 24 KiB is sent as steps, also if small entries add up to that. A frame
-of one entry is compressed in one part.
+**Fix:** an interrupted transfer in which the changes of one item exceed 24 KiB continues in bulk frames, which depend only on their
+slots. A frame of one entry is compressed in one part.
 
 **Test:** `progress/transfer_large_item_never_resumes`, `progress/transfer_with_large_value_never_ends`,
 `progress/large_frame_differs_between_peers`, and `tests/meetings/short_windows.rs`.
 
-**Cost:** Such a catch-up loses the gain of a state transfer. Not measured.
+**Cost:** The rest of such a transfer compresses less. Not measured.

@@ -25,6 +25,9 @@ const OVERWRITTEN_ENTRY_BITS: f64 = 16.0;
 /// The most bytes of one id's slots in any transfer. The compact encoder's models must hold them at once.
 const MAX_ITEM_LENGTH: usize = 512 << 10;
 
+/// The uncompressed length of the bulk frames that are the same from every sender and on every link.
+const RESUMABLE_FRAME_LENGTH: usize = 16 << 10;
+
 pub struct TransferSource {
     /// The whole entries that have not been sent, in stamp order.
     entries: Vec<Entry>,
@@ -75,11 +78,9 @@ impl TransferSource {
         // Dots take the bits that tell the writers apart, and only the last value of a field travels.
         let overwritten_share = 1.0 - (difference_length as f64 / entry_length.max(1) as f64).min(1.0);
         let writer_bits = (cut.difference(&plan.base).count_ranges() as f64).log2();
-        let is_interrupted = plan.active.is_some_and(|active| active.resumption.is_some());
-        let max_item_length = if is_interrupted { LARGE_VALUE_LENGTH } else { MAX_ITEM_LENGTH };
         if writer_bits + OVERWRITTEN_ENTRY_BITS * overwritten_share
             < plan.inputs.get_tuning().min_transfer_gain_bits.into()
-            || has_long_item(&difference, &SlotPosition::default(), max_item_length)
+            || has_long_item(&difference, &SlotPosition::default(), MAX_ITEM_LENGTH)
         {
             return Ok(None);
         }
@@ -146,9 +147,6 @@ impl TransferSource {
         }
         let selection = plan.select_entries(&sets.archived, &state.applied_write_offs, true)?;
         let (difference, entry_count, _) = compute_difference(&plan, &selection, &sets.archived);
-        if has_long_item(&difference, start, LARGE_VALUE_LENGTH) {
-            return Ok(None);
-        }
         let (heads, stamp) = if *start == SlotPosition::default() {
             plan.find_heads(&selection, &sets.cut)
         } else {
@@ -238,7 +236,13 @@ impl TransferSource {
         let later: Vec<Entry> =
             shown_entries.filter(|entry| !plan.request.from.contains(entry.dot)).cloned().collect();
         let boards = collect_boards(plan, &context.dictionary_boards);
-        let bulk_length = choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local());
+        // A compact frame depends on the sender's later entries, so the chunks of a long one would never resume.
+        let is_interrupted = plan.active.is_some_and(|active| active.resumption.is_some());
+        let bulk_length = if is_interrupted && has_long_item(&difference, &header.start, LARGE_VALUE_LENGTH) {
+            Some(RESUMABLE_FRAME_LENGTH)
+        } else {
+            choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local())
+        };
         let create_writer =
             move || SlotWriter::new(&context, difference.into_iter(), (boards, &later), bulk_length);
         let writer = LazyLock::new(Box::new(create_writer) as _);
@@ -302,8 +306,7 @@ fn create_header(plan: &Plan<'_>, [base, archived, cut]: [&DotSet; 3]) -> Transf
     }
 }
 
-/// Whether the slots of any id from `start` on exceed `max_length`. Their frame depends on the sender's later entries,
-/// so its chunks do not resume. After an interruption, such an item therefore travels in steps.
+/// Whether the slots of any id from `start` on exceed `max_length`.
 fn has_long_item(difference: &Difference, start: &SlotPosition, max_length: usize) -> bool {
     let long_boards = difference.clone().into_iter().filter(move |(_, slots)| slots.len() > max_length);
     let mut splitter = PieceSplitter::new(long_boards, start);
