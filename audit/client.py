@@ -81,6 +81,7 @@ class Client:
             self.forget_left_boards(self.replica_set - set(boards))
         events = self.list_events(response["cursor"])
         if records_tasks and all(boards.values()):
+            details["is_archive"] = self.node.is_archive
             details["copies"] = collect_copies(response["boards"])
         self.history.append("read", self.node.name, shown=shown, events=events, **details)
         self.cursor = response["cursor"], stop_count

@@ -6,6 +6,8 @@ use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
 use super::repair_scope::RepairScope;
+use super::restoration::{LoggedOperation, find_copy};
+use super::separation::SharedLog;
 use super::{
     Amount, Birth, BoardMap, BoardState, Content, Effect, Location, SliceOperation, Slot, SlotData,
     TaskIndex, WriteTime, build_repair,
@@ -37,7 +39,7 @@ pub fn is_orphan(boards: &BoardMap, (board, slot): (BoardId, &Slot), has_write_o
         // The slot with the empty id has the board's properties, and never a create.
         return has_write_offs && !key.id.is_empty() && !slot.is_located() && {
             let data = slot.parse();
-            data.has_only_edits() || (key.birth == Birth::Unknown && data.content.created == Stamp(0))
+            data.has_only_edits() || (key.birth == Birth::Unknown && data.tallies.task_balance < 0)
         };
     };
     let data = slot.parse();
@@ -50,15 +52,17 @@ pub fn is_orphan(boards: &BoardMap, (board, slot): (BoardId, &Slot), has_write_o
 }
 
 /// The slices that link `orphan` on `board` to the other slots of its task, at the wall time `wall_s`. An ordinary
-/// repair then joins them. If there are none, an edited item is created again, with counts of 0.
+/// repair then joins them. If there are none, an edited item is created again, with counts of 0. Only an item
+/// without a birth needs `log`, the operations on its key.
 pub fn build_orphan_repair(
     boards: &BoardMap,
     index: &TaskIndex,
     (board, orphan): (BoardId, &Slot),
+    log: &[LoggedOperation<'_>],
     wall_s: u64,
 ) -> Vec<(BoardId, Vec<u8>)> {
     let (key, data) = (orphan.key(), orphan.parse());
-    if let Some((other_board, other)) = find_only_task(boards, board, &data) {
+    if let Some((other_board, other)) = find_only_task(boards, (board, &data), log) {
         return vec![(board, other.encode_link(other_board))];
     }
     let birth_board = key.birth.board().filter(|&birth_board| birth_board != board);
@@ -88,32 +92,29 @@ pub fn build_orphan_repair(
     slices
 }
 
-/// The copy of the task that `orphan` on `board` belongs to, if that has no birth, and its id is that of only one task.
+/// The copy of the task that `orphan` on `board` belongs to, if that has no birth, and only one task in `log` fits.
 fn find_only_task<'a>(
     boards: &'a BoardMap,
-    board: BoardId,
-    orphan: &SlotData<'a>,
+    (board, orphan): (BoardId, &SlotData<'a>),
+    log: &[LoggedOperation<'_>],
 ) -> Option<(BoardId, SlotData<'a>)> {
-    if orphan.birth != Birth::Unknown || !orphan.counters.is_empty() || orphan.tallies.supply_balance != 0 {
+    if orphan.birth != Birth::Unknown || !orphan.counters.is_empty() {
         return None;
     }
     let scope = RepairScope::new(boards, [board].into_iter(), orphan.key());
-    let created = scope.slots().iter().map(|(_, slot)| slot.content.created).max()?;
-    let is_related = |slot: &SlotData<'_>| {
-        slot.incarnation == orphan.incarnation
-            && slot.counters.is_empty()
-            && slot.content.created != Stamp(0)
-            && [Stamp(0), slot.content.created].contains(&created)
-    };
-    let related: Vec<_> = (boards.iter())
-        .filter_map(|(board, state)| Some((*board, state.get_slot_by_key(orphan.key())?.parse())))
-        .filter(|(_, slot)| is_related(slot))
-        .collect();
-    let copy =
-        related.iter().find(|(board, slot)| slot.is_located(*board) && scope.get_slot(*board).is_none())?;
-    let is_one_task = related.iter().filter(|(board, slot)| slot.has_create(*board)).count() <= 1
-        && related.iter().all(|(_, slot)| !copy.1.differs_in_create(slot));
-    is_one_task.then(|| copy.clone())
+    let own_slots =
+        scope.slots().iter().map(|(_, slot)| slot).filter(|slot| slot.content.created != Stamp(0));
+    // The id alone is not enough to delete or move a task.
+    let created = own_slots
+        .clone()
+        .map(|slot| slot.content.created)
+        .max()
+        .or(orphan.has_only_edits().then_some(Stamp(0)))?;
+    let origin = SharedLog::new(log, orphan.incarnation).find_only_origin(created)?;
+    let (other_board, copy) = find_copy(boards, origin, orphan.key())?;
+    let is_same_task =
+        copy.counters.is_empty() && !own_slots.clone().any(|slot| copy.differs_in_create(slot));
+    (is_same_task && scope.get_slot(other_board).is_none()).then_some((other_board, copy))
 }
 
 impl SlotData<'_> {

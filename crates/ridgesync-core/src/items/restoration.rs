@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::expiry::FINAL_DELETE_FIELD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, MAX_UNIFORM_LENGTH, RepairScope, measure_register};
 use super::reserved_names::{MERGED_FIELD, SUBSTITUTE_FIELD, Target, is_version_marker};
-use super::separation::build_separation;
-use super::succession::{FIRST_SUCCESSOR_GENERATION, is_losing_successor};
+use super::separation::{SharedLog, build_separation};
+use super::succession::{FIRST_SUCCESSOR_GENERATION, build_takeover, is_losing_successor};
 use super::{
     Address, Birth, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData,
-    StampedField, ValueRef,
+    StampedField, ValueRef, collect_slices,
 };
 use crate::{BoardId, Stamp};
 
@@ -47,12 +47,18 @@ pub(super) struct Version<'a> {
     pub is_original: bool,
 }
 
-/// Whether `slot` on `board` of an archive lacks a value, may have a substitute for one, has merged two tasks, or may have
+/// Whether `slot` on `board` of an archive lacks a value, may have a substitute for one, has merged two tasks, may
+/// duplicate its successor, or may have
 /// lost its task to an expiry of release 0.4.
 pub fn needs_restoration(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
     let data = slot.parse();
     match data.location().map(|winner| winner.board) {
-        Some(Some(_)) => slot.is_pending() || data.has_merged_items() || data.may_have_substitute(),
+        Some(Some(_)) => {
+            slot.is_pending()
+                || data.has_merged_items()
+                || data.may_have_substitute()
+                || (data.birth == Birth::Unknown && !build_takeover(boards, board, &data).is_empty())
+        }
         Some(None) => find_overruled_move(boards, board, slot).is_some(),
         None => false,
     }
@@ -70,7 +76,11 @@ impl SlotData<'_> {
 }
 
 /// The board that has the task of the slot of `key` on `board`, and its slot there.
-fn find_copy<'a>(boards: &'a BoardMap, board: BoardId, key: ItemKey<'a>) -> Option<(BoardId, SlotData<'a>)> {
+pub(super) fn find_copy<'a>(
+    boards: &'a BoardMap,
+    board: BoardId,
+    key: ItemKey<'a>,
+) -> Option<(BoardId, SlotData<'a>)> {
     let scope = RepairScope::new(boards, key.birth.board().into_iter().chain([board]), key);
     scope.slots().iter().find(|(board, slot)| slot.is_located(*board)).cloned()
 }
@@ -96,6 +106,14 @@ pub fn build_restoration(
     let Some(slot) = boards.get(&board).and_then(|state| state.get_slot_by_key(key)) else {
         return Restoration::default();
     };
+    if key.birth == Birth::Unknown {
+        let data = slot.parse();
+        let takeover = build_takeover(boards, board, &data);
+        if !takeover.is_empty() && SharedLog::new(log, data.incarnation).has_one_task_on(board) {
+            let slices = if is_log_complete { collect_slices(&takeover) } else { Vec::new() };
+            return Restoration { slices, is_deferred: !is_log_complete };
+        }
+    }
     if let Some((board, data)) = find_copy(boards, board, key) {
         let mut restoration = restore_values(board, &data, log, is_log_complete);
         if restoration.slices.is_empty() && data.has_merged_items() {
@@ -158,6 +176,8 @@ fn restore_values(
     let versions = collect_versions(slot, log);
     let winner = Location::find_winning_address(&slot.locations);
     let (mut content, mut length, mut restoration) = (Content::default(), 0, Restoration::default());
+    let is_key_shared = slot.birth == Birth::Unknown
+        && SharedLog::new(log, slot.incarnation).find_only_origin(Stamp(0)).is_none();
     let mut has_substitute = false;
     for register in slot.content.registers(board) {
         let is_reserved = register.name == FINAL_DELETE_FIELD || is_version_marker(register.name);
@@ -169,7 +189,7 @@ fn restore_values(
             continue;
         }
         // An earlier version may be that of another item without a birth.
-        let min_stamp = if slot.birth == Birth::Unknown { register.stamp } else { Stamp(0) };
+        let min_stamp = if is_key_shared { register.stamp } else { Stamp(0) };
         let candidates = (versions.get(register.name).into_iter().flatten())
             .filter(|version| (min_stamp..=register.stamp).contains(&version.field.stamp));
         let get_class = |version: &Version<'_>| (version.field.stamp, version.is_original);

@@ -10,8 +10,8 @@ use super::{Birth, BoardState, Content, Effect, Location, SlotData, StampedField
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
 
-/// The operations of clients on one key and incarnation.
-struct SharedLog<'l, 'a>(Vec<&'l LoggedOperation<'a>>);
+/// The operations of clients on one incarnation of a key without a birth, which several items can share.
+pub(super) struct SharedLog<'l, 'a>(Vec<&'l LoggedOperation<'a>>);
 
 /// The slice on `board` that gives each task in `merged` but one a birth and a slot of its own, and gives every task its
 /// own values. It is empty if `state` has those already.
@@ -20,11 +20,7 @@ pub(super) fn build_separation(
     merged: &SlotData<'_>,
     log: &[LoggedOperation<'_>],
 ) -> Vec<u8> {
-    let is_edit = |LoggedOperation { operation, .. }: &&LoggedOperation<'_>| {
-        !operation.effect.is_maintenance()
-            && (operation.incarnation == merged.incarnation || operation.effect.is_delete())
-    };
-    let log = SharedLog(log.iter().filter(is_edit).collect());
+    let log = SharedLog::new(log, merged.incarnation);
     let mut tasks = log.list_arrived_tasks(board);
     // `merged` has the greatest create stamp.
     let kept = tasks.iter().map(|(origin, created)| (*created, *origin)).max();
@@ -66,7 +62,30 @@ pub(super) fn build_separation(
     operations.into_values().flatten().collect()
 }
 
-impl<'a> SharedLog<'_, 'a> {
+impl<'l, 'a> SharedLog<'l, 'a> {
+    pub fn new(log: &'l [LoggedOperation<'a>], incarnation: Stamp) -> Self {
+        let is_edit = |LoggedOperation { operation, .. }: &&LoggedOperation<'_>| {
+            !operation.effect.is_maintenance()
+                && (operation.incarnation == incarnation || operation.effect.is_delete())
+        };
+        Self(log.iter().filter(is_edit).collect())
+    }
+
+    /// The board of the creates with the stamp `created`, or with any stamp if that is 0, if they are all on one.
+    pub fn find_only_origin(&self, created: Stamp) -> Option<BoardId> {
+        let creates = self.0.iter().filter(|logged| {
+            matches!(logged.operation.effect, Effect::Create { .. })
+                && [Stamp(0), logged.stamp].contains(&created)
+        });
+        find_only_value(creates.map(|create| create.board))
+    }
+
+    /// Whether every create on `board` and every move to it is known to be of the same task.
+    pub fn has_one_task_on(&self, board: BoardId) -> bool {
+        let arrivals = self.0.iter().filter(|logged| logged.board == board && is_arrival(logged));
+        find_only_value(arrivals.map(|logged| self.find_origin(logged))).flatten().is_some()
+    }
+
     /// The origin and the create stamp of each task that has moved to `board` after the last departure and delete there.
     fn list_arrived_tasks(&self, board: BoardId) -> BTreeMap<BoardId, Stamp> {
         let operations = self.0.iter().filter(|logged| logged.board == board);
@@ -100,8 +119,7 @@ impl<'a> SharedLog<'_, 'a> {
             }),
             _ => false,
         });
-        let mut boards = creates.map(|create| create.board);
-        boards.next().filter(|first| boards.all(|other| other == *first))
+        find_only_value(creates.map(|create| create.board))
     }
 
     /// The latest write to each field, of those whose possible origins satisfy `is_selected`. A `set` can be on any task
@@ -112,7 +130,7 @@ impl<'a> SharedLog<'_, 'a> {
     ) -> BTreeMap<&'a [u8], StampedField<'a>> {
         let mut arrivals = BTreeMap::<BoardId, Vec<_>>::new();
         for logged in &self.0 {
-            if matches!(logged.operation.effect, Effect::Create { .. } | Effect::MoveIn { .. }) {
+            if is_arrival(logged) {
                 arrivals.entry(logged.board).or_default().push((logged.stamp, self.find_origin(logged)));
             }
         }
@@ -135,4 +153,13 @@ impl<'a> SharedLog<'_, 'a> {
         }
         fields
     }
+}
+
+fn is_arrival(logged: &LoggedOperation<'_>) -> bool {
+    matches!(logged.operation.effect, Effect::Create { .. } | Effect::MoveIn { .. })
+}
+
+/// The value of `values`, if they are all equal.
+fn find_only_value<T: PartialEq>(mut values: impl Iterator<Item = T>) -> Option<T> {
+    values.next().filter(|first| values.all(|other| other == *first))
 }

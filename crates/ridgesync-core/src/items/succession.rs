@@ -9,7 +9,6 @@ use smallvec::smallvec;
 
 use super::expiry::EXPIRED_BOARD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope, measure_register};
-use super::unjoined_copies::list_origins;
 use super::{Address, Birth, BoardMap, BoardState, Content, ItemKey, Location, Slot, SlotData};
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
@@ -29,18 +28,6 @@ impl<'a> SlotData<'a> {
         let winner = self.location().filter(|key| key.board.is_some())?;
         let delete = Location::new(None, Stamp(winner.stamp.0.saturating_add(1)));
         Some(self.encode_repair_with_keys(Content::default(), smallvec![delete]))
-    }
-
-    /// Whether the winning move of this slot on `board`, whose task has a successor, is concurrent with that succession. It
-    /// can also be that of an unrelated item which has arrived since.
-    fn has_concurrent_move(&self, boards: &BoardMap, board: BoardId) -> bool {
-        // Equal moves to `board` raise the balance, so a lower one is sufficient but not necessary.
-        self.tallies.task_balance < i64::from(self.is_located(board))
-            || (!self.has_merged_items() && list_origins(boards, board, self.key()).count() <= 1 && {
-                let scope = RepairScope::new(boards, [board].into_iter(), self.key());
-                let mut slots = scope.slots().iter().filter(|(_, slot)| slot.content.created != Stamp(0));
-                !slots.any(|(_, slot)| self.differs_in_create(slot))
-            })
     }
 
     /// The moves of this old task that have lost to the succession itself, and that `successor` does not report yet.
@@ -104,7 +91,7 @@ pub(super) fn build_succession_repairs(
 ) -> Vec<(BoardId, Vec<u8>)> {
     let key = slot.key();
     let (data, source, successor_key) = match key.birth {
-        Birth::Unknown => {
+        Birth::Unknown if !slot.is_located() => {
             let data = slot.parse();
             let successor_key = data.get_successor_key(board);
             (data, board, successor_key)
@@ -116,17 +103,8 @@ pub(super) fn build_succession_repairs(
     };
     let is_deleted = data.location().is_some_and(|winner| winner.board.is_none());
     if key.birth == Birth::Unknown && !is_deleted {
-        let (Some(successor), Some(destination)) =
-            (boards[&board].get_slot_by_key(successor_key), data.location().and_then(Location::to_address))
-        else {
-            return Vec::new();
-        };
-        if !data.has_concurrent_move(boards, board) {
-            return Vec::new();
-        }
-        let mut operations = successor.parse().encode_late_move(board, destination);
-        operations.extend(data.encode_overruling_delete().map(|operation| (board, operation)));
-        return operations;
+        // With another balance, an unrelated item may have reached the slot since. Only an archive's log tells.
+        return if data.tallies.task_balance < 0 { build_takeover(boards, board, &data) } else { Vec::new() };
     }
     let successors = list_successors(boards, source, successor_key);
     let Some(((first_board, first), others)) = successors.split_first() else { return Vec::new() };
@@ -155,6 +133,22 @@ pub(super) fn build_succession_repairs(
             operations.extend(first.encode_late_move(*first_board, lost));
         }
     }
+    operations
+}
+
+/// The encoded operations, each with its board, by which a successor that started on `board` takes over the winning move
+/// of its old task's `slot` there. It is empty if there is no such successor or move.
+pub(super) fn build_takeover(
+    boards: &BoardMap,
+    board: BoardId,
+    slot: &SlotData<'_>,
+) -> Vec<(BoardId, Vec<u8>)> {
+    let Some(destination) = slot.location().and_then(Location::to_address) else { return Vec::new() };
+    let Some(successor) = boards[&board].get_slot_by_key(slot.get_successor_key(board)) else {
+        return Vec::new();
+    };
+    let mut operations = Vec::from_iter(slot.encode_overruling_delete().map(|operation| (board, operation)));
+    operations.extend(successor.parse().encode_late_move(board, destination));
     operations
 }
 

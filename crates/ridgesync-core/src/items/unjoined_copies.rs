@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::repair_scope::{RepairScope, list_linked_boards};
 use super::reserved_names::{MERGED_FIELD, UNRELATED_PREFIX, format_name};
-use super::{Birth, BoardMap, Content, ItemKey, Slot, SlotData, StampedField, ValueRef};
+use super::{Birth, BoardMap, Content, Slot, SlotData, StampedField, ValueRef};
 use crate::{BoardId, Stamp};
 
 /// The slots of one key on the boards of a device.
@@ -92,23 +92,18 @@ pub(super) fn holds_other_item(
     if path.get_slot(source).is_some() {
         return false;
     }
+    // The task has never been on `destination` if stored boards alone lead from its create to `source`.
+    let is_other_origin = |&origin: &BoardId| {
+        boards[&origin].get_slot_by_key(key).is_some_and(|slot| slot.parse().has_create(origin)) && {
+            let own = RepairScope::new(boards, [origin].into_iter(), key);
+            let mut linked = own.slots().iter().flat_map(|(board, slot)| list_linked_boards(*board, slot));
+            own.get_slot(source).is_some()
+                && linked.all(|board| board != destination && own.get_slot(board).is_some())
+        }
+    };
     let mut slots = path.slots().iter().filter(|(_, slot)| slot.content.created != Stamp(0));
-    slots.clone().any(|(_, slot)| task.differs_in_create(slot))
-        || (slots.any(|(board, slot)| slot.has_create(*board))
-            && list_origins(boards, source, key).any(|origin| path.get_slot(origin).is_none()))
-}
-
-/// The boards that have a create of `key`, which has no birth, and whose location keys lead to `board`.
-pub(super) fn list_origins(
-    boards: &BoardMap,
-    board: BoardId,
-    key: ItemKey<'_>,
-) -> impl Iterator<Item = BoardId> {
-    let origins = boards.iter().filter(move |&(&origin, state)| {
-        state.get_slot_by_key(key).is_some_and(|slot| slot.parse().has_create(origin))
-            && RepairScope::new(boards, [origin].into_iter(), key).get_slot(board).is_some()
-    });
-    origins.map(|(origin, _)| *origin)
+    slots.any(|(_, slot)| task.differs_in_create(slot))
+        || (other_data.location().is_some() && boards.keys().any(is_other_origin))
 }
 
 impl SlotData<'_> {

@@ -229,6 +229,7 @@ impl<S: Store> Replica<S> {
             replica.record_upgrade()?;
             replica.has_unchecked_changes = true;
             replica.repair_inconsistent_tasks()?;
+            replica.restore_staged_slots()?;
             replica.apply_board_updates()?;
             replica.check_invariants()?;
             if replica.state.is_archive {

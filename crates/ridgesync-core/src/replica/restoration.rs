@@ -57,6 +57,19 @@ impl<S: Store> Replica<S> {
         Ok(self.examine_changed_slots(now)? || self.restore_slots(now)?)
     }
 
+    /// Restores what the staged changes need, so that an archive shows a conflict with its outcome. It does not continue a
+    /// search of a long log, which would delay every commit.
+    pub(super) fn restore_staged_slots(&mut self) -> Result<(), StoreError> {
+        if let Some(wall_s) = self.state.volatile.wall_s.filter(|_| self.restoration.search.is_none()) {
+            let now = Time { wall_s, ..Time::default() };
+            // The first call can end after linking orphans.
+            if self.repair_orphans(now)? {
+                self.repair_orphans(now)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Repairs the changed slots that are orphans, and queues those that need the log. Returns whether it wrote an entry.
     fn examine_changed_slots(&mut self, now: Time) -> Result<bool, StoreError> {
         let (boards, has_write_offs) = (self.state.boards.clone(), !self.state.applied_write_offs.is_empty());
@@ -64,40 +77,45 @@ impl<S: Store> Replica<S> {
         let mut orphans = Vec::new();
         visit_changed_slots(&boards, &earlier, |board, slot| {
             let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
-            if needs_restoration(&boards, board, slot) {
+            let is_orphan = is_orphan(&boards, (board, slot), has_write_offs);
+            let has_birth = || slot.key().birth != Birth::Unknown;
+            if (is_orphan && !has_birth()) || needs_restoration(&boards, board, slot) {
                 self.restoration.queued.push(get_slot_key());
             }
-            if is_orphan(&boards, (board, slot), has_write_offs) {
+            if is_orphan && has_birth() {
                 orphans.push((!slot.is_located(), get_slot_key()));
             }
         });
         if !self.restoration.deferred.is_empty() && self.is_log_complete() {
-            orphans.extend(self.restoration.deferred.iter().map(|slot| (true, slot.clone())));
             self.restoration.queued.append(&mut self.restoration.deferred);
         }
         // A task that a board shows is linked first, so that it is not created again for an edit on another.
         orphans.sort();
-        orphans.dedup();
         let mut has_written = false;
         for (_, (id, birth, board)) in orphans {
-            let boards = &self.state.boards;
-            let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(ItemKey { id: &id, birth }));
-            let Some(slot) = slot.filter(|slot| is_orphan(boards, (board, slot), has_write_offs)) else {
-                continue;
-            };
-            // Which task such a slot belongs to follows only from all other slots with its id.
-            if birth == Birth::Unknown && !self.is_log_complete() {
-                self.restoration.deferred.push((id, birth, board));
-                continue;
-            }
-            let slices = build_orphan_repair(boards, &self.task_index, (board, slot), now.wall_s);
-            if !slices.is_empty() {
-                let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
-                self.append_and_repair(stamp, &slices)?;
-                has_written = true;
-            }
+            has_written |= self.repair_orphan((board, ItemKey { id: &id, birth }), &[], now)?;
         }
         Ok(has_written)
+    }
+
+    /// Repairs the slot of `key` on `board` if it is still an orphan. Returns whether it wrote an entry.
+    fn repair_orphan(
+        &mut self,
+        (board, key): (BoardId, ItemKey<'_>),
+        log: &[LoggedOperation<'_>],
+        now: Time,
+    ) -> Result<bool, StoreError> {
+        let (boards, has_write_offs) = (&self.state.boards, !self.state.applied_write_offs.is_empty());
+        let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
+        let Some(slot) = slot.filter(|slot| is_orphan(boards, (board, slot), has_write_offs)) else {
+            return Ok(false);
+        };
+        let slices = build_orphan_repair(boards, &self.task_index, (board, slot), log, now.wall_s);
+        if !slices.is_empty() {
+            let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
+            self.append_and_repair(stamp, &slices)?;
+        }
+        Ok(!slices.is_empty())
     }
 
     /// Continues the search of the log for the queued slots, and restores them at its end. Returns whether it ended.
@@ -140,6 +158,11 @@ impl<S: Store> Replica<S> {
                 let stamp = self.state.counters.clock.issue_successor();
                 add_wall_time(&mut restoration.slices, stamp, now.wall_s);
                 self.append_and_repair(stamp, &restoration.slices)?;
+            }
+            if is_log_complete {
+                self.repair_orphan((board, key), &log, now)?;
+            } else if birth == Birth::Unknown {
+                self.restoration.deferred.push((id.clone(), birth, board));
             }
         }
         Ok(true)

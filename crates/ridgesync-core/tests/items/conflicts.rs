@@ -402,3 +402,20 @@ fn a_repair_that_lacks_an_edit_makes_no_slot_due_after_a_complete_one() {
     assert_eq!(network.repair_count, 2);
     network.assert_task("t", Y, json!({"a": 1, "b": 2}));
 }
+
+#[test]
+fn large_stranded_values_are_divided_among_repairs() {
+    const EDIT_COUNT: usize = 24;
+    let mut network = Network::new(&[[X, Y]; EDIT_COUNT + 1]);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.deliver_all();
+    for editor in 1..=EDIT_COUNT {
+        network
+            .commit(editor, &[set_field(X, "t", &editor.to_string(), Some("x".repeat(256 << 10).as_str()))]);
+    }
+    network.commit(0, &[move_task(X, "t", Y)]);
+    (1..=EDIT_COUNT).for_each(|index| network.apply_entries(0, index));
+    network.deliver(0, EDIT_COUNT);
+    assert_eq!(network.devices[0].boards[&Y].get_item(Y, "t").unwrap().fields.len(), EDIT_COUNT);
+    assert!(network.log.iter().flat_map(|entry| &entry.slices).all(|(_, slice)| slice.len() < 5 << 20));
+}

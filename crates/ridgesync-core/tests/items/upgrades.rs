@@ -144,6 +144,7 @@ fn the_later_of_such_a_move_and_a_concurrent_one_wins_with_every_edit() {
 fn such_a_move_leaves_one_task_after_a_concurrent_return_and_after_equal_moves() {
     for (path, has_equal_moves) in [(&[Y, W, Y][..], false), (&[Y, W, Y], true), (&[Y, W], true)] {
         let mut network = create_released_network(&[&[X, Y, Z, W], &[X, Y, Z, W]]);
+        network.make_archive(0);
         network.commit(0, &[create_task(Z, "t", &[])]);
         network.commit(0, &[delete_item(Z, "t"), create_task(X, "t", &[("a", 1)])]);
         network.deliver_all();

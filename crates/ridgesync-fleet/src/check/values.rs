@@ -162,7 +162,8 @@ impl<'a> ValueChecker<'a> {
                 items.iter().filter(|(item, _)| !self.logs.uncertain_items.contains(**item as usize))
             {
                 let (model, is_pending) = (self.build_model(item), pending.contains(&item));
-                let Some(reach) = compute_reach(&model, board, observation.at) else { continue };
+                let Some(mut reach) = compute_reach(&model, board, observation.at) else { continue };
+                reach.has_expired_delete &= !self.run.scenario.devices[observation.device].archive;
                 if model.needs_repair() || model.has_several_births() {
                     counts.push((item, index, copies.len() + usize::from(is_pending)));
                 }
