@@ -118,11 +118,13 @@ fn an_own_entry_whose_past_is_lost_is_not_forwarded_with_a_later_one() {
 
 #[test]
 fn a_rebuilt_tablet_still_keeps_the_second_copy_of_an_archives_entry() {
-    let (mut fleet, [tablet, archive]) = (Fleet::new(&["X", "*"]), [0, 1]);
+    let (mut fleet, [tablet, archive, mate]) = (Fleet::new(&["X", "*", "X"]), [0, 1, 2]);
     let dot = fleet.add(archive, "X");
     fleet.meet_all();
     recover_tablet(&mut fleet, tablet, MemoryStore::new());
-    fleet.meet_all();
+    // A meeting with the archive would pin the entry again.
+    fleet.run_meeting(tablet, mate, false);
+    assert!(fleet.replicas[tablet].view().archived_cut().contains(dot));
     fleet.compact(tablet);
     assert!(copy_entries(&fleet, tablet).iter().any(|entry| entry.dot == dot));
 }
