@@ -1,6 +1,6 @@
 //! Finds the rows of a file whose items the device already has, which an import must leave alone.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Mutex;
 
 use anyhow::Result;
@@ -59,7 +59,7 @@ impl Match {
 /// An item of the file, and its board if that exists.
 type Target<'a> = (Option<BoardId>, &'a FileItem);
 
-/// The file's items by [`fold_name`] of their id without a suffix.
+/// The file's items by [`fold_name`] of their id, and also of that without its suffix if it has one.
 #[derive(Default)]
 struct Index<'a> {
     /// Those whose board exists.
@@ -103,8 +103,12 @@ impl<'a> Index<'a> {
     fn new(boards: &'a [FileBoard], targets: &[Option<BoardId>], allow_repeated_ids: bool) -> Self {
         let mut index = Self { allow_repeated_ids, ..Self::default() };
         for (board, &target) in boards.iter().zip(targets) {
-            for item in &board.items {
-                let key = fold_name(strip_suffix(&item.id));
+            let ids: HashSet<&str> = board.items.iter().map(|item| &*item.id).collect();
+            let keyed_items = board.items.iter().flat_map(|item| {
+                let stem = find_stem(&item.id).filter(|stem| ids.contains(stem));
+                stem.into_iter().chain([&*item.id]).map(move |id| (fold_name(id), item))
+            });
+            for (key, item) in keyed_items {
                 if item.is_task && !allow_repeated_ids {
                     index.tasks.entry(key.clone()).or_default().push((target, item));
                 }
@@ -147,13 +151,13 @@ impl<'a> Index<'a> {
         is_task: bool,
         compare_item: impl FnOnce(&FileItem) -> Match,
     ) -> Vec<(usize, Match)> {
-        let key = (board, fold_name(strip_suffix(id)));
+        let key = (board, fold_name(id));
         let rows = self.by_board.get(&key).map_or(&[][..], Vec::as_slice);
-        let has_same_stem = |row: &FileItem| strip_suffix(&row.id) == strip_suffix(id);
+        let has_same_stem = |row: &FileItem| *row.id == *id || find_stem(&row.id) == Some(id);
         let own_match = rows.iter().find(|row| *row.id == *id).map(|row| (row.line, compare_item(row)));
         let mut matches = Vec::from_iter(own_match);
         // A suffix goes when either of the two items leaves the board.
-        if strip_suffix(id) == id && own_match.is_none_or(|(_, found)| found != Match::Equal) {
+        if own_match.is_none_or(|(_, found)| found != Match::Equal) {
             let suffixed_rows = rows.iter().filter(|row| *row.id != *id && has_same_stem(row));
             matches.extend(suffixed_rows.map(|row| (row.line, Match::WithoutSuffix)));
         }
@@ -170,8 +174,8 @@ impl<'a> Index<'a> {
     }
 }
 
-/// Removes the `~` and 8 hexadecimal digits that a board adds to the later of two items with one id.
-fn strip_suffix(id: &str) -> &str {
+/// `id` without its `~` and 8 hexadecimal digits. They are a suffix only if the board also has an item with that stem.
+fn find_stem(id: &str) -> Option<&str> {
     let is_suffix = |digits: &str| digits.len() == 8 && digits.bytes().all(|byte| byte.is_ascii_hexdigit());
-    id.rsplit_once('~').filter(|(_, digits)| is_suffix(digits)).map_or(id, |(stem, _)| stem)
+    id.rsplit_once('~').filter(|(_, digits)| is_suffix(digits)).map(|(stem, _)| stem)
 }

@@ -9,15 +9,15 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use rayon::prelude::*;
+use ridgesync::core::BoardId;
 use ridgesync::core::items::limits;
-use ridgesync::core::{BoardId, RequestOutcome};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::UpdateBoardRequest;
 use ridgesync::text::{Accents, fold_text};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::board_matching::match_boards;
+use super::board_matching::{find_copy, format_close_request_id, match_boards};
 use super::csv::CsvOptions;
 use super::existing::find_existing_items;
 use super::import_file::{FileBoard, FileItem, ImportFile};
@@ -77,6 +77,12 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
     file.check_item_ids(arguments.allow_repeated_ids).with_context(describe_failure)?;
 
     warn_about_similar_boards(&mut file, &targets, &directory);
+    for (board, target) in file.boards.iter().zip(&targets) {
+        if target.is_some_and(|id| directory.check_active(id).is_err()) {
+            let message = "not imported again, because an earlier import has completed and closed this board";
+            file.warnings.add(message, board.line, &board.get_name());
+        }
+    }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
     let missing_count =
         if targets.iter().any(Option::is_some) { count_missing_transactions(client)? } else { 0 };
@@ -181,15 +187,18 @@ fn write_boards(
     boards_by_name.into_par_iter().try_for_each(|(name, boards)| {
         let mut request_count = 0;
         for (board, target) in boards {
-            let id = target.map_or_else(|| create_board(&name, &mut request_count, directory, client), Ok)?;
+            let id = match (target, board.get_copy_request_id()) {
+                (Some(id), _) => id,
+                (None, Some(request_id)) => client.create_board_once(&name, Some(&request_id))?,
+                (None, None) => create_board(&name, &mut request_count, directory, client)?,
+            };
             split_transactions(&board.items).into_par_iter().try_for_each(|items| -> Result<()> {
                 client.commit(&items.iter().map(|item| item.to_operation(id)).collect::<Vec<_>>(), None)?;
                 progress.inc(items.len() as u64);
                 Ok(())
             })?;
-            if board.is_closed && board.id != Some(id) && is_imported_board(&name, id, client)? {
-                // With the request id, a board that is reopened afterwards stays open.
-                let request_id = Some(format!("import-close-{id}"));
+            if board.is_closed && (target.is_none() || find_copy(board, client)? == target) {
+                let request_id = Some(format_close_request_id(id));
                 client
                     .update_board(id, &UpdateBoardRequest { name: None, closed: Some(true), request_id })?;
             }
@@ -208,27 +217,12 @@ fn create_board(
 ) -> Result<BoardId> {
     loop {
         *request_count += 1;
-        let id = client.create_board_once(name, Some(&format_request_id(name, *request_count)))?;
+        let request_id = format!("import-board-{:032x}-{request_count}", xxh3_128(name.as_bytes()));
+        let id = client.create_board_once(name, Some(&request_id))?;
         if directory.get_board(id).is_none() {
             return Ok(id);
         }
     }
-}
-
-/// Whether this import or an earlier one on this device has created the board `id`.
-fn is_imported_board(name: &str, id: BoardId, client: &Client) -> Result<bool> {
-    let outcomes =
-        (1..).map_while(|number| client.find_request(&format_request_id(name, number)).transpose());
-    for outcome in outcomes {
-        if outcome? == (RequestOutcome::BoardCreated { id }) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-fn format_request_id(board_name: &str, number: usize) -> String {
-    format!("import-board-{:032x}-{number}", xxh3_128(board_name.as_bytes()))
 }
 
 fn split_transactions(mut items: &[FileItem]) -> Vec<&[FileItem]> {

@@ -148,6 +148,12 @@ impl RowSink for ImportFile {
 }
 
 impl FileBoard {
+    /// The `request_id` that creates this board, if it is closed. Only the board of that request is its copy, which an
+    /// import closes: another one with its name may be in use.
+    pub fn get_copy_request_id(&self) -> Option<String> {
+        self.id.filter(|_| self.is_closed).map(|id| format!("import-closed-board-{id}"))
+    }
+
     /// The name under which the board is looked up or created.
     pub fn get_name(&self) -> String {
         self.name.clone().unwrap_or_else(|| self.id.unwrap_or_default().to_string())

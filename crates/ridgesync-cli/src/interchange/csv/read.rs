@@ -146,7 +146,7 @@ fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<Table<'a>> {
                     && create_column(cell, options).declared_type == ColumnType::Item
             };
             if header.cells.iter().any(|cell| is_item_column(cell)) {
-                let columns: Vec<_> = header.cells.iter().map(|cell| create_column(cell, options)).collect();
+                let columns = create_columns(&header, options);
                 let named_length =
                     columns.iter().rposition(|column| column.name.is_some()).map_or(0, |index| index + 1);
                 let table = Table { header, separator, columns, named_length, records };
@@ -168,6 +168,23 @@ fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<Table<'a>> {
             shorten_value(split_line(text.trim_start()).0),
         )
     })
+}
+
+/// `board_closed` is a field unless it is between `board_id` and `item`, where no export has put a field.
+fn create_columns(header: &Record, options: &CsvOptions) -> Vec<Column> {
+    let mut columns = Vec::from_iter(header.cells.iter().map(|cell| create_column(cell, options)));
+    let expected_types = [ColumnType::BoardId, ColumnType::BoardClosed, ColumnType::Item];
+    let id_index = columns
+        .windows(3)
+        .position(|columns| columns.iter().map(|column| column.declared_type).eq(expected_types));
+    for (index, column) in columns.iter_mut().enumerate() {
+        if column.declared_type == ColumnType::BoardClosed
+            && id_index.is_none_or(|id_index| id_index + 1 != index)
+        {
+            column.declared_type = ColumnType::Inferred;
+        }
+    }
+    columns
 }
 
 fn create_column(header_cell: &str, options: &CsvOptions) -> Column {
