@@ -70,7 +70,7 @@ impl View {
                 release: profile.map(|profile| profile.release.clone()),
                 last_contact_s: report.contact_s,
                 path: report.path.clone(),
-                current_as_of_s: report.age.map(|age| age.time_s),
+                current_as_of_s: report.age.and_then(Age::get_shown_time_s),
                 board_count: profile.map(|profile| profile.board_count),
             }
         });

@@ -138,7 +138,7 @@ impl View {
 
     /// The Unix time up to which the active boards have everything that an archive had. It is `None` on an archive.
     pub fn get_current_as_of_s(&self) -> Option<u64> {
-        self.0.get_current_age().map(|age| age.time_s)
+        self.0.get_current_age()?.get_shown_time_s()
     }
 
     /// Whether an archive is known to have had transactions that this device does not show.

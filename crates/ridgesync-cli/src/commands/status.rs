@@ -208,7 +208,7 @@ fn describe_board_age(now_s: u64, current_as_of_s: Option<u64>) -> String {
         Some(time_s) => {
             format!("The boards have everything that an archive had {}.", format_age(now_s, time_s))
         }
-        None => "The boards have never been compared with an archive, so their age is unknown.".to_owned(),
+        None => "The boards have never been compared with an archive, or a clock is wrong, so their age is unknown.".to_owned(),
     }
 }
 

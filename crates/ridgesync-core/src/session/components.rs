@@ -238,6 +238,14 @@ impl Components {
         self.fetch.deliver_buffered(channel);
         self.reassembly.save_part(&mut channel.deliveries);
         self.announce.count_peer_steps(&channel.deliveries[first_index..]);
+        for delivery in channel.deliveries[first_index..].iter_mut().filter(|_| !config.is_peer_archive) {
+            let age = match delivery {
+                Delivery::Age(age, _) => Some(age),
+                Delivery::TransferStarted(transfer) => transfer.age.as_mut(),
+                _ => None,
+            };
+            age.into_iter().for_each(|age| age.check_relayed_time(inputs.now.wall_s));
+        }
         let has_deliveries = channel.deliveries.len() > first_index;
         // It precedes the entries, so that they are never stored without being pinned.
         if config.is_peer_archive && !inputs.state.is_archive && has_deliveries {

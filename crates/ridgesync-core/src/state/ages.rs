@@ -11,6 +11,12 @@ use crate::{DeviceId, DotSet};
 /// Besides the age of the visible cut, a device keeps this many later ones, whose cuts it relays or still awaits.
 const LATER_AGE_COUNT: usize = 2;
 
+/// A relayed time that is further ahead of the local clock shows that one of the two clocks is wrong.
+const MAX_CLOCK_DIFFERENCE_S: u64 = 300;
+
+/// The `archive` of an age whose `time_s` is only a device's own clock. It orders news, and is shown as unknown.
+const UNDATED_ARCHIVE: DeviceId = DeviceId::MAX;
+
 /// An instant in the life of an archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Age {
@@ -23,6 +29,19 @@ pub struct Age {
 }
 
 impl Age {
+    /// The time that users see, unless it is unknown.
+    pub(crate) fn get_shown_time_s(self) -> Option<u64> {
+        (self.archive != UNDATED_ARCHIVE).then_some(self.time_s)
+    }
+
+    /// Makes the time unknown if a relay has sent it and it is ahead of `wall_s`. The replica then lowers it to
+    /// `wall_s`, which would mean "just now", although the relay may have had no news for days.
+    pub(crate) fn check_relayed_time(&mut self, wall_s: u64) {
+        if self.time_s > wall_s.saturating_add(MAX_CLOCK_DIFFERENCE_S) {
+            self.archive = UNDATED_ARCHIVE;
+        }
+    }
+
     fn get_order(self) -> (u64, u64) {
         (self.time_s, self.entry_count)
     }

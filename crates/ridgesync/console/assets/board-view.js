@@ -151,7 +151,9 @@ function describeBoard(board) {
   const timeS = board.current_as_of_s;
   const sentences = [
     board.closed && "Closed.",
-    timeS === null ? "Never compared with an archive." : `Has everything that an archive had ${formatAge(timeS)}.`,
+    timeS === null
+      ? "Age unknown: never compared with an archive, or a clock is wrong."
+      : `Has everything that an archive had ${formatAge(timeS)}.`,
     heldBackCount > 0 && `${formatCount(heldBackCount, "edit")} held back until earlier ones arrive.`,
   ];
   const isStale = heldBackCount > 0 || timeS === null || getNodeTimeS() - timeS >= STALE_AGE_S;
