@@ -9,7 +9,7 @@ two peers in turn.
 and a large entry was compressed in one part per thread.
 
 **Fix:** an interrupted transfer in which the changes of one item exceed 24 KiB continues in bulk frames, which depend only on their
-slots. A frame of one entry is compressed in one part.
+slots. A frame of one entry is compressed in one part. Chunks have 2 KiB instead of 8, so they pass any window that steps pass.
 
 **Test:** `progress/transfer_large_item_never_resumes`, `progress/transfer_with_large_value_never_ends`,
 `progress/large_frame_differs_between_peers`, and `tests/meetings/short_windows.rs`.

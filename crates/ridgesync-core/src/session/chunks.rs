@@ -12,7 +12,8 @@ use crate::serialization::serialize;
 use crate::store::StoreReader;
 use crate::{DecodeError, Delivery, DeviceId};
 
-const CHUNK_LENGTH: usize = 8 << 10;
+/// A chunk needs one unbroken window, so it is no longer than the usual compact frame.
+const CHUNK_LENGTH: usize = 2 << 10;
 
 /// Returns `response` as chunks if it is long, without the part that the peer announced in `partial_frames`. A frame
 /// is long if it exceeds the usual compact one, and the link's `bulk_length`.

@@ -8,6 +8,7 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Serialize};
 
 use super::{Age, HeadSummary, PreparedBoards, State};
+use crate::board_set::BoardFilter;
 use crate::codec::SlotPosition;
 use crate::items::Difference;
 use crate::serialization::compute_hash;
@@ -68,13 +69,20 @@ impl State {
         let overtaken = coalesced.intersection(&self.visible);
         let has_entries =
             || transfer.cut.difference(&coalesced).difference(&self.visible).is_subset(&self.whole);
-        let mut is_applicable = self.active.is_subset(&transfer.scope)
-            && transfer.write_off_digest == self.compute_write_off_digest()
-            && overtaken.is_subset(&self.whole)
-            && (transfer.next.is_some() || has_entries());
+        // A board that has become active since is unchanged if the log shows that the entries have no slice on it.
+        let added_boards = self.active.difference(&transfer.scope);
+        let mut is_applicable =
+            self.coverage.find_uncovered_boards(&added_boards, &coalesced.difference(&self.whole)).is_empty()
+                && transfer.write_off_digest == self.compute_write_off_digest()
+                && overtaken.is_subset(&self.whole)
+                && (transfer.next.is_some() || has_entries());
         if is_applicable {
             let filter = &self.volatile.active_filter;
             store.scan_dots(&overtaken, &mut |entry| is_applicable &= !filter.is_touched_by(entry))?;
+        }
+        if is_applicable && !added_boards.is_empty() {
+            let filter = BoardFilter::new(&added_boards);
+            store.scan_dots(&coalesced, &mut |entry| is_applicable &= !filter.is_touched_by(entry))?;
         }
         Ok(is_applicable)
     }

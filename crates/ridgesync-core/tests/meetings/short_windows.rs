@@ -141,3 +141,35 @@ fn a_catch_up_above_the_memory_limit_arrives_in_several_responses() {
     assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
     assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::LongCatchUp), 3);
 }
+
+#[test]
+fn a_staged_transfer_outlasts_the_creation_of_a_board() {
+    let (mut fleet, author) = (Fleet::new(&["*", "A", "A"]), 2);
+    allow_transfers(&mut fleet, &[ARCHIVE]);
+    create_tasks(&mut fleet, author, "order");
+    fleet.run_meeting(author, ARCHIVE, false);
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.interrupt_meeting([TABLET, ARCHIVE], WINDOW_BYTES);
+    network.fleet.replicas[TABLET].create_board("new").unwrap();
+    network.fleet.flush(TABLET);
+    network.meet_archive(TABLET);
+    assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::TransferResumed), 1);
+    assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+}
+
+#[test]
+fn a_staged_transfer_is_dropped_if_it_lacks_a_slice_on_a_board_that_was_joined_meanwhile() {
+    let (mut fleet, author, holder) = (Fleet::new(&["*", "A", "AB", "B"]), 2, 3);
+    allow_transfers(&mut fleet, &[ARCHIVE]);
+    fleet.add(author, "AB");
+    create_tasks(&mut fleet, author, "order");
+    fleet.run_meeting(author, ARCHIVE, false);
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.interrupt_meeting([TABLET, ARCHIVE], WINDOW_BYTES);
+    network.fleet.change_replica_set(TABLET, "B", "");
+    network.fleet.now.monotonic_ms += 60_000;
+    network.fleet.run_meeting(TABLET, holder, false);
+    assert_eq!(network.fleet.get_count(TABLET, 'B'), Some(0));
+    network.meet_archive(TABLET);
+    assert_eq!(['A', 'B'].map(|board| network.fleet.get_count(TABLET, board)), [Some(1); 2]);
+}
