@@ -290,11 +290,16 @@ impl Node {
     ) -> Result<SyncReport> {
         let options = self.apply_link_settings(address, options);
         let report = dialer::run_meeting(self, address, options, join_step, on_progress).await?;
-        // A meeting that a shutdown has ended still has its report, so this does not use `read_store`.
-        let published = self.writer().publisher.get_state();
-        let read =
-            self.0.network.runtime.spawn_blocking(move || published.view.get_status(&published.reader));
-        let status = read.await.map_err(|_| Error::Panicked)??;
+        let read_status = |published: &PublishedState| published.view.get_status(&published.reader);
+        let status = match self.read_store(read_status).await {
+            // A meeting that a shutdown has ended still has its report.
+            Err(Error::ShutDown) => {
+                let published = self.writer().publisher.get_state();
+                let read = self.0.network.runtime.spawn_blocking(move || read_status(&published));
+                read.await.map_err(|_| Error::Panicked)??
+            }
+            result => result?,
+        };
         let waiting = WaitingCounts {
             held_back_count: status.held_back_count,
             joining_board_count: status.joining_board_count,
