@@ -12,7 +12,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from client import Client
-from fleet import ApiError, Fleet
+from fleet import RELEASE_0_4, ApiError, Fleet
 from history import History
 
 DAY_S = 86_400
@@ -34,6 +34,8 @@ class FaultInjector:
         self.counts: Counter[str] = Counter()
         self.archive_loss_count = 0
         self.backups: dict[str, tuple[Path, set[str]]] = {}
+        # The devices whose files are damaged at their upgrade.
+        self.deferred_damage: set[Client] = set()
 
     def inject_fault(self, name: str, victims: list[Client]) -> None:
         """Faults of the disk hit one of `victims`, and the others any device."""
@@ -52,6 +54,12 @@ class FaultInjector:
         client = self.generator.choice(victims if name in disk_faults else self.clients)
         if name == "clock" and client.node.is_archive and client.records_ages:
             return
+        is_outdated = self.fleet.upgrade_binary not in (None, client.node.binary)
+        # Release 0.4 has known bugs in its recovery from both faults.
+        if name in ("damage", "fill") and is_outdated and client.node.get_release() == RELEASE_0_4:
+            if name == "damage":
+                self.deferred_damage.add(client)
+            return
         self.history.append("fault", client.node.name, name=name)
         (disk_faults | other_faults)[name](client)
         self.counts[name] += 1
@@ -64,6 +72,10 @@ class FaultInjector:
         """Kills the node. Half of the time, the new release is killed too, around its migration."""
         node = client.node
         self.history.append("upgrade", node.name)
+        self.counts["upgrades"] += 1
+        if client in self.deferred_damage:
+            self.damage_file(client, binary)
+            return
         node.stop()
         node.binary = binary
         if self.generator.random() < 0.5:
@@ -74,7 +86,6 @@ class FaultInjector:
                 time.sleep(self.generator.uniform(0, 0.15))
                 process.kill()
         node.start()
-        self.counts["upgrades"] += 1
 
     def pause_node(self, client: Client) -> None:
         assert client.node.process
@@ -125,7 +136,7 @@ class FaultInjector:
         client.states.clear()
         client.cursor = None
 
-    def damage_file(self, client: Client) -> None:
+    def damage_file(self, client: Client, next_binary: Path | None = None) -> None:
         node, generator = client.node, self.generator
         with node.client_lock:
             client.is_damaged = True
@@ -143,6 +154,7 @@ class FaultInjector:
                 for _ in range(generator.choice([1, 4])):
                     data[generator.randrange(len(data))] ^= 1 << generator.randrange(8)
             path.write_bytes(data)
+            node.binary = next_binary or node.binary
             node.start()
 
     def fill_disk(self, client: Client) -> None:
