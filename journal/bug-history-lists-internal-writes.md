@@ -8,6 +8,6 @@
 
 **Fix.** Board updates are in `board_ops`, without fingerprints. A create with the substitute's stamp is no edit. Fields that an archive of 0.4 removed after a write-off stay listed, since nothing marks those entries.
 
-**Test.** `history_lists_board_update_as_item_edit`, `history_lists_orphan_repair`.
+**Test.** `history_lists_board_update_as_item_edit`, `history_lists_orphan_repair`. `history_lists_removal_by_0_4_archive` is expected to fail.
 
 **Cost.** Not measured.

@@ -6,8 +6,8 @@
 
 **Cause.** Only an identical header was recognized.
 
-**Fix.** A row with the names of the item and board columns is a header. If it differs from the first, the file is refused.
+**Fix.** A row with the names of the item and board columns is a header. If it differs from the first, the file is refused. In another letter case it is an item, with a warning, since an export of 0.4.0 can have that row.
 
-**Test.** `import_concatenated_exports`, and `tests/cli/import.rs`.
+**Test.** `import_concatenated_exports`, `clients_work_with_release_0_4`, and `tests/cli/import.rs`.
 
 **Cost.** Not measured.

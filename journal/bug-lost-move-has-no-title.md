@@ -8,6 +8,6 @@
 
 **Fix.** The title is taken from the move in the log. The mover's name is not fixed: a tablet gets names only from certificates and reports, and no message gives it that of a device which it has not met. The index that it shows is true, and `ridgesync devices` resolves it.
 
-**Test.** `conflicts.test.js` of the console.
+**Test.** `conflicts.test.js` of the console. `unmet_mover_has_no_name` is expected to fail.
 
 **Cost.** Not measured.

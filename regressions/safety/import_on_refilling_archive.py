@@ -14,7 +14,8 @@ archive, author = fleet.add_node("archive", is_archive=True), fleet.add_node("au
 board, text = author.create_board("North"), "board,item,status\nNorth,t1,open\n"
 author.sync_with(archive)
 backup = archive.create_backup()
-assert run_cli(author, "import", "-", stdin=text).returncode == 0
+assert run_cli(archive, "import", "-", stdin=text).returncode == 0
+author.sync_with(archive)
 author.commit_operations(build_set(board, "t1", status="done"))
 author.sync_with(archive)
 witness = add_holder(fleet, "witness", archive, board)

@@ -14,7 +14,7 @@ use serde_json::value::RawValue;
 
 use super::csv::write_csv;
 use super::jsonl::write_jsonl;
-use super::{Format, Row, count_missing_transactions};
+use super::{Format, Row};
 use crate::directory::Directory;
 use crate::output::{Output, format_count, print_warning, write_stdout};
 
@@ -43,17 +43,23 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
         include_properties: true,
         ..ReadRequest::default()
     };
-    if let missing_count @ 1.. = count_missing_transactions(client)? {
+    if let missing_count @ 1.. = client.get_status()?.replica.missing_count {
         let transactions = format_count(missing_count, "transaction");
         print_warning(&format!("this archive misses {transactions}, so the export may lack items and edits"));
     }
-    let json = client.read_json(&request)?;
+    let (json, has_properties) = match client.read_json(&request) {
+        // A node of release 0.4 does not know `include_properties`.
+        Err(error) if error.code() == Some("invalid_request") => {
+            (client.read_json(&ReadRequest { include_properties: false, ..request })?, false)
+        }
+        result => (result?, true),
+    };
     let mut boards = Vec::from_iter(serde_json::from_slice::<UnparsedResponse>(&json)?.boards);
     let mut properties = Vec::new();
     for &(id, json) in &boards {
         let BoardHeader { name, closed, pending } = serde_json::from_str(json.get())?;
         let board = name.clone().unwrap_or_else(|| id.to_string());
-        properties.push(BoardInfo { name, closed, ..directory.get_summary(id) });
+        properties.extend(has_properties.then(|| BoardInfo { name, closed, ..directory.get_summary(id) }));
         for (item, PendingTask { missing_fields: missing, .. }) in pending {
             let consequence = match missing.is_empty() {
                 true => "may be on another board".to_owned(),

@@ -17,11 +17,11 @@ use ridgesync::text::{Accents, fold_text};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::Format;
 use super::board_matching::{find_copy, format_close_request_id, match_boards};
 use super::csv::CsvOptions;
 use super::existing::find_existing_items;
 use super::import_file::{FileBoard, FileItem, ImportFile};
-use super::{Format, count_missing_transactions};
 use crate::directory::Directory;
 use crate::input::read_text;
 use crate::output::{
@@ -84,8 +84,16 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
         }
     }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
-    let missing_count =
-        if targets.iter().any(Option::is_some) { count_missing_transactions(client)? } else { 0 };
+    let status = client.get_status()?;
+    // An archive that is only behind another one misses none of its own transactions.
+    let has_lost_transactions =
+        status.replica.missing.iter().any(|range| range.first.writer.device() == status.info.device);
+    if status.replica.missing_count > 0 && !has_lost_transactions {
+        let transactions = format_count(status.replica.missing_count, "transaction");
+        print_warning(&format!(
+            "this archive misses {transactions}, so the import cannot see the items that they create"
+        ));
+    }
     let active_ids = directory.list_active_ids();
     let matches = pool.install(|| {
         find_existing_items(&file.boards, &targets, &active_ids, arguments.allow_repeated_ids, client)
@@ -99,7 +107,8 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
             false
         });
     }
-    check_targets(&file.boards, &targets, &directory, missing_count).with_context(describe_failure)?;
+    check_targets(&file.boards, &targets, &directory, has_lost_transactions)
+        .with_context(describe_failure)?;
     let summary = Summary {
         is_dry_run: arguments.dry_run,
         board_count: targets.len(),
@@ -129,13 +138,13 @@ fn read_file(arguments: &ImportArguments) -> Result<ImportFile> {
     ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)
 }
 
-/// Fails if an item would be created on a closed board, or on a board of an archive that misses transactions. One of
-/// those may have created the item, and a second create would overwrite its later edits.
+/// Fails if an item would be created on a closed board, or on a board of an archive that has lost its own transactions.
+/// An earlier import among those may have created the item, and a second create would overwrite its later edits.
 fn check_targets(
     boards: &[FileBoard],
     targets: &[Option<BoardId>],
     directory: &Directory,
-    missing_count: u64,
+    has_lost_transactions: bool,
 ) -> Result<()> {
     for (board, target) in boards.iter().zip(targets) {
         let (Some(id), Some(FileItem { line, .. })) = (*target, board.items.first()) else { continue };
@@ -145,10 +154,9 @@ fn check_targets(
             "line {line}: board {name:?} is closed. Name another board, or run `ridgesync board reopen {id}`"
         );
         ensure!(
-            missing_count == 0,
-            "line {line}: board {name:?} may have this item, since this archive misses {}. Wait until \
-             `ridgesync status` lists none as missing, or import on another device",
-            format_count(missing_count, "transaction")
+            !has_lost_transactions,
+            "line {line}: board {name:?} may have this item, since this archive misses transactions of its own. Wait \
+             until `ridgesync status` no longer lists them as missing, or import on another device"
         );
     }
     Ok(())

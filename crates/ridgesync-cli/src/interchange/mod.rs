@@ -10,16 +10,10 @@ mod jsonl;
 
 use std::collections::BTreeMap;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::Result;
 use ridgesync::core::items::Value;
-use ridgesync::http::client::Client;
 use serde::Serialize;
-
-/// An archive misses transactions for a moment whenever it hears of them before another archive has sent them.
-const MISSING_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MISSING_POLL_COUNT: usize = 30;
 
 /// One item and its board; without `item`, an empty board. This is also the form of a line of JSON Lines.
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -69,15 +63,4 @@ impl Format {
         let is_jsonl = ["jsonl", "ndjson", "json"].iter().any(|name| extension.eq_ignore_ascii_case(name));
         if is_jsonl { Self::Jsonl } else { Self::Csv }
     }
-}
-
-/// Waits briefly for an archive to miss no transaction, and returns how many it still misses. Its boards then lack items.
-fn count_missing_transactions(client: &Client) -> Result<u64> {
-    for _ in 1..MISSING_POLL_COUNT {
-        if client.get_status()?.replica.missing_count == 0 {
-            return Ok(0);
-        }
-        std::thread::sleep(MISSING_POLL_INTERVAL);
-    }
-    Ok(client.get_status()?.replica.missing_count)
 }

@@ -12,6 +12,8 @@ use super::registers::{ItemChange, Register, collect_registers};
 enum Reason {
     /// It has the next write of the register after the page's write with this stamp.
     NextWrite((Birth, Register), Stamp),
+    /// It has the last move that carried this value, as JSON, with a stamp of the page. That decides a tie.
+    LastMove((Birth, Register), Stamp, String),
     /// It has the last delete of the lineage, or with `false` its last create or move.
     LastLocation(Birth, bool),
 }
@@ -40,6 +42,14 @@ impl OverridingEntries {
                 self.by_reason.insert(reason, (stamp, entry.clone()));
             }
         };
+        for (key, field_stamp, value) in &change.moved_fields {
+            if self.page_stamps.get(key).is_some_and(|stamps| stamps.contains(field_stamp)) {
+                select_entry(
+                    Reason::LastMove(key.clone(), *field_stamp, serde_json::json!(value).to_string()),
+                    Stamp::gt,
+                );
+            }
+        }
         for (key, writes) in collect_registers(&[change]) {
             if key.1 == Register::Location {
                 select_entry(

@@ -70,7 +70,7 @@ pub struct UpdateBoardRequest {
 /// The properties that the client saw. The update fails with `precondition_failed` if the board has others.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default)]
 pub struct UpdateBoardQuery {
     /// The expected name.
     pub if_name: Option<String>,
@@ -132,7 +132,7 @@ pub struct TransactionRequest {
 /// The items that the client saw.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default)]
 pub struct TransactionQuery {
     /// The `identity` or `version` of the item of each operation from the first on, separated by commas. The
     /// transaction fails with `precondition_failed` if an item has other tags just before it.
@@ -400,7 +400,7 @@ pub struct DevicesQuery {
 /// Selects the holders of a transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-#[serde(default, deny_unknown_fields)]
+#[serde(default)]
 pub struct HoldersQuery {
     /// Selects the devices that store this one of the transaction's boards.
     #[param(value_type = Option<String>)]

@@ -30,6 +30,8 @@ pub(super) struct JoinStep {
     pub boards: Vec<BoardId>,
     /// Receives the peer's names of the boards that this device knows.
     pub board_names: Option<SharedBoardNames>,
+    /// Ends the session, also a live one. It must be a child of the node's shutdown token.
+    pub cancellation: Option<CancellationToken>,
 }
 
 /// Runs one meeting. Dropping the future ends it. Without `on_progress`, no timer wakes the process.
@@ -37,11 +39,12 @@ pub(super) async fn run_meeting(
     node: &Node,
     address: &str,
     options: SyncOptions,
-    JoinStep { boards, board_names }: JoinStep,
+    JoinStep { boards, board_names, cancellation }: JoinStep,
     mut on_progress: Option<&mut (dyn FnMut(SessionStatus) + Send)>,
 ) -> Result<SyncReport> {
     let network = &node.0.network;
-    let (start, cancellation) = (Instant::now(), network.shutdown.child_token());
+    let (start, cancellation) =
+        (Instant::now(), cancellation.unwrap_or_else(|| network.shutdown.child_token()));
     let connect = network.endpoint.connect(address, network.host.silence_timeout);
     let connection = cancellation.run_until_cancelled(connect).await.ok_or(Error::ShutDown)??;
     if !boards.is_empty() {

@@ -50,8 +50,17 @@ impl JoinSessions<'_> {
         let is_absent = |board: &BoardId| view.get_board_info(*board).state == BoardStatus::Absent;
         let mut added_boards = Vec::from_iter(boards.iter().copied().filter(is_absent));
         drop(view);
-        let is_complete =
-            self.run_session(self.options, JoinStep { boards: boards.clone(), board_names: None }).await?;
+        let cancellation = node.0.network.shutdown.child_token();
+        let is_complete = self
+            .run_session(
+                self.options,
+                JoinStep {
+                    boards: boards.clone(),
+                    board_names: None,
+                    cancellation: Some(cancellation.clone()),
+                },
+            )
+            .await?;
 
         // The session has brought the present names of `boards`. Another board may have taken over an earlier one.
         let is_renamed = |&(board, reference): &(&BoardId, &String)| {
@@ -72,6 +81,10 @@ impl JoinSessions<'_> {
             keys.resolve_boards(references, &boards).map(Some)
         };
         let result = resolve_again.await;
+        // A live session stays only if this is the last one, and the call succeeds.
+        if !result.as_ref().is_ok_and(|present| present.as_ref().is_none_or(|present| *present == boards)) {
+            cancellation.cancel();
+        }
         added_boards.retain(|board| match &result {
             Ok(Some(present_boards)) => !present_boards.contains(board),
             Ok(None) => renamed_boards.contains(board),
@@ -82,7 +95,7 @@ impl JoinSessions<'_> {
         }
         match result?.filter(|present| *present != boards) {
             Some(boards) => {
-                self.run_session(self.options, JoinStep { boards, board_names: None }).await.map(drop)
+                self.run_session(self.options, JoinStep { boards, ..JoinStep::default() }).await.map(drop)
             }
             None => Ok(()),
         }
@@ -120,7 +133,7 @@ impl JoinSessions<'_> {
     /// Downloads the names of unknown boards, or into `board_names` those of known ones.
     async fn download_names(&mut self, board_names: Option<SharedBoardNames>) -> Result<bool> {
         let options = SyncOptions { relay: false, names: true, live: false, ..self.options };
-        self.run_session(options, JoinStep { boards: Vec::new(), board_names }).await
+        self.run_session(options, JoinStep { board_names, ..JoinStep::default() }).await
     }
 
     /// Returns whether the session is complete.

@@ -85,8 +85,7 @@ fn needs_escape(text: &str) -> bool {
 fn needs_leading_escape(text: &str) -> bool {
     let text = text.trim_start_matches('\'');
     // An item named "item" could make its row equal to the header.
-    text.is_empty()
-        || text.trim_matches(['\u{feff}', '"', ' ']).eq_ignore_ascii_case("item")
+    matches!(text, "" | "item")
         || starts_formula(text)
         || normalize_text(text) != text
         || parse_boolean(text).is_some()

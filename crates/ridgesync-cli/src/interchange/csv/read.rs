@@ -80,7 +80,7 @@ pub fn read_csv(
             continue;
         }
         ensure!(
-            !table.is_other_header(&record),
+            !table.is_other_header(&record, str::eq),
             "line {}: {:?} is a header with other columns than that on line {}. Import each table from its own file, \
              or put an apostrophe before the id if this is an item",
             record.line,
@@ -111,6 +111,13 @@ pub fn read_csv(
             let message = "a row of totals is ignored. If it is an item, put an apostrophe before its id";
             sink.warn(message, record.line, &table.format_record(&record));
         } else if !table.is_repeated_header(&record) {
+            if table.is_other_header(&record, str::eq_ignore_ascii_case) {
+                sink.warn(
+                    "this row looks like a header, and is imported as an item",
+                    record.line,
+                    &table.format_record(&record),
+                );
+            }
             table
                 .check_cell_count(&record, min_cell_count, sink)
                 .and_then(|()| table.convert_record(&record, sink))
@@ -239,12 +246,12 @@ fn check_columns(columns: &[Column], options: &CsvOptions) -> Result<()> {
     Ok(())
 }
 
-/// The trimmed cells of `record`. A byte order mark before a cell has kept its quotes from being removed.
+/// The trimmed cells of `record`. A byte order mark before the first has kept its quotes from being removed.
 fn list_header_cells<'a>(record: &'a Record) -> impl Iterator<Item = &'a str> {
-    record
-        .cells
-        .iter()
-        .map(|cell| cell.strip_prefix('\u{feff}').map_or(&**cell, |name| name.trim_matches('"')).trim())
+    record.cells.iter().enumerate().map(|(index, cell)| match cell.strip_prefix('\u{feff}') {
+        Some(name) if index == 0 => name.trim_matches('"').trim(),
+        _ => cell.trim(),
+    })
 }
 
 impl Table<'_> {
@@ -253,8 +260,8 @@ impl Table<'_> {
         list_header_cells(record).eq(list_header_cells(&self.header))
     }
 
-    /// Whether `record` has the header's names of the item and board columns: in any columns, or in any letter case.
-    fn is_other_header(&self, record: &Record) -> bool {
+    /// Whether `record` has the header's names of the item and board columns. A single name must be in its own column.
+    fn is_other_header(&self, record: &Record, are_equal: fn(&str, &str) -> bool) -> bool {
         let list_cells = || list_header_cells(record);
         let list_names = || {
             let columns = self.columns.iter().zip(&self.header.cells).enumerate();
@@ -264,10 +271,9 @@ impl Table<'_> {
                 })
                 .map(|(index, (_, name))| (index, name.trim()))
         };
-        list_names()
-            .all(|(index, name)| list_cells().nth(index).is_some_and(|cell| cell.eq_ignore_ascii_case(name)))
+        list_names().all(|(index, name)| list_cells().nth(index).is_some_and(|cell| are_equal(cell, name)))
             || (list_names().count() > 1
-                && list_names().all(|(_, name)| list_cells().any(|cell| cell == name)))
+                && list_names().all(|(_, name)| list_cells().any(|cell| are_equal(cell, name))))
     }
 
     fn format_record(&self, record: &Record) -> String {
