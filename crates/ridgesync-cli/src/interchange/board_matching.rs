@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, bail};
 use ridgesync::core::items::Operation;
-use ridgesync::core::{BoardId, BoardStatus, RequestOutcome};
+use ridgesync::core::{BoardId, BoardStatus};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::{Item, ReadRequest};
 use ridgesync::text::fold_name;
@@ -30,12 +30,8 @@ pub fn match_boards(
 ) -> Result<Vec<Option<BoardId>>> {
     complete_foreign_ids(boards, directory)?;
     let mut targets = merge_spellings(boards, directory)?;
-    for (board, target) in boards.iter().zip(&mut targets).filter(|(_, target)| target.is_none()) {
-        *target = find_copy(board, client)?;
-    }
     let taken_ids: HashSet<_> = targets.iter().flatten().copied().collect();
-    for (name, mut indexes) in group_foreign_boards(boards, directory) {
-        indexes.retain(|&index| targets[index].is_none());
+    for (name, indexes) in group_foreign_boards(boards, directory) {
         let candidates = Vec::from_iter(
             directory.find_spellings(&name).iter().copied().filter(|id| !taken_ids.contains(id)),
         );
@@ -46,30 +42,13 @@ pub fn match_boards(
             targets[index] = target;
         }
     }
-    for (board, target) in boards.iter_mut().zip(&targets) {
-        let Some(Err(error)) = target.map(|id| directory.check_active(id)) else { continue };
-        // A copy is closed only once it has all its items, and a tablet then leaves it.
-        let close_request =
-            find_copy(board, client)?.map(|id| client.find_request(&format_close_request_id(id)));
-        if close_request.transpose()?.flatten().is_none() {
-            return Err(error).context(format!("line {}", board.line));
-        }
-        board.items.clear();
+    for (board, target) in boards.iter().zip(&targets) {
+        target
+            .map(|id| directory.check_active(id))
+            .transpose()
+            .with_context(|| format!("line {}", board.line))?;
     }
     Ok(targets)
-}
-
-/// The board that an import on this device has created for the closed `board`.
-pub fn find_copy(board: &FileBoard, client: &Client) -> Result<Option<BoardId>> {
-    Ok(match board.get_copy_request_id().map(|id| client.find_request(&id)).transpose()?.flatten() {
-        Some(RequestOutcome::BoardCreated { id }) => Some(id),
-        _ => None,
-    })
-}
-
-/// The `request_id` with which an import closes the board `id`. So it does that once, and a reopened board stays open.
-pub fn format_close_request_id(id: BoardId) -> String {
-    format!("import-close-{id}")
 }
 
 /// The indexes of the *foreign* boards, whose `board_id` this device does not know, by [`fold_name`] of their name.
@@ -128,7 +107,6 @@ fn merge_spellings(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result
                 first.line
             );
         }
-        first.is_closed |= board.is_closed;
         first.items.append(&mut board.items);
     }
     Ok(targets)

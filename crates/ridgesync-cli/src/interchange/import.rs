@@ -12,13 +12,12 @@ use rayon::prelude::*;
 use ridgesync::core::BoardId;
 use ridgesync::core::items::limits;
 use ridgesync::http::client::Client;
-use ridgesync::http::types::UpdateBoardRequest;
 use ridgesync::text::{Accents, fold_text};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::Format;
-use super::board_matching::{find_copy, format_close_request_id, match_boards};
+use super::board_matching::match_boards;
 use super::csv::CsvOptions;
 use super::existing::find_existing_items;
 use super::import_file::{FileBoard, FileItem, ImportFile};
@@ -77,12 +76,6 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
     file.check_item_ids(arguments.allow_repeated_ids).with_context(describe_failure)?;
 
     warn_about_similar_boards(&mut file, &targets, &directory);
-    for (board, target) in file.boards.iter().zip(&targets) {
-        if target.is_some_and(|id| directory.check_active(id).is_err()) {
-            let message = "not imported again, because an earlier import has completed and closed this board";
-            file.warnings.add(message, board.line, &board.get_name());
-        }
-    }
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
     let status = client.get_status()?;
     // An archive that is only behind another one misses none of its own transactions.
@@ -195,21 +188,12 @@ fn write_boards(
     boards_by_name.into_par_iter().try_for_each(|(name, boards)| {
         let mut request_count = 0;
         for (board, target) in boards {
-            let id = match (target, board.get_copy_request_id()) {
-                (Some(id), _) => id,
-                (None, Some(request_id)) => client.create_board_once(&name, Some(&request_id))?,
-                (None, None) => create_board(&name, &mut request_count, directory, client)?,
-            };
+            let id = target.map_or_else(|| create_board(&name, &mut request_count, directory, client), Ok)?;
             split_transactions(&board.items).into_par_iter().try_for_each(|items| -> Result<()> {
                 client.commit(&items.iter().map(|item| item.to_operation(id)).collect::<Vec<_>>(), None)?;
                 progress.inc(items.len() as u64);
                 Ok(())
             })?;
-            if board.is_closed && (target.is_none() || find_copy(board, client)? == target) {
-                let request_id = Some(format_close_request_id(id));
-                client
-                    .update_board(id, &UpdateBoardRequest { name: None, closed: Some(true), request_id })?;
-            }
         }
         Ok(())
     })

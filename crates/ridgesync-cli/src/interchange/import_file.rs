@@ -29,8 +29,6 @@ pub struct ImportFile {
 pub struct FileBoard {
     pub name: Option<String>,
     pub id: Option<BoardId>,
-    /// Whether any of its rows has `board_closed`.
-    pub is_closed: bool,
     /// The first line that names the board.
     pub line: usize,
     pub items: Vec<FileItem>,
@@ -94,7 +92,7 @@ impl ImportFile {
 
 impl RowSink for ImportFile {
     fn add_row(&mut self, line: usize, row: Row) -> Result<()> {
-        let Row { board, board_id, board_closed, item, fields, counters } = row;
+        let Row { board, board_id, item, fields, counters } = row;
         let id = board_id.as_deref().map(str::parse).transpose().context("board_id")?;
         let name = board.or_else(|| self.default_board.clone().filter(|_| id.is_none()));
         let name_length = name.as_ref().map_or(0, String::len);
@@ -119,14 +117,7 @@ impl RowSink for ImportFile {
             }
             None if id.is_some() && fields.is_empty() && counters.is_empty() => None,
             None => {
-                let row = serde_json::to_string(&Row {
-                    board: name,
-                    board_id,
-                    board_closed,
-                    item,
-                    fields,
-                    counters,
-                })?;
+                let row = serde_json::to_string(&Row { board: name, board_id, item, fields, counters })?;
                 bail!(
                     "the row {} has no item id. Give it one, or delete the row if it is a note",
                     shorten_value(&row)
@@ -134,10 +125,9 @@ impl RowSink for ImportFile {
             }
         };
         let index = *self.board_indexes.entry((name, id)).or_insert_with_key(|(name, _)| {
-            self.boards.push(FileBoard { name: name.clone(), id, is_closed: false, line, items: Vec::new() });
+            self.boards.push(FileBoard { name: name.clone(), id, line, items: Vec::new() });
             self.boards.len() - 1
         });
-        self.boards[index].is_closed |= board_closed;
         self.boards[index].items.extend(file_item);
         Ok(())
     }
@@ -148,12 +138,6 @@ impl RowSink for ImportFile {
 }
 
 impl FileBoard {
-    /// The `request_id` that creates this board, if it is closed. Only the board of that request is its copy, which an
-    /// import closes: another one with its name may be in use.
-    pub fn get_copy_request_id(&self) -> Option<String> {
-        self.id.filter(|_| self.is_closed).map(|id| format!("import-closed-board-{id}"))
-    }
-
     /// The name under which the board is looked up or created.
     pub fn get_name(&self) -> String {
         self.name.clone().unwrap_or_else(|| self.id.unwrap_or_default().to_string())

@@ -20,7 +20,6 @@ const LINE_FORM: &str =
 struct InputRow {
     board: Option<String>,
     board_id: Option<String>,
-    board_closed: Option<bool>,
     item: Option<String>,
     fields: Option<BTreeMap<String, Option<Value>>>,
     counters: Option<BTreeMap<String, Option<Value>>>,
@@ -54,8 +53,8 @@ fn parse_row(text: &str) -> Result<Row> {
     // Serde would also accept an array of the members' values.
     ensure!(text.trim_start().starts_with('{'), "{:?} is not an object. {LINE_FORM}", shorten_value(text));
     ridgesync::check_exact_numbers(text.as_bytes())?;
-    let InputRow { board, board_id, board_closed, item, fields, counters } = serde_json::from_str(text)
-        .map_err(|error| {
+    let InputRow { board, board_id, item, fields, counters } =
+        serde_json::from_str(text).map_err(|error| {
             let excerpt = &text[text.floor_char_boundary(error.column().saturating_sub(20))
                 ..text.floor_char_boundary(error.column() + 20)];
             anyhow!("{}, near `{excerpt}`. {LINE_FORM}", error.to_string().replace(" line 1 ", " "))
@@ -71,6 +70,5 @@ fn parse_row(text: &str) -> Result<Row> {
         ),
     };
     let counters = drop_nulls(counters).map(convert_counter).collect::<Result<_>>()?;
-    let board_closed = board_closed.unwrap_or(false);
-    Ok(Row { board, board_id, board_closed, item, fields: drop_nulls(fields).collect(), counters })
+    Ok(Row { board, board_id, item, fields: drop_nulls(fields).collect(), counters })
 }

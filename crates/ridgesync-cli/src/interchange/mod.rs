@@ -24,8 +24,6 @@ pub struct Row {
     /// Tells apart boards of the same name.
     #[serde(skip_serializing_if = "Option::is_none")]
     board_id: Option<String>,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    board_closed: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     item: Option<String>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]

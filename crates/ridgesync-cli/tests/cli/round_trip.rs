@@ -35,8 +35,6 @@ const FRAGMENTS: &[&str] = &[
     "FALSE",
     "board",
     "board_id",
-    "board_closed",
-    "Item",
     "item",
     "count",
     ":text",
@@ -146,25 +144,4 @@ fn export_keeps_the_permissions_of_the_file_that_it_replaces() {
     let metadata = file.path().metadata().unwrap();
     assert!(metadata.len() > 0);
     assert_eq!(metadata.permissions().mode() & 0o777, 0o600);
-}
-
-#[test]
-fn a_closed_board_is_imported_closed_and_stays_open_once_reopened() {
-    let fleet = Fleet::new();
-    let source = fleet.start_tablet("source");
-    source.import_sample();
-    let open_rows = source.export_rows();
-    for file in ["export.csv", "export.jsonl"] {
-        source.run(&["board", "close", "Camp supplies"]);
-        source.run(&["export", "--output", file]);
-        let target = fleet.start_tablet(&file.replace('.', "-"));
-        target.run(&["import", file]);
-        assert_eq!(target.run_json(&["board", "list", "Camp"])["boards"][0]["closed"], true);
-        assert_eq!(target.export_rows(), source.export_rows());
-        for device in [&source, &target] {
-            device.run(&["board", "reopen", "Camp supplies"]);
-            device.run(&["import", file]);
-            assert_eq!(device.export_rows(), open_rows);
-        }
-    }
 }

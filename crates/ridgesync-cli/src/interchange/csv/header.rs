@@ -1,4 +1,4 @@
-//! Column names: `board`, `board_id`, `board_closed`, `item`, `count`, and `NAME` or `NAME:TYPE` for the others.
+//! Column names: `board`, `board_id`, `item`, `count`, and `NAME` or `NAME:TYPE` for the others.
 
 use super::cell::{escape_text, format_literal, normalize_text};
 use super::formula::unescape_inner_formulas;
@@ -9,7 +9,6 @@ use crate::fields::DEFAULT_COUNTER;
 pub enum ColumnType {
     Board,
     BoardId,
-    BoardClosed,
     Item,
     /// A field whose type follows from the cells.
     Inferred,
@@ -51,7 +50,6 @@ pub fn parse_header(text: &str) -> (Option<String>, ColumnType) {
     let column_type = match (name.as_str(), column_type) {
         ("board" | "board_name", ColumnType::Inferred) => ColumnType::Board,
         ("board_id", ColumnType::Inferred) => ColumnType::BoardId,
-        ("board_closed", ColumnType::Inferred) => ColumnType::BoardClosed,
         ("item" | "item_id", ColumnType::Inferred) => ColumnType::Item,
         (DEFAULT_COUNTER, ColumnType::Inferred) => ColumnType::Counter,
         _ => column_type,

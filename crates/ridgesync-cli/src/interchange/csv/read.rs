@@ -7,7 +7,7 @@ use indicatif::ProgressBar;
 use ridgesync::core::items::Value;
 use ridgesync::text::fold_name;
 
-use super::cell::{parse_boolean, parse_cell};
+use super::cell::parse_cell;
 use super::column::Column;
 use super::date::DateOrder;
 use super::header::{ColumnType, parse_header};
@@ -153,7 +153,7 @@ fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<Table<'a>> {
                     && create_column(cell, options).declared_type == ColumnType::Item
             };
             if header.cells.iter().any(|cell| is_item_column(cell)) {
-                let columns = create_columns(&header, options);
+                let columns: Vec<_> = header.cells.iter().map(|cell| create_column(cell, options)).collect();
                 let named_length =
                     columns.iter().rposition(|column| column.name.is_some()).map_or(0, |index| index + 1);
                 let table = Table { header, separator, columns, named_length, records };
@@ -175,23 +175,6 @@ fn find_table<'a>(text: &'a str, options: &CsvOptions) -> Result<Table<'a>> {
             shorten_value(split_line(text.trim_start()).0),
         )
     })
-}
-
-/// `board_closed` is a field unless it is between `board_id` and `item`, where no export has put a field.
-fn create_columns(header: &Record, options: &CsvOptions) -> Vec<Column> {
-    let mut columns = Vec::from_iter(header.cells.iter().map(|cell| create_column(cell, options)));
-    let expected_types = [ColumnType::BoardId, ColumnType::BoardClosed, ColumnType::Item];
-    let id_index = columns
-        .windows(3)
-        .position(|columns| columns.iter().map(|column| column.declared_type).eq(expected_types));
-    for (index, column) in columns.iter_mut().enumerate() {
-        if column.declared_type == ColumnType::BoardClosed
-            && id_index.is_none_or(|id_index| id_index + 1 != index)
-        {
-            column.declared_type = ColumnType::Inferred;
-        }
-    }
-    columns
 }
 
 fn create_column(header_cell: &str, options: &CsvOptions) -> Column {
@@ -324,11 +307,6 @@ impl Table<'_> {
             match column.declared_type {
                 ColumnType::Board => row.board = Some(text.to_owned()),
                 ColumnType::BoardId => row.board_id = Some(text.to_owned()),
-                ColumnType::BoardClosed => {
-                    row.board_closed = parse_boolean(text).with_context(|| {
-                        format!("board_closed is {:?}. Write true or false", shorten_value(text))
-                    })?;
-                }
                 ColumnType::Item if is_plain_rounded_id => bail!(
                     "item {:?} is an id that a spreadsheet has rounded. Format the column as text and enter the \
                      digits again",

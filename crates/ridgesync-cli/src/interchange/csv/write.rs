@@ -41,7 +41,6 @@ pub fn write_csv(
 #[derive(Default)]
 struct Layout {
     has_board_ids: bool,
-    has_closed_boards: bool,
     /// For each name and type, whether a reader would infer the type and values without a declaration.
     fields: BTreeMap<String, BTreeMap<ColumnType, bool>>,
     counters: BTreeSet<String>,
@@ -50,7 +49,6 @@ struct Layout {
 impl Layout {
     fn add_columns(&mut self, row: Row) {
         self.has_board_ids |= row.board_id.is_some();
-        self.has_closed_boards |= row.board_closed;
         for (name, value) in row.fields {
             *self.fields.entry(name).or_default().entry(get_column_type(&value)).or_insert(true) &=
                 is_inferable(&value);
@@ -60,17 +58,12 @@ impl Layout {
 
     fn count_columns(&self) -> usize {
         let field_column_count: usize = self.fields.values().map(BTreeMap::len).sum();
-        ["board", "item"].len()
-            + usize::from(self.has_board_ids)
-            + usize::from(self.has_closed_boards)
-            + field_column_count
-            + self.counters.len()
+        ["board", "item"].len() + usize::from(self.has_board_ids) + field_column_count + self.counters.len()
     }
 
     fn write_header(&self, output: &mut impl Write) -> io::Result<()> {
         // Spreadsheets read a file as UTF-8 only if it starts with a byte order mark.
-        write!(output, "\u{feff}board{}", if self.has_board_ids { ",board_id" } else { "" })?;
-        write!(output, "{},item", if self.has_closed_boards { ",board_closed" } else { "" })?;
+        write!(output, "\u{feff}board{},item", if self.has_board_ids { ",board_id" } else { "" })?;
         for (name, types) in &self.fields {
             for (&column_type, &is_inferable) in types {
                 write!(
@@ -91,9 +84,6 @@ impl Layout {
         write!(output, "{}", format_text(&row.board))?;
         if self.has_board_ids {
             write!(output, ",{}", format_text(&row.board_id))?;
-        }
-        if self.has_closed_boards {
-            write!(output, ",{}", row.board_closed)?;
         }
         write!(output, ",{}", quote_cell(&row.item.as_deref().map(escape_item_id).unwrap_or_default()))?;
         for (name, types) in &self.fields {
