@@ -14,7 +14,7 @@ unarchived heads to the dependencies. The mark travels with each snapshot, and o
 | The log | At once, if it has the board's whole history. Without an archive it always has. |
 | A snapshot from an archive of any release, or a verified one from an upgraded peer | In a meeting, after all data that any device waits for. The request has its own round, so a live session keeps catching up. |
 
-Comparing hashes first would save most of the bytes, but needs both boards at one cut and a new request. Relays are not asked for these snapshots, since a whole fleet's requests would displace the joins.
+Comparing hashes first would save most of the bytes, but needs both boards at one cut and a new request. [Relays](bug-upgrade-never-heals-behind-courier.md) carry these snapshots too.
 
 The same mark covers a tablet of 0.3.0 with write-offs, whose snapshots could have their effects. An independent model tester of the operator's tools found that such a tablet kept a written-off draw for good, and that a newcomer
 that joined from it counted the reissue twice.

@@ -174,6 +174,8 @@ impl<S: Store> Replica<S> {
         let (mut boards, mut snapshot_boards) = (BoardSet::default(), BoardSet::default());
         if !state.is_gateway() && !state.is_archive {
             (boards, snapshot_boards) = (state.list_needed_snapshots(), state.find_lacking_snapshots());
+            let unverified = state.select_boards_to_verify();
+            (boards, snapshot_boards) = (boards.union(&unverified), snapshot_boards.union(&unverified));
             if state.lag.needs_history {
                 boards = boards.union(&state.active);
             }

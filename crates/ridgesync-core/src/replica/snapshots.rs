@@ -16,7 +16,7 @@ impl<S: Store> Replica<S> {
         let state = &self.state;
         let mut boards: BoardSet = pieces.iter().map(|(board, _)| *board).collect();
         let is_rebasing = state.needs_rebase();
-        let replaced = boards.intersection(&state.added.unverified.active);
+        let replaced = boards.intersection(&state.collect_unverified_boards());
         if !is_rebasing {
             boards = boards.difference(&state.active);
         }
@@ -51,6 +51,19 @@ impl<S: Store> Replica<S> {
         let mut boards = state.choose_snapshots(&replaced, &cut);
         if boards.len() < replaced.len() {
             return Ok(false);
+        }
+        let unverified = state.added.unverified.select_boards(&boards);
+        if !unverified.is_empty() && !is_invalid {
+            let mut trial = state.clone();
+            trial.apply_event(
+                Event::Installed { boards: boards.clone(), added: added.clone() },
+                &self.store,
+            )?;
+            let truncated = trial.find_truncated_boards(state, &unverified);
+            if !truncated.is_empty() {
+                let event = Event::SnapshotsDropped { staged: truncated, retained: BoardSet::default() };
+                return self.record(event).map(|()| true);
+            }
         }
         boards.extend(self.stage_local_snapshots(&state.active.difference(&replaced), is_invalid)?);
         self.record(Event::Installed { boards, added }).map(|()| true)

@@ -224,7 +224,7 @@ impl Components {
                 if let Some(response) =
                     self.reassembly.insert_response(stream, response, &mut channel.deliveries)?
                 {
-                    self.fetch.receive_response((stream, response), inputs, channel)?;
+                    self.fetch.receive_response((stream, response), inputs, peer, channel)?;
                 }
             }
             _ => unreachable!("receive_message handles the other messages"),

@@ -123,7 +123,7 @@ impl State {
         if excess_bytes == 0 {
             return BoardSet::default();
         }
-        let requested = self.neighborhood.collect_requested_boards();
+        let requested = self.neighborhood.collect_awaited_boards();
         let entry_counts: BTreeMap<u64, u64> =
             self.snapshots.origins.iter().map(|(id, origin)| (*id, origin.cut.count_dots())).collect();
         let mut ranked: Vec<BoardId> = self.collect_cached_boards().iter().collect();
@@ -148,7 +148,7 @@ impl State {
     /// The bytes for snapshots of `boards` from a peer that shows `peer_visible`. Those that a device waits for displace
     /// the boards that none waits for, and outdated snapshots unless the peer is as far behind.
     pub fn count_claimable_snapshot_bytes(&self, boards: &BoardSet, peer_visible: &DotSet) -> u64 {
-        let requested = self.neighborhood.collect_requested_boards();
+        let requested = self.neighborhood.collect_awaited_boards();
         let mut kept = self.collect_cached_boards().difference(boards);
         if boards.is_subset(&requested) {
             kept = kept.intersection(&requested);

@@ -127,6 +127,8 @@ pub(crate) enum Event {
     CopiesAssigned(DeviceId, DotSet),
     /// A peer has the names of these boards.
     NamesShared(BoardSet),
+    /// The staged transfer makes the boards that it changes unverified.
+    TransferUnverified,
 }
 
 impl State {
@@ -250,12 +252,16 @@ impl State {
                 self.volatile.is_floor_trimmed = false;
                 self.archive_expired = self.archive_expired.join(&cut);
             }
+            TransferUnverified => self.added.unverified.has_transfer = true,
             TransferStarted(transfer) => {
+                self.added.unverified.has_transfer = false;
                 // A peer that cannot continue the staged transfer starts another.
                 self.lost_transfer_count += u32::from(self.transfer.replace(transfer.into()).is_some())
             }
             TransferExtended(difference, next) => self.extend_transfer(difference, next),
-            TransferApplied(prepared) => return self.apply_transfer(&prepared, store),
+            TransferApplied(prepared) => {
+                return self.apply_transfer(&prepared, store).inspect(|_| self.mark_transfer_unverified());
+            }
             TransferDropped => {
                 let is_lost =
                     self.transfer.take().is_some_and(|transfer| !transfer.archived.is_subset(&self.visible));

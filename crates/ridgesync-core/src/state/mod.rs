@@ -37,7 +37,9 @@ pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
 pub(crate) use self::labels::BoardLabel;
 pub(crate) use self::lag::MAX_LAG_S;
-pub(crate) use self::neighborhood::{BoardsByDistance, Neighborhood, REFILL_RENEWAL_S};
+pub(crate) use self::neighborhood::{
+    BoardsByDistance, Neighborhood, REFILL_RENEWAL_S, VERIFICATION_HOP_COUNT,
+};
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};

@@ -19,6 +19,9 @@ const MAX_REQUEST_COUNT: usize = 128;
 /// The most relays between a joiner and a holder.
 const MAX_HOP_COUNT: u8 = 16;
 
+/// A request for verified snapshots starts with this hop count, so that relays serve and keep the joins first.
+pub(crate) const VERIFICATION_HOP_COUNT: u8 = 10;
+
 /// The most closed refill requests that a device keeps. It keeps every open one, so that restored tablets never keep
 /// out an archive's.
 const MAX_CLOSED_REFILL_REQUEST_COUNT: usize = 16;
@@ -188,6 +191,12 @@ impl Neighborhood {
     /// The boards of which any device is known to need snapshots.
     pub fn collect_requested_boards(&self) -> BoardSet {
         self.get_requested_boards().snapshots.clone()
+    }
+
+    /// Those of them that a device waits for, as far as the hop counts tell.
+    pub fn collect_awaited_boards(&self) -> BoardSet {
+        let by_hop_count = self.get_requested_boards().by_hop_count.iter();
+        BoardSet::union_all(by_hop_count.take(usize::from(VERIFICATION_HOP_COUNT) + 1).cloned())
     }
 
     /// The boards whose history a device needs that is more than one meeting away, or has asked for nothing else.

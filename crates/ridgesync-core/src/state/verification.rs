@@ -9,7 +9,11 @@ use imbl::OrdSet;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{BoardId, BoardSet, DotSet};
+use crate::items::Slot;
+use crate::{BoardId, BoardSet, DotSet, Stamp};
+
+/// A tablet asks relays for this many verified snapshots at a time.
+const MAX_REQUESTED_BOARD_COUNT: usize = 32;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Unverified {
@@ -17,6 +21,8 @@ pub(crate) struct Unverified {
     /// The boards whose staged snapshot has an unverified piece, and those whose retained one is unverified.
     pub staged: OrdSet<BoardId>,
     pub retained: OrdSet<BoardId>,
+    /// Whether the staged transfer comes from a device of release 0.4.0.
+    pub has_transfer: bool,
 }
 
 impl Unverified {
@@ -26,10 +32,14 @@ impl Unverified {
 
     /// Each of `boards` is now shown from its retained (`true`) or staged snapshot.
     pub(super) fn record_installed(&mut self, boards: &[(BoardId, bool)]) {
-        let get_board = |(board, _): &(BoardId, bool)| *board;
+        let others = self.active.difference(&boards.iter().map(|(board, _)| *board).collect());
+        self.active = others.union(&self.select_boards(boards));
+    }
+
+    /// Those of `boards` whose retained (`true`) or staged snapshot is unverified.
+    pub fn select_boards(&self, boards: &[(BoardId, bool)]) -> BoardSet {
         let unverified = boards.iter().filter(|(board, is_retained)| self.has_snapshot(*board, *is_retained));
-        let others = self.active.difference(&boards.iter().map(get_board).collect());
-        self.active = others.union(&unverified.map(get_board).collect());
+        unverified.map(|(board, _)| *board).collect()
     }
 
     /// The active `boards` have become retained snapshots.
@@ -45,6 +55,16 @@ impl State {
     pub fn has_verified_boards(&self, boards: &BoardSet) -> bool {
         self.is_archive
             || (!self.needs_upgrade() && self.added.unverified.active.intersection(boards).is_empty())
+    }
+
+    /// The unverified active boards, and the unverified snapshots that are carried for other devices.
+    pub fn collect_unverified_boards(&self) -> BoardSet {
+        let Unverified { active, staged, .. } = &self.added.unverified;
+        if staged.is_empty() {
+            return active.clone();
+        }
+        let complete = self.snapshots.get_complete_boards().intersection(&staged.iter().copied().collect());
+        complete.difference(&self.active).difference(&self.joining).union(active)
     }
 
     /// The unverified boards for which a verified snapshot is staged, complete or not. A rebase replaces them anyway.
@@ -68,6 +88,7 @@ impl State {
         {
             return;
         }
+        self.volatile.applied_transfer = None;
         self.known_cuts.iter_mut().for_each(|known| known.summary = None);
         // A head that the dependencies have lost was unarchived, and can still be among those of its board.
         let heads = self.board_heads.values().flat_map(DotSet::last_dots);
@@ -77,10 +98,42 @@ impl State {
             active: self.active.clone(),
             staged: self.snapshots.staged.keys().copied().collect(),
             retained: self.snapshots.retained.keys().copied().collect(),
+            has_transfer: true,
         };
         // A complete snapshot can be the only copy of its board. An incomplete one can resume at a wrong id.
         let incomplete = self.snapshots.get_staged_boards().difference(self.snapshots.get_complete_boards());
         self.drop_snapshots(&incomplete, &BoardSet::default());
+    }
+
+    /// If the transfer that has just been applied is unverified, so are its boards, and it is not forwarded.
+    pub(super) fn mark_transfer_unverified(&mut self) {
+        let unverified = &mut self.added.unverified;
+        if let Some(transfer) = self.volatile.applied_transfer.take_if(|_| unverified.has_transfer) {
+            let boards: BoardSet = transfer.difference.iter().map(|(board, _)| *board).collect();
+            unverified.active = unverified.active.union(&boards.intersection(&self.active));
+        }
+    }
+
+    /// The unverified boards of which relays should bring snapshots: a few, if this tablet meets no archive and needs no others.
+    pub fn select_boards_to_verify(&self) -> BoardSet {
+        let unverified = &self.added.unverified.active;
+        if unverified.is_empty() || self.lag.archive_hop_count < 2 || !self.list_needed_snapshots().is_empty()
+        {
+            return BoardSet::default();
+        }
+        unverified.iter().take(MAX_REQUESTED_BOARD_COUNT).collect()
+    }
+
+    /// Those of `boards` that lack an item which `earlier` has on them. A slot is never removed and keeps the stamp of its
+    /// create, so these come from truncated snapshots.
+    pub fn find_truncated_boards(&self, earlier: &Self, boards: &BoardSet) -> BoardSet {
+        let is_created = |slot: &Slot| slot.parse().content.created != Stamp::default();
+        let is_truncated = |board: &BoardId| {
+            let mut items =
+                earlier.boards[board].slots().filter(|slot| slot.is_located() && is_created(slot));
+            items.any(|slot| !self.boards[board].get_slot_by_key(slot.key()).is_some_and(is_created))
+        };
+        boards.iter().filter(is_truncated).collect()
     }
 
     pub(super) fn drop_snapshots(&mut self, staged: &BoardSet, retained: &BoardSet) {

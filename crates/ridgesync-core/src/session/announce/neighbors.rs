@@ -6,6 +6,7 @@ use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Claim, Message};
+use crate::state::VERIFICATION_HOP_COUNT;
 use crate::view::ViewId;
 use crate::{BoardSet, Delivery, DeviceId, ProtocolPath, Stamp};
 
@@ -62,11 +63,14 @@ impl NeighborGossip {
             if self.record_join_request(request.device, request.version) {
                 let crate::state::JoinRequest { device, version, ref boards, hop_count, ref snapshot_boards } =
                     *request;
+                let is_verification = device == inputs.state.device
+                    && !inputs.state.lag.needs_history
+                    && !inputs.state.select_boards_to_verify().is_empty();
                 channel.send(Message::JoinRequest(wire::JoinRequest {
                     device,
                     version,
                     boards: boards.clone().into(),
-                    hop_count,
+                    hop_count: if is_verification { VERIFICATION_HOP_COUNT } else { hop_count },
                     snapshot_boards: snapshot_boards.clone().into(),
                 }));
             }

@@ -101,10 +101,11 @@ impl Fetch {
         &mut self,
         (stream, response): (Stream, Response),
         inputs: &Inputs<'_>,
+        peer: &Peer,
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let open = self.streams.get_mut(&stream).ok_or(SessionError::UnexpectedResponse(stream.0))?;
-        open.receive_response((stream, response), inputs, channel)?;
+        open.receive_response((stream, response), inputs, peer, channel)?;
         if open.outcome.has_more.is_some() {
             channel.link.end_response();
             // A join that this peer has served does not wait for the catch-up of another session.

@@ -111,7 +111,7 @@ impl Demand {
         if state.is_archive {
             return Self::default();
         } else if index == VERIFICATION {
-            return Self { needed_boards: state.added.unverified.active.clone(), ..Self::default() };
+            return Self { needed_boards: state.collect_unverified_boards(), ..Self::default() };
         }
         let mut demand = Self {
             active: state.active.clone(),

@@ -4,12 +4,12 @@ use super::snapshots::SnapshotReceiver;
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
 use crate::codec::decode_dot_set;
-use crate::session::channel::{Channel, Inputs};
+use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
 use crate::session::names::decode_names;
-use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream};
-use crate::state::{Age, MAX_LAG_S, StagingOptions};
+use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream, features};
+use crate::state::{MAX_LAG_S, StagingOptions};
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
 
 pub struct OpenStream {
@@ -61,6 +61,7 @@ impl OpenStream {
         &mut self,
         (stream, response): (Stream, Response),
         inputs: &Inputs<'_>,
+        peer: &Peer,
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         if let Response::End { has_more } = response {
@@ -80,7 +81,7 @@ impl OpenStream {
             Receiver::Transfer(receiver) => receiver.uses_dictionary,
             _ => false,
         };
-        match self.receive_content((stream, response), inputs, channel) {
+        match self.receive_content((stream, response), inputs, peer, channel) {
             // The two sides' boards can differ at the same cut, for example after a write-off.
             Err(SessionError::Malformed(_)) if (has_frame && uses_dictionary) || is_shared_header => {
                 inputs.hub.lock_scheduler().is_dictionary_suspect = true;
@@ -105,20 +106,18 @@ impl OpenStream {
         &mut self,
         (stream, response): (Stream, Response),
         inputs: &Inputs<'_>,
+        peer: &Peer,
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let state = &self.view.0;
+        // The heads of a tablet or a gateway of release 0.4.0 may not follow all that it sends.
+        let is_upgraded = peer.has_feature(features::VERIFIED_SNAPSHOTS);
+        let has_verified_heads = is_upgraded || inputs.config.is_peer_archive;
         let is_unverified = matches!(response, Response::Snapshots(_)) && !inputs.config.is_peer_archive;
         match (response, &self.request, &mut self.receiver) {
             (Response::Stale(cut), Request::CatchUp(request), _) => {
                 if matches!(request.purpose, Purpose::Active(_)) {
-                    // Snapshots name no transactions, and a tablet also lacks the history that it has taken as state.
-                    let is_retained = |age: Age| age.time_s.abs_diff(inputs.now.wall_s) < MAX_LAG_S;
-                    if state.volatile.min_coalesced_count.is_none()
-                        && !inputs.config.is_peer_archive
-                        && !state.is_gateway()
-                        && state.get_current_age().is_some_and(is_retained)
-                    {
+                    if awaits_history(inputs, peer) {
                         return Ok(());
                     }
                     inputs.hub.count_path(ProtocolPath::FoundStale);
@@ -132,13 +131,17 @@ impl OpenStream {
                 expect_entries(request, steps.entry_count, channel);
                 *receiver = Receiver::Steps(Box::new(StepReceiver::new(steps, request, state)?));
             }
-            (Response::Transfer(transfer), Request::CatchUp(request), receiver @ Receiver::None) => {
+            (Response::Transfer(mut transfer), Request::CatchUp(request), receiver @ Receiver::None) => {
                 expect_entries(request, transfer.entry_count, channel);
                 if !transfer.referenced_dots.is_empty() {
                     let dots = decode_dot_set(&transfer.referenced_dots, &DotSet::new())?;
                     self.whole_entries = EntryReader::new(read_references(inputs.store, &dots)?);
                 }
+                transfer.follows_dependencies &= has_verified_heads;
+                // Each transfer of that release also gives additions wrong stamps.
+                let is_unverified = !is_upgraded && transfer.start == Default::default();
                 let started = TransferReceiver::new(transfer, request, (state, inputs), channel)?;
+                channel.deliveries.extend(is_unverified.then_some(Delivery::TransferUnverified));
                 *receiver =
                     Receiver::Transfer(Box::new(started.ok_or(SessionError::UnexpectedResponse(stream.0))?));
             }
@@ -168,7 +171,8 @@ impl OpenStream {
             (Response::StepEntries(frame), _, Receiver::Steps(receiver)) => {
                 receiver.receive_entries(&frame, channel)?
             }
-            (Response::Step(step), _, Receiver::Steps(receiver)) => {
+            (Response::Step(mut step), _, Receiver::Steps(receiver)) => {
+                step.heads.take_if(|_| !has_verified_heads);
                 self.outcome.reached = step.is_last.then(|| (step.cut.set.clone(), receiver.scope.clone()));
                 receiver.receive_step(step, &mut channel.deliveries)?;
             }
@@ -190,4 +194,16 @@ fn expect_entries(request: &CatchUp, entry_count: u64, channel: &mut Channel) {
     if matches!(request.purpose, Purpose::Active(_)) {
         channel.progress.expected_entries = channel.progress.entries_received.saturating_add(entry_count);
     }
+}
+
+/// Whether a tablet that needs every transaction id ignores `Stale`. A crew mate also lacks the history that it has taken
+/// as state, which a tablet that meets archives itself can still get.
+fn awaits_history(Inputs { state, config, now, .. }: &Inputs<'_>, peer: &Peer) -> bool {
+    let is_recent_archive =
+        |(met_s, is_archive): &(u64, bool)| *is_archive && met_s.abs_diff(now.wall_s) < MAX_LAG_S;
+    state.volatile.min_coalesced_count.is_none()
+        && !(config.is_peer_archive || peer.is_gateway || state.is_gateway())
+        && state.active.is_subset(&peer.active)
+        && state.archive_expired.is_subset(&state.visible)
+        && state.meetings.values().any(is_recent_archive)
 }

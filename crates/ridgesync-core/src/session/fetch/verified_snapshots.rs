@@ -9,7 +9,7 @@ use crate::session::wire::{Request, Stream, features};
 /// Asks for the unverified boards that the log can bring from the peer's cut to the visible one.
 pub fn request_verified_snapshots(_: Stream, situation: &Situation<'_>) -> Option<Request> {
     let Situation { inputs: Inputs { state, config, .. }, peer, round, .. } = *situation;
-    let boards = state.added.unverified.active.difference(&round.snapshot_boards);
+    let boards = state.collect_unverified_boards().difference(&round.snapshot_boards);
     // The urgent responses move the visible cut, and a rebase replaces the boards anyway.
     if boards.is_empty()
         || !(config.is_peer_archive || peer.has_feature(features::VERIFIED_SNAPSHOTS))
