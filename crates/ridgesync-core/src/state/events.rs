@@ -168,6 +168,7 @@ impl State {
             StoredUpstream(dots) => self.upstream_dots = dots,
             StoreUpgraded => {
                 self.mark_all_unverified();
+                self.added.returned_requests = self.select_own_dots(&self.whole);
                 self.added.saved_format = super::STORE_FORMAT_VERSION;
             }
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
