@@ -6,7 +6,7 @@
 
 **Cause.** The old task was overruled only if its slot was hidden and its balance of arrivals negative.
 
-**Fix.** Any winning move of an old task whose successor started on that board is overruled, unless the slots show an unrelated item: by the mark of a merge, a different create, or a second board of origin.
+**Fix.** Otherwise an archive overrules it, once its log shows that only that task has ever reached the slot. [A tablet cannot tell](bug-succession-destroys-twin.md), so both copies show until then.
 
 A new random test then found a lost edit, in 40 of 20,000 histories. Of two successors, the loser passed its edits on only when its own slot changed, and by then no key may yet lead to the winner. A change of the old task's slot now checks every slot of the losers too.
 

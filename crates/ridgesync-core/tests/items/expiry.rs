@@ -128,6 +128,14 @@ fn a_later_move_beats_a_delete_that_release_0_4_has_expired() {
 }
 
 #[test]
+fn a_tablet_withholds_a_late_copy_whose_values_release_0_4_has_expired() {
+    let (mut network, _) = create_network_with_final_delete();
+    deliver_to_tablet(&mut network);
+    let (_, task) = network.devices[0].boards[&Y].pending_tasks().next().unwrap();
+    assert_eq!(task.missing_fields, ["a", "b"]);
+}
+
+#[test]
 fn a_client_delete_just_above_a_move_is_not_taken_for_one_of_release_0_4() {
     let (mut network, stamp) = create_network_with_final_delete();
     assert_eq!(network.try_commit(LATE, &[delete_item(Y, "t")]).unwrap(), Stamp(stamp.0 + 1));
@@ -153,7 +161,7 @@ fn a_repair_reaches_the_board_of_a_delete_that_its_author_has_not_seen() {
     network.commit(editor, &[set_field(X, "t", "b", Some(3))]);
     network.deliver(mover, network.log.len() - 1);
     network.deliver(ARCHIVE, network.log.len() - 1);
-    network.devices.remove(mover);
+    network.devices.drain(mover..=editor);
     network.deliver_until_converged();
     network.assert_task("t", Z, json!({"a": 2, "b": 3}));
 }

@@ -247,6 +247,11 @@ fn list_copies(fleet: &Fleet, device: usize) -> serde_json::Value {
 
 #[test]
 fn a_written_off_move_takes_only_its_own_values_along_and_its_reissue_brings_them_back() {
+    [TABLET, AUTHOR].into_iter().for_each(check_reissue_of_move);
+}
+
+/// The tablet moves the task with its substitutes. `first_uploader` then meets the archive before the other device does.
+fn check_reissue_of_move(first_uploader: usize) {
     let mut fleet = Fleet::new(&["XYZ", "XYZ", "*"]);
     let [x, y, z] = ['X', 'Y', 'Z'].map(|board| fleet.boards[&board]);
     let fields = json!({"title": "Cut line", "status": "open"});
@@ -273,6 +278,7 @@ fn a_written_off_move_takes_only_its_own_values_along_and_its_reissue_brings_the
     );
 
     fleet.commit(TABLET, json!([{"op": "move", "board": y, "item": "task", "to": z}]));
+    (0..2).for_each(|_| _ = fleet.run_meeting(first_uploader, ARCHIVE, false));
     fleet.meet_all();
     let expected = json!({"Z": {"title": "Cut line", "status": "done", "crew": 7, "note": "Dogs"}});
     (0..3).for_each(|device| assert_eq!(list_copies(&fleet, device), expected));
