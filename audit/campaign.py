@@ -125,6 +125,10 @@ class Campaign:
             for node in fleet.nodes
         }
         self.update_reused_ids()
+        if fleet.is_upgrade_pending() and read_release(fleet.binary) == RELEASE_0_4:
+            # A repair of that release can strand the edits before a delete that loses.
+            for client in self.clients.values():
+                client.delete_share = 0
         self.victims = [self.clients[name] for name in profile.victims]
         self.injector = FaultInjector(fleet, self.history, list(self.clients.values()), seed)
 
@@ -302,7 +306,7 @@ class Campaign:
             result = node.meet(peer)
             if not result["complete"]:
                 failures.append(f"{node.name} with {peer.name}: {result}")
-            elif peer.is_archive and not node.is_archive and not self.fleet.is_upgrade_pending():
+            elif peer.is_archive and not node.is_archive and self.fleet.upgrade_binary in (None, node.binary):
                 node.require_caught_up(peer, result)
         return failures
 
