@@ -1,6 +1,7 @@
 //! A gateway drops a board only once a replacement exists.
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 const ARCHIVE: usize = 0;
 
@@ -62,4 +63,27 @@ fn an_edit_above_a_quarter_of_the_budget_passes_a_gateway_that_is_full_of_boards
         fleet.run_meeting(gateway, peer, true);
     }
     assert_eq!(fleet.hash_board(ARCHIVE, 'B'), fleet.hash_board(author, 'B'));
+}
+
+#[test]
+fn a_live_session_replaces_blocked_snapshots_as_soon_as_the_peer_shows_later_ones() {
+    let (author, tablet, mate, holder) = (1, 2, 3, 4);
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "A", "B"]);
+    for peer in [holder, mate] {
+        fleet.add(author, "AB");
+        [author, peer].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+        fleet.compact(peer);
+    }
+    fleet.run_meeting(tablet, mate, false);
+    fleet.add(author, "AB");
+    fleet.run_meeting(author, ARCHIVE, false);
+    fleet.compact(ARCHIVE);
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.connect([tablet, holder], 1);
+    network.run_for(60_000);
+    assert_eq!(network.fleet.get_count(tablet, 'B'), Some(0));
+    network.fleet.change_replica_set(holder, "A", "");
+    network.fleet.run_meeting(holder, ARCHIVE, false);
+    network.run_for(8_000);
+    assert_eq!(network.fleet.get_count(tablet, 'B'), Some(3));
 }

@@ -217,10 +217,22 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
         |board: &_| state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead);
     let blocked: BoardSet = state.find_blocked_snapshots().iter().filter(is_replaceable).collect();
     let boards = blocked.union(&find_boards_without_custody(state));
-    request_own_snapshots(
-        situation,
-        boards.difference(situation.refreshed_boards).difference(situation.deferred_boards),
-    )
+    let postponed = situation.refreshed_boards.difference(&find_outdated_at_peer(situation));
+    request_own_snapshots(situation, boards.difference(&postponed).difference(situation.deferred_boards))
+}
+
+/// The active boards that the peer shows at a later cut than their staged snapshots, unless this round has asked for them.
+/// A rebase needs all replacements at about the same time, so these do not wait for the session's next refresh.
+fn find_outdated_at_peer(situation: &Situation<'_>) -> BoardSet {
+    let Situation { inputs: Inputs { state, config, .. }, peer, round, .. } = *situation;
+    let shown =
+        if config.is_peer_archive { state.active.clone() } else { state.active.intersection(&peer.active) };
+    let is_earlier = |cut: &DotSet| {
+        let [staged, offered] = [cut, &peer.visible].map(|cut| cut.intersection(&state.archived));
+        staged != offered && staged.is_subset(&offered)
+    };
+    let groups = state.snapshots.group_by_cut(&shown).filter(|(cut, _)| is_earlier(cut));
+    BoardSet::union_all(groups.map(|(_, boards)| boards)).difference(&round.snapshot_boards)
 }
 
 fn request_own_snapshots(situation: &Situation<'_>, boards: BoardSet) -> Option<Request> {
