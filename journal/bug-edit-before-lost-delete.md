@@ -6,8 +6,8 @@
 
 **Cause.** A repair settled the keys of the stored boards that the task had passed through, but gave those boards no slice. Their other holders could have an edit and a delete there, to which no key led any more.
 
-**Fix.** Every board in a repair's location map gets a slice. For repairs of 0.4.0, an archive checks that the keys lead from the board of a task's create to each of its deleted slots, and links those that they miss.
+**Fix.** Every board in a repair's location map gets a slice. For repairs of 0.4.0, an archive compares each deleted slot with the winning key that the board of its create leads to: at its start, and when the slot changes or expires.
 
-**Test.** `edit_before_lost_delete_is_stranded`, and `a_repair_reaches_the_board_of_a_delete_that_its_author_has_not_seen`.
+**Test.** `edit_before_lost_delete_is_stranded`, `stranded_edit_returns_after_upgrade`, and `a_repair_reaches_the_board_of_a_delete_that_its_author_has_not_seen`.
 
 **Cost.** A repair has more slices. Not measured.

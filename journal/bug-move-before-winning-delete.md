@@ -6,7 +6,7 @@
 
 **Cause.** The source marked the earlier move. A repair removed such a mark only by settling its key, and one that a delete wins settles none.
 
-**Fix.** Such a repair clears the marks of the keys that it lists as not superseded.
+**Fix.** If such a repair names a move that lost, it clears the marks of the other keys that it lists.
 
 **Test.** `move_before_winning_delete_listed_as_lost`.
 

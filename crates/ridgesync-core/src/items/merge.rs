@@ -168,8 +168,10 @@ impl<'a> SlotData<'a> {
             self.merge_locations(&[Location { is_superseded: true, ..key }]);
         }
         self.settle_locations(board, settled.into_iter());
-        // A winning delete settles no key, but its repair too knows better which moves only led on to it.
-        if locations.iter().map(Location::rank).max().is_some_and(|(_, winner)| winner.is_none()) {
+        // A winning delete settles no key, but a repair that names the move that lost knows better which ones did not.
+        if locations.iter().any(|key| key.is_superseded && key.board.is_some())
+            && locations.iter().map(Location::rank).max().is_some_and(|(_, winner)| winner.is_none())
+        {
             for key in locations.iter().filter(|key| !key.is_superseded && key.is_open_elsewhere(board)) {
                 if let Some(index) = find_key(&self.locations, key) {
                     self.locations[index].is_superseded = false;

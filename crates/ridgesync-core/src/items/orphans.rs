@@ -46,9 +46,19 @@ pub fn is_orphan(boards: &BoardMap, (board, slot): (BoardId, &Slot), has_write_o
     if data.locations.is_empty() {
         return has_write_offs && data.has_only_edits();
     }
-    board != birth_board
-        && !data.has_departed(board)
-        && RepairScope::new(boards, [birth_board].into_iter(), key).get_slot(board).is_none()
+    let is_unlinked = || {
+        board != birth_board
+            && RepairScope::new(boards, [birth_board].into_iter(), key).get_slot(board).is_none()
+    };
+    !data.has_departed(board) && (is_unlinked() || find_missed_move(boards, &data).is_some())
+}
+
+/// The winning move of the task, if that has beaten the delete in `slot` without a repair that tells it so.
+fn find_missed_move(boards: &BoardMap, slot: &SlotData<'_>) -> Option<Location> {
+    let delete = slot.location().filter(|winner| winner.board.is_none() && !slot.is_due)?;
+    let winner = RepairScope::new(boards, slot.birth.board().into_iter(), slot.key()).find_winner()?;
+    (winner.board.is_some() && winner.rank() > delete.rank())
+        .then(|| Location::new(winner.board, winner.stamp))
 }
 
 /// The slices that link `orphan` on `board` to the other slots of its task, at the wall time `wall_s`. An ordinary
@@ -64,6 +74,12 @@ pub fn build_orphan_repair(
     let (key, data) = (orphan.key(), orphan.parse());
     if let Some((other_board, other)) = find_only_task(boards, (board, &data), log) {
         return vec![(board, other.encode_link(other_board))];
+    }
+    if let Some(winner) = find_missed_move(boards, &data) {
+        return vec![(
+            board,
+            data.encode_repair_with_keys(Content::default(), [winner].into_iter().collect()),
+        )];
     }
     let birth_board = key.birth.board().filter(|&birth_board| birth_board != board);
     if !data.has_only_edits() {
