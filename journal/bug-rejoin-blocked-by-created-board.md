@@ -4,13 +4,11 @@
 - **Symptom.** The crew's board was still `joining` after eight complete meetings with a holder.
 - **Cause.** The created board restarts at the empty cut. Once history has expired, only a snapshot of it can take the tablet to the
   holder's cut, and the holder has none.
-- **Fix.** If a peer has expired that history and has sent snapshots of the joining boards, `rejoin_restored_boards` makes the restored
-  boards `joining` in their place. It does so only before the first commit since the rebuild, and if no fewer boards then show items.
-- **Test.** `a_restored_board_yields_to_a_join_unless_it_has_been_written`, and the regression case `rejoin_blocked_by_created_board`.
-- **Cost.** The restored boards, which showed an outdated state, are unavailable until the tablet meets one of their holders or an
-  archive.
+- **Attempt, undone.** The restored boards became `joining` in place of the crew's board. That withdrew boards which were current
+  ([the regression](bug-rejoin-withdraws-unshared-board.md)), so this bug is **open**.
+- **Test.** The regression cases `rejoin_blocked_by_created_board` and `rejoin_blocked_by_written_board`, as expected failures.
 
-Showing both is not possible. The expired history may have a transaction on both boards, and neither device can tell, so the tablet could show half of it.
-If the restored boards have been written since, or are more, they stay and the join waits, as on any stale tablet. Leaving them ends that wait.
-
-The regression case `rejoin_blocked_by_written_board` shows what remains open, as an expected failure.
+Showing both is not possible once the created board has been shared. The expired history may have a transaction on both boards, and neither
+device can tell, so the tablet could show half of it. The join waits for an archive or a holder of both, as on any stale tablet. Leaving the
+created boards ends that wait. A board that was never shared could stay active, but that needs a durable record before its name is first
+sent, which has not been tried.

@@ -28,8 +28,9 @@ archive.kill()
 tablet.kill(signal.SIGTERM)
 truncate_database(tablet)
 tablet.start()
-if not IS_CONTROL:
-    tablet.commit_operations(build_supply(notes))
+tablet.commit_operations(build_supply(notes))
+if IS_CONTROL:
+    tablet.change_replica_set(leave=[notes])
 for _ in range(4):
     report = tablet.sync_with(holder)
     holder.sync_with(tablet)

@@ -141,11 +141,7 @@ impl<S: Store> Replica<S> {
                 self.record(Event::BoardsCreated(unseen)).map(|()| true)
             };
         }
-        if self.rebase_boards()?
-            || self.join_at_lower_cut()?
-            || self.join_created_boards()?
-            || self.rejoin_restored_boards(now)?
-        {
+        if self.rebase_boards()? || self.join_at_lower_cut()? || self.join_created_boards()? {
             return Ok(true);
         }
         let state = &self.state;

@@ -9,7 +9,7 @@ use super::{Replica, ReplicaConfig};
 use crate::coverage::Coverage;
 use crate::state::{Event, RecoveryState, State, Volatile};
 use crate::store::{Store, StoreError};
-use crate::{BoardSet, Delivery, Dot, DotSet, Download, Entry, Stamp, Time, View};
+use crate::{BoardSet, Delivery, Dot, DotSet, Entry, Stamp, Time, View};
 
 impl<S: Store> Replica<S> {
     /// A replica on the empty `store` that has the state and the boards of `view`, and an empty log.
@@ -83,38 +83,6 @@ impl<S: Store> Replica<S> {
         self.record(Event::BoardsNamed(
             unnamed.iter().map(|board| (board, copy.names[&board].to_string())).collect(),
         ))
-    }
-
-    /// Lets a rebuilt tablet join boards whose snapshots its restored boards cannot reach. A transaction that this device
-    /// has never seen may touch both, so the restored boards become joining instead. Returns whether they have.
-    ///
-    /// That happens only while nobody has written to them, and if no fewer boards then show data.
-    pub(super) fn rejoin_restored_boards(&mut self, now: Time) -> Result<bool, StoreError> {
-        let state = &self.state;
-        if state.active.is_empty() || !state.active.is_subset(&state.added.restored_boards) {
-            return Ok(false);
-        }
-        let added = state.stale_until.difference(&state.visible);
-        let staged = state.joining.intersection(state.snapshots.get_complete_boards());
-        let usable = staged
-            .difference(&state.find_uncovered_snapshots(&staged, &state.stale_until.join(&state.visible)));
-        if added.is_empty()
-            || !added.is_subset(&state.archived)
-            || usable.len() < state.boards.values().filter(|slots| slots.count_items() > 0).count().max(1)
-            || state.has_begun_rebase()
-            || !state.find_replayable(&usable, &state.visible).is_empty()
-            || self.downloads.is_open(Download::Other, now)
-        {
-            return Ok(false);
-        }
-        let (restored, hidden) = (state.active.clone(), state.hidden.clone());
-        self.record(Event::ReplicaSetChanged { join: BoardSet::default(), leave: restored.clone() })?;
-        self.record(Event::Advanced(added, None))?;
-        self.record(Event::ReplicaSetChanged {
-            join: restored.difference(&hidden),
-            leave: BoardSet::default(),
-        })?;
-        Ok(true)
     }
 
     pub(super) fn recover_entries(&mut self, mut entries: Vec<Entry>) -> Result<(), StoreError> {

@@ -27,6 +27,12 @@ const MAX_RETIRED_SET_COUNT: usize = 4;
 /// A live session records that the peer was met at most this often.
 const MEETING_INTERVAL_S: u64 = 600;
 
+/// A session that only serves ends after this long without a request. A peer that also only serves, or that waits for this
+/// side's `Synced`, never sends its own.
+const SERVING_IDLE_TIMEOUT_MS: u64 = 5_000;
+/// The same on an uplink, which can stall, and with an archive, which can queue the session.
+const UPLINK_SERVING_IDLE_TIMEOUT_MS: u64 = 60_000;
+
 /// The parts of a session that change.
 pub(super) struct Components {
     pub channel: Channel,
@@ -50,6 +56,8 @@ pub(super) struct Components {
     retired_set_count: usize,
     /// See [`Session::serve_only`](super::Session::serve_only).
     pub is_serving_only: bool,
+    /// The monotonic time since which such a session has had no request to answer.
+    serving_idle_since_ms: Option<u64>,
     /// What the peer and the replica have been told.
     is_unsubscribed: bool,
     has_sent_synced: bool,
@@ -78,6 +86,7 @@ impl Components {
             reassembly,
             retired_set_count: 0,
             is_serving_only: false,
+            serving_idle_since_ms: None,
             is_unsubscribed: false,
             has_sent_synced: false,
             download: None,
@@ -216,6 +225,7 @@ impl Components {
                 }
             }
             Message::Request(stream, request) => {
+                self.serving_idle_since_ms = None;
                 observe_request(stream, &request, inputs, peer, channel);
                 self.serve.receive_request((stream, *request), inputs, peer, channel)?;
             }
@@ -298,12 +308,24 @@ impl Components {
             self.poll_directory(inputs)?;
             self.reports.poll_reports(self.fetch.has_finished(), inputs, &self.peer, &mut self.channel);
         }
-        match (self.is_serving_only, self.peer.is_synced) {
-            (false, _) => self.report_progress(inputs),
-            (true, false) => {}
-            (true, true) => return Err(StoreError::Full.into()),
+        if !self.is_serving_only {
+            self.report_progress(inputs);
+        } else if self.peer.is_synced || self.poll_serving_timeout(inputs) {
+            return Err(StoreError::Full.into());
         }
         Ok(())
+    }
+
+    /// Returns whether a session that only serves has been idle for its timeout.
+    fn poll_serving_timeout(&mut self, inputs: &Inputs<'_>) -> bool {
+        if !self.serve.is_idle() {
+            self.serving_idle_since_ms = None;
+            return false;
+        }
+        let is_uplink = self.channel.link.is_uplink() || inputs.config.is_peer_archive;
+        let timeout_ms = if is_uplink { UPLINK_SERVING_IDLE_TIMEOUT_MS } else { SERVING_IDLE_TIMEOUT_MS };
+        let start_ms = *self.serving_idle_since_ms.get_or_insert(inputs.now.monotonic_ms);
+        !self.channel.wait_until(start_ms + timeout_ms, inputs.now)
     }
 
     /// Returns false after a part of the upload that precedes them, so that the link carries it while the next is encoded.

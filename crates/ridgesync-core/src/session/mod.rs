@@ -112,7 +112,8 @@ impl Session {
     }
 
     /// Continues after an ingest that failed on a full disk, so that this device's entries still leave it. The session asks
-    /// for nothing more, delivers only damage, and fails with [`StoreError::Full`] once the peer has all that it asked for.
+    /// for nothing more, delivers only damage, and fails with [`StoreError::Full`] once the peer has all that it asked for,
+    /// or has stopped asking.
     pub fn serve_only(&mut self) {
         let components = &mut self.components;
         (components.is_serving_only, components.reports.is_discarding) = (true, true);

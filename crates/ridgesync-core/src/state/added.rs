@@ -26,8 +26,6 @@ pub(crate) struct AddedState {
     /// The name from the directory of each board that a rename has labeled. It returns if the rename is written off.
     pub first_names: imbl::OrdMap<crate::BoardId, std::sync::Arc<str>>,
     pub unverified: Unverified,
-    /// The boards that a recovery has restarted, until the next commit or a meeting that brings them up to date.
-    pub restored_boards: crate::BoardSet,
     pub copy_holders: super::second_copies::CopyHolders,
     /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
     pub has_counted_foreign_bytes: bool,

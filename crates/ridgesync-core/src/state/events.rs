@@ -147,14 +147,6 @@ impl State {
             | RefillRequested(..)
             | JoinRequested { .. } => self.volatile.update_count += 1,
             CutLearned(_) => self.volatile.step_count += 1,
-            BoardsRestored(ref boards) => self.added.restored_boards = boards.clone(),
-            Committed(_) => self.added.restored_boards = BoardSet::default(),
-            Met { .. }
-                if !(self.added.restored_boards.is_empty() || self.archived.is_empty())
-                    && self.archived.is_subset(&self.visible) =>
-            {
-                self.added.restored_boards = BoardSet::default()
-            }
             _ => {}
         }
         match event {

@@ -130,7 +130,7 @@ fn a_rebuilt_tablet_still_keeps_the_second_copy_of_an_archives_entry() {
 }
 
 #[test]
-fn a_restored_board_yields_to_a_join_unless_it_has_been_written() {
+fn a_restored_board_stays_active_while_a_join_waits() {
     for is_written in [false, true] {
         let (mut fleet, [holder, tablet]) = (Fleet::new(&["X", "X", "XY", "*"]), [1, 2]);
         [holder, tablet].into_iter().for_each(|device| fleet.compact(device));
@@ -139,8 +139,7 @@ fn a_restored_board_yields_to_a_join_unless_it_has_been_written() {
             fleet.add(tablet, "Y");
         }
         (0..2).for_each(|_| _ = fleet.run_meeting(tablet, holder, true));
-        let expected = if is_written { [None, Some(1)] } else { [Some(0), None] };
-        assert_eq!(['X', 'Y'].map(|board| fleet.get_count(tablet, board)), expected);
+        assert_eq!(fleet.get_count(tablet, 'Y'), Some(is_written.into()));
         fleet.meet_all();
         assert_eq!(
             ['X', 'Y'].map(|board| fleet.get_count(tablet, board)),
