@@ -10,6 +10,7 @@
 its last request on its boards, it first asks again (`fetch/final_check.rs`), up to six times, so that steady commits cannot keep a meeting open.
 
 **Tests.** The case `meeting_ends_before_repairs`; `meetings/scoped.rs`; the audit's case `repairs-in-one-meeting`, and the same rule after each final meeting of a tablet with an archive in its campaigns.
-That rule showed that the first fix counted only repairs, and missed the entries that cancel a repeated request.
+That rule showed that the first fix counted only repairs, and missed the entries that cancel a repeated request. It also found a tablet that stayed stale, probably since its own upload had only then
+refilled the archive. So the check asks for snapshots and their gaps again too (`meetings/rebases.rs`).
 
 **Cost.** One round trip for each such request. In the case, the tablet was current after 1.95 MB instead of 1.79 MB; it used to fetch the difference in its next meeting.

@@ -117,3 +117,24 @@ fn a_creator_misses_no_write_once_the_name_or_an_entry_of_its_board_has_left() {
         }
     }
 }
+
+#[test]
+fn the_meeting_that_refills_an_archive_ends_a_rebase_and_a_join() {
+    let mut fleet = Fleet::new(&["XYZ", "XY", "X", "*"]);
+    let lost = fleet.add(TABLET, "XY");
+    fleet.run_meeting(TABLET, WRITER, false);
+    let later = fleet.add(WRITER, "XYZ");
+    fleet.copy_entry(later, WRITER, ARCHIVE);
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    fleet.copy_entry(lost, TABLET, ARCHIVE);
+    let archived = fleet.replicas[ARCHIVE].view().archived_cut().clone();
+    let deliveries = vec![Delivery::Archived(archived.clone()), Delivery::Stale(archived)];
+    apply_deliveries(&mut fleet.replicas[TABLET], deliveries, fleet.now).unwrap();
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.add(PEER, "X");
+    fleet.run_meeting(PEER, ARCHIVE, false);
+    fleet.compact(ARCHIVE);
+    fleet.change_replica_set(TABLET, "Z", "");
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    assert_eq!(['X', 'Y', 'Z'].map(|board| fleet.get_count(TABLET, board)), [3, 2, 1].map(Some));
+}

@@ -30,10 +30,12 @@ impl FinalCheck {
     /// Returns whether to ask again, and counts that.
     pub fn start_check(&mut self, inputs: &Inputs<'_>, channel: &Channel) -> bool {
         let counts = count_entries(inputs.state, channel);
+        // Either side can have evicted the history between two snapshots while they arrived.
+        let is_stale = self.check_count == 0 && inputs.state.has_begun_rebase();
         let is_due = Self::is_needed(inputs)
             && !channel.progress.is_complete
             && self.check_count < MAX_CHECK_COUNT
-            && self.counts.take_if(|earlier| *earlier != counts).is_some();
+            && self.counts.take_if(|earlier| is_stale || *earlier != counts).is_some();
         self.check_count += u32::from(is_due);
         is_due
     }
@@ -41,6 +43,7 @@ impl FinalCheck {
 
 /// An upload causes nothing that a device without boards needs.
 fn count_entries(state: &State, channel: &Channel) -> (u64, u64) {
-    let sent_count = if state.active.is_empty() { 0 } else { channel.progress.entries_sent };
+    let sent_count =
+        if state.active.is_empty() && state.joining.is_empty() { 0 } else { channel.progress.entries_sent };
     (state.select_own_dots(&state.visible).count_dots(), sent_count)
 }

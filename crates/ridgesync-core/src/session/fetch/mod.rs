@@ -158,8 +158,13 @@ impl Fetch {
             crew.finish_download(inputs);
         }
         if self.has_finished() && peer.is_synced && self.final_check.start_check(inputs, channel) {
-            let round = self.rounds[URGENT].as_mut().expect("the round has finished");
-            (self.has_finished[URGENT], round.is_listed, round.is_check_due) = (false, false, true);
+            // An archive that the upload has refilled can now serve what it could not.
+            for index in [URGENT, VERIFICATION] {
+                let round = self.rounds[index].as_mut().expect("the round has finished");
+                (self.has_finished[index], round.is_listed, round.is_check_due) = (false, false, true);
+                round.asked.retain(|stream, _| self.streams.contains_key(stream));
+                (round.snapshot_boards, self.refreshed_boards) = Default::default();
+            }
             requests.extend(self.list_requests(URGENT, inputs, (peer, crew), channel));
         }
         if !channel.link.is_uplink() {
