@@ -13,4 +13,6 @@ only new notices.
 **Test:** `progress/directory_needs_unbroken_window`, `progress/notices_need_unbroken_window`, and
 `tests/meetings/short_windows.rs`.
 
-**Cost:** One more round trip for a long directory, and for differing notices if they are more than 16. Not measured.
+**Cost:** One more round trip for a long directory, and for differing notices if they are more than 16. A tablet of 0.4.0 that is
+dialed learns 256 new ranges of names per meeting. A dialer of 0.4.0 gets the whole directory, since an independent model tester
+showed that such an archive never got the rest (`progress/dialing_0_4_archive_misses_names`).

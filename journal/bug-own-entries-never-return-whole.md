@@ -6,8 +6,9 @@
 
 **Cause:** A tablet asked only its direct peers for those entries, and relays have archived entries trimmed or not at all.
 
-**Fix:** It publishes a `RefillRequest` under its own id for the archived entries that it must keep and lacks. Relays, also those
-of 0.4.0, carry it like an archive's.
+**Fix:** It publishes a refill request for the archived entries that it must keep and lacks, and relays carry that like an
+archive's. An independent model tester showed that such requests used up the 16 slots of a relay of 0.4.0
+(`progress/tablet_requests_block_0_4_refill`), so they have a message of their own, which that release skips.
 
 **Test:** `safety/restored_tablet_never_regains_own_entries`, and `tests/meetings/refills.rs`.
 

@@ -9,11 +9,11 @@ author.
 a minute was also not sent until the next change of the state, and a relay did not ask its other peers for a new request's
 entries.
 
-**Fix:** An archive always asks for what it lacks, and repeats an open request every minute. A changed request starts a round of
-relay data in each live session.
+**Fix:** An archive asks for all that it lacks and no connected archive shows, and repeats that every minute. A changed request
+starts a round of relay data in each live session. The first version also asked for what the other archive had, and an independent
+model tester showed that a new archive then filled every uplink (`progress/second_archive_fills_uplinks`).
 
 **Test:** `progress/paired_archives_never_refill`, `progress/two_archives_never_refill_through_relays`, and
 `tests/meetings/refills.rs`.
 
-**Cost:** While an archive refills from the other, relays that meet it also fetch entries for it, within their budgets. Not
-measured.
+**Cost:** Not measured.

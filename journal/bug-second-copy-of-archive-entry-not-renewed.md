@@ -8,8 +8,12 @@ committed.
 **Cause:** Only the first receiver knew that it kept that copy.
 
 **Fix:** The archive records the holder of each of its entries, and tells that device in every session. The holder pins them, and
-fetches those that it lacks, also through relays. Entries without a recorded holder go to the next relaying peers: those of a
-revoked device, of an earlier release, or of an archive that has refilled.
+fetches those that it lacks, also through relays. Entries without a holder are offered to the next relaying peers: those of a
+device that is revoked or has not been met for 14 days, of an earlier release, or of an archive that has refilled. An independent
+model tester broke the first version three ways: offers of any size filled uplinks (`progress/assigned_copies_fill_uplink`), a
+holder was recorded before it stored anything (`safety/assigned_holder_never_stores_copy`), and one that never returned stayed
+recorded (`safety/restored_holder_behind_gateway`). An offer on an uplink now has at most 4 KiB, so a longer entry waits for a
+local link or another archive.
 
 **Test:** `safety/restore_drops_only_copy_of_archive_entry`, and `tests/meetings/refills.rs`.
 

@@ -1,6 +1,5 @@
-"""Expected: many notices, a long directory and a restored tablet's own entries pass between 0.4.0 and this release
-(R26, O3).
-0.4.0: the restored tablet never gets its own entries back whole.
+"""Expected: many notices, a long directory and a refill pass between 0.4.0 and this release (R26).
+0.4.0: passes.
 """
 
 import contextlib
@@ -32,12 +31,10 @@ def run_round_trips():
 for index in range(RUN_COUNT):
     tablet.kill()
     last_board = tablet.start().create_board(f"board {index}")
-backup = tablet.create_backup()
 tablet.commit_operations(build_draw(board, 3))
 courier = fleet.add_node("courier")
 for peer in (tablet, archive):
     complete_meeting(courier, peer)
-tablet.restore_backup(backup)
 for index in range(NOTICE_COUNT):
     lost = fleet.add_node(f"lost-{index}")
     lost.kill()

@@ -55,6 +55,8 @@ pub enum Delivery {
     CopiesAssigned(DotSet),
     /// The peer is to keep the second copy of these entries of this archive.
     CopyHolder(DeviceId, DotSet),
+    /// The refill requests of this device are a tablet's.
+    RefillingTablet(DeviceId),
     /// Boards whose names the peer has.
     PeerNames(crate::BoardSet),
     /// Entries that the peer stores.

@@ -65,6 +65,7 @@ impl<S: Store> Replica<S> {
                 Ok(())
             }
             Delivery::CopyHolder(device, dots) => self.record(Event::CopiesAssigned(device, dots)),
+            Delivery::RefillingTablet(device) => self.record(Event::RefillingTabletLearned(device)),
             Delivery::PeerNames(boards) => self.record(Event::NamesShared(boards)),
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::StoredUpstream(dots) => self.record(Event::StoredUpstream(dots)),

@@ -8,6 +8,9 @@ use crate::{DeviceId, DotSet, Notice};
 /// A refill request ends if it is not renewed for this long, which is far more than a courier's round trip.
 const REFILL_REQUEST_LIFETIME_S: u64 = 14 * 86_400;
 
+/// An archive replaces a holder that it has not met for this long. That device may have been restored or retired.
+const HOLDER_TIMEOUT_S: u64 = 14 * 86_400;
+
 impl<S: Store> Replica<S> {
     /// Keeps the entries `dots` of an archive for good, outside the relay budget.
     pub(super) fn pin_entries(&mut self, dots: &DotSet) -> Result<(), StoreError> {
@@ -62,7 +65,22 @@ impl<S: Store> Replica<S> {
                 self.record(Event::RefillRequestDated(device, wall_s))?;
             }
         }
+        self.remove_absent_holders(wall_s)?;
         self.publish_refill_request(wall_s)
+    }
+
+    fn remove_absent_holders(&mut self, wall_s: u64) -> Result<(), StoreError> {
+        for holder in self.state.added.copy_holders.list_holders() {
+            if self
+                .state
+                .meetings
+                .get(&holder)
+                .is_none_or(|(met_s, _)| met_s.abs_diff(wall_s) >= HOLDER_TIMEOUT_S)
+            {
+                self.record(Event::CopyHolderRemoved(holder))?;
+            }
+        }
+        Ok(())
     }
 
     fn record_refill_request(

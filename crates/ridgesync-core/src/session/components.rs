@@ -181,6 +181,11 @@ impl Components {
                     snapshot_boards: snapshot_boards.set,
                 }));
             }
+            Message::TabletRefillRequest(request) => {
+                let is_known = inputs.state.added.refilling_tablets.contains(&request.archive);
+                channel.deliveries.extend((!is_known).then_some(Delivery::RefillingTablet(request.archive)));
+                self.route_message(Message::RefillRequest(request), inputs)?;
+            }
             Message::RefillRequest(wire::RefillRequest { archive, time_s, dots }) => {
                 self.gossip.record_refill_request(archive, time_s);
                 let (request, is_direct) =
@@ -296,6 +301,9 @@ impl Components {
             self.opening.propose_base(self.crew.leader_baseline.take(), inputs, channel);
         }
         if self.opening.has_sets {
+            if peer.hello.is_some() && !peer.has_feature(wire::features::DIRECTORY_PARTS) {
+                channel.known_directory = inputs.state.directory.clone();
+            }
             if may_fetch && !self.is_serving_only && self.unsent_requests.is_none() {
                 let requests = self.fetch.poll_requests(inputs, (peer, &mut self.crew), channel);
                 self.unsent_requests = Some((inputs.view.clone(), requests.into()));
@@ -360,7 +368,7 @@ impl Components {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         self.announce.poll_announcements(self.serve.is_serving_urgent(), inputs, peer, channel)?;
         self.gossip.poll_requests(inputs, peer, channel);
-        self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel);
+        self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel)?;
         let claim = self.gossip.take_changed_claim(inputs, channel);
         for message in claim.into_iter().chain(peer.unconfirmed_claim_number.take().map(Message::ClaimSeen)) {
             // A leader needs its followers' cuts, and they need to know what it has got.

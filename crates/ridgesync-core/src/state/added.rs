@@ -29,6 +29,8 @@ pub(crate) struct AddedState {
     pub copy_holders: super::second_copies::CopyHolders,
     /// Whether `foreign_bytes` and `custody_bytes` have been counted since the replica set last changed.
     pub has_counted_foreign_bytes: bool,
+    /// The devices whose refill requests are not those of an archive.
+    pub refilling_tablets: imbl::OrdSet<crate::DeviceId>,
 }
 
 impl State {

@@ -129,6 +129,9 @@ pub(crate) enum Event {
     NamesShared(BoardSet),
     /// The staged transfer makes the boards that it changes unverified.
     TransferUnverified,
+    RefillingTabletLearned(DeviceId),
+    /// This archive no longer counts on the copies that the device keeps.
+    CopyHolderRemoved(DeviceId),
 }
 
 impl State {
@@ -157,6 +160,8 @@ impl State {
             Pinned(dots) => self.pinned_dots = self.pinned_dots.union(&dots),
             CopiesAssigned(holder, dots) => self.added.copy_holders.assign_dots(holder, &dots),
             NamesShared(boards) => self.unshared_boards = self.unshared_boards.difference(&boards),
+            CopyHolderRemoved(holder) => self.added.copy_holders.remove_holder(holder),
+            RefillingTabletLearned(device) => drop(self.added.refilling_tablets.insert(device)),
             StoredUpstream(dots) => self.upstream_dots = dots,
             StoreUpgraded => {
                 self.mark_all_unverified();

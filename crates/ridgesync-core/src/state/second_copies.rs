@@ -21,6 +21,10 @@ impl CopyHolders {
         self.by_device.get(&holder).cloned().unwrap_or_default()
     }
 
+    pub fn list_holders(&self) -> Vec<DeviceId> {
+        self.by_device.keys().copied().collect()
+    }
+
     pub fn select_unassigned(&self, dots: &DotSet) -> DotSet {
         dots.difference(&self.assigned)
     }

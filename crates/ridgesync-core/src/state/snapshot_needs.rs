@@ -117,7 +117,22 @@ impl State {
                 && staged.difference(&self.archived).is_subset(&self.whole)
         };
         let groups = self.snapshots.group_by_cut(&boards).filter(|(staged, _)| is_newer(staged));
-        BoardSet::union_all(groups.map(|(_, boards)| boards))
+        BoardSet::union_all(groups.map(|(_, boards)| boards)).union(&self.find_unexpired_parts(&boards, cut))
+    }
+
+    /// Those of `boards` whose incomplete snapshot is within the archives' history, if `cut` is not. A piece at `cut` would
+    /// make the whole snapshot useless, and its download would start again.
+    fn find_unexpired_parts(&self, boards: &BoardSet, cut: &DotSet) -> BoardSet {
+        if self.archive_expired.is_subset(cut) {
+            return BoardSet::default();
+        }
+        let snapshots = &self.snapshots;
+        let partial =
+            boards.intersection(snapshots.get_staged_boards()).difference(snapshots.get_complete_boards());
+        partial
+            .iter()
+            .filter(|board| self.archive_expired.is_subset(snapshots.get_cut(&snapshots.staged[board][0])))
+            .collect()
     }
 
     /// Whether every active board has a recent snapshot, but the log cannot bring them all to one cut.

@@ -29,12 +29,17 @@ pub struct NeighborGossip {
     refill_times_s: BTreeMap<DeviceId, u64>,
     /// On an archive, whether its last refill request named any entry, and when that was sent.
     sent_refill: Option<(bool, u64)>,
+    /// Whether that archive lacks any entry, named or not.
+    is_refilling: bool,
     sent_claim: Option<Claim>,
 }
 
 impl NeighborGossip {
     pub fn poll_requests(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
         if inputs.config.is_peer_archive {
+            if inputs.state.is_archive {
+                inputs.hub.lock_archive_cuts().insert(inputs.hub.id, peer.visible.clone());
+            }
             return self.request_completion(inputs, channel);
         }
         if !peer.is_relaying() || peer.inventory.is_none() {
@@ -77,12 +82,18 @@ impl NeighborGossip {
         }
         for (&archive, request) in &neighborhood.refill_requests {
             if self.record_refill_request(archive, request.time_s) {
-                let dots = request.dots.clone().into();
-                channel.send(Message::RefillRequest(wire::RefillRequest {
+                let request = wire::RefillRequest {
                     archive,
                     time_s: request.time_s,
-                    dots,
-                }));
+                    dots: request.dots.clone().into(),
+                };
+                let is_tablet =
+                    archive == inputs.state.device || inputs.state.added.refilling_tablets.contains(&archive);
+                channel.send(if is_tablet {
+                    Message::TabletRefillRequest(request)
+                } else {
+                    Message::RefillRequest(request)
+                });
             }
         }
     }
@@ -160,16 +171,23 @@ impl NeighborGossip {
         }
     }
 
-    /// Asks relays for the entries that this archive knows to be archived and lacks. Another archive may lack them too.
+    /// Asks relays for the entries that this archive knows to be archived and lacks, except those that a connected archive
+    /// is ahead by.
     /// `is_checked` says that the view is that of the last call.
     fn send_lost_entries(&mut self, is_checked: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
         let Inputs { state, now, .. } = *inputs;
-        let is_renewal_due = matches!(self.sent_refill, Some((true, sent_ms))
-            if !channel.wait_until(sent_ms + REFILL_INTERVAL_MS, now));
+        let is_renewal_due = self.is_refilling
+            && self
+                .sent_refill
+                .is_some_and(|(_, sent_ms)| !channel.wait_until(sent_ms + REFILL_INTERVAL_MS, now));
         if is_checked && !is_renewal_due {
             return;
         }
-        let dots = state.archived.difference(&state.whole);
+        let mut dots = state.archived.difference(&state.whole);
+        self.is_refilling = !dots.is_empty();
+        for cut in inputs.hub.lock_archive_cuts().values() {
+            dots = dots.difference(&cut.difference(&state.visible));
+        }
         let is_open = !dots.is_empty();
         if is_renewal_due || self.sent_refill.is_none_or(|(was_open, _)| was_open != is_open) {
             self.sent_refill = Some((is_open, now.monotonic_ms));

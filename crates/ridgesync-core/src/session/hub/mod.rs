@@ -9,6 +9,7 @@ mod scheduler;
 mod transfer_groups;
 mod unarchived_index;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
@@ -23,6 +24,7 @@ use self::transfer_groups::TransferGroups;
 pub(super) use self::transfer_groups::{EncodedTransfer, TransferGroup};
 use self::unarchived_index::UnarchivedIndex;
 use super::history::SharedHistory;
+use crate::DotSet;
 
 /// Coordinates the sessions of one device. Clones share their state.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +33,8 @@ pub struct Hub(Arc<Shared>);
 #[derive(Debug, Default)]
 struct Shared {
     last_session_id: AtomicU64,
+    /// On an archive, the visible cut of the peer of each session with another archive.
+    archive_cuts: Mutex<BTreeMap<u64, DotSet>>,
     scheduler: Mutex<Scheduler>,
     history: Mutex<SharedHistory>,
     unarchived_index: Mutex<UnarchivedIndex>,
@@ -71,6 +75,10 @@ pub(super) struct Registration {
 impl Registration {
     pub fn lock_scheduler(&self) -> MutexGuard<'_, Scheduler> {
         lock(&self.hub.0.scheduler)
+    }
+
+    pub fn lock_archive_cuts(&self) -> MutexGuard<'_, BTreeMap<u64, DotSet>> {
+        lock(&self.hub.0.archive_cuts)
     }
 
     pub fn lock_history(&self) -> MutexGuard<'_, SharedHistory> {
@@ -121,6 +129,7 @@ impl Registration {
 
 impl Drop for Registration {
     fn drop(&mut self) {
+        self.lock_archive_cuts().remove(&self.id);
         self.lock_scheduler().remove_link(self.id);
         self.lock_repair_claims().remove_session(self.id);
     }

@@ -13,6 +13,8 @@ pub struct RepairClaims {
     pub known_repairs: DotSet,
     /// The own entries that a peer stores. Each is archived once all earlier ones are.
     pub stored_elsewhere: DotSet,
+    /// The own entries that are known to be too long to be offered to a new holder on an uplink.
+    pub long_copies: DotSet,
     /// By session, its share and the time of its response.
     shares: BTreeMap<u64, (DotSet, u64)>,
 }

@@ -10,5 +10,9 @@ pub(in crate::session) const NOTICE_SUMMARY: u64 = 1 << 3;
 /// The device keeps the entries that `Message::Copies` names.
 pub(in crate::session) const COPY_ASSIGNMENTS: u64 = 1 << 4;
 
+/// The device waits for the rest of a partial `Inventory::directory`.
+pub(in crate::session) const DIRECTORY_PARTS: u64 = 1 << 5;
+
 /// The extensions that this release understands.
-pub(in crate::session) const SUPPORTED: u64 = VERIFIED_SNAPSHOTS | NOTICE_SUMMARY | COPY_ASSIGNMENTS;
+pub(in crate::session) const SUPPORTED: u64 =
+    VERIFIED_SNAPSHOTS | NOTICE_SUMMARY | COPY_ASSIGNMENTS | DIRECTORY_PARTS;

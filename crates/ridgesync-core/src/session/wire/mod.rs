@@ -23,7 +23,7 @@ pub const PROTOCOL_VERSION: u32 = 5;
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 29;
+const MESSAGE_KIND_COUNT: u64 = 30;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -87,6 +87,8 @@ pub(super) enum Message {
     Copies(Vec<u8>),
     /// The sender has stored the names of these boards, which the receiver has created.
     NamesStored(BoardSet),
+    /// A tablet's request. Release 0.4.0 skips it, which keeps its 16 slots free for those of archives.
+    TabletRefillRequest(RefillRequest),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -520,7 +522,9 @@ impl Message {
             Self::Report(Report { profile: Some(profile), .. }) => {
                 visitor.visit_boards(&mut profile.reference)
             }
-            Self::RefillRequest(request) => visitor.visit_dots(&mut request.dots),
+            Self::RefillRequest(request) | Self::TabletRefillRequest(request) => {
+                visitor.visit_dots(&mut request.dots)
+            }
             Self::Request(_, request) => request.visit_sets(visitor),
             Self::Response(_, response) => response.visit_sets(visitor),
             _ => {}
