@@ -127,9 +127,8 @@ fn the_meeting_that_refills_an_archive_ends_a_rebase_and_a_join() {
     fleet.copy_entry(later, WRITER, ARCHIVE);
     let backup = fleet.replicas[ARCHIVE].store().clone();
     fleet.copy_entry(lost, TABLET, ARCHIVE);
-    let archived = fleet.replicas[ARCHIVE].view().archived_cut().clone();
-    let deliveries = vec![Delivery::Archived(archived.clone()), Delivery::Stale(archived)];
-    apply_deliveries(&mut fleet.replicas[TABLET], deliveries, fleet.now).unwrap();
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    fleet.compact(TABLET);
     fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
     fleet.add(PEER, "X");
     fleet.run_meeting(PEER, ARCHIVE, false);
