@@ -23,6 +23,9 @@ impl<S: Store> Replica<S> {
         if !options.replaces_newer {
             boards = boards.difference(&state.find_newer_snapshots(&boards, &origin.cut));
         }
+        if !state.has_shown_nothing() {
+            boards = boards.difference(&state.find_uncontinuable_snapshots(&boards, &origin.cut));
+        }
         if !is_rebasing && !options.is_unverified {
             boards = boards.union(&replaced);
         }

@@ -135,6 +135,18 @@ impl State {
             .collect()
     }
 
+    /// The joining ones of `boards` whose incomplete snapshot a piece at `cut` would block: only that piece would need
+    /// history which the log lacks and archives no longer serve. The download would then have to start again.
+    pub fn find_uncontinuable_snapshots(&self, boards: &BoardSet, cut: &DotSet) -> BoardSet {
+        let (snapshots, expired) = (&self.snapshots, self.archive_expired.meet(&self.visible));
+        let is_recent = |board: &BoardId| {
+            snapshots.get_resume_id(*board).is_some()
+                && snapshots.staged[board].iter().all(|piece| expired.is_subset(snapshots.get_cut(piece)))
+        };
+        let recent = boards.intersection(&self.joining).iter().filter(is_recent).collect();
+        self.coverage.find_uncovered_boards(&recent, &expired.difference(cut).difference(&self.whole))
+    }
+
     /// Whether every active board has a recent snapshot, but the log cannot bring them all to one cut.
     pub fn has_mismatched_snapshots(&self) -> bool {
         self.needs_rebase()

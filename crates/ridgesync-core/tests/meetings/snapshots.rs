@@ -87,3 +87,21 @@ fn only_a_tablet_that_has_shown_nothing_joins_below_its_cut() {
         assert_eq!(fleet.get_count(tablet, 'X'), Some(1));
     }
 }
+
+#[test]
+fn a_holder_beyond_retention_does_not_restart_a_join_in_short_windows() {
+    let (mut fleet, [writer, holder, joiner, archive]) = (Fleet::new(&["XY", "X", "Y", "*"]), [0, 1, 2, 3]);
+    (0..40).for_each(|index| fleet.create_large_item(writer, 'X', &index.to_string(), 1, 1_000));
+    fleet.meet_all();
+    fleet.add(writer, "XY");
+    for device in [writer, joiner] {
+        fleet.run_meeting(device, archive, false);
+    }
+    [archive, joiner].into_iter().for_each(|device| fleet.compact(device));
+    fleet.change_replica_set(joiner, "X", "");
+    for _ in 0..12 {
+        fleet.meet_briefly(joiner, archive, 10_000);
+        fleet.run_meeting(joiner, holder, false);
+    }
+    assert_eq!(fleet.hash_board(joiner, 'X'), fleet.hash_board(archive, 'X'));
+}
