@@ -16,3 +16,5 @@ cut that has it must have all that it follows, so following that entry would mea
 later stamp, so it wins against the earlier one.
 
 The regression case `commit_after_rebuild_with_lost_past` shows what remains open, as an expected failure.
+An independent tester judged that this does not show a fix to be impossible: the mirror could hold that past, or writes could be refused until it
+returns. Neither has been tried.

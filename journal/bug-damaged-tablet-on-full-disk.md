@@ -10,3 +10,5 @@
 - **Cost.** Not measured.
 
 The regression case `damaged_tablet_without_reserve` shows what remains open, as an expected failure.
+An independent tester judged that a fix is not shown to be impossible. The reserve [has space for the mirror](bug-archived-mirror-blocks-rebuild.md), so
+the bug needs a reserve that writes have used up, or a mirror beyond its limit. A second reserve for rebuilds alone has not been tried.

@@ -16,3 +16,5 @@ If a start cannot load the state, joined boards are still `joining` until a meet
 them, and keeping them would take a second copy of every save point and of all received entries.
 
 The regression case `joined_board_unavailable_after_rebuild` shows what remains open, as an expected failure.
+An independent tester judged that this does not show a fix to be impossible: a second copy of the state row could be combined with the intact
+rows of the boards. That has not been tried.

@@ -12,3 +12,4 @@ Showing both is not possible once the created board has been shared. The expired
 device can tell, so the tablet could show half of it. The join waits for an archive or a holder of both, as on any stale tablet. Leaving the
 created boards ends that wait. A board that was never shared could stay active, but that needs a durable record before its name is first
 sent, which has not been tried.
+An independent tester confirmed the argument for a shared board only.

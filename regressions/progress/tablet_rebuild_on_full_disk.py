@@ -1,5 +1,5 @@
-"""Expected: a damaged tablet without free space starts and accepts a write, and once it has space shows all its intact
-transactions without a restart (S11, S17, B6).
+"""Expected: a damaged tablet without free space starts, shows its intact transactions and accepts a write (S11, S17,
+B6).
 0.4.0: the old store keeps its reserve and its space, so the new one does not fit.
 """
 
@@ -21,7 +21,7 @@ tablet, mate = volume.node, fleet.add_node("mate")
 board = tablet.create_board()
 mate.sync_with(tablet, join=[board])
 for index in range(ITEM_COUNT):
-    (mate if index % 20 else tablet).commit_operations(build_large_task(board, f"t{index}", 20_000))
+    fleet.nodes[index % 2].commit_operations(build_large_task(board, f"t{index}", 20_000))
 tablet.sync_with(mate)
 tablet.kill(signal.SIGTERM)
 damage_state_row(tablet)
@@ -30,8 +30,6 @@ if not IS_CONTROL:
 item_count = None
 with contextlib.suppress(ValueError, ApiError):  # The start or the write has failed.
     tablet.start().commit_operations(build_supply(board))
-    if not IS_CONTROL:
-        volume.free_space()
     tablet.send_request("POST", "/v1/compact")  # Returns after the log has been applied.
     item_count = len(find_items(tablet, board))
 check_condition(item_count == ITEM_COUNT + 1, f"expected {ITEM_COUNT + 1} items, got {item_count}")

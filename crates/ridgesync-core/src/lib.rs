@@ -59,7 +59,7 @@ pub use session::{
     Context, EntryCodec, FrameDecoder, FrameEncoder, Hub, PROTOCOL_VERSION, PendingWork, Progress,
     ProtocolPath, Session, SessionConfig, SessionError, WireCodec, Work,
 };
-pub use state::{Age, Membership, RecoveryRecord, RecoveryState, STORE_FORMAT_VERSION};
+pub use state::{Age, Membership, RecoveryRecord, RecoveryState, RequiredPast, STORE_FORMAT_VERSION};
 pub use status::{BlockedTransaction, MissingTransactions, PeerMeeting, ReplicaStatus};
 pub use tuning::Tuning;
 pub use varint::DecodeError;

@@ -3,11 +3,12 @@
 //! A store with damage outside log entries is renamed to `salvage`, a new one is filled from it and from
 //! the mirror, and it is then renamed to `quarantine`. A crash in between repeats the rebuild.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use ridgesync_core::store::{StoreError, Table};
+use ridgesync_core::store::{StoreError, StoreReader, Table};
 use ridgesync_core::{Delivery, Entry, RecoveryState, Replica, ReplicaConfig, Time, View};
 
 use crate::clock::Clock;
@@ -153,6 +154,9 @@ pub(crate) fn rebuild_replica(
     rename_durably(&salvage_path, &target_path)
         .and_then(|()| sync_parent_directory(&salvage_path))
         .map_err(Error::for_path("rename", &salvage_path))?;
+    if replica.store().is_full() && !config.is_archive {
+        remove_quarantine(&lock.path);
+    }
     Ok(replica)
 }
 
@@ -165,11 +169,12 @@ pub(crate) struct PendingSalvage {
 
 impl PendingSalvage {
     /// Deletes each such store once the replica has all of its entries that no archive has, or that it must keep.
-    /// `commit` stages a delivery and flushes.
+    /// If those do not all fit, copies the ones that are not optional relay data. `commit` stages a delivery and flushes.
     pub(crate) fn resume(
         &mut self,
         data_directory: &Path,
         view: &View,
+        store: &dyn StoreReader,
         mut commit: impl FnMut(Delivery) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
         let Ok(directories) = fs::read_dir(data_directory.join(PENDING_DIRECTORY_NAME)) else {
@@ -180,19 +185,31 @@ impl PendingSalvage {
         if self.shortage.is_some_and(|(count, byte_count)| count == archived_count && !fits(byte_count)) {
             return Ok(());
         }
+        self.shortage = None;
         for path in directories.flatten().map(|directory| directory.path()) {
-            let (damaged_store, mut needed_bytes) = (DamagedStore::open(&path)?, 0);
-            let is_needed = |entry: &Entry| entry.as_ref().is_whole() && view.needs_salvaged_entry(entry.dot);
-            let count_bytes = |entry: &Entry| entry.body.len() as u64;
+            let damaged_store = DamagedStore::open(&path)?;
+            let (mut past, mut byte_counts) = (view.read_required_past(store)?, BTreeMap::new());
             damaged_store.scan_entries(|entries| {
-                needed_bytes +=
-                    2 * entries.iter().filter(|entry| is_needed(entry)).map(count_bytes).sum::<u64>();
+                for entry in entries.iter().map(Entry::as_ref) {
+                    past.add_entry(entry);
+                    if view.needs_salvaged_entry(entry) {
+                        byte_counts.insert(entry.dot, 2 * entry.body.len() as u64);
+                    }
+                }
                 Ok(())
             })?;
-            if !fits(needed_bytes) {
-                self.shortage = Some((archived_count, needed_bytes));
-                continue;
+            let (required, total_bytes) = (past.collect_dots(), byte_counts.values().sum());
+            let mut lacking_bytes = None;
+            if !fits(total_bytes) {
+                byte_counts.retain(|dot, _| required.contains(*dot));
+                let required_bytes = byte_counts.values().sum();
+                if !fits(required_bytes) {
+                    self.record_shortage(archived_count, required_bytes);
+                    continue;
+                }
+                lacking_bytes = Some(total_bytes - required_bytes);
             }
+            let is_needed = |entry: &Entry| entry.as_ref().is_whole() && byte_counts.contains_key(&entry.dot);
             let (mut batch, mut batch_length) = (Vec::new(), 0);
             damaged_store.scan_entries(|entries| {
                 batch.extend(
@@ -205,11 +222,20 @@ impl PendingSalvage {
                 commit(Delivery::Recovered(std::mem::take(&mut batch)))
             })?;
             commit(Delivery::Recovered(batch))?;
+            if let Some(byte_count) = lacking_bytes {
+                self.record_shortage(archived_count, byte_count);
+                continue;
+            }
             drop(damaged_store);
             remove_directory(&path)
                 .map_err(|error| StoreError::Io(format!("cannot remove {}: {error}", path.display())))?;
         }
         Ok(())
+    }
+
+    fn record_shortage(&mut self, archived_count: u64, byte_count: u64) {
+        let min_bytes = self.shortage.map_or(byte_count, |(_, other_bytes)| other_bytes.min(byte_count));
+        self.shortage = Some((archived_count, min_bytes));
     }
 }
 

@@ -89,7 +89,7 @@ impl<S: Store> Replica<S> {
             }
             replica.remove_cached_values(..)?;
             replica.trim_to_active_boards(&replica.state.find_evictable())?;
-            replica.forget_relay_data(&replica.state.whole.clone())
+            replica.forget_relay_data(&replica.state.find_optional_dots(&replica.store)?)
         })
     }
 

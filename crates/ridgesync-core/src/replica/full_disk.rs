@@ -24,7 +24,7 @@ impl<S: Store> Replica<S> {
             let needed = BoardFilter::new(&state.active.union(&state.volatile.left_boards));
             let (mut batches, mut batch, mut scanned_bytes) = (Vec::new(), Vec::new(), 0);
             replica.store.scan_dots(
-                &archived.union(&state.whole.difference(&state.visible)),
+                &archived.union(&state.find_optional_dots(&replica.store)?),
                 &mut |entry| {
                     if state.count_foreign_bytes(entry) > 0 && !needed.is_touched_by(entry) {
                         batch.push(entry.dot);

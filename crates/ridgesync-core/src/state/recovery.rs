@@ -7,7 +7,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::{BoardId, BoardSet, Dot, DotRange, DotSet, Notice, SignedNotice, View};
+use crate::{BoardId, BoardSet, DotRange, DotSet, EntryRef, Notice, SignedNotice, View};
 
 /// What a tablet keeps of a board. The variant order is part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,10 +99,16 @@ impl FromIterator<RecoveryRecord> for RecoveryState {
 }
 
 impl View {
-    /// Whether the log lacks `dot`, and this device may have its last copy or must never evict it.
-    pub fn needs_salvaged_entry(&self, dot: Dot) -> bool {
-        let state = &self.0;
-        !state.whole.contains(dot)
+    /// Whether the log lacks the whole `entry`, and this device may have its last copy or must never evict it.
+    pub fn needs_salvaged_entry(&self, entry: EntryRef<'_>) -> bool {
+        let (state, dot) = (&self.0, entry.dot);
+        // The log and the archives have only its placeholder. Its content is in its reissue.
+        if state.applied_write_offs.contains(dot) {
+            let reissue = state.compute_reissued_dots().reissue_entry(entry);
+            return reissue.is_some_and(|reissue| self.needs_salvaged_entry(reissue.as_ref()));
+        }
+        entry.is_whole()
+            && !state.whole.contains(dot)
             && (!state.archived.contains(dot)
                 || dot.writer.device() == state.device
                 || state.pinned_dots.contains(dot))

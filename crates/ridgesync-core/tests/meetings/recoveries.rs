@@ -199,3 +199,39 @@ fn a_journal_replays_without_the_relay_data_that_a_full_disk_has_dropped() {
     fleet.change_replica_set(tablet, "Y", "");
     assert_eq!(['X', 'Y'].map(|board| fleet.get_count(tablet, board)), [Some(2); 2]);
 }
+
+#[test]
+fn a_full_disk_keeps_the_past_of_a_rebuilt_tablets_joining_board() {
+    let (mut fleet, [author, tablet]) = (Fleet::new(&["XY", "X"]), [0, 1]);
+    let past = fleet.add(author, "Y");
+    fleet.restart(author);
+    let dots = [past, fleet.add(author, "Y"), fleet.add(author, "X"), fleet.add(author, "Y")];
+    fleet.run_meeting(tablet, author, true);
+    let (entries, state) = (copy_entries(&fleet, author), copy_state(&fleet, tablet));
+    let mut replica = fleet.open_replica(tablet, false, MemoryStore::new());
+    replica.begin_recovery(&state, fleet.now).unwrap();
+    // Without the first entry, no later one becomes visible.
+    let entries = entries.into_iter().filter(|entry| dots[1..].contains(&entry.dot)).collect();
+    replica.ingest(Delivery::Recovered(entries), fleet.now).unwrap();
+    replica.finish_recovery(Some(&state), fleet.now).unwrap();
+    for batch in replica.list_droppable_entries().unwrap() {
+        replica.drop_entries(&batch).unwrap();
+    }
+    replica.release_space().unwrap();
+    let mut kept = Vec::new();
+    replica.store().scan_dots(&dots.into_iter().collect(), &mut |entry| kept.push(entry.dot)).unwrap();
+    assert_eq!(kept, dots[1..3]);
+}
+
+#[test]
+fn a_written_off_entry_is_salvaged_until_its_reissue_is_stored() {
+    let (mut fleet, [author, tablet]) = (Fleet::new(&["X", "X"]), [0, 1]);
+    let dot = fleet.add(author, "X");
+    let entry = copy_entries(&fleet, author).into_iter().find(|entry| entry.dot == dot).unwrap();
+    submit_notice(&mut fleet, tablet, Notice::WriteOff { range: dot.into() });
+    assert!(fleet.replicas[tablet].view().needs_salvaged_entry(entry.as_ref()));
+    apply_deliveries(&mut fleet.replicas[tablet], vec![Delivery::Recovered(vec![entry.clone()])], fleet.now)
+        .unwrap();
+    assert!(!fleet.replicas[tablet].view().needs_salvaged_entry(entry.as_ref()));
+    assert_eq!(fleet.get_count(tablet, 'X'), Some(1));
+}

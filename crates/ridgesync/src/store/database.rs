@@ -5,6 +5,7 @@ use std::io::{Read, Seek};
 use std::path::Path;
 
 pub use ridgesync_core::STORE_FORMAT_VERSION;
+use ridgesync_core::store::StoreError;
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, MAIN_DB, OpenFlags, Row};
 
@@ -43,7 +44,9 @@ pub(super) enum LogIndex {
 pub(super) fn connect_writer(path: &Path, mut file: &File, log_index: LogIndex) -> DiskResult<Connection> {
     let mut header = Vec::new();
     file.rewind()?;
-    file.take(WRITE_VERSION_OFFSET as u64 + 1).read_to_end(&mut header)?;
+    file.take(WRITE_VERSION_OFFSET as u64 + 1)
+        .read_to_end(&mut header)
+        .map_err(|error| DiskError(StoreError::Unreadable(error.to_string())))?;
     // SQLite would open the file read-only, which looks like a lack of permission.
     if let Some(version @ 3..) = header.get(WRITE_VERSION_OFFSET) {
         return Err(DiskError::damaged(format!("the header's write version {version} exceeds 2")));

@@ -14,6 +14,14 @@ const CHECKPOINT_LENGTH: u64 = 6 << 20;
 /// More than SQLite writes at once.
 const PROBE_LENGTH: usize = 64 << 10;
 
+/// The lengths in bytes that determine that of the reserve.
+#[derive(Clone, Copy)]
+pub(super) struct FileLengths {
+    pub database: u64,
+    pub log: u64,
+    pub mirror: u64,
+}
+
 /// A file of allocated, unused blocks.
 pub(super) struct Reserve {
     path: PathBuf,
@@ -27,20 +35,20 @@ impl Reserve {
         Ok(Self { length: file.metadata()?.len(), file, path: path.to_owned() })
     }
 
-    /// Grows to the space that deleting everything from a database of `database_length` bytes takes.
-    pub(super) fn grow(&mut self, database_length: u64, log_length: u64) -> io::Result<()> {
-        self.allocate(compute_length(database_length, log_length))
+    /// Grows to the space that deleting everything from the database takes, or rebuilding it from the mirror.
+    pub(super) fn grow(&mut self, lengths: FileLengths) -> io::Result<()> {
+        self.allocate(compute_length(lengths))
     }
 
     /// Like [`Reserve::grow`], but leaves space for the write-ahead log, so that the next write does not
     /// fail and release the reserve again.
-    pub(super) fn restore(&mut self, database_length: u64, log_length: u64) -> io::Result<()> {
-        let (previous_length, length) = (self.length, compute_length(database_length, log_length));
+    pub(super) fn restore(&mut self, lengths: FileLengths) -> io::Result<()> {
+        let (previous_length, length) = (self.length, compute_length(lengths));
         if fs4::available_space(&self.path)? < length.saturating_sub(previous_length) + CHECKPOINT_LENGTH {
             return Err(io::ErrorKind::StorageFull.into());
         }
         // The available space shows neither a file size limit nor a quota, so both are probed.
-        self.check_size_limit(database_length + CHECKPOINT_LENGTH)?;
+        self.check_size_limit(lengths.database + CHECKPOINT_LENGTH)?;
         self.allocate(length + CHECKPOINT_LENGTH)?;
         self.length = length;
         self.file.set_len(length)
@@ -78,8 +86,8 @@ impl Reserve {
     }
 
     /// Gives up the part that only an open database needs, which keeps stopped directories small.
-    pub(super) fn shrink(&mut self, database_length: u64) -> io::Result<()> {
-        self.length = self.length.min(MIN_LENGTH + database_length / 8);
+    pub(super) fn shrink(&mut self, lengths: FileLengths) -> io::Result<()> {
+        self.length = self.length.min(MIN_LENGTH + compute_rebuild_length(lengths) + lengths.database / 8);
         self.file.set_len(self.length)
     }
 
@@ -89,7 +97,14 @@ impl Reserve {
     }
 }
 
-fn compute_length(database_length: u64, log_length: u64) -> u64 {
-    let length = MIN_LENGTH + database_length.min(CHECKPOINT_LENGTH.max(log_length)) + database_length / 8;
+/// A rebuild stores the mirror's entries before the node starts, and a batch of them is also in the write-ahead log.
+fn compute_rebuild_length(lengths: FileLengths) -> u64 {
+    let entry_length = lengths.mirror.min(lengths.database);
+    entry_length + entry_length.min(CHECKPOINT_LENGTH)
+}
+
+fn compute_length(lengths: FileLengths) -> u64 {
+    let checkpoint_length = lengths.database.min(CHECKPOINT_LENGTH.max(lengths.log));
+    let length = MIN_LENGTH + checkpoint_length.max(compute_rebuild_length(lengths)) + lengths.database / 8;
     length.min(MAX_LENGTH).next_multiple_of(MIN_LENGTH)
 }

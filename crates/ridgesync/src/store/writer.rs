@@ -13,7 +13,7 @@ use super::error::{DiskError, DiskResult, is_commit_recoverable, is_space_error}
 use super::free_pages::deallocate_free_pages;
 use super::mirror::{Mirror, MirrorRecord, find_commit_count, read_mirror};
 use super::recent::RecentEntries;
-use super::reserve::Reserve;
+use super::reserve::{FileLengths, Reserve};
 use super::{
     DATABASE_FILE_NAME, DiskReader, LOG_FILE_NAME, RESERVE_FILE_NAME, STORE_DIRECTORY_NAME, log, pairs,
 };
@@ -343,18 +343,22 @@ impl StoreWriter {
     }
 
     pub(super) fn grow_reserve(&mut self) {
-        if let Ok(database_length) = database::get_database_length(&self.connection) {
+        if let Ok(lengths) = self.get_file_lengths() {
             let allocate = if self.is_full { Reserve::restore } else { Reserve::grow };
-            self.is_full =
-                allocate(&mut self.reserve, database_length, self.checkpointer.log_length).is_err();
+            self.is_full = allocate(&mut self.reserve, lengths).is_err();
         }
+    }
+
+    fn get_file_lengths(&self) -> DiskResult<FileLengths> {
+        let database = database::get_database_length(&self.connection)?;
+        Ok(FileLengths { database, log: self.checkpointer.log_length, mirror: self.mirror.length })
     }
 }
 
 impl Drop for StoreWriter {
     fn drop(&mut self) {
-        if let Ok(database_length) = database::get_database_length(&self.connection) {
-            let _ = self.reserve.shrink(database_length);
+        if let Ok(lengths) = self.get_file_lengths() {
+            let _ = self.reserve.shrink(lengths);
         }
     }
 }

@@ -342,8 +342,9 @@ impl EventLoop {
     fn resume_salvage(&mut self) -> Result<(), StoreError> {
         let (view, directory) = (self.replica().view(), self.lock.path.clone());
         let mut salvage = std::mem::take(&mut self.pending_salvage);
-        let result =
-            salvage.resume(&directory, &view, |delivery| self.ingest(delivery).and_then(|()| self.flush()));
+        let result = salvage.resume(&directory, &view, &self.store().reader(), |delivery| {
+            self.ingest(delivery).and_then(|()| self.flush())
+        });
         self.pending_salvage = salvage;
         result
     }
