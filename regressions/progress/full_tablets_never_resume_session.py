@@ -20,7 +20,7 @@ tablets = first, second = [volume.node for volume in volumes]
 board = first.create_board()
 first.commit_operations(build_supply(board, count=0))
 second.sync_with(first, join=[board])
-for volume, tablet in zip(volumes, tablets):
+for volume, tablet in zip(volumes, tablets, strict=True):
     tablet.commit_operations(build_large_task(board, tablet.name, 100))
     for _ in range(TASK_COUNT):
         tablet.commit_operations(build_draw(board, 1), build_large_task(board, tablet.name, 200_000) | {"op": "set"})
