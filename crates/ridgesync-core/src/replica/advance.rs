@@ -77,7 +77,6 @@ impl<S: Store> Replica<S> {
                 || replica.leave_closed_boards(now)?
                 || replica.expire_backlog(now)?;
             replica.state.counters.clock.compare(now.wall_s);
-            replica.skip_past_stamps(now.wall_s);
             if !has_worked {
                 replica.publish_join_request(now)?;
                 replica.measure_cached_boards();

@@ -180,3 +180,27 @@ fn the_later_edit_of_a_moved_task_wins_after_a_wrong_clock_wrote_another() {
         assert_eq!(read_status(&fleet, ('Y', "first")).unwrap(), "later", "{error_s}");
     }
 }
+
+#[test]
+fn a_write_wins_against_an_omitted_edit_that_it_follows_through_a_later_entry() {
+    let (mover, editor, follower, archive) = (0, 1, 2, 3);
+    let mut fleet = create_fleet(&["XY", "XZ", "YZ", "*"]);
+    let moved = fleet.commit(
+        mover,
+        json!([{"op": "move", "board": fleet.boards[&'X'], "item": "first", "to": fleet.boards[&'Y']}]),
+    );
+    fleet.now.wall_s += 10;
+    run_with_clock_error(&mut fleet, DAY_S, |fleet| {
+        set_field(fleet, editor, ('X', "first"), "status", "stranded")
+    });
+    fleet.run_meeting(editor, archive, false);
+    fleet.run_meeting(follower, archive, false);
+    fleet.copy_entry(moved, mover, follower);
+    let witness = fleet.add(editor, "Z");
+    fleet.copy_entry(witness, editor, follower);
+    assert_eq!(fleet.get_count(follower, 'Z'), Some(1));
+    fleet.now.wall_s += 10;
+    set_field(&mut fleet, follower, ('Y', "first"), "status", "follows");
+    fleet.meet_all();
+    assert_eq!(read_status(&fleet, ('Y', "first")).unwrap(), "follows");
+}
