@@ -9,8 +9,12 @@
 
 ## A register that is restored from an older copy
 
-No fix exists within the promises. `enroll` reads only the fleet directory, and a restored one is byte for byte a directory in which the later
+An independent tester showed that a restore of `devices.json` alone can be handled. The file `next-index` now keeps the indexes unique then, which the
+regression case `restored_register_repeats_index` checks.
+
+For a restore of the whole directory, no fix exists within the promises.
+`enroll` reads only the fleet directory, and a restored one is byte for byte a directory in which the later
 enrollments never happened. So it must behave alike in both, and can avoid the lost indexes only by chance. Random indexes would make a collision
 unlikely but not impossible, and would end the consecutive indexes that `enroll_devices` documents and that cuts are compressed for.
 
-The regression case `restored_register_repeats_index` shows what remains open, as an expected failure.
+The regression case `restored_fleet_directory_repeats_index` shows what remains open, as an expected failure.

@@ -1,5 +1,5 @@
 """Expected: `enroll` gives a unique index (O1).
-Open: a register that is restored from an older copy has no record of the later enrollments.
+0.4.0: a register that is restored from an older copy has no record of the later enrollments.
 """
 
 import json

@@ -72,7 +72,7 @@ pub fn enroll_device(
 pub fn enroll_devices(fleet_directory: &Path, enrollments: &[Enrollment]) -> Result<Vec<DeviceId>> {
     let authority = load_authority(fleet_directory)?;
     let register = Register::open(fleet_directory)?;
-    let next_index = register.records.iter().map(|record| record.device.0 + 1).max().unwrap_or(0);
+    let next_index = register.read_next_index()?;
     let enrollments: Vec<_> = (next_index..).map(DeviceId).zip(enrollments.iter().cloned()).collect();
     issue_identities(&authority, register, &enrollments)?;
     Ok(enrollments.into_iter().map(|(device, _)| device).collect())

@@ -11,6 +11,8 @@ use crate::files::{open_private_file, replace_file};
 use crate::{Error, Result};
 
 const REGISTER_FILE_NAME: &str = "devices.json";
+/// Keeps indexes unique if only the register is restored from an older copy.
+const NEXT_INDEX_FILE_NAME: &str = "next-index";
 
 /// One enrolled device.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +62,21 @@ impl Register {
         Ok(register)
     }
 
+    /// The lowest index above every one that this fleet directory has given.
+    pub(super) fn read_next_index(&self) -> Result<u32> {
+        let path = self.path.with_file_name(NEXT_INDEX_FILE_NAME);
+        let stored_index = match fs::read_to_string(&path) {
+            Ok(text) => text.trim().parse().map_err(|reason| Error::invalid_file(&path, reason))?,
+            Err(cause) if cause.kind() == ErrorKind::NotFound => 0,
+            Err(cause) => return Err(Error::for_path("read", &path)(cause)),
+        };
+        Ok(self.records.iter().map(|record| record.device.0 + 1).fold(stored_index, u32::max))
+    }
+
     pub(super) fn save(&mut self) -> Result<()> {
+        let index_path = self.path.with_file_name(NEXT_INDEX_FILE_NAME);
+        replace_file(&index_path, format!("{}\n", self.read_next_index()?).as_bytes())
+            .map_err(Error::for_path("write", &index_path))?;
         self.records.sort_by_key(|record| record.device);
         let json = serde_json::to_vec_pretty(&self.records).expect("records have only string keys");
         replace_file(&self.path, &json).map_err(Error::for_path("write", &self.path))

@@ -99,8 +99,10 @@ impl Node {
             ..ReplicaConfig::new(info.device, info.is_archive, rand::random())
         };
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
-        let publisher = writer.publisher.clone();
-        let is_revoked = Box::new(move |device| publisher.get_state().view.is_revoked(device));
+        let (publisher, unsaved_revocations) = (writer.publisher.clone(), writer.unsaved_revocations.clone());
+        let is_revoked = Box::new(move |device| {
+            publisher.get_state().view.is_revoked(device) || unsaved_revocations.lock().contains(&device)
+        });
         let endpoint = Endpoint::new(&identity, is_revoked, config.silence_timeout)
             .map_err(|reason| Error::invalid_file(&config.data_directory, reason))?;
         let host = SessionHost::new(writer, clock, identity.trust, &config, &info)

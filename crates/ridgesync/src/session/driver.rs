@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Delivery, Download, PendingWork, Progress, SessionError, Work};
+use ridgesync_core::{Delivery, DeviceId, Download, Notice, PendingWork, Progress, SessionError, Work};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -76,6 +76,19 @@ async fn end_interrupted_response(host: &SessionHost, handle: &SessionHandle) {
         // After a failure the wait times out.
         let _ = host.writer.ingest(deliveries, None).await;
     }
+}
+
+fn list_revoked_devices(deliveries: &[Delivery]) -> Vec<DeviceId> {
+    let notices = deliveries.iter().flat_map(|delivery| match delivery {
+        Delivery::Notices(notices) => &notices[..],
+        _ => &[],
+    });
+    notices
+        .filter_map(|signed| match signed.notice {
+            Notice::Revocation { device } => Some(device),
+            Notice::WriteOff { .. } => None,
+        })
+        .collect()
 }
 
 /// An `Err` holds the failure that ends the session.
@@ -218,7 +231,12 @@ impl<'a> Driver<'a> {
                 && !deliveries.iter().any(|delivery| matches!(delivery, Delivery::Damaged(_)));
             // An upload starts with a cached value, and must go on although the disk is full.
             let is_optional = deliveries.iter().all(|delivery| matches!(delivery, Delivery::Cache(..)));
-            match host.writer.ingest(deliveries, Some(generation)).await {
+            let revoked_devices = list_revoked_devices(&deliveries);
+            let result = host.writer.ingest(deliveries, Some(generation)).await;
+            if result.is_err() {
+                host.writer.unsaved_revocations.lock().extend(revoked_devices);
+            }
+            match result {
                 Err(Error::Store(StoreError::Full)) if !is_optional && can_serve => {
                     is_disk_full.store(true, Ordering::Relaxed);
                     Ok(())
@@ -308,7 +326,8 @@ impl<'a> Driver<'a> {
         };
         self.hub_versions.mark_unchanged();
         let published = self.published_states.borrow_and_update().clone();
-        if published.view.is_revoked(self.handle.peer.device) {
+        let peer = self.handle.peer.device;
+        if published.view.is_revoked(peer) || self.host.writer.unsaved_revocations.lock().contains(&peer) {
             return Err("the peer is revoked".into());
         }
         if published.generation != self.generation {

@@ -3,7 +3,7 @@
 mod event_loop;
 mod request;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 
@@ -26,6 +26,8 @@ pub(crate) struct Writer {
     requests: mpsc::Sender<Request>,
     pub publisher: Arc<Publisher>,
     pub counts: Arc<WriterCounts>,
+    /// The devices whose revocation a session has delivered, but could not store. They are refused until the node stops.
+    pub unsaved_revocations: Arc<Mutex<BTreeSet<DeviceId>>>,
     peer_names: Mutex<BTreeMap<DeviceId, String>>,
     exit: tokio::sync::Mutex<Option<oneshot::Receiver<Result<()>>>>,
 }
@@ -65,7 +67,14 @@ impl Writer {
             .map_err(|cause| Error::Io { action: "start the writer thread".into(), cause })?;
         let (publisher, counts, peer_names) = start_receiver.await.map_err(|_| Error::Panicked)??;
         let peer_names = Mutex::new(peer_names.into_iter().collect());
-        Ok(Self { requests, publisher, counts, peer_names, exit: Some(exit_receiver).into() })
+        Ok(Self {
+            requests,
+            publisher,
+            counts,
+            unsaved_revocations: Arc::default(),
+            peer_names,
+            exit: Some(exit_receiver).into(),
+        })
     }
 
     /// Runs `write` ahead of all background work, and returns its result once it is durable.
