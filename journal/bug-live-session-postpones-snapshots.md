@@ -7,8 +7,9 @@
 **Cause:** A session replaced a blocked snapshot once per interval. Every such request, also for another device, multiplied that
 interval by four, up to 300 s, and restarted it. A trace showed one board at the same old cut throughout, after one early request
 without effect.
+In another trace the gateway itself waited that long, with snapshots that began with a stale tablet's pieces.
 
-**Fix:** An active board's blocked snapshot is replaced in any round in which the peer shows that board at a later cut. The
+**Fix:** A needed board's blocked snapshot is replaced in any round in which the peer shows that board at a later cut. The
 gateway's excess over its budget in the first report is probably K42. The failure of `gateways-archive-loss` with the same seed did
 not recur, on 0.4.0 either. Its symptom is that of bug-cached-boards-block-uploads.md.
 

@@ -221,17 +221,20 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
     request_own_snapshots(situation, boards.difference(&postponed).difference(situation.deferred_boards))
 }
 
-/// The active boards that the peer shows at a later cut than their staged snapshots, unless this round has asked for them.
-/// A rebase needs all replacements at about the same time, so these do not wait for the session's next refresh.
+/// The needed boards that the peer shows at a later cut than their staged snapshots, unless this round has asked for them
+/// or the peer is behind any of those snapshots. Their replacement does not wait for the session's next refresh.
 fn find_outdated_at_peer(situation: &Situation<'_>) -> BoardSet {
     let Situation { inputs: Inputs { state, config, .. }, peer, round, .. } = *situation;
-    let shown =
-        if config.is_peer_archive { state.active.clone() } else { state.active.intersection(&peer.active) };
-    let is_earlier = |cut: &DotSet| {
-        let [staged, offered] = [cut, &peer.visible].map(|cut| cut.intersection(&state.archived));
-        staged != offered && staged.is_subset(&offered)
-    };
-    let groups = state.snapshots.group_by_cut(&shown).filter(|(cut, _)| is_earlier(cut));
+    let (needed, offered) = (state.list_needed_snapshots(), peer.visible.intersection(&state.archived));
+    if !state
+        .snapshots
+        .list_staged_cuts(&needed)
+        .all(|cut| cut.intersection(&state.archived).is_subset(&offered))
+    {
+        return BoardSet::default();
+    }
+    let shown = if config.is_peer_archive { needed } else { needed.intersection(&peer.active) };
+    let groups = state.snapshots.group_by_cut(&shown).filter(|(cut, _)| !offered.is_subset(cut));
     BoardSet::union_all(groups.map(|(_, boards)| boards)).difference(&round.snapshot_boards)
 }
 
