@@ -10,4 +10,4 @@
 
 **Test.** `succession_destroys_twin`.
 
-**Cost.** Without an archive, such a duplicate stays.
+**Cost.** A tablet that knows of an archive shows such a duplicate until they meet.

@@ -8,8 +8,8 @@
 
 **Fix.** Every slot with edits and no location does. Such a supply has no counters until the first `add`. An orphan without a birth is linked to the task with its id if the fleet has only one, and is otherwise created again where it is.
 
-**Left.** If the lost entry was a create of 0.3.0, and exactly one other task of that release has the id, that task gets the edits. Nothing that survives tells the two cases apart.
+**Left.** If a transaction of 0.3.0 is among those written off, it may be the create of a namesake. Such an orphan is then always created again, which duplicates its task if the lost transaction was a move.
 
-**Test.** `write_off_drops_later_edits` and `write_off_strands_edit_of_upgraded_task`.
+**Test.** `write_off_drops_later_edits`, `written_off_create_misdirects_edit` and `write_off_strands_edit_of_upgraded_task`.
 
 **Cost.** Not measured.

@@ -56,8 +56,8 @@ pub(crate) use properties::build_acceptance;
 pub use repair::{build_repair, build_repair_with_limit, collect_slices};
 pub(crate) use repair_time::add_wall_time;
 pub(crate) use reserved_names::is_removable_marker;
-pub(crate) use restoration::find_substituted_copy;
 pub use restoration::{LoggedOperation, Restoration, build_restoration, needs_restoration};
+pub(crate) use restoration::{build_proven_takeover, find_substituted_copy, may_duplicate_successor};
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };

@@ -57,7 +57,7 @@ pub fn needs_restoration(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool
             slot.is_pending()
                 || data.has_merged_items()
                 || data.may_have_substitute()
-                || (data.birth == Birth::Unknown && !build_takeover(boards, board, &data).is_empty())
+                || may_duplicate_successor(boards, board, slot)
         }
         Some(None) => find_overruled_move(boards, board, slot).is_some(),
         None => false,
@@ -106,13 +106,9 @@ pub fn build_restoration(
     let Some(slot) = boards.get(&board).and_then(|state| state.get_slot_by_key(key)) else {
         return Restoration::default();
     };
-    if key.birth == Birth::Unknown {
-        let data = slot.parse();
-        let takeover = build_takeover(boards, board, &data);
-        if !takeover.is_empty() && SharedLog::new(log, data.incarnation).has_one_task_on(board) {
-            let slices = if is_log_complete { collect_slices(&takeover) } else { Vec::new() };
-            return Restoration { slices, is_deferred: !is_log_complete };
-        }
+    let takeover = build_proven_takeover(boards, (board, key), log, is_log_complete);
+    if takeover.is_deferred || !takeover.slices.is_empty() {
+        return takeover;
     }
     if let Some((board, data)) = find_copy(boards, board, key) {
         let mut restoration = restore_values(board, &data, log, is_log_complete);
@@ -139,6 +135,29 @@ pub fn build_restoration(
         }
     }
     restoration
+}
+
+/// Whether a move wins in `slot`, although a task without a birth has got a successor there, on `board`.
+pub(crate) fn may_duplicate_successor(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
+    slot.key().birth == Birth::Unknown && !build_takeover(boards, board, &slot.parse()).is_empty()
+}
+
+/// The part of [`build_restoration`] that gives such a move to the successor, if no other task has reached the slot. It
+/// needs only `board` among `boards`, and the causal past of that board in `log`.
+pub(crate) fn build_proven_takeover(
+    boards: &BoardMap,
+    (board, key): (BoardId, ItemKey<'_>),
+    log: &[LoggedOperation<'_>],
+    is_log_complete: bool,
+) -> Restoration {
+    let slot = boards.get(&board).and_then(|state| state.get_slot_by_key(key));
+    let data = slot.filter(|slot| may_duplicate_successor(boards, board, slot)).map(Slot::parse);
+    match data.filter(|data| SharedLog::new(log, data.incarnation).has_one_task_on(board)) {
+        Some(data) if is_log_complete => {
+            Restoration { slices: collect_slices(&build_takeover(boards, board, &data)), is_deferred: false }
+        }
+        data => Restoration { slices: Vec::new(), is_deferred: data.is_some() },
+    }
 }
 
 /// The slots of the task and the stamp of its winning delete, if that is just above the move to `board`, and the task has

@@ -7,7 +7,7 @@ use crate::causality::Walker;
 use crate::delivery::Download;
 use crate::state::{Event, JoinRequest, KnownCut, LoadedStep, State};
 use crate::store::{Store, StoreError};
-use crate::{BoardSet, Cut, Dot, DotSet, Stamp, Time};
+use crate::{BoardSet, Cut, Dot, DotSet, Time};
 
 /// The most entries that one call walks, so that a local commit does not wait long.
 const WALK_LIMIT: u64 = 8_192;
@@ -189,10 +189,7 @@ impl<S: Store> Replica<S> {
         let request = JoinRequest {
             device: state.device,
             // A request is no write, so a wrong wall clock must not advance the logical clock through it.
-            version: published
-                .map_or(Stamp(0), |(request, _)| request.version)
-                .max(state.counters.clock.latest)
-                .follow_at(now.wall_s),
+            version: state.added.join_request_version.max(state.counters.clock.latest).follow_at(now.wall_s),
             boards,
             hop_count: 0,
             snapshot_boards,

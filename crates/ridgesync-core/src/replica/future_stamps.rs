@@ -52,6 +52,10 @@ impl FutureStamps {
             }
             let mut unknown_count = dots.count_dots();
             store.scan_dots(&dots, &mut |entry| {
+                // The placeholder of a written-off entry has neither its stamp nor its dependencies.
+                if entry.stamp == Stamp::default() {
+                    return;
+                }
                 self.latest = self.latest.max(entry.stamp);
                 if entry.stamp <= self.floor || entry.stamp.seconds() <= wall_s {
                     self.floor = self.floor.max(entry.stamp);

@@ -1,15 +1,17 @@
 //! On an archive, finds the slots that ordinary repairs leave incomplete, and completes them from the other boards or
-//! from the log.
+//! from the log. Until it hears of an archive, a tablet too has the whole causal past of its boards, and uses it to end
+//! the duplicate of a successor.
 
 use std::collections::BTreeMap;
 
 use super::Replica;
 use crate::items::{
-    Birth, BoardMap, ItemKey, LoggedOperation, add_wall_time, build_orphan_repair, build_restoration,
-    find_substituted_copy, is_orphan, needs_restoration, parse_slice, visit_changed_slots,
+    Birth, BoardMap, ItemKey, LoggedOperation, add_wall_time, build_orphan_repair, build_proven_takeover,
+    build_restoration, find_substituted_copy, is_orphan, may_duplicate_successor, needs_restoration,
+    parse_slice, visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
-use crate::{BoardId, Dot, DotSet, Stamp, Time};
+use crate::{BoardId, Dot, DotSet, Stamp, Time, WriterId};
 
 /// One call of [`Replica::restore_slots`] reads this many entries, so that sessions do not wait for a long log.
 const MAX_SCANNED_COUNT: u32 = 1 << 17;
@@ -50,7 +52,8 @@ impl<S: Store> Replica<S> {
     /// On an archive, does one unit of linking orphans and restoring values. Returns whether there may be more at once: a
     /// long search of the log continues only with the next delivery or maintenance.
     pub(super) fn repair_orphans(&mut self, now: Time) -> Result<bool, StoreError> {
-        if !self.state.is_archive || !self.writes_repairs() {
+        if !(self.state.is_archive || self.state.archived.is_empty()) || !self.writes_repairs() {
+            self.restoration = RestorationProgress::default();
             return Ok(false);
         }
         self.examine_reissues()?;
@@ -77,6 +80,12 @@ impl<S: Store> Replica<S> {
         let mut orphans = Vec::new();
         visit_changed_slots(&boards, &earlier, |board, slot| {
             let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
+            if !self.state.is_archive {
+                return self
+                    .restoration
+                    .queued
+                    .extend(may_duplicate_successor(&boards, board, slot).then(get_slot_key));
+            }
             let is_orphan = is_orphan(&boards, (board, slot), has_write_offs);
             let has_birth = || slot.key().birth != Birth::Unknown;
             if (is_orphan && !has_birth()) || needs_restoration(&boards, board, slot) {
@@ -110,6 +119,13 @@ impl<S: Store> Replica<S> {
         let Some(slot) = slot.filter(|slot| is_orphan(boards, (board, slot), has_write_offs)) else {
             return Ok(false);
         };
+        // A writer of release 0.3 has no ordinal. Its lost entry may be the create, so the id alone identifies no task.
+        let may_lack_create = self
+            .state
+            .applied_write_offs
+            .ranges()
+            .any(|range| range.writer.ordinal() < WriterId::FIRST_ORDINAL);
+        let log = if may_lack_create && slot.parse().location().is_none() { &[] } else { log };
         let slices = build_orphan_repair(boards, &self.task_index, (board, slot), log, now.wall_s);
         if !slices.is_empty() {
             let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
@@ -138,6 +154,7 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         let is_log_complete = self.is_log_complete();
+        let build_entry = if self.state.is_archive { build_restoration } else { build_proven_takeover };
         for (id, birth, board) in search.slots {
             let key = ItemKey { id: &id, birth };
             let log: Vec<_> = (search.operations[&id].iter())
@@ -147,8 +164,7 @@ impl<S: Store> Replica<S> {
                 })
                 .collect();
             for _ in 0..MAX_RESTORATION_COUNT {
-                let mut restoration =
-                    build_restoration(&self.state.boards, (board, key), &log, is_log_complete);
+                let mut restoration = build_entry(&self.state.boards, (board, key), &log, is_log_complete);
                 if restoration.slices.is_empty() {
                     self.restoration
                         .deferred
@@ -159,9 +175,9 @@ impl<S: Store> Replica<S> {
                 add_wall_time(&mut restoration.slices, stamp, now.wall_s);
                 self.append_and_repair(stamp, &restoration.slices)?;
             }
-            if is_log_complete {
+            if is_log_complete && self.state.is_archive {
                 self.repair_orphan((board, key), &log, now)?;
-            } else if birth == Birth::Unknown {
+            } else if !is_log_complete && birth == Birth::Unknown {
                 self.restoration.deferred.push((id.clone(), birth, board));
             }
         }

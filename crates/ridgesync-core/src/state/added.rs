@@ -31,6 +31,8 @@ pub(crate) struct AddedState {
     pub has_counted_foreign_bytes: bool,
     /// The devices whose refill requests are not those of an archive.
     pub refilling_tablets: imbl::OrdSet<crate::DeviceId>,
+    /// The version of this device's latest join request. Peers can keep that request after it has expired here.
+    pub join_request_version: crate::Stamp,
 }
 
 impl State {

@@ -304,7 +304,12 @@ impl State {
             BoardsRebuilt => return self.rebuild_boards(store).map(Some),
             ArchiveHopCountLearned(hop_count) => self.lag.archive_hop_count = hop_count,
             NeighborsLearned(boards) => self.neighborhood.insert_boards(&boards),
-            JoinRequested { request, wall_s } => self.neighborhood.insert_request(request, wall_s),
+            JoinRequested { request, wall_s } => {
+                if request.device == self.device {
+                    self.added.join_request_version = request.version;
+                }
+                self.neighborhood.insert_request(request, wall_s);
+            }
             NeighborhoodExpired { wall_s } => self.neighborhood.expire(wall_s),
             Met { peer, is_archive, wall_s } => self.record_meeting(peer, is_archive, wall_s),
         }
