@@ -18,7 +18,7 @@ const ERROR_TEXTS = {
   board_closed: "The board has been closed.",
 };
 
-/** A form ignores taps for this long after it opens, since they belong to a double tap on the button that opened it. */
+/** A form ignores taps for this long after it opens or shows an outcome, since its user has not yet seen either. */
 const DOUBLE_TAP_INTERVAL_MS = 500;
 
 /** A modal form. Its controls are disabled while it waits for the node, so what it shows is what it sent. */
@@ -29,6 +29,8 @@ export class Form {
   #dialog;
   #hasInput = false;
   #isWriteForm = false;
+  /** @type {ReturnType<typeof setTimeout> | undefined} Set while the form ignores input that follows an outcome. */
+  #debounceTimer;
 
   /**
    * Opens the form. It closes when `submit` resolves. If `submit` throws, it keeps its input and shows the error.
@@ -46,6 +48,7 @@ export class Form {
     const form = createElement("form", {}, createElement("h2", {}, title), this.#fieldset, footer);
     form.oninput = () => {
       this.#hasInput = Boolean(submit);
+      this.#endDebounce();
     };
     form.className = "opening";
     setTimeout(() => form.classList.remove("opening"), DOUBLE_TAP_INTERVAL_MS);
@@ -58,6 +61,7 @@ export class Form {
     // A browser lets a page cancel only the first of two close requests, but every Escape key press.
     this.#dialog.onkeydown = (event) => void (event.key === "Escape" && this.#protectInput(event));
     this.#dialog.oncancel = (event) => this.#protectInput(event);
+    this.#dialog.onpointerdown = () => void (this.#debounceTimer && this.#debounceInput());
     document.body.append(this.#dialog);
     this.#dialog.showModal();
   }
@@ -74,6 +78,7 @@ export class Form {
   /** Runs `action` like a submission. If the user has closed the form, an error becomes a notice. @param {(form: Form) => unknown} action */
   async runAction(action) {
     if (this.#fieldset.disabled) return;
+    if (this.#debounceTimer) return this.#debounceInput();
     if (this.#isWriteForm && listUnresolvedWrites().length > 0) return this.waitForEarlierWrites();
     this.#setDisabled(true);
     this.#message.textContent = "";
@@ -138,6 +143,20 @@ export class Form {
   #setDisabled(isDisabled) {
     this.#fieldset.disabled = isDisabled;
     this.#submitButton.disabled = isDisabled;
+    if (!isDisabled) this.#debounceInput();
+  }
+
+  /** Ignores taps and submissions until they pause, since the next submission confirms the message that just appeared. */
+  #debounceInput() {
+    clearTimeout(this.#debounceTimer);
+    this.#dialog.classList.add("debouncing");
+    this.#debounceTimer = setTimeout(() => this.#endDebounce(), DOUBLE_TAP_INTERVAL_MS);
+  }
+
+  #endDebounce() {
+    clearTimeout(this.#debounceTimer);
+    this.#debounceTimer = undefined;
+    this.#dialog.classList.remove("debouncing");
   }
 
   /** @param {Event} closeRequest */

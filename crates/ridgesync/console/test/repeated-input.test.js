@@ -10,7 +10,7 @@ async function openCache(context) {
   const [device] = await startDevices(context, "dispatcher");
   const { cache } = await createIncident(device);
   const readCount = async () => (await device.readItems(cache)).hose.counters.count;
-  return { device, readCount, ...(await openBoard(context, device, "Camp cache")) };
+  return { device, cache, readCount, ...(await openBoard(context, device, "Camp cache")) };
 }
 
 test("the second tap of a double tap does not submit the form that the first opened", async (context) => {
@@ -82,3 +82,90 @@ test("the notice of an earlier write goes when the next write is sent", async (c
   await (await attemptForm(page)).locator("button.primary:disabled").waitFor();
   assert.equal(await page.locator(".notice.success").count(), 0);
 });
+
+/** Stops the timers of `page`, so that only `clock.runFor` passes time. @param {import("playwright-core").Page} page */
+async function pauseClock(page) {
+  await page.locator("dialog button.primary").tap({ trial: true });
+  await page.clock.install();
+  await page.clock.pauseAt(Date.now() + 5000);
+}
+
+/** @type {Record<string, (page: import("playwright-core").Page) => Promise<void>>} None waits for the form to accept it. */
+const SUBMIT_INPUTS = {
+  taps: async (page) => {
+    const box = await page.locator("dialog button.primary").boundingBox();
+    assert.ok(box);
+    await page.touchscreen.tap(box.x + box.width / 2, box.y + box.height / 2);
+  },
+  "Enter presses": (page) => page.locator("dialog button.primary").press("Enter"),
+};
+
+for (const [inputName, sendInput] of Object.entries(SUBMIT_INPUTS)) {
+  /** Waits for `message`, and checks that inputs 200 ms apart leave it. @param {import("playwright-core").Page} page @param {string} message */
+  const assertInputsIgnored = async (page, message) => {
+    const alert = page.getByRole("dialog").getByText(message);
+    await alert.waitFor();
+    for (let inputCount = 1; inputCount <= 4; inputCount += 1) {
+      await page.clock.runFor(200);
+      await sendInput(page);
+      assert.ok(await alert.isVisible(), `input ${inputCount} has confirmed "${message}"`);
+    }
+    await page.clock.runFor(500);
+  };
+  /** @param {import("playwright-core").Page} page */
+  const confirmMessage = async (page) => {
+    await page.clock.resume();
+    await sendInput(page);
+    await page.getByRole("dialog").waitFor({ state: "detached" });
+  };
+
+  test(`repeated ${inputName} in Edit do not overwrite an unseen value`, async (context) => {
+    const { device, cache, page } = await openCache(context);
+    const readTitle = async () => (await device.readItems(cache)).hose.fields.title;
+    await tapButton(page, "Edit");
+    await fillForm(page, { title: "Long hose" });
+    await device.commit({ op: "set", board: cache, item: "hose", fields: { title: "Burst hose" } });
+    await pauseClock(page);
+    await sendInput(page);
+    await assertInputsIgnored(page, "The item changed while you were editing");
+    assert.equal(await readTitle(), "Burst hose");
+    await confirmMessage(page);
+    assert.equal(await readTitle(), "Long hose");
+  });
+
+  test(`repeated ${inputName} in Rename do not overwrite an unseen name`, async (context) => {
+    const { device, cache, page } = await openCache(context);
+    const readName = async () => (await device.request("GET", `/v1/boards?ids=${cache}`)).boards[0].name;
+    await tapButton(page, "Rename or close");
+    await fillForm(page, { Name: "North cache" });
+    await device.request("PATCH", `/v1/boards/${cache}`, { name: "South cache" });
+    await pauseClock(page);
+    await sendInput(page);
+    await assertInputsIgnored(page, "The board changed while you were editing");
+    assert.equal(await readName(), "South cache");
+    await confirmMessage(page);
+    assert.equal(await readName(), "North cache");
+  });
+
+  test(`repeated ${inputName} do not repeat an earlier change whose outcome has just appeared`, async (context) => {
+    const { device, page, readCount } = await openCache(context);
+    const secondPage = await page.context().newPage();
+    await secondPage.goto(page.url());
+    await tapButton(page, "Draw");
+    await tapButton(secondPage, "Draw");
+    await page.locator("dialog button.primary").tap({ trial: true });
+    await pauseClock(secondPage);
+    await page.route("**/v1/transactions*", async (route) => {
+      await route.fetch();
+      device.pause();
+      await route.abort();
+    });
+    await sendInput(page);
+    await secondPage.getByRole("dialog").getByText("An earlier change may have been saved").waitFor();
+    device.resume();
+    await assertInputsIgnored(secondPage, "Earlier change. Saved: draw of 1 Hose.");
+    assert.equal(await readCount(), 9);
+    await confirmMessage(secondPage);
+    assert.equal(await readCount(), 8);
+  });
+}
