@@ -6,7 +6,7 @@
 
 **Cause.** Neither read the archive's `missing_count`.
 
-**Fix.** Both warn. If the archive misses transactions of its own, which only a loss explains, an import refuses to create items on existing boards. The first form of this fix refused for any missing transaction, and so also on a healthy archive between its syncs with another. An item that another device created is still created again, as on any device that has not synced.
+**Fix.** Both warn, and an import refuses to create items on existing boards. See also [the case of a tablet's item](bug-import-overwrites-tablet-item.md).
 
 **Test.** `import_on_refilling_archive`, `import_on_lagging_archive`.
 

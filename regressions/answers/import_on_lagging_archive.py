@@ -1,5 +1,6 @@
-"""Expected: an archive that is only behind another one imports onto an existing board (B6, C15).
-Before the fix: any missing transaction made it refuse the file.
+"""Expected: an archive that is behind another one refuses to import onto an existing board, says what to do, and
+imports once it has synced. It imports a new board at once (C15, C16).
+0.4.0: it creates the item, which a missing transaction may have created and another edited.
 """
 
 from support.case import check_condition
@@ -18,5 +19,13 @@ witness = add_holder(fleet, "witness", first, board)
 witness.send_request("POST", "/v1/compact")
 witness.sync_with(second, metered=True)
 assert second.get_status()["missing_count"] > 0
-result = run_cli(second, "import", "-", stdin="board,item\nNorth,t1\n")
+text = "board,item\nNorth,t1\n"
+result = run_cli(second, "import", "-", stdin=text)
+check_condition(result.returncode != 0 and "Sync this archive" in result.stderr, f"expected a refusal, got {result}")
+check_condition(not second.read_items(board), "the refused import has created an item")
+result = run_cli(second, "import", "-", stdin="board,item\nSouth,t2\n")
+check_condition("Imported 1 item" in result.stdout, f"the import of a new board gave {result}")
+
+second.sync_with(first)
+result = run_cli(second, "import", "-", stdin=text)
 check_condition("t1" in second.read_items(board), f"the import printed {result.stderr!r}")

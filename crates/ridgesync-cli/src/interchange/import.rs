@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
@@ -33,6 +34,9 @@ const REQUEST_CONCURRENCY: usize = 16;
 const TRANSACTION_LENGTH: usize = 64 << 10;
 /// The most columns that the text summary lists.
 const MAX_LISTED_COLUMN_COUNT: usize = 100;
+/// An archive misses transactions for a moment whenever it hears of them before another archive has sent them.
+const MISSING_TIMEOUT: Duration = Duration::from_secs(3);
+const MISSING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -69,20 +73,18 @@ struct Summary {
 }
 
 pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) -> Result<()> {
-    let directory = Directory::load(client)?;
     let describe_failure = || format!("nothing was imported from {}", arguments.file.display());
     let mut file = read_file(&arguments).with_context(describe_failure)?;
+    // The boards are read after this, so that a count of 0 applies to them.
+    let missing_count = wait_for_missing_transactions(client)?;
+    let directory = Directory::load(client)?;
     let targets = match_boards(&mut file.boards, &directory, client).with_context(describe_failure)?;
     file.check_item_ids(arguments.allow_repeated_ids).with_context(describe_failure)?;
 
     warn_about_similar_boards(&mut file, &targets, &directory);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
-    let status = client.get_status()?;
-    // An archive that is only behind another one misses none of its own transactions.
-    let has_lost_transactions =
-        status.replica.missing.iter().any(|range| range.first.writer.device() == status.info.device);
-    if status.replica.missing_count > 0 && !has_lost_transactions {
-        let transactions = format_count(status.replica.missing_count, "transaction");
+    if missing_count > 0 {
+        let transactions = format_count(missing_count, "transaction");
         print_warning(&format!(
             "this archive misses {transactions}, so the import cannot see the items that they create"
         ));
@@ -100,8 +102,7 @@ pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) 
             false
         });
     }
-    check_targets(&file.boards, &targets, &directory, has_lost_transactions)
-        .with_context(describe_failure)?;
+    check_targets(&file.boards, &targets, &directory, missing_count).with_context(describe_failure)?;
     let summary = Summary {
         is_dry_run: arguments.dry_run,
         board_count: targets.len(),
@@ -131,13 +132,25 @@ fn read_file(arguments: &ImportArguments) -> Result<ImportFile> {
     ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)
 }
 
-/// Fails if an item would be created on a closed board, or on a board of an archive that has lost its own transactions.
-/// An earlier import among those may have created the item, and a second create would overwrite its later edits.
+/// Waits up to [`MISSING_TIMEOUT`] for an archive to miss no transaction, and returns how many it still misses.
+fn wait_for_missing_transactions(client: &Client) -> Result<u64> {
+    let deadline = Instant::now() + MISSING_TIMEOUT;
+    loop {
+        let missing_count = client.get_status()?.replica.missing_count;
+        if missing_count == 0 || Instant::now() >= deadline {
+            return Ok(missing_count);
+        }
+        std::thread::sleep(MISSING_POLL_INTERVAL);
+    }
+}
+
+/// Fails if an item would be created on a closed board, or on an existing board of an archive that misses transactions.
+/// One of those may have created the item, and a second create would overwrite its later edits.
 fn check_targets(
     boards: &[FileBoard],
     targets: &[Option<BoardId>],
     directory: &Directory,
-    has_lost_transactions: bool,
+    missing_count: u64,
 ) -> Result<()> {
     for (board, target) in boards.iter().zip(targets) {
         let (Some(id), Some(FileItem { line, .. })) = (*target, board.items.first()) else { continue };
@@ -147,9 +160,11 @@ fn check_targets(
             "line {line}: board {name:?} is closed. Name another board, or run `ridgesync board reopen {id}`"
         );
         ensure!(
-            !has_lost_transactions,
-            "line {line}: board {name:?} may have this item, since this archive misses transactions of its own. Wait \
-             until `ridgesync status` no longer lists them as missing, or import on another device"
+            missing_count == 0,
+            "line {line}: board {name:?} may already have this item in a transaction that this archive misses, and \
+             creating it again would overwrite its edits. Sync this archive with another archive, or with the devices \
+             that `ridgesync status` lists for those transactions, and import again. If no sync brings them, see \
+             `ridgesync write-off`"
         );
     }
     Ok(())
