@@ -9,6 +9,6 @@
 **Fix.** A sender keeps the large pieces that it has lately begun to send, up to 64 MiB. If the receiver's partial frame is one of them, it sends that piece again at its old cut, and the joiner replays the later slices.
 The pieces are in memory, so the frame starts again if the item changed and the sender has restarted or is another device.
 
-**Test.** The case `join_large_item_never_resumes`.
+**Test.** The case `join_large_item_never_resumes`. `large_item_restarts_with_sender` is expected to fail.
 
 **Cost.** That memory, for the items that have changed since. Not measured.

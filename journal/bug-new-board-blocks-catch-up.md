@@ -12,6 +12,6 @@
 **What no fix can do.** Once the name has left the tablet, an archive can have a transaction on both boards, and a peer without the new board's history cannot rule that out. The board is then like any other that the peer must carry.
 The same holds after a restart: a tablet cannot tell it from the restore of a backup that predates the sharing, and would then skip the other devices' writes for good.
 
-**Tests.** `meetings/rebases.rs`, and the cases `own_board_blocks_catch_up` and `new_board_blocks_crew_mate`.
+**Tests.** `meetings/rebases.rs`, and the cases `own_board_blocks_catch_up` and `new_board_blocks_crew_mate`. `new_board_blocks_crew_mate_after_restart` is expected to fail.
 
 **Cost.** Two more round trips in such a meeting.

@@ -7,7 +7,8 @@
 **Cause.** After a step that needs a repair, the whole visible cut waits for the end of a response, which may hold that repair. A push ends no response.
 
 **Fix.** A new entry on an active board that arrives outside such a response also ends the wait.
+An independent model tester of the clients' record then showed that a larger edit and a join still waited: a response that arrived in one read was never reported as ended. Now each is.
 
-**Test.** The case `slow_catch_up_hides_crew_edits`.
+**Tests.** The cases `slow_catch_up_hides_crew_edits`, `slow_catch_up_hides_large_crew_edit` and `slow_catch_up_blocks_crew_join`.
 
 **Cost.** The tablet then writes the repairs that the rest of the download would have brought. Not measured.

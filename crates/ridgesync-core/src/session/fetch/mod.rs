@@ -108,8 +108,16 @@ impl Fetch {
         open.receive_response((stream, response), inputs, peer, channel)?;
         if open.outcome.has_more.is_some() {
             channel.link.end_response();
+            // The steps that wait for any response to end do so also if this one began in the same call.
+            if stream.is_urgent() && open.has_data && !inputs.state.is_archive {
+                channel.deliveries.push(Delivery::Download(inputs.config.peer, Download::Idle));
+            }
             // A join that this peer has served does not wait for the catch-up of another session.
-            if matches!(stream, SNAPSHOTS | GAPS) && open.has_data {
+            let has_heads = matches!(
+                &open.request,
+                Request::CatchUp(CatchUp { purpose: Purpose::Active(active), .. }) if !active.required.is_empty()
+            );
+            if (has_heads || matches!(stream, SNAPSHOTS | GAPS)) && open.has_data {
                 channel.deliveries.push(Delivery::JoinServed);
             }
             self.ended.extend(self.streams.remove_entry(&stream));
