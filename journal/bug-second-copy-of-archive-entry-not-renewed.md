@@ -12,8 +12,8 @@ fetches those that it lacks, also through relays. Entries without a holder are o
 device that is revoked or has not been met for 14 days, of an earlier release, or of an archive that has refilled. An independent
 model tester broke the first version three ways: offers of any size filled uplinks (`progress/assigned_copies_fill_uplink`), a
 holder was recorded before it stored anything (`safety/assigned_holder_never_stores_copy`), and one that never returned stayed
-recorded (`safety/restored_holder_behind_gateway`). An offer on an uplink now has at most 4 KiB, so a longer entry waits for a
-local link or another archive.
+recorded (`safety/restored_holder_behind_gateway`). An offer on an uplink now has at most 4 KiB, except for
+one entry an hour to a gateway (`safety/large_copy_not_renewed_on_uplinks`).
 
 **Test:** `safety/restore_drops_only_copy_of_archive_entry`, and `tests/meetings/refills.rs`.
 

@@ -14,6 +14,9 @@ const RANGES_PER_MESSAGE: usize = 128;
 const UPLINK_OFFER_LIMITS: (usize, usize) = (64, 4 << 10);
 const LOCAL_OFFER_LIMITS: (usize, usize) = (4_096, crate::entry::MAX_ENTRY_LENGTH);
 
+/// An archive offers one longer entry to a gateway at most this often.
+const LONG_OFFER_INTERVAL_S: u64 = 3_600;
+
 #[derive(Default)]
 pub struct CopyAssignments {
     /// The peer's entries that it has not been told of, once they have been listed.
@@ -45,6 +48,9 @@ impl CopyAssignments {
                 self.offered = unassigned.intersection(&peer.visible);
             } else if is_told && peer.is_relaying() {
                 self.offered = limit_offer(&unassigned, channel.link.is_uplink(), inputs)?;
+                if self.offered.is_empty() && peer.is_gateway {
+                    self.offered = take_long_offer(&unassigned, inputs);
+                }
                 send_copies(&self.offered, channel);
             }
             self.unsent = Some(holders.get_dots(config.peer).ranges().filter(|_| is_told).collect());
@@ -66,7 +72,7 @@ fn send_copies(dots: &DotSet, channel: &mut Channel) {
     }
 }
 
-/// The first of the `unassigned` entries that fit in one offer. One that exceeds an uplink's waits for a local link.
+/// The first of the `unassigned` entries that fit in one offer.
 fn limit_offer(unassigned: &DotSet, is_uplink: bool, inputs: &Inputs<'_>) -> Result<DotSet, StoreError> {
     let (max_count, max_length) = if is_uplink { UPLINK_OFFER_LIMITS } else { LOCAL_OFFER_LIMITS };
     let skipped = if is_uplink { inputs.hub.lock_repair_claims().long_copies.clone() } else { DotSet::new() };
@@ -84,4 +90,14 @@ fn limit_offer(unassigned: &DotSet, is_uplink: bool, inputs: &Inputs<'_>) -> Res
         }
     }
     Ok(offered.into_iter().collect())
+}
+
+/// The first of the `unassigned` entries, of any length, if such an offer is due.
+fn take_long_offer(unassigned: &DotSet, inputs: &Inputs<'_>) -> DotSet {
+    let (mut claims, wall_s) = (inputs.hub.lock_repair_claims(), inputs.now.wall_s);
+    if unassigned.is_empty() || claims.last_long_offer_s.abs_diff(wall_s) < LONG_OFFER_INTERVAL_S {
+        return DotSet::new();
+    }
+    claims.last_long_offer_s = wall_s;
+    unassigned.iter().take(1).collect()
 }

@@ -15,6 +15,8 @@ pub struct RepairClaims {
     pub stored_elsewhere: DotSet,
     /// The own entries that are known to be too long to be offered to a new holder on an uplink.
     pub long_copies: DotSet,
+    /// The wall time at which one of those was last offered to a gateway all the same.
+    pub last_long_offer_s: u64,
     /// By session, its share and the time of its response.
     shares: BTreeMap<u64, (DotSet, u64)>,
 }
