@@ -110,3 +110,220 @@ time. The [manual](../README.md#documentation) describes the present. **Supersed
 | [release-0.2](release-0.2.md), [release-0.3](release-0.3.md), [release-0.4](release-0.4.md) | Each release against the previous one |
 | [release-0.3-results](release-0.3-results.md) | Every figure that the manual of 0.3.0 published |
 | [code-review](code-review.md) | A review of the code before 0.3.0 |
+
+## Bugs
+
+One entry per bug of release 0.4.0, or of a fix since: who found it, how it showed, its cause, its fix and its test. Ids such as K1 are those of the review of 0.4.0.
+The README lists the [open ones](../README.md#known-issues), and [contradictions-0.4](contradictions-0.4.md) the contradictions in that release's manual.
+
+| entry | bug |
+|---|---|
+| [expiry-destroys-live-task](bug-expiry-destroys-live-task.md) | K1: an archive's expiry destroyed a live task on every device |
+| [snapshot-drops-items-after-suffix](bug-snapshot-drops-items-after-suffix.md) | K2: A snapshot silently dropped the items after an id with a suffix |
+| [join-loses-dependency](bug-join-loses-dependency.md) | K3: A join lost a dependency, so an effect showed without its cause and a draw counted twice |
+| [recovery-forgets-revocations](bug-recovery-forgets-revocations.md) | K4: a recovery forgot revocations |
+| [roll-back-keeps-task-index](bug-roll-back-keeps-task-index.md) | K5: after one failed read or write, a step was shown without its repair |
+| [edit-before-lost-delete](bug-edit-before-lost-delete.md) | K6: an edit before a delete that lost never reached the task |
+| [create-and-move-merges](bug-create-and-move-merges.md) | K7: a task that was created and moved in one transaction merged with another |
+| [request-id-twice-after-restore](bug-request-id-twice-after-restore.md) | K8: after a restore, a `request_id` applied twice |
+| [sequential-moves-merge-namesakes](bug-sequential-moves-merge-namesakes.md) | K9: three sequential moves destroyed a task of 0.3.0 |
+| [successor-duplicates-task](bug-successor-duplicates-task.md) | K10: a task of 0.3.0 stayed on two boards for good |
+| [retry-acknowledged-without-sync](bug-retry-acknowledged-without-sync.md) | K11: after a kill, a retry was acknowledged without a sync |
+| [rebuild-discards-intact-entries](bug-rebuild-discards-intact-entries.md) | K12: a rebuild discarded intact entries and reported success |
+| [created-board-joining-after-damage](bug-created-board-joining-after-damage.md) | K13: after damage, a board that the device had created was `joining` on every device |
+| [commit-acknowledged-without-mirror](bug-commit-acknowledged-without-mirror.md) | K14: commits were acknowledged without a durable copy in the mirror |
+| [stale-commit-count-hides-log-damage](bug-stale-commit-count-hides-log-damage.md) | K15: a stale `commit-count` hid damage to the write-ahead log |
+| [write-off-erases-fields](bug-write-off-erases-fields.md) | K16: the write-off of a move erased the task's other fields |
+| [two-write-offs-erase-fields](bug-two-write-offs-erase-fields.md) | K17: two write-offs erased the fields of a task that neither touched |
+| [write-off-duplicates-task](bug-write-off-duplicates-task.md) | K18: the write-off of a move left its task on two boards |
+| [write-off-drops-later-edits](bug-write-off-drops-later-edits.md) | K19: a write-off dropped edits that followed it |
+| [join-after-write-off](bug-join-after-write-off.md) | K20: A join after a write-off showed half a transaction |
+| [rebuild-forgets-write-offs](bug-rebuild-forgets-write-offs.md) | K21: a rebuild forgot write-offs |
+| [upgrade-applies-reissue-twice](bug-upgrade-applies-reissue-twice.md) | K22: the upgrade of a killed tablet counted a written-off transaction twice |
+| [own-entries-never-return-whole](bug-own-entries-never-return-whole.md) | K23: a tablet that was restored behind a gateway never got its own entries back whole |
+| [rebuild-unpins-archive-entries](bug-rebuild-unpins-archive-entries.md) | K24: after a rebuild, a tablet evicted the second copy of an archive's entries |
+| [second-copy-of-archive-entry-not-renewed](bug-second-copy-of-archive-entry-not-renewed.md) | K24: after a restore, nothing renewed the second copy of an archive's own entries |
+| [commit-order-after-rebuild](bug-commit-order-after-rebuild.md) | K25: after a rebuild, a commit did not follow the device's earlier ones |
+| [cancelled-request-commits-after-rebuild](bug-cancelled-request-commits-after-rebuild.md) | K26: after a rebuild, a cancelled request committed |
+| [precondition-on-withheld-value](bug-precondition-on-withheld-value.md) | K27: a precondition passed on a withheld, outdated value |
+| [large-repair-dropped](bug-large-repair-dropped.md) | K28: a repair above 8 MiB was dropped |
+| [init-erases-register](bug-init-erases-register.md) | K29: `init` erased the device register, so an index was given twice |
+| [set-before-losing-delete](bug-set-before-losing-delete.md) | K30: a `set` in the transaction of a delete that lost was dropped |
+| [upgraded-tasks-merge-or-lose-moves](bug-upgraded-tasks-merge-or-lose-moves.md) | K31: two tasks of 0.3.0 with one id merged, and an earlier move beat a later |
+| [fast-clock-on-other-item](bug-fast-clock-on-other-item.md) | K32: a fast clock on one item misordered the edits of another |
+| [stale-tablet-behind-relays](bug-stale-tablet-behind-relays.md) | K33: A stale tablet behind relays stayed stale until a timer ended it |
+| [meeting-ends-before-repairs](bug-meeting-ends-before-repairs.md) | K34: A complete meeting with an idle archive left 89 of 170 boards different |
+| [repeated-upload-fills-windows](bug-repeated-upload-fills-windows.md) | K35: an upload that the archive could not use filled every short window |
+| [new-board-blocks-catch-up](bug-new-board-blocks-catch-up.md) | K36: A tablet that had created a board got nothing from a fresher crew mate |
+| [peered-archives-never-refill](bug-peered-archives-never-refill.md) | K37: two peered archives never refilled through relays |
+| [stalled-uplink-never-times-out](bug-stalled-uplink-never-times-out.md) | K38: a live uplink whose peer stopped reading never timed out |
+| [tablet-leaves-reopened-board](bug-tablet-leaves-reopened-board.md) | K39: a tablet left a board that was open again, or that it had joined when closed |
+| [newer-snapshots-block-crew-mate](bug-newer-snapshots-block-crew-mate.md) | K40: Newer snapshots of some boards made a tablet refuse a crew mate's complete set |
+| [refill-request-outlives-archive](bug-refill-request-outlives-archive.md) | K41: a withdrawn archive's refill request filled couriers for good |
+| [history-above-visible-cut-fills-relay](bug-history-above-visible-cut-fills-relay.md) | K42: archived history above the visible cut was never evicted |
+| [left-snapshot-consumed-by-gateway](bug-left-snapshot-consumed-by-gateway.md) | K43: leaving the only board and joining another discarded the board's last snapshot |
+| [visitor-empties-gateway](bug-visitor-empties-gateway.md) | K44: one visitor made a gateway discard all its boards |
+| [join-prevents-rebase](bug-join-prevents-rebase.md) | K45: A stale tablet with an open join was still stale after a complete meeting with an archive |
+| [no-start-on-full-disk](bug-no-start-on-full-disk.md) | K46: a node did not start on a full disk |
+| [full-disk-keeps-relay-data](bug-full-disk-keeps-relay-data.md) | K47: writes got `storage_full` while relay data stayed |
+| [edited-large-item-restarts-join](bug-edited-large-item-restarts-join.md) | K48: A join never ended in short windows if its large item was edited between them |
+| [large-frame-never-resumes](bug-large-frame-never-resumes.md) | K48: a large item or transaction started again in every short window |
+| [partial-frames-displace-each-other](bug-partial-frames-displace-each-other.md) | K49: two peers' partial frames displaced each other |
+| [directory-and-notices-need-one-window](bug-directory-and-notices-need-one-window.md) | K50: the directory and the notices each needed one unbroken window |
+| [overtaken-transfer-restarts-daily](bug-overtaken-transfer-restarts-daily.md) | K51: a state transfer that was overtaken once a day never ended |
+| [rebase-drops-gap-entries](bug-rebase-drops-gap-entries.md) | K52: A stale tablet kept dropping the entries that its snapshots needed |
+| [reused-id-blocks-join](bug-reused-id-blocks-join.md) | K53: An id that was reused for many large items made its board impossible to join, or made the sender panic |
+| [catch-ups-exhaust-memory](bug-catch-ups-exhaust-memory.md) | K54: an archive held each slow catch-up's whole backlog in memory |
+| [database-removed-while-running](bug-database-removed-while-running.md) | K55: a database that was removed under a running node was not rebuilt |
+| [silent-first-address](bug-silent-first-address.md) | K56: a peer's second address was never tried if the first was silent |
+| [boardless-tablet-cannot-join](bug-boardless-tablet-cannot-join.md) | K57: A tablet that had never shown a board could not join from a holder that was one edit behind |
+| [join-overtaken-by-catch-ups](bug-join-overtaken-by-catch-ups.md) | K58: A join through a courier never ends while the joiner's own board is always fresher |
+| [rejoin-blocked-by-created-board](bug-rejoin-blocked-by-created-board.md) | K59: after a rebuild, a board that the tablet had created blocked the join of its crew's board |
+| [standby-ignores-silent-archive](bug-standby-ignores-silent-archive.md) | K60: a standby archive did not take over from a silent one for 155 s |
+| [slow-catch-up-hides-crew-edits](bug-slow-catch-up-hides-crew-edits.md) | K61: One conflict in a slow catch-up hid a crew mate's live edits |
+| [conflict-list-blocks-shutdown](bug-conflict-list-blocks-shutdown.md) | K62: a list of 50,000 conflicts could not be cancelled |
+| [long-paths-block-archive](bug-long-paths-block-archive.md) | K63: a conflict of moves through 1,500 boards blocked the archive |
+| [neighborhood-exceeds-decoder-limit](bug-neighborhood-exceeds-decoder-limit.md) | K64: five of the largest replica sets broke every meeting of a gateway |
+| [large-board-cannot-be-saved](bug-large-board-cannot-be-saved.md) | K65: a board above 1 GB was accepted, but could not be saved |
+| [acceptance-hides-later-conflict](bug-acceptance-hides-later-conflict.md) | K66: a new overdraw was never listed if its count had once been accepted |
+| [import-misreads-decimal-mark](bug-import-misreads-decimal-mark.md) | K67: an import stored the count "2,000" as 2 |
+| [resumed-import-duplicates-supplies](bug-resumed-import-duplicates-supplies.md) | K68: a resumed import duplicated supplies on the wrong boards |
+| [restored-archive-dates-stale-boards](bug-restored-archive-dates-stale-boards.md) | K69: a restored or refilling archive dated stale or empty boards as current |
+| [conflicts-lose-causes](bug-conflicts-lose-causes.md) | K70: an archive omitted most conflicts' causes |
+| [page-skips-items](bug-page-skips-items.md) | K71: pages skipped items after a duplicate id was resolved |
+| [history-claims-completeness](bug-history-claims-completeness.md) | K72: history said `is_complete` while transactions were missing |
+| [history-names-winner-as-loser](bug-history-names-winner-as-loser.md) | K73: history named a conflict's winner as its loser |
+| [history-of-upgraded-task-is-cut](bug-history-of-upgraded-task-is-cut.md) | K74: the history of a task of release 0.3 lost its past |
+| [wrong-last-change](bug-wrong-last-change.md) | K75: `last_change` named the wrong transaction |
+| [join-by-outdated-name](bug-join-by-outdated-name.md) | K76: a sync joined boards by outdated names |
+| [board-names-differ](bug-board-names-differ.md) | K77: devices kept different names of one board |
+| [closed-conflicts-return](bug-closed-conflicts-return.md) | K78, U5: closed or accepted moves were listed again, or stayed on other crews' tablets |
+| [wrong-edits-after-close](bug-wrong-edits-after-close.md) | K79: `edit_after_close` listed every unedited item, or missed a delete |
+| [import-misreads-second-header](bug-import-misreads-second-header.md) | K80: two concatenated exports were imported into the wrong fields |
+| [import-into-closed-board](bug-import-into-closed-board.md) | K81: an import with a closed board wrote part of the file |
+| [import-duplicates-existing-item](bug-import-duplicates-existing-item.md) | K82: an import created an existing item again |
+| [export-with-repeated-id-is-refused](bug-export-with-repeated-id-is-refused.md) | K83: an export with one id on two boards could not be imported |
+| [export-truncates-linked-file](bug-export-truncates-linked-file.md) | K84: a failed export through a symbolic link destroyed the earlier export |
+| [export-omits-board-name](bug-export-omits-board-name.md) | K85: a board that was created during an export had no name in it |
+| [filter-matches-wrong-items](bug-filter-matches-wrong-items.md) | K86: `filter` took different names for equal |
+| [departure-of-earlier-item](bug-departure-of-earlier-item.md) | K87: `departures` named the destination of an earlier item with the id |
+| [create-refused-for-left-board](bug-create-refused-for-left-board.md) | K88: a create was refused because of a board that was left |
+| [oversized-item-refuses-removal](bug-oversized-item-refuses-removal.md) | K89: an oversized item refused the removal of a field |
+| [suffix-outlives-delete](bug-suffix-outlives-delete.md) | K90: within a transaction, a suffix outlived the other item |
+| [failed-sync-joins-board](bug-failed-sync-joins-board.md) | K91: a sync that failed still joined its boards |
+| [no-coalescing-loses-ids](bug-no-coalescing-loses-ids.md) | K92: `--no-coalescing` lost transaction ids beside a crew mate |
+| [tablet-starts-nine-threads](bug-tablet-starts-nine-threads.md) | K93: a tablet without boards started nine threads for sessions |
+| [live-session-postpones-snapshots](bug-live-session-postpones-snapshots.md) | T1: stale tablets stayed stale in live sessions with a current gateway |
+| [campaign-false-failures](bug-campaign-false-failures.md) | T3: Simulated campaigns failed on four seeds in which the engine was right |
+| [expired-history-takes-a-second-round-trip](bug-expired-history-takes-a-second-round-trip.md) | T3: seed 502392 ends before a stale tablet's second round trip |
+| [stalled-reader-holds-cut](bug-stalled-reader-holds-cut.md) | T4: each stalled reader of a cut held 14 MB |
+| [bindings-omit-pending-tasks](bug-bindings-omit-pending-tasks.md) | T5: the bindings' `read` and `find_items` omitted pending tasks |
+| [client-sends-infinity-as-null](bug-client-sends-infinity-as-null.md) | T6: the Rust client sent an infinite number as `null` |
+| [console-edits-other-item](bug-console-edits-other-item.md) | W1: the console edited another item with the same id |
+| [console-deletes-changed-item](bug-console-deletes-changed-item.md) | W2: the console deleted an item that had gained a field or another count |
+| [second-tab-doubles-draw](bug-second-tab-doubles-draw.md) | W3: a second tab did not know of an unresolved write |
+| [double-tap-submits-form](bug-double-tap-submits-form.md) | W4: a double tap or a further Enter committed a draw of 1 |
+| [copy-has-unseen-count](bug-copy-has-unseen-count.md) | W5: the copy of a deleted supply got a count that the form never showed |
+| [console-overdraws-without-asking](bug-console-overdraws-without-asking.md) | W6: the console drew below zero without a confirmation |
+| [added-field-has-wrong-type](bug-added-field-has-wrong-type.md) | W7: a field that was added in the console got the wrong type |
+| [rename-overwrites-unseen-name](bug-rename-overwrites-unseen-name.md) | W8: Rename or close overwrote a name that its user had not seen |
+| [live-uplink-stops-passing-reports](bug-live-uplink-stops-passing-reports.md) | U1: a gateway that stayed connected stopped passing on reports |
+| [holders-lack-the-task](bug-holders-lack-the-task.md) | U2: "Who has it?" listed tablets that do not show the task |
+| [sync-notice-keeps-old-age](bug-sync-notice-keeps-old-age.md) | U3: the notice of a sync said "under a minute ago" for hours |
+| [slow-clock-makes-board-look-fresh](bug-slow-clock-makes-board-look-fresh.md) | U4: a slow clock made a board that was 5 hours old look current |
+| [unshared-board-count](bug-unshared-board-count.md) | U6, U7: `unshared_board_count` was wrong in both directions |
+| [search-matches-generated-ids](bug-search-matches-generated-ids.md) | U8: the console's search matched ids that it never shows |
+| [lost-move-has-no-title](bug-lost-move-has-no-title.md) | U9: a crew whose move lost saw an id instead of the task's title |
+| [archive-cannot-cancel-join](bug-archive-cannot-cancel-join.md) | An archive could not cancel a mistyped join |
+| [archived-mirror-blocks-rebuild](bug-archived-mirror-blocks-rebuild.md) | A damaged tablet with a long mirror did not start on a full disk |
+| [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
+| [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
+| [cached-boards-block-uploads](bug-cached-boards-block-uploads.md) | A relay's cached boards kept out entries that an archive lacked |
+| [catch-up-adds-foreign-dependency](bug-catch-up-adds-foreign-dependency.md) | A catch-up made a tablet's next edit wait for a transaction on a board that it never stored |
+| [checks-miss-data-loss](bug-checks-miss-data-loss.md) | The model test, the simulator and the audit passed a release that loses data |
+| [closed-http-1-0-request-continues](bug-closed-http-1-0-request-continues.md) | Closing an HTTP/1.0 connection did not cancel its request |
+| [conflict-lists-differ](bug-conflict-lists-differ.md) | Open: devices with the same transactions list different lost moves |
+| [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
+| [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
+| [damaged-custody-entry-is-not-fetched](bug-damaged-custody-entry-is-not-fetched.md) | A damaged unarchived entry was not fetched again without relaying |
+| [damaged-entry-fails-meeting-report](bug-damaged-entry-fails-meeting-report.md) | A damaged held-back entry turned a finished meeting into `storage_failed` |
+| [damaged-header-discards-log](bug-damaged-header-discards-log.md) | One wrong byte in the database's first page discarded an archive's log |
+| [damaged-report-hides-holder](bug-damaged-report-hides-holder.md) | A damaged row hid a holder until its boards changed |
+| [damaged-run-blocks-catch-up](bug-damaged-run-blocks-catch-up.md) | A gap in an archive's log stopped every catch-up that crossed it |
+| [damaged-tablet-on-full-disk](bug-damaged-tablet-on-full-disk.md) | A damaged tablet without free space did not start |
+| [deleted-supply-never-expires](bug-deleted-supply-never-expires.md) | A deleted supply's values no longer expired |
+| [destroyed-task-stays-lost](bug-destroyed-task-stays-lost.md) | A task that 0.4.0 had destroyed did not return in a mixed fleet |
+| [double-tap-confirms-overwrite](bug-double-tap-confirms-overwrite.md) | A double tap on Save overwrote a value that its user had not seen |
+| [empty-board-update](bug-empty-board-update.md) | `PATCH /v1/boards/ID` with `{}` committed an empty transaction |
+| [environment-overrides-data-directory](bug-environment-overrides-data-directory.md) | `RIDGESYNC_API` took precedence over `--data-dir` |
+| [export-drops-closed](bug-export-drops-closed.md) | The import of an export gives a closed board as open |
+| [failed-read-empties-mirror](bug-failed-read-empties-mirror.md) | One failed read emptied the mirror during its trim |
+| [failed-read-erases-link-counts](bug-failed-read-erases-link-counts.md) | One failed read erased the day's link counts |
+| [failed-read-omits-holder](bug-failed-read-omits-holder.md) | One failed read left a holder out of the answer |
+| [finite-stream-truncated](bug-finite-stream-truncated.md) | A shutdown ended a finite change stream as if it were complete |
+| [full-disk-drops-custody-after-rebuild](bug-full-disk-drops-custody-after-rebuild.md) | After a rebuild, a full disk deleted the last copy of an entry in custody |
+| [full-tablet-cannot-upload](bug-full-tablet-cannot-upload.md) | The saved edits of a tablet with a full disk did not leave it |
+| [full-tablet-serves-revoked-device](bug-full-tablet-serves-revoked-device.md) | A tablet without free space kept serving a revoked device |
+| [full-tablets-never-resume-session](bug-full-tablets-never-resume-session.md) | A first fix of uploads from a full disk left the session of two full tablets open forever |
+| [gateway-never-compensates](bug-gateway-never-compensates.md) | A restored tablet that had become a gateway never compensated a repeated request |
+| [heads-from-0-4-lose-dependency](bug-heads-from-0-4-lose-dependency.md) | An upgraded tablet took over a dependency loss and wrong stamps from a peer of release 0.4.0 |
+| [history-lists-internal-writes](bug-history-lists-internal-writes.md) | History listed writes that no client had sent |
+| [history-lists-unrelated-item](bug-history-lists-unrelated-item.md) | History merged two items with one id |
+| [history-pages-hide-losses](bug-history-pages-hide-losses.md) | A page of history missed losses to writes outside it |
+| [import-accepts-rounded-identifier](bug-import-accepts-rounded-identifier.md) | An import stored a rounded id without an error |
+| [import-on-refilling-archive](bug-import-on-refilling-archive.md) | An import on a refilling archive overwrote later edits |
+| [import-overwrites-tablet-item](bug-import-overwrites-tablet-item.md) | An import on a restored archive overwrote the edit of an item that a tablet had created |
+| [interrupted-import-duplicates-board](bug-interrupted-import-duplicates-board.md) | An interrupted import created a board twice |
+| [join-leaves-relay-budget-full](bug-join-leaves-relay-budget-full.md) | The entries of a joined board stayed counted as relay data |
+| [join-outwaits-stalled-catch-up](bug-join-outwaits-stalled-catch-up.md) | A join waited up to a minute beyond the timeout of a stalled catch-up |
+| [join-request-advances-clock](bug-join-request-advances-clock.md) | A join under a fast clock misordered later edits |
+| [large-write-fails-small-writes](bug-large-write-fails-small-writes.md) | A write that did not fit on the disk failed the small writes of its group |
+| [leader-over-quota-keeps-claim](bug-leader-over-quota-keeps-claim.md) | A leader over its quota kept its crew from downloading relay data |
+| [literal-suffix-hides-item](bug-literal-suffix-hides-item.md) | An item that was created with the text of a suffixed id hid the suffixed item |
+| [log-uses-up-reserve](bug-log-uses-up-reserve.md) | The write-ahead log took the whole reserve, and every later write was refused |
+| [move-after-repair-destroys-twin](bug-move-after-repair-destroys-twin.md) | A move to a board that a namesake had left in a conflict destroyed that task |
+| [move-before-winning-delete](bug-move-before-winning-delete.md) | A move that led to the winning delete was listed as superseded |
+| [move-revives-substitute](bug-move-revives-substitute.md) | A move brought back the substitutes for reissued values |
+| [neighbors-taken-as-known](bug-neighbors-taken-as-known.md) | After a restart, a tablet did not tell its peers of its neighbors' boards |
+| [new-board-discards-staged-transfer](bug-new-board-discards-staged-transfer.md) | Creating a board discarded a staged state transfer |
+| [one-pause-makes-an-uplink](bug-one-pause-makes-an-uplink.md) | One pause of a neighbor made a local link an uplink |
+| [oversized-entry-blocks-relay](bug-oversized-entry-blocks-relay.md) | A transaction above a relay's budget kept out unrelated edits |
+| [oversized-item-cannot-be-imported](bug-oversized-item-cannot-be-imported.md) | An export with an item above the size limit cannot be imported |
+| [rebuild-discards-intact-boards](bug-rebuild-discards-intact-boards.md) | A rebuild discarded boards that the running node had intact |
+| [rebuild-without-reserve-deletes-custody](bug-rebuild-without-reserve-deletes-custody.md) | A first fix of rebuilds on a full disk deleted the last copies of entries |
+| [reissue-not-pinned](bug-reissue-not-pinned.md) | The reissue of an archive's own transaction had only one copy |
+| [reissues-share-one-id](bug-reissues-share-one-id.md) | Two reissued transactions could get one id |
+| [rejoin-withdraws-unshared-board](bug-rejoin-withdraws-unshared-board.md) | A first fix of joins after a rebuild withdrew a board that the tablet showed |
+| [relative-data-directory](bug-relative-data-directory.md) | An embedded node stopped syncing when its app changed the working directory |
+| [relay-data-blocks-pending-salvage](bug-relay-data-blocks-pending-salvage.md) | Relay data kept the causal past of a tablet's edits in its damaged store |
+| [repeated-if-drops-condition](bug-repeated-if-drops-condition.md) | Of several conditions on one field, the command line sent only the last |
+| [repeated-shutdown-overwrites-link-counts](bug-repeated-shutdown-overwrites-link-counts.md) | Releasing a stopped node overwrote a later run's link counts |
+| [restore-compensates-old-draw](bug-restore-compensates-old-draw.md) | A restore compensated a request that 0.4.0 had doubled long before |
+| [restored-creator-cannot-rejoin](bug-restored-creator-cannot-rejoin.md) | Without an archive, a restored tablet could not join a board that it had created after its backup |
+| [restored-value-beats-edit](bug-restored-value-beats-edit.md) | A restored value beat the edit that had overwritten it |
+| [retry-after-trimmed-return-reverts-edit](bug-retry-after-trimmed-return-reverts-edit.md) | Open: after a restore, a retry can commit again although its transaction has returned |
+| [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lose without a conflict |
+| [second-write-off-doubles-draw](bug-second-write-off-doubles-draw.md) | The reissue of a reissue counted twice |
+| [separation-misdirects-edit](bug-separation-misdirects-edit.md) | A separated task's edit went to the other task |
+| [separation-splits-one-task](bug-separation-splits-one-task.md) | An archive split one task of 0.3.0 in two |
+| [session-limit-exceeded](bug-session-limit-exceeded.md) | Parallel handshakes exceeded the session limit |
+| [since-reads-date-as-seconds](bug-since-reads-date-as-seconds.md) | `--since 20990108` was read as Unix seconds |
+| [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
+| [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
+| [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
+| [successor-duplicate-without-archive](bug-successor-duplicate-without-archive.md) | Without an archive, a task of 0.3.0 still stayed on two boards |
+| [transfer-lists-false-lost-move](bug-transfer-lists-false-lost-move.md) | A state transfer listed a move as lost although the task had only moved on |
+| [transfer-skips-reissue](bug-transfer-skips-reissue.md) | A state transfer across a written-off id made a tablet skip its reissue |
+| [truncated-mirror-reverts-replica-set](bug-truncated-mirror-reverts-replica-set.md) | A first fix of the mirror took its truncation for lost commits |
+| [unverified-rebase-drops-items](bug-unverified-rebase-drops-items.md) | A rebase on a truncated snapshot removed items that the tablet had shown |
+| [upgrade-keeps-damaged-boards](bug-upgrade-keeps-damaged-boards.md) | Boards that release 0.4.0 had damaged would have stayed wrong after an upgrade |
+| [upgrade-never-heals-behind-courier](bug-upgrade-never-heals-behind-courier.md) | A damaged board was never replaced if its tablet met only a courier |
+| [upgrade-reopens-accepted-conflict](bug-upgrade-reopens-accepted-conflict.md) | Open: an overdraw that was accepted under 0.4.0 with a slow clock is listed once more |
+| [upgrade-splits-conflict-lists](bug-upgrade-splits-conflict-lists.md) | After an upgrade, tablets no longer listed a conflict that the archive did |
+| [watch-prints-outdated-name](bug-watch-prints-outdated-name.md) | `watch` printed a board's earlier name |
+| [write-off-deletes-pending-salvage](bug-write-off-deletes-pending-salvage.md) | A write-off deleted a damaged store with the last copy of the written-off entry |
+| [write-off-drops-last-snapshot](bug-write-off-drops-last-snapshot.md) | Without an archive, a write-off could drop the last snapshot of a board |
+| [write-off-drops-only-snapshot](bug-write-off-drops-only-snapshot.md) | A write-off dropped a board's only snapshot |
+| [write-off-duplicates-upgraded-task](bug-write-off-duplicates-upgraded-task.md) | The write-off of a move left a task of 0.3.0 on two boards |
+| [write-off-hides-future-stamp](bug-write-off-hides-future-stamp.md) | An edit lost to a reissued edit that it followed |
+| [write-off-leaves-no-snapshot-source](bug-write-off-leaves-no-snapshot-source.md) | Without an archive, a write-off could leave no source of snapshots |
