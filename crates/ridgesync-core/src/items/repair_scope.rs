@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::reserved_names::{MERGED_FIELD, Target};
 use super::sparse_repair::{ELEMENT_LENGTH, SparseRepair};
 use super::{
-    BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData, ValueRef,
+    Address, BoardMap, Content, Effect, ItemKey, Location, Register, SliceOperation, Slot, SlotData, ValueRef,
 };
 use crate::{BoardId, Stamp};
 
@@ -178,13 +178,19 @@ impl<'a> RepairScope<'a> {
         let mut carried_length = 0;
         for copies in registers.chunk_by(|left, right| left.name == right.name) {
             let latest = copies[0];
-            let mut available =
-                copies.iter().filter(|copy| copy.stamp == latest.stamp && copy.value.is_some());
+            let available = copies.iter().filter(|copy| copy.stamp == latest.stamp && copy.value.is_some());
             let value = available.clone().next().and_then(|copy| copy.value);
             // After a write-off, the winning board can lack a value that is addressed to it.
             let is_delivered = latest.address == address
                 && (latest.value.is_some() || self.get_slot(address.board).is_none());
-            let is_stranded = !is_delivered && available.any(|copy| copy.address.board != address.board);
+            let source =
+                available.map(|copy| copy.address).filter(|source| source.board != address.board).max();
+            let is_stranded = !is_delivered && source.is_some();
+            // A value can have arrived under a written-off key above the winner. Only a higher address removes it there.
+            let address = source.filter(|source| *source > address).map_or(address, |source| Address {
+                stamp: Stamp(source.stamp.0.saturating_add(1)),
+                ..address
+            });
             let is_carried = is_stranded && carried_length < MAX_CARRIED_LENGTH;
             if is_carried {
                 carried_length += measure_register(&Register { value, ..latest });

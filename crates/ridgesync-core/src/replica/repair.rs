@@ -7,7 +7,9 @@ use super::Replica;
 use super::advance::Frontier;
 use crate::delivery::Download;
 use crate::entry::MAX_ENTRY_LENGTH;
-use crate::items::{Slot, add_wall_time, build_repair, collect_slices, slice_item_ids};
+use crate::items::{
+    BoardMap, Slot, SlotData, Tallies, add_wall_time, build_repair, collect_slices, slice_item_ids,
+};
 use crate::state::Event;
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotRange, DotSet, Time};
@@ -117,7 +119,17 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         self.record(Event::RepairsScheduled(names.iter().map(|name| (name.clone(), None)).collect()))?;
-        self.repair_due_slots(&names).map(|()| true)
+        let earlier = self.state.boards.clone();
+        self.repair_due_slots(&names)?;
+        // Repeating a repair that has changed nothing would occupy the writer for good.
+        let deadline_s = Some(now.wall_s.saturating_add(MIN_REPAIR_DELAY_S));
+        let unrepaired =
+            names.into_iter().filter(|name| has_same_due_slots(&earlier, &self.state.boards, name));
+        let delayed: Vec<_> = unrepaired.map(|name| (name, deadline_s)).collect();
+        if !delayed.is_empty() {
+            self.record(Event::RepairsScheduled(delayed))?;
+        }
+        Ok(true)
     }
 
     pub(super) fn writes_repairs(&self) -> bool {
@@ -243,6 +255,19 @@ impl<S: Store> Replica<S> {
         })?;
         Ok(authored)
     }
+}
+
+/// Whether `id` has due slots on `board`, which are equal in `earlier` and `boards` except for their tallies.
+fn has_same_due_slots<'a>(earlier: &'a BoardMap, boards: &'a BoardMap, (board, id): &SlotName) -> bool {
+    let [before, after] = [earlier, boards].map(|boards| {
+        let slots = boards.get(board).into_iter().flat_map(|state| state.slots_with_id(id.as_bytes()));
+        let due = slots.filter(|slot| slot.is_due());
+        Vec::from_iter(
+            due.map(|slot| (SlotData { tallies: Tallies::default(), ..slot.parse() }, slot.tallies())),
+        )
+    });
+    // With equal tallies, the entry has skipped the slot in favor of another with its key.
+    before != after && before.iter().map(|(slot, _)| slot).eq(after.iter().map(|(slot, _)| slot))
 }
 
 /// A meeting with an archive restarts a holder's delay. That archive repairs the same conflicts, so a slot that stays

@@ -163,7 +163,10 @@ impl<'a> ValueChecker<'a> {
             {
                 let (model, is_pending) = (self.build_model(item), pending.contains(&item));
                 let Some(mut reach) = compute_reach(&model, board, observation.at) else { continue };
-                reach.has_expired_delete &= !self.run.scenario.devices[observation.device].archive;
+                let devices = &self.run.scenario.devices;
+                reach.has_expired_delete = reach.has_expired_delete
+                    && !devices[observation.device].archive
+                    && devices.iter().any(|device| device.archive);
                 if model.needs_repair() || model.has_several_births() {
                     counts.push((item, index, copies.len() + usize::from(is_pending)));
                 }
