@@ -6,7 +6,7 @@
 
 **Cause.** Only an identical header was recognized.
 
-**Fix.** A row with the names of the item and board columns is a header. If it differs from the first, the file is refused. In another letter case it is an item, with a warning, since an export of 0.4.0 can have that row.
+**Fix.** A row with the names of the item and board columns is a header. If it differs from the first, the file is refused. That applies in any letter case, except in a file that starts as an export does: an export can have the row `Board,Item`, so there it is an item, with a warning.
 
 **Test.** `import_concatenated_exports`, `clients_work_with_release_0_4`, and `tests/cli/import.rs`.
 

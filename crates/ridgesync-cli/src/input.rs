@@ -12,8 +12,12 @@ use crate::output::shorten_value;
 /// Reads the file at `path`, or standard input if `path` is `-`. A byte order mark overrides `encoding`.
 /// `advice` ends the error for text in another encoding.
 pub fn read_text(path: &Path, encoding: &'static Encoding, advice: &str) -> Result<String> {
-    let bytes = read_bytes(path)?;
-    let (text, encoding, has_errors) = encoding.decode(&bytes);
+    decode_text(&read_bytes(path)?, encoding, advice)
+}
+
+/// Like [`read_text`], for the content `bytes`.
+pub fn decode_text(bytes: &[u8], encoding: &'static Encoding, advice: &str) -> Result<String> {
+    let (text, encoding, has_errors) = encoding.decode(bytes);
     if has_errors {
         let (index, line) =
             text.lines().enumerate().find(|(_, line)| line.contains('\u{fffd}')).unwrap_or_default();
@@ -23,7 +27,7 @@ pub fn read_text(path: &Path, encoding: &'static Encoding, advice: &str) -> Resu
     Ok(text.into_owned())
 }
 
-fn read_bytes(path: &Path) -> Result<Vec<u8>> {
+pub fn read_bytes(path: &Path) -> Result<Vec<u8>> {
     if path != Path::new("-") {
         return fs::read(path).with_context(|| format!("cannot read {}", path.display()));
     }

@@ -23,7 +23,7 @@ use super::csv::CsvOptions;
 use super::existing::find_existing_items;
 use super::import_file::{FileBoard, FileItem, ImportFile};
 use crate::directory::Directory;
-use crate::input::read_text;
+use crate::input::{decode_text, read_bytes};
 use crate::output::{
     Output, create_progress_bar, escape_controls, format_count, print_warning, shorten_value,
 };
@@ -72,9 +72,10 @@ struct Summary {
     warnings: Vec<String>,
 }
 
-pub fn import_file(arguments: ImportArguments, client: &Client, output: Output) -> Result<()> {
+pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Output) -> Result<()> {
+    let file = read_file(&mut arguments);
     let describe_failure = || format!("nothing was imported from {}", arguments.file.display());
-    let mut file = read_file(&arguments).with_context(describe_failure)?;
+    let mut file = file.with_context(describe_failure)?;
     // The boards are read after this, so that a count of 0 applies to them.
     let missing_count = wait_for_missing_transactions(client)?;
     let directory = Directory::load(client)?;
@@ -124,9 +125,12 @@ fn parse_encoding(label: &str) -> Result<&'static Encoding> {
     Encoding::for_label(label.as_bytes()).context("expected a label such as utf-8, utf-16le or windows-1252")
 }
 
-fn read_file(arguments: &ImportArguments) -> Result<ImportFile> {
+fn read_file(arguments: &mut ImportArguments) -> Result<ImportFile> {
     let advice = "Save the file as \"CSV UTF-8\", or name its encoding, as in --encoding windows-1252";
-    let text = read_text(&arguments.file, arguments.encoding, advice)?;
+    let bytes = read_bytes(&arguments.file)?;
+    arguments.csv.may_be_export = bytes.starts_with("\u{feff}board,".as_bytes());
+    let text = decode_text(&bytes, arguments.encoding, advice)?;
+    drop(bytes);
     let format = arguments.format.unwrap_or_else(|| Format::from_path(&arguments.file));
     let progress = create_progress_bar("checking the file", Some(text.len() as u64));
     ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)

@@ -253,6 +253,7 @@ fn bad_row_is_named_and_imports_nothing() {
         (append_row("Checked by Ana,,,,,,,,"), &["line 10", "Checked by Ana", "no item id"]),
         (append_row(",t-300,,,,,,,"), &["line 10", "\"t-300\"", "--board"]),
         (append_row("Camp supplies,hose,,,,,,,1"), &["line 10", "\"hose\"", "line 7"]),
+        (append_row("Board,Item,crew,,,,,,"), &["line 10", "header with other columns"]),
         (append_row("board,item,crew,,,,,,"), &["line 10", "header with other columns"]),
         (append_row("Other,t-300,Cut, then haul,open,,1,true,0001,"), &["line 10", "10 cells", "quotes"]),
         (append_row("Other,t-300,\"Cut,open,,1,true,0001,"), &["line 10", "not closed"]),

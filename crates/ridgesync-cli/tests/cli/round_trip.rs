@@ -35,6 +35,8 @@ const FRAGMENTS: &[&str] = &[
     "FALSE",
     "board",
     "board_id",
+    "board_closed",
+    "Item",
     "item",
     "count",
     ":text",
@@ -85,11 +87,21 @@ fn generate_file() -> impl Strategy<Value = String> {
     })
 }
 
+/// Whether the item on `line` of JSON Lines has the CSV cells `board` and `Item`. An export escapes `item`.
+fn is_header_like_row(line: &str) -> bool {
+    let row: Value = serde_json::from_str(line).unwrap();
+    ["board", "Item"].iter().all(|name| {
+        row["item"] == *name
+            || row["fields"].as_object().is_some_and(|fields| fields.values().any(|value| value == name))
+    })
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { cases: 16, max_shrink_iters: 200, failure_persistence: None, ..Default::default() })]
 
     #[test]
     fn export_then_import_is_exact(content in generate_file()) {
+        let has_header_like_row = content.lines().any(is_header_like_row);
         let fleet = Fleet::new();
         let source = fleet.start_tablet("source");
         source.run(&["import", source.write_file("source.jsonl", content), "--allow-repeated-ids"]);
@@ -100,7 +112,10 @@ proptest! {
             // The second import finds every board and item.
             for _ in 0..2 {
                 let summary = target.run_json(&["import", file, "--allow-repeated-ids"]);
-                prop_assert_eq!(&summary["warnings"], &json!([]));
+                let warnings = summary["warnings"].as_array().unwrap();
+                let expected_count = usize::from(file == "export.csv" && has_header_like_row);
+                prop_assert_eq!(warnings.len(), expected_count, "{:?}", warnings);
+                prop_assert!(warnings.iter().all(|warning| warning.to_string().contains("looks like a header")));
                 prop_assert_eq!(json!(target.export_rows()).to_string(), json!(expected).to_string());
             }
         }

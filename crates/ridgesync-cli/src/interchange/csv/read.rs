@@ -43,6 +43,9 @@ pub struct CsvOptions {
     /// The order of day and month, for a file whose dates do not show it
     #[arg(long, value_name = "ORDER")]
     date_order: Option<DateOrder>,
+    /// Whether the file starts as every export does, with a byte order mark and the column `board`.
+    #[arg(skip)]
+    pub may_be_export: bool,
 }
 
 struct Table<'a> {
@@ -73,6 +76,8 @@ pub fn read_csv(
     }
     check_columns(&table.columns, options).with_context(|| format!("line {}", table.header.line))?;
 
+    // An export does not escape the id `Item`, so such a row of one is an item.
+    let are_names_equal = if options.may_be_export { str::eq } else { str::eq_ignore_ascii_case };
     let (mut min_cell_count, mut totals, mut total_lines) = (usize::MAX, Totals::default(), HashSet::new());
     for record in table.records.clone() {
         let record = record?;
@@ -80,9 +85,9 @@ pub fn read_csv(
             continue;
         }
         ensure!(
-            !table.is_other_header(&record, str::eq),
-            "line {}: {:?} is a header with other columns than that on line {}. Import each table from its own file, \
-             or put an apostrophe before the id if this is an item",
+            !table.is_other_header(&record, are_names_equal),
+            "line {}: {:?} is a header with other columns than that on line {}. Import each table from its own file. \
+             If this is an item, put an apostrophe before the id `item`, or import it from JSON Lines",
             record.line,
             table.format_record(&record),
             table.header.line,
