@@ -243,6 +243,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [checks-miss-data-loss](bug-checks-miss-data-loss.md) | The model test, the simulator and the audit passed a release that loses data |
 | [closed-http-1-0-request-continues](bug-closed-http-1-0-request-continues.md) | Closing an HTTP/1.0 connection did not cancel its request |
 | [conflict-lists-differ](bug-conflict-lists-differ.md) | Open: devices with the same transactions list different lost moves |
+| [console-removes-untouched-field](bug-console-removes-untouched-field.md) | Edit removed a field that had become a boolean meanwhile |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
 | [damaged-custody-entry-is-not-fetched](bug-damaged-custody-entry-is-not-fetched.md) | A damaged unarchived entry was not fetched again without relaying |
@@ -300,6 +301,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [repeated-shutdown-overwrites-link-counts](bug-repeated-shutdown-overwrites-link-counts.md) | Releasing a stopped node overwrote a later run's link counts |
 | [restore-compensates-old-draw](bug-restore-compensates-old-draw.md) | A restore compensated a request that 0.4.0 had doubled long before |
 | [restored-creator-cannot-rejoin](bug-restored-creator-cannot-rejoin.md) | Without an archive, a restored tablet could not join a board that it had created after its backup |
+| [restored-tablet-behind-0-4-gateway](bug-restored-tablet-behind-0-4-gateway.md) | Open: a restored tablet does not regain its own entries through a gateway of 0.4.0 |
 | [restored-value-beats-edit](bug-restored-value-beats-edit.md) | A restored value beat the edit that had overwritten it |
 | [retry-after-trimmed-return-reverts-edit](bug-retry-after-trimmed-return-reverts-edit.md) | Open: after a restore, a retry can commit again although its transaction has returned |
 | [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lose without a conflict |
@@ -327,3 +329,4 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-off-duplicates-upgraded-task](bug-write-off-duplicates-upgraded-task.md) | The write-off of a move left a task of 0.3.0 on two boards |
 | [write-off-hides-future-stamp](bug-write-off-hides-future-stamp.md) | An edit lost to a reissued edit that it followed |
 | [write-off-leaves-no-snapshot-source](bug-write-off-leaves-no-snapshot-source.md) | Without an archive, a write-off could leave no source of snapshots |
+| [write-off-starts-endless-repairs](bug-write-off-starts-endless-repairs.md) | After a second write-off, an archive repaired one task without end |

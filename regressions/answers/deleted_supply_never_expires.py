@@ -1,5 +1,5 @@
 """Expected: `compact` expires the values of every item that was deleted more than the retention period ago, so a
-newcomer does not download them (I21). The candidate: the values of deleted supplies stay in the board for good.
+newcomer does not download them (I21). An earlier fix: the values of deleted supplies stay in the board for good.
 """
 
 from support.case import IS_CONTROL, check_condition

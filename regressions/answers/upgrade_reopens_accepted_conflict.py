@@ -1,5 +1,6 @@
 """Expected: a conflict that was accepted under release 0.4.0 stays closed after the upgrade, unless its item changes
-(I27, O12). 8fcb4c8: if the accepting device's clock was behind the draw's stamp, every device lists the overdraw again.
+(I27, O12). An earlier fix: if the accepting device's clock was behind the draw's stamp, every device lists the overdraw
+again.
 """
 
 from support.api import accept_conflicts

@@ -1,6 +1,6 @@
 """Expected: devices that store the same boards and have the same transactions list the same conflicts (B5, I8, I26,
-O12). 8fcb4c8: a task is moved and then deleted by one tablet, and concurrently deleted by another. Under 0.4.0 all
-devices list the lost move. After the upgrade only the archive does, also after further meetings.
+O12). An earlier fix: a task is moved and then deleted by one tablet, and concurrently deleted by another. Under 0.4.0
+all devices list the lost move. After the upgrade only the archive does, also after further meetings.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,6 +1,6 @@
 """Expected: a damaged tablet that has never used its reserve starts on a full disk, if it has nothing that an archive
-lacks (S11, S17, B6). a91d2a1: the rebuild must first copy every entry of the mirror, archived ones included, and those
-exceed the reserve.
+lacks (S11, S17, B6). An earlier fix: the rebuild must first copy every entry of the mirror, archived ones included, and
+those exceed the reserve.
 """
 
 import contextlib

@@ -1,7 +1,7 @@
 """Expected: on an uplink a tablet downloads no archived history of other boards ahead of its neighbors' boards, so it
-carries a neighbor's edit in short windows (R13, R2, R16, B2).
-Candidate: an upgraded archive assigns 64 of its old entries, of any size, to the tablet in every session. The tablet
-asks for them on an urgent stream, so they fill every window, and the neighbor gets nothing.
+carries a neighbor's edit in short windows (R13, R2, R16, B2). An earlier fix: an upgraded archive assigns 64 of its old
+entries, of any size, to the tablet in every session. The tablet asks for them on an urgent stream, so they fill every
+window, and the neighbor gets nothing.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: a lasting bad sector in one file of the store is damage, from which a node recovers without an operator
-(S10, S11, S13, B6). a91d2a1: a bad sector in the header of `store.db` fails every start.
+(S10, S11, S13, B6). An earlier fix: a bad sector in the header of `store.db` fails every start.
 """
 
 from support.bad_sectors import read_count_with_bad_sector

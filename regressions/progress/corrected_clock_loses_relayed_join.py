@@ -1,5 +1,5 @@
 """Expected: a join completes through one round trip over two relays, with any clock (R10, G7).
-The candidate: after a fast clock is corrected, a new request has a lower version than the closed earlier one. A tablet
+An earlier fix: after a fast clock is corrected, a new request has a lower version than the closed earlier one. A tablet
 that knows the closed request ignores the new one, and replaces it on the relay that brought it.
 """
 

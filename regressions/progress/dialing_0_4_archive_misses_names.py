@@ -1,6 +1,6 @@
-"""Expected: an archive of release 0.4.0 learns every board name from a tablet that it dials (R26, B2).
-Candidate: the tablet offers the same first 256 ranges of its directory in each meeting, and the rest arrives after the
-archive has chosen its requests. The archive never gets the other names.
+"""Expected: an archive of release 0.4.0 learns every board name from a tablet that it dials (R26, B2). An earlier fix:
+the tablet offers the same first 256 ranges of its directory in each meeting, and the rest arrives after the archive has
+chosen its requests. The archive never gets the other names.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,6 +1,6 @@
-"""Expected: two connected tablets exchange their saved edits once their full disks have space again (B2, S17, S19).
-a91d2a1: after a failed ingest each side only serves, and waits for the `Synced` that the other never sends. The live
-session stays open and discards all that it receives, also after space is freed.
+"""Expected: two connected tablets exchange their saved edits once their full disks have space again (B2, S17, S19). An
+earlier fix: after a failed ingest each side only serves, and waits for the `Synced` that the other never sends. The
+live session stays open and discards all that it receives, also after space is freed.
 """
 
 import signal

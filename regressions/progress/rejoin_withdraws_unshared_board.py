@@ -1,6 +1,6 @@
 """Expected: a board that a rebuilt tablet shows, with saved edits that no other device has, stays readable and
-writable, or at the latest returns in a meeting with a holder (B6, G5, L22). a91d2a1: a meeting with a holder of another
-board makes it `joining`, and meetings with its only other holder do not end that.
+writable, or at the latest returns in a meeting with a holder (B6, G5, L22). An earlier fix: a meeting with a holder of
+another board makes it `joining`, and meetings with its only other holder do not end that.
 """
 
 import signal

@@ -1,6 +1,6 @@
 """Expected: the saved edits of a tablet that was rebuilt on a full disk reach the archive, since relay data yields to
-them (B2, S12, S16). a91d2a1: the damaged store is copied only once all its unarchived entries fit, relay data included.
-So the one small entry that the tablet's draw follows stays there, and complete meetings deliver neither draw.
+them (B2, S12, S16). An earlier fix: the damaged store is copied only once all its unarchived entries fit, relay data
+included. So the one small entry that the tablet's draw follows stays there, and complete meetings deliver neither draw.
 """
 
 import contextlib

@@ -1,7 +1,7 @@
 """Expected: adding a second archive, which fills from the first, makes no tablet download other boards' history on an
-uplink ahead of its neighbors' boards (R13, R16, R20, B2).
-Candidate: the new archive asks one visitor for the whole history. The request spreads, and every tablet that has it
-downloads that history from the first archive in all windows, although the second archive has long been complete.
+uplink ahead of its neighbors' boards (R13, R16, R20, B2). An earlier fix: the new archive asks one visitor for the
+whole history. The request spreads, and every tablet that has it downloads that history from the first archive in all
+windows, although the second archive has long been complete.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
-"""Expected: an archive that loses its disk refills through a relay, also one of release 0.4.0 (G12, R26).
-Candidate: restored tablets now publish refill requests. A relay of 0.4.0 keeps 16 requests for good, even closed ones,
-and then refuses the archive's.
+"""Expected: an archive that loses its disk refills through a relay, also one of release 0.4.0 (G12, R26). An earlier
+fix: restored tablets now publish refill requests. A relay of 0.4.0 keeps 16 requests for good, even closed ones, and
+then refuses the archive's.
 """
 
 from support.api import find_active_count

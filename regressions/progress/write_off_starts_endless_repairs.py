@@ -1,5 +1,5 @@
 """Expected: after a write-off an archive completes its meetings, and reissues count once (O8, O10).
-The candidate: the archive repairs one task without end. The meeting never ends, also after a restart.
+An earlier fix: the archive repairs one task without end. The meeting never ends, also after a restart.
 """
 
 from support.case import IS_CONTROL, check_condition

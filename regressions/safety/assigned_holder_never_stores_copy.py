@@ -1,7 +1,7 @@
 """Expected: after the holder of an archive's entry is revoked, weeks of complete meetings give the entry a second copy,
-so the loss of the archive's disk blocks nobody (G10, G11, G12).
-Candidate: the archive records the first tablet whose inventory arrives as the holder, before that has stored anything.
-If that meeting is cut and the tablet then syncs through a gateway, no device ever keeps the entry.
+so the loss of the archive's disk blocks nobody (G10, G11, G12). An earlier fix: the archive records the first tablet
+whose inventory arrives as the holder, before that has stored anything. If that meeting is cut and the tablet then syncs
+through a gateway, no device ever keeps the entry.
 """
 
 import contextlib

@@ -1,5 +1,5 @@
-"""Expected: a write that is repeated with its `request_id` after a restore counts once after all meetings (A5, O4).
-3339372: a tablet that has left its last board becomes a gateway when it meets a crew mate, and a gateway writes no
+"""Expected: a write that is repeated with its `request_id` after a restore counts once after all meetings (A5, O4). An
+earlier fix: a tablet that has left its last board becomes a gateway when it meets a crew mate, and a gateway writes no
 compensation. The draw of 3 counts twice on every device, although its author holds both entries.
 """
 

@@ -1,6 +1,6 @@
 """Expected: once its archive is upgraded, a task that an expiry of 0.4.0 has destroyed is back, also if a tablet was
 upgraded before the archive (B1, G5, I8).
-The candidate: it stays deleted on every device.
+An earlier fix: it stays deleted on every device.
 """
 
 import os

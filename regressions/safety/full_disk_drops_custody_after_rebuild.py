@@ -1,6 +1,6 @@
 """Expected: a rebuilt tablet keeps the unarchived causal past of its saved edits, also on a full disk (G11, S12, S18).
-a91d2a1: after a rebuild that past counts as relay data until the board is joined again, so a full disk drops its last
-copy.
+An earlier fix: after a rebuild that past counts as relay data until the board is joined again, so a full disk drops its
+last copy.
 """
 
 import signal

@@ -1,5 +1,5 @@
 """Expected: a tablet that has received a revocation refuses that device, also if its disk is full (O5).
-Candidate: the tablet cannot store the notice, and sends its edits to the revoked device.
+An earlier fix: the tablet cannot store the notice, and sends its edits to the revoked device.
 """
 
 import contextlib

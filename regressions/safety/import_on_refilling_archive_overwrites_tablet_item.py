@@ -1,5 +1,5 @@
 """Expected: an import on an archive that misses transactions overwrites no later edit of an existing item (C16).
-0.4.0 and the candidate: if a tablet created the item, a restored archive creates it again, which overwrites the edit.
+0.4.0 and an earlier fix: if a tablet created the item, a restored archive creates it again, which overwrites the edit.
 """
 
 from support.case import IS_CONTROL, check_condition

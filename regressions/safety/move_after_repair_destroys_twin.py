@@ -1,6 +1,5 @@
-"""Expected: a task of 0.3.0 that moves to a board which its namesake has left destroys no task (B1, G5, I5). The
-candidate: if the namesake's move needed a repair, and the mover does not store its destination, the namesake
-disappears.
+"""Expected: a task of 0.3.0 that moves to a board which its namesake has left destroys no task (B1, G5, I5). An earlier
+fix: if the namesake's move needed a repair, and the mover does not store its destination, the namesake disappears.
 """
 
 from support.case import IS_CONTROL, check_condition

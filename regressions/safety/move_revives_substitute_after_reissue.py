@@ -1,5 +1,5 @@
 """Expected: once a written-off transaction is reissued, the fields that it set stay, also if a tablet that has not
-heard of the reissue moves the task (B1, G5, I9, O10). The candidate: the move carries the archive's substitutes, which
+heard of the reissue moves the task (B1, G5, I9, O10). An earlier fix: the move carries the archive's substitutes, which
 have the stamps of the reissued values, and they win.
 """
 

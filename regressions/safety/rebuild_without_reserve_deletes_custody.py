@@ -1,6 +1,6 @@
-"""Expected: a rebuild on a full disk loses no intact entry, at the latest once space is added (S12, S18).
-3339372: if the reserve is used up, a tablet deletes the damaged store, and exits because the new one does not fit.
-The last copies of other devices' entries are lost, and its own acknowledged draw, which follows them, is never shown.
+"""Expected: a rebuild on a full disk loses no intact entry, at the latest once space is added (S12, S18). An earlier
+fix: if the reserve is used up, a tablet deletes the damaged store, and exits because the new one does not fit. The last
+copies of other devices' entries are lost, and its own acknowledged draw, which follows them, is never shown.
 """
 
 import contextlib

@@ -1,5 +1,5 @@
 """Expected: a request that 0.4.0 has counted twice counts once after the upgrade, and a later restore changes no count
-(A5, O3, O12). 8fcb4c8: the upgrade left both entries alone, and a restore that returned them to their author
+(A5, O3, O12). An earlier fix: the upgrade left both entries alone, and a restore that returned them to their author
 compensated one.
 """
 

@@ -1,6 +1,6 @@
 """Expected: weeks after a tablet was restored and has caught up, the loss of the archive's disk loses and blocks
-nothing (G10, G11, G12). Candidate: only a direct session tells a holder of its copies. A restored holder that syncs
-through a gateway never learns of them, and the archive still counts on it.
+nothing (G10, G11, G12). An earlier fix: only a direct session tells a holder of its copies. A restored holder that
+syncs through a gateway never learns of them, and the archive still counts on it.
 """
 
 from support.api import find_active_count

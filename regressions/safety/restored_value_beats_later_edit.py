@@ -1,6 +1,6 @@
 """Expected: an edit beats the value that it overwrote, also if that value's transaction is written off and reissued
 (B1, G7, O10, O11).
-The candidate: the archive restores the reissued value with its stamp plus 1, which beats the edit with that stamp.
+An earlier fix: the archive restores the reissued value with its stamp plus 1, which beats the edit with that stamp.
 """
 
 import time

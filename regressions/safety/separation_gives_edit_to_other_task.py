@@ -1,5 +1,5 @@
 """Expected: when two tasks of 0.3.0 with one id are moved to one board, each keeps the edit that was concurrent with
-its move (B1, I9, I15). The candidate: the archive separates them, but all edits go to the task that keeps the id.
+its move (B1, I9, I15). An earlier fix: the archive separates them, but all edits go to the task that keeps the id.
 """
 
 from support.case import IS_CONTROL, check_condition

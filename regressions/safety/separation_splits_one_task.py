@@ -1,5 +1,5 @@
 """Expected: concurrent creates of one id on one board give one task, also if they are from 0.3.0 and two tablets then
-move it to the same board (I11, I12). The candidate: the archive takes the two moves for two tasks, adds a second one,
+move it to the same board (I11, I12). An earlier fix: the archive takes the two moves for two tasks, adds a second one,
 and removes a field from the first.
 """
 

@@ -1,5 +1,5 @@
 """Expected: sequential moves and an upgrade destroy no task of 0.3.0, also if several have one id (B1, G5, I5).
-The candidate: a tablet takes the arrival of a second task for a concurrent move of the first. It merges the two, so
+An earlier fix: a tablet takes the arrival of a second task for a concurrent move of the first. It merges the two, so
 the first disappears from its board on every device.
 """
 

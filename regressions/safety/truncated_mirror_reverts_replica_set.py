@@ -1,6 +1,6 @@
-"""Expected: damage to the mirror alone changes nothing, also after an earlier rebuild (A4, S12).
-3339372: the truncated mirror ends with a commit count of the replaced database, so the start takes the intact database
-for damaged, and applies the mirror's outdated memberships. The tablet leaves a board that it has joined.
+"""Expected: damage to the mirror alone changes nothing, also after an earlier rebuild (A4, S12). An earlier fix: the
+truncated mirror ends with a commit count of the replaced database, so the start takes the intact database for damaged,
+and applies the mirror's outdated memberships. The tablet leaves a board that it has joined.
 """
 
 import os

@@ -1,5 +1,5 @@
 """Expected: after concurrent moves, a task of 0.3.0 is on one board, also without an archive (I8, I12, G14).
-0.4.0 and the candidate: only an archive overrules the old task that has returned, so every tablet shows two for good.
+0.4.0 and an earlier fix: only an archive overrules the old task that has returned, so every tablet shows two for good.
 """
 
 import signal

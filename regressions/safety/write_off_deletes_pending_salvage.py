@@ -1,6 +1,6 @@
 """Expected: an intact whole copy of a written-off transaction is issued again, also if a rebuild on a full disk has
 postponed its salvage (O10, S12, S18).
-a91d2a1: the write-off makes the entry count as archived, so the damaged store is deleted with the last copy.
+An earlier fix: the write-off makes the entry count as archived, so the damaged store is deleted with the last copy.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 """Expected: the write-off of a move that another move follows leaves the task on one board, also if it is from 0.3.0
 (I12, O11).
-The candidate: it stays on its first board and on its last.
+An earlier fix: it stays on its first board and on its last.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
-"""Expected: a write wins against a write that it follows, also if that is written off and reissued (G7, O10).
-The candidate: the placeholder of a trimmed entry counts as a whole entry without stamps. A later edit of the moved task
+"""Expected: a write wins against a write that it follows, also if that is written off and reissued (G7, O10). An
+earlier fix: the placeholder of a trimmed entry counts as a whole entry without stamps. A later edit of the moved task
 takes its wall time, and loses to the reissue of the earlier edit from a fast clock.
 """
 

@@ -139,7 +139,7 @@ fn a_restored_board_stays_active_while_a_join_waits() {
             fleet.add(tablet, "Y");
         }
         (0..2).for_each(|_| _ = fleet.run_meeting(tablet, holder, true));
-        assert_eq!(fleet.get_count(tablet, 'Y'), Some(is_written.into()));
+        assert_eq!(['X', 'Y'].map(|board| fleet.get_count(tablet, board)), [None, Some(is_written.into())]);
         fleet.meet_all();
         assert_eq!(
             ['X', 'Y'].map(|board| fleet.get_count(tablet, board)),

@@ -59,10 +59,10 @@ class FieldEditor {
   /** Displays `value`. If the user has typed another, it is displayed beside that. @param {Value | null} value */
   showStoredValue(value) {
     if (value === this.seenValue) return;
+    const typedText = this.isChanged() ? this.#editor.input.value : null;
     // The editor of a boolean cannot hold what the user has typed.
-    if (value !== null && !(typeof value === "boolean" && this.isChanged())) this.setType(value);
+    if (value !== null && !(typeof value === "boolean" && typedText !== null)) this.setType(value);
     const { input } = this.#editor;
-    const typedText = this.isChanged() ? input.value : null;
     input.value = String(value ?? "");
     [this.seenValue, this.#seenText] = [value, input.value];
     if (typedText === null) return;

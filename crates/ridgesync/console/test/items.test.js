@@ -90,6 +90,20 @@ test("a move and draw is one transaction, which a peer's console shows live", as
   peer.assertClean();
 });
 
+test("Edit keeps an untouched field that becomes a boolean meanwhile", async (context) => {
+  const [device] = await startDevices(context, "dispatcher");
+  const { tasks } = await createIncident(device);
+  const { page, assertClean } = await openBoard(context, device, "Division A");
+  await tapButton(findRow(page, "Ridge Road"), "Edit");
+  await page.getByRole("dialog").getByLabel("priority").waitFor();
+  await device.commit({ op: "set", board: tasks, item: "line", fields: { status: "held", priority: true } });
+  const dialog = await attemptForm(page, { status: "done" });
+  await dialog.getByText("Changed while you were editing, to: held").waitFor();
+  await submitForm(page, { status: "closed" });
+  assert.equal((await device.readItems(tasks)).line.fields.priority, true);
+  assertClean();
+});
+
 test("Edit shows a concurrent change of the same field, and overwrites it only when saved again", async (context) => {
   const [device] = await startDevices(context, "dispatcher");
   const { tasks } = await createIncident(device);
