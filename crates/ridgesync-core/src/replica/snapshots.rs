@@ -103,10 +103,14 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         let cuts = state.snapshots.list_staged_cuts(&state.joining).map(|cut| cut.meet(&state.visible));
+        // A rebuilt archive serves snapshots without heads until it is refilled. They would show full boards as empty.
+        let has_entries = |(board, _): &(BoardId, bool)| {
+            state.snapshots.list_complete(*board).flatten().all(|piece| !piece.heads.is_empty())
+        };
         let choice = cuts
             .filter(|cut| state.visible.difference(cut).is_subset(&state.archived))
             .map(|cut| (state.choose_snapshots(&state.joining, &cut), cut))
-            .find(|(boards, _)| !boards.is_empty());
+            .find(|(boards, _)| boards.iter().any(has_entries));
         let Some((boards, cut)) = choice else { return Ok(false) };
         self.record(Event::VisibleCutLowered(cut))?;
         self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)

@@ -1,5 +1,8 @@
 //! An archive's request for the entries that it has lost, and the relays that carry them.
 
+use ridgesync_core::Delivery;
+use ridgesync_core::local::apply_deliveries;
+
 use crate::fleet::Fleet;
 use crate::links::Network;
 
@@ -111,4 +114,20 @@ fn the_copies_of_a_revoked_device_go_to_the_next_peer() {
     network.fleet.replicas[ARCHIVE] = network.fleet.open_replica(ARCHIVE, true, Default::default());
     run_round_trips(&mut network, [AUTHOR, COURIER]);
     assert_eq!(network.fleet.get_count(ARCHIVE, 'A'), Some(1));
+}
+
+#[test]
+fn a_joiner_keeps_its_cut_at_the_empty_snapshot_of_a_rebuilt_archive() {
+    let mut fleet = Fleet::new(&["*", "A"]);
+    let joiner = fleet.add_device("");
+    fleet.run_meeting(joiner, ARCHIVE, false);
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, Default::default());
+    let names = Delivery::Names(vec![(fleet.boards[&'A'], "A".into())]);
+    apply_deliveries(&mut fleet.replicas[ARCHIVE], vec![names], fleet.now).unwrap();
+    fleet.change_replica_set(joiner, "A", "");
+    fleet.run_meeting(joiner, ARCHIVE, false);
+    assert_eq!(fleet.hash_board(joiner, 'A'), None);
+    fleet.run_meeting(AUTHOR, ARCHIVE, true);
+    fleet.run_meeting(joiner, ARCHIVE, false);
+    assert_eq!(fleet.get_count(joiner, 'A'), Some(0));
 }

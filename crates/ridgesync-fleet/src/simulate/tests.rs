@@ -282,6 +282,11 @@ fn a_pending_copy_passes_if_its_task_has_moved_to_a_board_that_is_not_stored() {
 }
 
 #[test]
+fn a_rebuilt_tablet_does_not_show_the_empty_snapshots_of_a_rebuilt_archive() {
+    campaign::check_seed(500_089, TinyKind::RelaysOnly).unwrap();
+}
+
+#[test]
 fn the_second_archive_keeps_the_set_up_entry_if_the_first_is_wiped() {
     for seed in [500_006, 501_077] {
         campaign::check_seed(seed, TinyKind::RelaysOnly)
