@@ -32,7 +32,7 @@ pub enum Delivery {
     Cut(KnownCut),
     /// A state transfer without any slots yet. It replaces the staged one.
     TransferStarted(Box<StateTransfer>),
-    /// The transfer that has just started comes from release 0.4.0, so its heads and stamps may be wrong.
+    /// The staged transfer or its next piece comes from release 0.4.0, so its heads and stamps may be wrong.
     TransferUnverified,
     /// The next slots of a state transfer.
     TransferPiece {

@@ -49,6 +49,7 @@ impl<S: Store> Replica<S> {
                 transfer.age = transfer.age.map(|age| limit_age(age, wall_s));
                 self.record(Event::TransferStarted(transfer))
             }
+            Delivery::TransferUnverified if state.added.unverified.has_transfer => Ok(()),
             Delivery::TransferUnverified => self.record(Event::TransferUnverified),
             Delivery::TransferPiece { transfer_id, start, piece } => {
                 self.stage_transfer_piece(transfer_id, &start, piece)

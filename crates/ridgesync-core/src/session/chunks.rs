@@ -15,14 +15,19 @@ use crate::{DecodeError, Delivery, DeviceId};
 /// A chunk needs one unbroken window, so it is no longer than the usual compact frame.
 const CHUNK_LENGTH: usize = 2 << 10;
 
-/// Returns `response` as chunks if it is long, without the part that the peer announced in `partial_frames`. A frame
-/// is long if it exceeds the usual compact one, and the link's `bulk_length`.
+/// The length above which a frame is split: that of a chunk if `is_resumable`, and otherwise more than the usual compact
+/// frame, and the link's `bulk_length`.
+pub(super) fn choose_split_length(bulk_length: Option<usize>, is_resumable: bool) -> usize {
+    if is_resumable { CHUNK_LENGTH } else { bulk_length.unwrap_or(0).max(LARGE_VALUE_LENGTH / 2) }
+}
+
+/// Returns `response` as chunks if its frame exceeds `max_length`, without the part that the peer announced in
+/// `partial_frames`.
 pub(super) fn split_response(
     response: Response,
-    bulk_length: Option<usize>,
+    max_length: usize,
     partial_frames: &[(u64, u32)],
 ) -> Vec<Response> {
-    let max_length = bulk_length.unwrap_or(0).max(LARGE_VALUE_LENGTH / 2);
     if response.get_frame().is_none_or(|frame| frame.as_bytes().len() <= max_length) {
         return vec![response];
     }

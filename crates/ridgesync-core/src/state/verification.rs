@@ -21,7 +21,7 @@ pub(crate) struct Unverified {
     /// The boards whose staged snapshot has an unverified piece, and those whose retained one is unverified.
     pub staged: OrdSet<BoardId>,
     pub retained: OrdSet<BoardId>,
-    /// Whether the staged transfer comes from a device of release 0.4.0.
+    /// Whether any part of the staged transfer comes from a device of release 0.4.0.
     pub has_transfer: bool,
 }
 
@@ -65,6 +65,12 @@ impl State {
         }
         let complete = self.snapshots.get_complete_boards().intersection(&staged.iter().copied().collect());
         complete.difference(&self.active).difference(&self.joining).union(active)
+    }
+
+    /// The boards whose complete unverified snapshot is carried for a device that waits for it.
+    pub fn collect_awaited_unverified_boards(&self) -> BoardSet {
+        let carried = self.collect_unverified_boards().difference(&self.active);
+        carried.intersection(&self.neighborhood.collect_awaited_boards())
     }
 
     /// The unverified boards for which a verified snapshot is staged, complete or not. A rebase replaces them anyway.

@@ -1,6 +1,6 @@
 //! One open request, and the state of its response.
 
-use super::snapshots::SnapshotReceiver;
+use super::snapshots::{DeferredPieces, SnapshotReceiver};
 use super::steps::StepReceiver;
 use super::transfer::TransferReceiver;
 use crate::codec::decode_dot_set;
@@ -41,7 +41,7 @@ enum Receiver {
     None,
     Steps(Box<StepReceiver>),
     Transfer(Box<TransferReceiver>),
-    Snapshots(Box<SnapshotReceiver>),
+    Snapshots(Box<SnapshotReceiver>, DeferredPieces),
 }
 
 impl OpenStream {
@@ -97,7 +97,7 @@ impl OpenStream {
     pub fn deliver_buffered(&mut self, deliveries: &mut Vec<Delivery>) {
         match &mut self.receiver {
             Receiver::Steps(receiver) => receiver.deliver_entries(deliveries),
-            Receiver::Snapshots(receiver) => receiver.deliver_pieces(deliveries),
+            Receiver::Snapshots(receiver, deferred) => receiver.deliver_pieces(deferred, deliveries),
             Receiver::Transfer(_) | Receiver::None => {}
         }
     }
@@ -151,14 +151,18 @@ impl OpenStream {
                 receiver,
             ) => {
                 let options = StagingOptions { is_unverified, replaces_newer: request.replaces_newer };
-                if let Receiver::Snapshots(previous) = receiver {
-                    previous.deliver_pieces(&mut channel.deliveries);
-                }
-                *receiver = Receiver::Snapshots(Box::new(SnapshotReceiver::new(
-                    run,
-                    options,
-                    &mut channel.deliveries,
-                )?));
+                let deferred = match std::mem::replace(receiver, Receiver::None) {
+                    Receiver::Snapshots(mut previous, mut deferred) => {
+                        previous.deliver_pieces(&mut deferred, &mut channel.deliveries);
+                        deferred
+                    }
+                    _ if stream == Stream::VERIFIED_SNAPSHOTS => {
+                        DeferredPieces::new(state.collect_awaited_unverified_boards())
+                    }
+                    _ => DeferredPieces::new(BoardSet::default()),
+                };
+                let next = SnapshotReceiver::new(run, options, &mut channel.deliveries)?;
+                *receiver = Receiver::Snapshots(Box::new(next), deferred);
             }
             (Response::Entries(frame), _, Receiver::Steps(receiver)) => {
                 receiver.receive_whole_entries(&frame, channel)?
@@ -177,10 +181,16 @@ impl OpenStream {
                 receiver.receive_step(step, &mut channel.deliveries)?;
             }
             (Response::Slots(frame), _, Receiver::Transfer(receiver)) => {
+                // A peer of release 0.4.0 can continue a transfer that an upgraded one has started.
+                channel.deliveries.extend((!is_upgraded).then_some(Delivery::TransferUnverified));
                 self.outcome.reached = receiver.receive_slots(&frame, channel)?;
             }
-            (Response::BoardHeads(rows), _, Receiver::Snapshots(receiver)) => receiver.receive_heads(rows)?,
-            (Response::Slots(frame), _, Receiver::Snapshots(receiver)) => receiver.receive_slots(&frame)?,
+            (Response::BoardHeads(rows), _, Receiver::Snapshots(receiver, _)) => {
+                receiver.receive_heads(rows)?
+            }
+            (Response::Slots(frame), _, Receiver::Snapshots(receiver, _)) => {
+                receiver.receive_slots(&frame)?
+            }
             (Response::Names(bytes), Request::Names(_), _) => {
                 channel.deliveries.push(Delivery::Names(decode_names(&bytes)?))
             }

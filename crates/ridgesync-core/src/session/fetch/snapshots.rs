@@ -8,7 +8,20 @@ use crate::session::frames::SlotReader;
 use crate::session::sets::decode_heads;
 use crate::session::wire::{Frame, SnapshotRun};
 use crate::state::{Origin, Piece, StagingOptions};
-use crate::{BoardId, DecodeError, Delivery, MAX_BOARD_NAME_LENGTH};
+use crate::{BoardId, BoardSet, DecodeError, Delivery, MAX_BOARD_NAME_LENGTH};
+
+/// Buffers the pieces of `boards` across the runs of a response, until a board's last piece arrives. Staging the first
+/// one discards the complete snapshot that it replaces.
+pub struct DeferredPieces {
+    boards: BoardSet,
+    deliveries: BTreeMap<BoardId, Vec<Delivery>>,
+}
+
+impl DeferredPieces {
+    pub fn new(boards: BoardSet) -> Self {
+        Self { boards, deliveries: BTreeMap::new() }
+    }
+}
 
 pub struct SnapshotReceiver {
     origin: Origin,
@@ -103,9 +116,18 @@ impl SnapshotReceiver {
             .map_or(Ok(()), |_| Err(DecodeError::Malformed("the slots of a snapshot precede its heads")))
     }
 
-    pub fn deliver_pieces(&mut self, deliveries: &mut Vec<Delivery>) {
+    pub fn deliver_pieces(&mut self, deferred: &mut DeferredPieces, deliveries: &mut Vec<Delivery>) {
         if !self.pieces.is_empty() {
             deliveries.push(Delivery::Names(std::mem::take(&mut self.names)));
+        }
+        for (board, piece) in self.pieces.extract_if(.., |(board, _)| deferred.boards.contains(*board)) {
+            let (buffered, is_last) = (deferred.deliveries.entry(board).or_default(), piece.end.is_none());
+            buffered.push(Delivery::Snapshots(self.origin.clone(), vec![(board, piece)], self.options));
+            if is_last {
+                deliveries.append(buffered);
+            }
+        }
+        if !self.pieces.is_empty() {
             deliveries.push(Delivery::Snapshots(
                 self.origin.clone(),
                 std::mem::take(&mut self.pieces),

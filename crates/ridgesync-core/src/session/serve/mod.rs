@@ -23,7 +23,7 @@ use self::snapshots::SnapshotSource;
 use self::source::Source;
 use self::transfer::read_entries;
 use super::channel::{Channel, Inputs, Peer};
-use super::chunks::split_response;
+use super::chunks::{choose_split_length, split_response};
 use super::config::SessionError;
 use super::frames::encode_bulk_entries;
 use super::hub::Reservation;
@@ -274,7 +274,7 @@ impl Reply {
             let mut entries = &entries[..];
             while !entries.is_empty() {
                 let (entry_count, frame) = encode_bulk_entries(entries, usize::MAX, channel);
-                let parts = split_response(Response::Entries(frame), None, &[]);
+                let parts = split_response(Response::Entries(frame), choose_split_length(None, false), &[]);
                 parts.into_iter().for_each(|part| channel.send(Message::Response(stream, part)));
                 entries = &entries[entry_count..];
             }
@@ -422,6 +422,8 @@ impl Reply {
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let source = self.source.as_mut().expect("a reply without a source has End in its queue");
+        let max_length =
+            choose_split_length(channel.link.get_bulk_frame_length(), source.is_next_frame_resumable());
         let before = channel.progress;
         let mut responses = source.produce_responses(inputs.store, channel)?;
         // The session can end before these responses are written.
@@ -435,7 +437,7 @@ impl Reply {
             self.source = None;
         }
         for response in responses {
-            let parts = split_response(response, channel.link.get_bulk_frame_length(), &peer.partial_frames);
+            let parts = split_response(response, max_length, &peer.partial_frames);
             self.queue_responses(parts, std::mem::take(&mut counts));
         }
         Ok(())

@@ -13,6 +13,11 @@ pub trait Source: Send + Sync {
         channel: &mut Channel,
     ) -> Result<Vec<Response>, StoreError>;
 
+    /// Whether the next frame has a fixed length on every link, so that a short window relies on its chunks.
+    fn is_next_frame_resumable(&self) -> bool {
+        false
+    }
+
     /// About the memory that it holds until its end, if that grows with the response.
     fn count_bytes(&self) -> usize {
         0

@@ -35,6 +35,8 @@ pub struct TransferSource {
     slot_frames: SlotFrames,
     entry_count: usize,
     has_more: bool,
+    /// Whether `slot_frames` have `RESUMABLE_FRAME_LENGTH`.
+    has_resumable_frames: bool,
 }
 
 pub enum SlotFrames {
@@ -56,7 +58,14 @@ impl TransferSource {
     ) -> Self {
         entries.sort_unstable_by_key(|entry| (entry.stamp, entry.dot));
         let entry_count = header.entry_count as usize;
-        Self { entries, entry_writer: EntryWriter::new(references), slot_frames, entry_count, has_more }
+        Self {
+            entries,
+            entry_writer: EntryWriter::new(references),
+            slot_frames,
+            entry_count,
+            has_more,
+            has_resumable_frames: false,
+        }
     }
 
     /// All frames of slots, and whether the sender has more than the transfer.
@@ -238,7 +247,9 @@ impl TransferSource {
         let boards = collect_boards(plan, &context.dictionary_boards);
         // A compact frame depends on the sender's later entries, so the chunks of a long one would never resume.
         let is_interrupted = plan.active.is_some_and(|active| active.resumption.is_some());
-        let bulk_length = if is_interrupted && has_long_item(&difference, &header.start, LARGE_VALUE_LENGTH) {
+        let has_resumable_frames =
+            is_interrupted && has_long_item(&difference, &header.start, LARGE_VALUE_LENGTH);
+        let bulk_length = if has_resumable_frames {
             Some(RESUMABLE_FRAME_LENGTH)
         } else {
             choose_bulk_length(channel, selection.is_some() && !channel.link.is_known_local())
@@ -246,7 +257,8 @@ impl TransferSource {
         let create_writer =
             move || SlotWriter::new(&context, difference.into_iter(), (boards, &later), bulk_length);
         let writer = LazyLock::new(Box::new(create_writer) as _);
-        (Self::new((entries, references), SlotFrames::Own(writer), &header, has_more), header)
+        let source = Self::new((entries, references), SlotFrames::Own(writer), &header, has_more);
+        (Self { has_resumable_frames, ..source }, header)
     }
 }
 
@@ -281,6 +293,10 @@ impl Source for TransferSource {
         };
         channel.progress.count_sent(if is_last { self.entry_count } else { 0 }, frame.as_bytes().len());
         Ok(vec![Response::Slots(frame)])
+    }
+
+    fn is_next_frame_resumable(&self) -> bool {
+        self.has_resumable_frames && self.entries.is_empty()
     }
 }
 

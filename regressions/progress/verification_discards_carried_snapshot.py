@@ -1,0 +1,44 @@
+"""Expected: a join completes through a relay that also has short windows with an archive (R10, R4).
+0.4.0: passes. An earlier fix: each window starts to replace the relay's complete unverified snapshot, and discards it
+at the first piece. The holder completes it again as unverified, so the next window starts again, and the join never
+ends.
+"""
+
+from support.api import find_active_count
+from support.case import IS_CONTROL, check_condition
+from support.clocks import DAY_S, set_persistent_clocks
+from support.fleet import Fleet
+from support.meetings import complete_meeting, sync_in_window, sync_through
+from support.operations import build_draw, build_large_task, build_supply
+from support.upgrades import use_binary_under_test, use_release_0_4
+
+ROUND_TRIP_COUNT = 20
+
+fleet = Fleet()
+archive = fleet.add_node("archive", is_archive=True)
+use_release_0_4()
+holder = fleet.add_node("holder")
+use_binary_under_test()
+relay, joiner = fleet.add_node("relay"), fleet.add_node("joiner")
+board = holder.create_board()
+holder.commit_operations(
+    build_supply(board), *(build_large_task(board, f"task-{index}", 1_000) for index in range(100))
+)
+for day_count in range(1, 11):
+    set_persistent_clocks(fleet, day_count * DAY_S)
+    holder.commit_operations(build_draw(board, 1))
+    complete_meeting(holder, archive)
+for node in (relay, joiner):
+    node.create_board(node.name)
+sync_through(archive, relay, joiner, holder)
+
+joiner.change_replica_set(join=[board])
+complete_meeting(relay, joiner)
+for _ in range(ROUND_TRIP_COUNT):
+    complete_meeting(relay, holder)
+    if not IS_CONTROL:
+        sync_in_window(relay, archive, 30_000)
+    complete_meeting(relay, joiner)
+count = find_active_count(joiner, board)
+fleet.close()
+check_condition(count == 30, f"after {ROUND_TRIP_COUNT} round trips the joiner shows {count}, expected 30")
