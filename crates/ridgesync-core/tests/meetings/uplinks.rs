@@ -262,3 +262,29 @@ fn an_archive_that_is_refilling_puts_no_other_on_standby() {
     network.run_for(1_000);
     assert_eq!(network.fleet.get_count(TABLET, 'A'), Some(1));
 }
+
+#[test]
+fn a_crew_mate_is_asked_again_once_an_uplink_has_brought_the_history_that_it_lacks() {
+    let [archive, dispatcher, author, tablet] = [0, 1, 2, 3];
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "AB"]);
+    fleet.add(dispatcher, "B");
+    fleet.run_meeting(dispatcher, archive, false);
+    fleet.run_meeting(author, archive, false);
+    fleet.add(author, "A");
+    // The author evicts the dispatcher's entry, which its own follows.
+    fleet.set_relay_budget(author, 0);
+    fleet.change_replica_set(author, "", "B");
+    fleet.pass_time(0);
+
+    let configure = |config| SessionConfig { is_live: true, ..config };
+    let mut network = Network { configure, ..Network::new(fleet, archive) };
+    network.connect([author, tablet], 5);
+    network.run_for(30_000);
+    assert_eq!(network.fleet.get_count(tablet, 'A'), Some(0));
+
+    network.dial_archive(tablet);
+    network.run_for(60_000);
+    for device in [tablet, archive] {
+        assert_eq!(['A', 'B'].map(|board| network.fleet.get_count(device, board)), [Some(1); 2]);
+    }
+}

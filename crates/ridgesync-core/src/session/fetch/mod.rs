@@ -33,7 +33,7 @@ use super::channel::{Channel, Inputs, Peer};
 use super::config::SessionError;
 use super::wire::{CatchUp, Purpose, Request, Response, Stream};
 use crate::delivery::Download;
-use crate::{BoardSet, Delivery, ProtocolPath};
+use crate::{BoardSet, Delivery, DotSet, ProtocolPath};
 
 /// On an uplink, a snapshot that a local peer may have is asked for after this long at the latest.
 const LOCAL_SNAPSHOT_TIMEOUT_MS: u64 = 3_000;
@@ -59,6 +59,9 @@ pub(super) struct Fetch {
     steps_count: u64,
     announced_scope: Option<BoardSet>,
     final_check: FinalCheck,
+    /// The archived entries that the peer shows, and that its last response on the active boards did not reach. Once
+    /// another session has brought some, the peer may be able to send the entries that follow them.
+    unserved_dots: DotSet,
     /// The boards whose staged snapshots this session has asked to replace, when it may again, and the interval.
     refreshed_boards: BoardSet,
     refresh_ms: (u64, u64),
@@ -144,6 +147,9 @@ impl Fetch {
     ) -> Vec<(Stream, Request)> {
         for (stream, open) in std::mem::take(&mut self.ended) {
             self.conclude_stream(stream, &open, inputs, channel);
+            if stream == ACTIVE && !inputs.config.is_peer_archive {
+                self.unserved_dots = find_unserved_dots(&open, peer);
+            }
         }
         self.cancel_streams(inputs, crew, channel);
         if !self.refreshed_boards.is_empty() && !channel.wait_until(self.refresh_ms.0, inputs.now) {
@@ -202,7 +208,11 @@ impl Fetch {
             return;
         }
         let demand = Demand::new(state, index);
-        if previous.is_some_and(|round| (round.news_count, &round.demand) == (peer.news_count, &demand)) {
+        if index == URGENT && !self.unserved_dots.intersection(&state.visible).is_empty() {
+            self.unserved_dots = self.unserved_dots.difference(&state.visible);
+        } else if previous
+            .is_some_and(|round| (round.news_count, &round.demand) == (peer.news_count, &demand))
+        {
             return;
         }
         let mut round = Round {
@@ -436,6 +446,13 @@ impl Fetch {
             }
         });
     }
+}
+
+/// The archived entries that `peer` shows beyond both the request and the response of the `ended` stream.
+fn find_unserved_dots(ended: &OpenStream, peer: &Peer) -> DotSet {
+    let Some(inventory) = &peer.inventory else { return DotSet::new() };
+    let missing = inventory.visible.intersection(&inventory.archived).difference(&ended.view.0.visible);
+    ended.outcome.reached.iter().fold(missing, |missing, (cut, _)| missing.difference(cut))
 }
 
 fn get_round_index(stream: Stream) -> usize {
