@@ -246,6 +246,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [console-removes-untouched-field](bug-console-removes-untouched-field.md) | Edit removed a field that had become a boolean meanwhile |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
+| [crew-mate-not-asked-again](bug-crew-mate-not-asked-again.md) | A tablet did not ask a crew mate again after another link had brought the history that the crew mate lacked |
 | [damaged-custody-entry-is-not-fetched](bug-damaged-custody-entry-is-not-fetched.md) | A damaged unarchived entry was not fetched again without relaying |
 | [damaged-entry-fails-meeting-report](bug-damaged-entry-fails-meeting-report.md) | A damaged held-back entry turned a finished meeting into `storage_failed` |
 | [damaged-header-discards-log](bug-damaged-header-discards-log.md) | One wrong byte in the database's first page discarded an archive's log |
@@ -278,6 +279,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [join-leaves-relay-budget-full](bug-join-leaves-relay-budget-full.md) | The entries of a joined board stayed counted as relay data |
 | [join-outwaits-stalled-catch-up](bug-join-outwaits-stalled-catch-up.md) | A join waited up to a minute beyond the timeout of a stalled catch-up |
 | [join-request-advances-clock](bug-join-request-advances-clock.md) | A join under a fast clock misordered later edits |
+| [joiner-lowers-cut-to-empty-snapshot](bug-joiner-lowers-cut-to-empty-snapshot.md) | A rebuilt tablet lowered its cut to a rebuilt archive's empty snapshots, and showed full boards as empty |
 | [large-write-fails-small-writes](bug-large-write-fails-small-writes.md) | A write that did not fit on the disk failed the small writes of its group |
 | [leader-over-quota-keeps-claim](bug-leader-over-quota-keeps-claim.md) | A leader over its quota kept its crew from downloading relay data |
 | [literal-suffix-hides-item](bug-literal-suffix-hides-item.md) | An item that was created with the text of a suffixed id hid the suffixed item |
@@ -303,6 +305,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [restored-creator-cannot-rejoin](bug-restored-creator-cannot-rejoin.md) | Without an archive, a restored tablet could not join a board that it had created after its backup |
 | [restored-tablet-behind-0-4-gateway](bug-restored-tablet-behind-0-4-gateway.md) | Open: a restored tablet does not regain its own entries through a gateway of 0.4.0 |
 | [restored-value-beats-edit](bug-restored-value-beats-edit.md) | A restored value beat the edit that had overwritten it |
+| [resumed-transfer-needs-long-window](bug-resumed-transfer-needs-long-window.md) | A resumed state transfer made no progress in short windows |
 | [retry-after-trimmed-return-reverts-edit](bug-retry-after-trimmed-return-reverts-edit.md) | Open: after a restore, a retry can commit again although its transaction has returned |
 | [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lose without a conflict |
 | [second-write-off-doubles-draw](bug-second-write-off-doubles-draw.md) | The reissue of a reissue counted twice |
@@ -315,6 +318,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
 | [successor-duplicate-without-archive](bug-successor-duplicate-without-archive.md) | Without an archive, a task of 0.3.0 still stayed on two boards |
 | [transfer-lists-false-lost-move](bug-transfer-lists-false-lost-move.md) | A state transfer listed a move as lost although the task had only moved on |
+| [transfer-resumed-at-0-4-stays-verified](bug-transfer-resumed-at-0-4-stays-verified.md) | A state transfer that continued at a device of 0.4.0 left its boards verified |
 | [transfer-skips-reissue](bug-transfer-skips-reissue.md) | A state transfer across a written-off id made a tablet skip its reissue |
 | [truncated-mirror-reverts-replica-set](bug-truncated-mirror-reverts-replica-set.md) | A first fix of the mirror took its truncation for lost commits |
 | [unverified-rebase-drops-items](bug-unverified-rebase-drops-items.md) | A rebase on a truncated snapshot removed items that the tablet had shown |
@@ -322,6 +326,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [upgrade-never-heals-behind-courier](bug-upgrade-never-heals-behind-courier.md) | A damaged board was never replaced if its tablet met only a courier |
 | [upgrade-reopens-accepted-conflict](bug-upgrade-reopens-accepted-conflict.md) | Open: an overdraw that was accepted under 0.4.0 with a slow clock is listed once more |
 | [upgrade-splits-conflict-lists](bug-upgrade-splits-conflict-lists.md) | After an upgrade, tablets no longer listed a conflict that the archive did |
+| [verification-discards-carried-snapshot](bug-verification-discards-carried-snapshot.md) | A relay discarded the snapshot that a joiner waited for |
 | [watch-prints-outdated-name](bug-watch-prints-outdated-name.md) | `watch` printed a board's earlier name |
 | [write-off-deletes-pending-salvage](bug-write-off-deletes-pending-salvage.md) | A write-off deleted a damaged store with the last copy of the written-off entry |
 | [write-off-drops-last-snapshot](bug-write-off-drops-last-snapshot.md) | Without an archive, a write-off could drop the last snapshot of a board |
@@ -329,4 +334,5 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [write-off-duplicates-upgraded-task](bug-write-off-duplicates-upgraded-task.md) | The write-off of a move left a task of 0.3.0 on two boards |
 | [write-off-hides-future-stamp](bug-write-off-hides-future-stamp.md) | An edit lost to a reissued edit that it followed |
 | [write-off-leaves-no-snapshot-source](bug-write-off-leaves-no-snapshot-source.md) | Without an archive, a write-off could leave no source of snapshots |
+| [write-off-stalls-0-4-device](bug-write-off-stalls-0-4-device.md) | Open: after two write-offs on an upgraded archive, a device of 0.4.0 can repair without end |
 | [write-off-starts-endless-repairs](bug-write-off-starts-endless-repairs.md) | After a second write-off, an archive repaired one task without end |

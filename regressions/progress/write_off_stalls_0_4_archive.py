@@ -1,0 +1,56 @@
+"""Expected: after a write-off, an archive of release 0.4.0 keeps accepting meetings beside an upgraded one (O8, O10).
+Open: the upgraded archive restores a value under a key that is then written off. The archive of 0.4.0 repairs that task
+without end, and no meeting with it returns. Two archives of 0.4.0 do not stall.
+"""
+
+from support.case import IS_CONTROL, check_condition
+from support.fleet import Fleet
+from support.meetings import add_holder
+from support.operations import build_create, build_move, build_set
+from support.upgrades import use_binary_under_test, use_release_0_4
+
+REQUEST_TIMEOUT_S = 10
+
+fleet = Fleet()
+archive = fleet.add_node("archive", is_archive=True)
+first, second, other = (archive.create_board(name) for name in ("first", "second", "other"))
+archive.commit_operations(build_create(first, "task", {"b": 1, "c": 1}))
+witness = add_holder(fleet, "witness", archive, other)
+editor, crew, mover = (add_holder(fleet, name, archive, first, second) for name in ("editor", "crew", "mover"))
+use_release_0_4()
+old_archive = fleet.add_node("old-archive", is_archive=True)
+use_binary_under_test()
+old_archive.sync_with(archive)
+backup = archive.create_backup()
+
+
+def meet_archive(*nodes, listener=archive):
+    for node in nodes:
+        body = {"address": f"127.0.0.1:{listener.listen_port}", "relay": False, "metered": True}
+        try:
+            node.send_request("POST", "/v1/sync", body, timeout_s=REQUEST_TIMEOUT_S)
+        except TimeoutError:
+            fleet.close()
+            check_condition(False, f"the meeting of {node.name} with {listener.name} exceeded {REQUEST_TIMEOUT_S} s")
+
+
+def restore_and_write_off():
+    meet_archive(witness)
+    archive.restore_backup(backup)
+    meet_archive(witness)
+    for row in archive.get_status()["missing"]:
+        fleet.run_command("write-off", row["first"], row["last"], "--yes", "--data-dir", archive.directory)
+
+
+editor.commit_operations(build_set(first, "task", d=2))
+mover.commit_operations(build_set(first, "task", b=2), build_move(first, "task", second))
+meet_archive(mover, editor)
+restore_and_write_off()
+meet_archive(editor, crew)
+crew.commit_operations(build_move(second, "task", first))
+meet_archive(crew, mover, editor)
+if not IS_CONTROL:
+    restore_and_write_off()
+old_archive.sync_with(archive)
+meet_archive(*[editor, mover, crew] * 3, listener=old_archive)
+fleet.close()
