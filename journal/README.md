@@ -236,6 +236,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [lost-move-has-no-title](bug-lost-move-has-no-title.md) | U9: a crew whose move lost saw an id instead of the task's title |
 | [archive-cannot-cancel-join](bug-archive-cannot-cancel-join.md) | An archive could not cancel a mistyped join |
 | [archived-mirror-blocks-rebuild](bug-archived-mirror-blocks-rebuild.md) | A damaged tablet with a long mirror did not start on a full disk |
+| [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | Open: a damaged board is not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
 | [cached-boards-block-uploads](bug-cached-boards-block-uploads.md) | A relay's cached boards kept out entries that an archive lacked |
@@ -279,6 +280,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [join-leaves-relay-budget-full](bug-join-leaves-relay-budget-full.md) | The entries of a joined board stayed counted as relay data |
 | [join-outwaits-stalled-catch-up](bug-join-outwaits-stalled-catch-up.md) | A join waited up to a minute beyond the timeout of a stalled catch-up |
 | [join-request-advances-clock](bug-join-request-advances-clock.md) | A join under a fast clock misordered later edits |
+| [joiner-lowers-cut-at-partly-refilled-archive](bug-joiner-lowers-cut-at-partly-refilled-archive.md) | Open: a joiner shows a full board as empty at a partly refilled archive |
 | [joiner-lowers-cut-to-empty-snapshot](bug-joiner-lowers-cut-to-empty-snapshot.md) | A rebuilt tablet lowered its cut to a rebuilt archive's empty snapshots, and showed full boards as empty |
 | [large-write-fails-small-writes](bug-large-write-fails-small-writes.md) | A write that did not fit on the disk failed the small writes of its group |
 | [leader-over-quota-keeps-claim](bug-leader-over-quota-keeps-claim.md) | A leader over its quota kept its crew from downloading relay data |
@@ -306,12 +308,14 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [restored-tablet-behind-0-4-gateway](bug-restored-tablet-behind-0-4-gateway.md) | Open: a restored tablet does not regain its own entries through a gateway of 0.4.0 |
 | [restored-value-beats-edit](bug-restored-value-beats-edit.md) | A restored value beat the edit that had overwritten it |
 | [resumed-transfer-needs-long-window](bug-resumed-transfer-needs-long-window.md) | A resumed state transfer made no progress in short windows |
+| [resumed-transfer-stalls-in-5-kb-windows](bug-resumed-transfer-stalls-in-5-kb-windows.md) | Open: a resumed transfer with a large item needs windows of 6 kB |
 | [retry-after-trimmed-return-reverts-edit](bug-retry-after-trimmed-return-reverts-edit.md) | Open: after a restore, a retry can commit again although its transaction has returned |
 | [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lose without a conflict |
 | [second-write-off-doubles-draw](bug-second-write-off-doubles-draw.md) | The reissue of a reissue counted twice |
 | [separation-misdirects-edit](bug-separation-misdirects-edit.md) | A separated task's edit went to the other task |
 | [separation-splits-one-task](bug-separation-splits-one-task.md) | An archive split one task of 0.3.0 in two |
 | [session-limit-exceeded](bug-session-limit-exceeded.md) | Parallel handshakes exceeded the session limit |
+| [simulated-relays-leave-devices-behind](bug-simulated-relays-leave-devices-behind.md) | Open: two simulations without direct meetings end with undelivered transactions |
 | [since-reads-date-as-seconds](bug-since-reads-date-as-seconds.md) | `--since 20990108` was read as Unix seconds |
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |

@@ -3,11 +3,6 @@
 answered.
 """
 
-import subprocess
+from support.campaigns import check_relays_only_seed
 
-from support.case import BINARY, IS_CONTROL, check_condition
-
-seed = 502_391 if IS_CONTROL else 502_392
-command = [BINARY, "fleet", "campaign", "--relays-only", "--first-seed", str(seed), "--seeds", "1", "--threads", "1"]
-result = subprocess.run(command, capture_output=True, text=True, check=False)
-check_condition(result.returncode == 0, result.stdout.partition("\n")[0])
+check_relays_only_seed(502_392)

@@ -1,0 +1,7 @@
+"""Expected: relays deliver every transaction that has a chain of meetings (B2).
+Open, as in 0.4.0: in this simulation the archive lacks transactions at the end.
+"""
+
+from support.campaigns import check_relays_only_seed
+
+check_relays_only_seed(700_695)
