@@ -97,6 +97,7 @@ fn every_operation_matches_its_description() {
     let location = format!("GET /v1/boards/{{board}}/item/location?id=hose&identity={}", tags.identity);
     let without_body = [
         "GET /v1/boards",
+        "GET /v1/boards/{board}/items?include_count=true",
         "GET /v1/boards/{board}/items?include_count=true&include_tags=true",
         "GET /v1/boards/{board}/fields",
         "GET /v1/boards/{board}/item?id=hose",
