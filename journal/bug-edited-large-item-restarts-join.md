@@ -7,8 +7,8 @@
 **Cause.** A frame resumes by the hash of its bytes, and the frame of a large item had the item's present state.
 
 **Fix.** A sender keeps the large pieces that it has lately begun to send, up to 64 MiB. If the receiver's partial frame is one of them, it sends that piece again at its old cut, and the joiner replays the later slices.
-The pieces are in memory, so the frame starts again if the item changed and the sender has restarted or is another device.
+For a peer that announces a partial frame, the sender also writes the piece to its store, so it outlasts a restart. The receiver keeps one partial frame per peer, so the join ends at any sender that it meets again.
 
-**Test.** The case `join_large_item_never_resumes`. `large_item_restarts_with_sender` is expected to fail.
+**Test.** The cases `join_large_item_never_resumes` and `large_item_restarts_with_sender`, and `an_edited_large_item_arrives_from_two_senders_that_restart_between_windows`.
 
-**Cost.** That memory, for the items that have changed since. Not measured.
+**Cost.** That memory, for the items that have changed since, and one piece on disk for each peer with a partial frame. Not measured.

@@ -1,13 +1,13 @@
-# Open: a joiner shows a full board as empty at a partly refilled archive
+# A joiner showed a full board as empty at a partly refilled archive
 
 **Found by** an independent model tester of the fixes of sessions.
 
-**How it showed.** One crew had refilled its board. A tablet that had shown nothing joined that board and another, and showed the second as active and empty, as the archive did. On 0.4.0 only a tablet with an empty cut does so.
+**How it showed.** One crew had refilled its board. A tablet that had shown nothing joined that board and another, and showed the second as active and empty, as the archive did.
 
-**Cause.** `join_at_lower_cut`, the fix of K57, lowers the cut to that of the refilling archive. The state is consistent at that cut, and nothing is lost.
+**Cause.** `join_at_lower_cut`, the fix of K57, lowered the cut to that of the refilling archive. That also made the empty snapshots of all other boards replayable.
 
-**Fix.** None. Requiring entries in all staged snapshots was tried, and the case still failed, probably since the first snapshot arrives alone. Requiring a snapshot of every joining board would bring back K57 for a holder of only some, which needs no fault. Left to try: mark the snapshots of an archive that lacks archived entries, and lower no cut for those.
+**Fix.** The tablet stores the cut that it has given up. A snapshot without entries must reach that cut too, unless it comes from a tablet that shows the board. A refilling archive's snapshot with some entries is still shown: it is consistent, and no device can tell that archive from one that is only behind.
 
-**Test.** `joiner_lowers_cut_at_partly_refilled_archive`, an expected failure.
+**Test.** `joiner_lowers_cut_at_partly_refilled_archive`, and two tests in `meetings/snapshots.rs`.
 
-**Cost.** None.
+**Cost.** One more cut in the state of such a tablet.

@@ -1,6 +1,6 @@
 """Expected: a joiner whose cut has the entries of a board does not show that board as empty (R8, B11).
-0.4.0: passes, because the board stays joining. Open: it lowers its cut if any one snapshot of a rebuilt archive
-has an entry, and then also installs the empty snapshots of all other boards.
+0.4.0: passes, because the board stays joining. Without the fix: it lowers its cut if any one snapshot of a rebuilt
+archive has an entry, and then also installs the empty snapshots of all other boards.
 """
 
 import shutil

@@ -1,7 +1,7 @@
 """Expected: a tablet behind a relay gets the items that a holder of 0.4.0 has dropped, also if each of the relay's
 windows with the archive is shorter than the snapshot (R4, B2, B3).
-Open: the relay carries the holder's unverified snapshot. The tablet's request for a verified one makes that
-board awaited, so each cut window discards all verified pieces, and the tablet's board stays truncated.
+Without the fix: the holder completes the relay's partial snapshot, which makes it unverified. Each window starts
+again, and the tablet's board stays truncated.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: no frame needs one unbroken window, so a join of a board with a large item ends in short windows (R4, B11).
-Open: the frame starts again if, between each two windows, the item is edited and its sender restarts.
+Without the fix: the frame starts again if, between each two windows, the item is edited and its sender restarts.
 """
 
 import base64

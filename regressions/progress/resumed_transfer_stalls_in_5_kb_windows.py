@@ -1,5 +1,5 @@
 """Expected: a cut state transfer continues at the next slot, also in windows of 5 kB (R4, R5, B2).
-0.4.0: passes. Open: if any later item has over 24 KiB of changes, 200 windows do not complete the transfer.
+0.4.0: passes. Without the fix: if any later item has over 24 KiB of changes, 200 windows do not complete it.
 """
 
 from support.api import commit_each

@@ -27,16 +27,19 @@ pub(crate) enum CacheKey {
     UnconfirmedUpload,
     /// The hash of the neighbors' boards that the peer was last told, and the wall time of that.
     SentNeighbors(DeviceId),
+    /// The large piece of a snapshot that the peer has probably received in part.
+    LargePiece(DeviceId),
 }
 
 impl CacheKey {
     /// The keys that only sessions with `peer` use.
-    pub fn list_peer_keys(peer: DeviceId) -> [Self; 4] {
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 5] {
         [
             Self::Baselines(peer),
             Self::PartialFrame(Some(peer)),
             Self::UplinkRoundTrip(peer),
             Self::SentNeighbors(peer),
+            Self::LargePiece(peer),
         ]
     }
 

@@ -29,10 +29,16 @@ impl<S: Store> Replica<S> {
         if !is_rebasing && !options.is_unverified {
             boards = boards.union(&replaced);
         }
+        if options.is_unverified {
+            boards = boards.difference(&state.find_partial_replacements(&boards));
+        }
         if boards.is_empty() || !state.accepts_origin(&origin) {
             return Ok(());
         }
         pieces.retain(|(board, _)| boards.contains(*board));
+        let held =
+            if options.is_from_holder { boards.intersection(&state.joining) } else { BoardSet::default() };
+        self.state.snapshots.holder_boards = state.snapshots.holder_boards.difference(&boards).union(&held);
         self.record_pieces(origin, pieces)?;
         if options.is_unverified { self.record(Event::StagedUnverified(boards)) } else { Ok(()) }
     }
@@ -103,14 +109,10 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         let cuts = state.snapshots.list_staged_cuts(&state.joining).map(|cut| cut.meet(&state.visible));
-        // A rebuilt archive serves snapshots without heads until it is refilled. They would show full boards as empty.
-        let has_entries = |(board, _): &(BoardId, bool)| {
-            state.snapshots.list_complete(*board).flatten().all(|piece| !piece.heads.is_empty())
-        };
         let choice = cuts
             .filter(|cut| state.visible.difference(cut).is_subset(&state.archived))
             .map(|cut| (state.choose_snapshots(&state.joining, &cut), cut))
-            .find(|(boards, _)| boards.iter().any(has_entries));
+            .find(|(boards, _)| !boards.is_empty());
         let Some((boards, cut)) = choice else { return Ok(false) };
         self.record(Event::VisibleCutLowered(cut))?;
         self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)

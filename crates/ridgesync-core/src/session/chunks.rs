@@ -12,13 +12,13 @@ use crate::serialization::serialize;
 use crate::store::StoreReader;
 use crate::{DecodeError, Delivery, DeviceId};
 
-/// A chunk needs one unbroken window, so it is no longer than the usual compact frame.
-const CHUNK_LENGTH: usize = 2 << 10;
+/// A chunk needs one unbroken window, so those of a frame double from the first length to the second in each session.
+const CHUNK_LENGTHS: (usize, usize) = (512, 2 << 10);
 
-/// The length above which a frame is split: that of a chunk if `is_resumable`, and otherwise more than the usual compact
+/// The length above which a frame is split: that of its first chunk if `is_resumable`, and otherwise more than the usual compact
 /// frame, and the link's `bulk_length`.
 pub(super) fn choose_split_length(bulk_length: Option<usize>, is_resumable: bool) -> usize {
-    if is_resumable { CHUNK_LENGTH } else { bulk_length.unwrap_or(0).max(LARGE_VALUE_LENGTH / 2) }
+    if is_resumable { CHUNK_LENGTHS.0 } else { bulk_length.unwrap_or(0).max(LARGE_VALUE_LENGTH / 2) }
 }
 
 /// Returns `response` as chunks if its frame exceeds `max_length`, without the part that the peer announced in
@@ -35,15 +35,19 @@ pub(super) fn split_response(
     let hash = xxh3_64(&bytes);
     let known = partial_frames.iter().filter(|(known, _)| *known == hash).max();
     let known_length = known.map_or(0, |(_, length)| *length as usize);
+    let start = known_length.min(bytes.len() - 1);
+    let find_end =
+        |offset: usize| bytes.len().min(offset + (offset - start).clamp(CHUNK_LENGTHS.0, CHUNK_LENGTHS.1));
     let create_chunk = |offset: usize| {
         Response::Chunk(Chunk {
             hash,
             total_length: bytes.len() as u32,
             offset: offset as u32,
-            bytes: bytes[offset..bytes.len().min(offset + CHUNK_LENGTH)].to_vec(),
+            bytes: bytes[offset..find_end(offset)].to_vec(),
         })
     };
-    (known_length.min(bytes.len() - 1)..bytes.len()).step_by(CHUNK_LENGTH).map(create_chunk).collect()
+    let offsets = std::iter::successors(Some(start), |offset| Some(find_end(*offset)));
+    offsets.take_while(|offset| *offset < bytes.len()).map(create_chunk).collect()
 }
 
 /// The hash in the chunks of `response`.

@@ -33,6 +33,8 @@ pub(crate) struct AddedState {
     pub refilling_tablets: imbl::OrdSet<crate::DeviceId>,
     /// The version of this device's latest join request. Peers can keep that request after it has expired here.
     pub join_request_version: crate::Stamp,
+    /// The union of the visible cuts that [`Event::VisibleCutLowered`](super::Event) has replaced.
+    pub cut_before_lowering: crate::Cut,
 }
 
 impl State {

@@ -70,6 +70,7 @@ impl State {
         checkpoints
             .chain([&mut self.expired, &mut self.stale_until])
             .for_each(|other| *other = other.meet(&cut));
+        self.added.cut_before_lowering = self.added.cut_before_lowering.join(&self.visible);
         self.visible = cut;
         self.volatile.lowering_count += 1;
     }

@@ -1,5 +1,7 @@
 //! Which snapshots a device needs, and which of the staged ones are of use.
 
+use std::cell::LazyCell;
+
 use super::{Piece, State};
 use crate::{BoardId, BoardSet, Cut, DotSet};
 
@@ -201,6 +203,7 @@ impl State {
     pub fn find_replayable(&self, boards: &BoardSet, cut: &Cut) -> Vec<(BoardId, &[Piece])> {
         let candidates = boards.intersection(&self.snapshots.collect_kept_boards());
         let mut replayable = Vec::new();
+        let highest_cut = LazyCell::new(|| self.added.cut_before_lowering.join(&self.visible));
         for (class, covered) in self.coverage.partition(&candidates, &self.whole) {
             let mut results: foldhash::HashMap<u64, bool> = foldhash::HashMap::default();
             let mut is_replayable = |piece: &Piece| {
@@ -208,8 +211,18 @@ impl State {
                 *results.entry(piece.origin_id).or_insert_with(is_covered) && piece.heads.is_subset(cut)
             };
             for board in class.iter() {
-                let snapshot =
-                    self.snapshots.list_complete(board).find(|pieces| pieces.iter().all(&mut is_replayable));
+                // An archive that is refilling serves full boards as empty. A lowered cut must not make those replayable.
+                let may_lack_entries = |pieces: &[Piece]| {
+                    pieces.iter().all(|piece| piece.heads.is_empty())
+                        && self.joining.contains(board)
+                        && !self.snapshots.holder_boards.contains(board)
+                        && !self.snapshots.is_retained(board, pieces)
+                        && !highest_cut.difference(self.snapshots.get_cut(&pieces[0])).is_subset(&covered)
+                };
+                let snapshot = self
+                    .snapshots
+                    .list_complete(board)
+                    .find(|pieces| pieces.iter().all(&mut is_replayable) && !may_lack_entries(pieces));
                 replayable.extend(snapshot.map(|pieces| (board, pieces)));
             }
         }

@@ -70,6 +70,8 @@ pub struct StagingOptions {
     pub(crate) is_unverified: bool,
     /// Whether they were asked for in place of newer snapshots.
     pub(crate) replaces_newer: bool,
+    /// Whether the sender is a tablet that shows their boards.
+    pub(crate) is_from_holder: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -79,6 +81,9 @@ pub(crate) struct Snapshots {
     pub staged: OrdMap<BoardId, Vec<Piece>>,
     /// The boards that this device left, until an archive covers them.
     pub retained: OrdMap<BoardId, Piece>,
+    /// The joining boards whose last piece in this run had [`StagingOptions::is_from_holder`].
+    #[serde(skip)]
+    pub holder_boards: BoardSet,
     /// Shared by the clones of the state, and reset when the pieces of `staged` change.
     #[serde(skip)]
     index: Arc<OnceLock<StagedIndex>>,

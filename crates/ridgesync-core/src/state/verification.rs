@@ -73,6 +73,19 @@ impl State {
         carried.intersection(&self.neighborhood.collect_awaited_boards())
     }
 
+    /// Those of `boards` whose incomplete snapshot is verified, recent, and carried only to replace an unverified board. One
+    /// unverified piece would make it useless, and its download would start again.
+    pub fn find_partial_replacements(&self, boards: &BoardSet) -> BoardSet {
+        let (snapshots, recent_cut) = (&self.snapshots, self.find_recent_cut());
+        let is_partial_replacement = |board: &BoardId| {
+            snapshots.get_resume_id(*board).is_some()
+                && !self.added.unverified.staged.contains(board)
+                && snapshots.staged[board].iter().all(|piece| recent_cut.is_subset(snapshots.get_cut(piece)))
+        };
+        let awaited = self.list_needed_snapshots().union(&self.neighborhood.collect_awaited_boards());
+        boards.difference(&awaited).iter().filter(is_partial_replacement).collect()
+    }
+
     /// The unverified boards for which a verified snapshot is staged, complete or not. A rebase replaces them anyway.
     pub fn list_replacements(&self) -> BoardSet {
         let Unverified { active, staged, .. } = &self.added.unverified;

@@ -33,6 +33,7 @@ impl State {
             &mut self.expired,
             &mut self.relay_floor,
             &mut self.archive_expired,
+            &mut self.added.cut_before_lowering,
             &mut self.volatile.walked_cut,
         ]
         .into_iter()

@@ -105,3 +105,52 @@ fn a_holder_beyond_retention_does_not_restart_a_join_in_short_windows() {
     }
     assert_eq!(fleet.hash_board(joiner, 'X'), fleet.hash_board(archive, 'X'));
 }
+
+#[test]
+fn a_lowered_cut_does_not_activate_the_empty_snapshot_of_a_partly_refilled_archive() {
+    let (mut fleet, [crew, depot, archive]) = (Fleet::new(&["X", "Y", "*"]), [0, 1, 2]);
+    let joiner = fleet.add_device("");
+    fleet.run_meeting(joiner, archive, false);
+    [crew, joiner].into_iter().for_each(|device| fleet.compact(device));
+    fleet.replicas[archive] = fleet.open_replica(archive, true, Default::default());
+    fleet.run_meeting(crew, archive, false);
+    fleet.change_replica_set(joiner, "XY", "");
+    for _ in 0..2 {
+        fleet.run_meeting(joiner, archive, false);
+        assert_eq!((fleet.get_count(joiner, 'X'), fleet.hash_board(joiner, 'Y')), (Some(0), None));
+        fleet.restart(joiner);
+    }
+    for device in [depot, joiner] {
+        fleet.run_meeting(device, archive, false);
+    }
+    assert_eq!(fleet.get_count(joiner, 'Y'), Some(0));
+}
+
+#[test]
+fn a_tablet_that_has_shown_nothing_joins_the_empty_board_of_a_staler_holder() {
+    let (mut fleet, [writer, holder, archive]) = (Fleet::new(&["X", "", "*"]), [0, 1, 2]);
+    fleet.boards.insert('N', fleet.replicas[holder].create_board("N").unwrap());
+    fleet.add(writer, "X");
+    let joiner = fleet.add_device("");
+    for device in [writer, joiner] {
+        fleet.run_meeting(device, archive, false);
+    }
+    fleet.compact(joiner);
+    fleet.change_replica_set(joiner, "N", "");
+    fleet.run_meeting(joiner, holder, false);
+    assert!(fleet.hash_board(joiner, 'N').is_some());
+}
+
+#[test]
+fn an_edited_large_item_arrives_from_two_senders_that_restart_between_windows() {
+    let mut fleet = Fleet::new(&["*", "*", "X"]);
+    fleet.create_large_item(0, 'X', "large", 1, 100_000);
+    let (joiner, board) = (fleet.add_device("X"), fleet.boards[&'X']);
+    for index in 0..12 {
+        fleet.commit(0, json!([{"op": "set", "board": board, "item": "large", "fields": {"index": index}}]));
+        fleet.run_meeting(0, 1, false);
+        fleet.restart(index % 2);
+        fleet.meet_briefly(joiner, index % 2, 30_000);
+    }
+    assert!(fleet.hash_board(joiner, 'X').is_some());
+}

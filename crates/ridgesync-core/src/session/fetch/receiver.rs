@@ -150,7 +150,10 @@ impl OpenStream {
                 Request::Snapshots(request),
                 receiver,
             ) => {
-                let options = StagingOptions { is_unverified, replaces_newer: request.replaces_newer };
+                let is_from_holder =
+                    !(inputs.config.is_peer_archive || peer.is_gateway) && run.boards.is_subset(&peer.active);
+                let options =
+                    StagingOptions { is_unverified, replaces_newer: request.replaces_newer, is_from_holder };
                 let deferred = match std::mem::replace(receiver, Receiver::None) {
                     Receiver::Snapshots(mut previous, mut deferred) => {
                         previous.deliver_pieces(&mut deferred, &mut channel.deliveries);

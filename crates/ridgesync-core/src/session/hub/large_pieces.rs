@@ -1,10 +1,12 @@
 //! The large items that this device has lately begun to send in snapshots.
 //!
 //! A frame resumes only with the same bytes. An item that is edited between a joiner's windows is therefore sent again as it
-//! was, and the joiner replays the later slices.
+//! was, and the joiner replays the later slices. For a peer whose frames get cut, the store has the piece too.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
+
+use serde::{Deserialize, Serialize};
 
 use super::lock;
 use crate::BoardId;
@@ -17,7 +19,7 @@ const MAX_KEPT_BYTES: u64 = 64 << 20;
 #[derive(Clone, Debug, Default)]
 pub struct LargePieces(Arc<Mutex<VecDeque<LargePiece>>>);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LargePiece {
     pub frame_hash: u64,
     pub board: BoardId,

@@ -19,7 +19,7 @@ use self::catch_up::plan_catch_up;
 use self::entries::{EntrySource, select_latest_entries};
 use self::repairs::{claim_early_share, find_owed_repairs};
 use self::shared_transfer::Membership;
-use self::snapshots::SnapshotSource;
+use self::snapshots::{SnapshotSource, remove_cached_piece};
 use self::source::Source;
 use self::transfer::read_entries;
 use super::channel::{Channel, Inputs, Peer};
@@ -169,8 +169,12 @@ impl Serve {
             if is_held || reply.is_plan_blocked(stream, inputs, holds, channel) {
                 break;
             }
-            // The link starts on what has been written, since the next frame can take long to encode.
-            if reply.queue.is_empty() && channel.output.len() - start_length >= MIN_WRITE_LENGTH {
+            // The link starts on what has been written, since the next frame can take long to encode. A cut TLS record
+            // loses all its chunks, so on an uplink each has its own.
+            let starts_record = reply.queue.front().is_none_or(|(response, _)| {
+                matches!(response, Response::Chunk(_)) && channel.link.is_uplink()
+            });
+            if starts_record && channel.output.len() - start_length >= MIN_WRITE_LENGTH {
                 break;
             }
             if reply.queue.is_empty() {
@@ -371,6 +375,7 @@ impl Reply {
                     }
                     peer.visible = peer.visible.union(&planned.cut);
                     self.active_cut = Some(planned.cut);
+                    remove_cached_piece(inputs, peer, channel);
                 }
                 self.reservation = (!stream.is_urgent())
                     .then(|| inputs.hub.get_planned_bytes().reserve_bytes(planned.source.count_bytes()));

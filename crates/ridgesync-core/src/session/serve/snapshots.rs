@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::source::Source;
 use crate::codec::TransferContext;
 use crate::items::{BoardMap, Slot};
+use crate::peer_cache::CacheKey;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::chunks::hash_response;
 use crate::session::frames::{LARGE_VALUE_LENGTH, SlotWriter, choose_bulk_length};
@@ -26,6 +27,9 @@ pub struct SnapshotSource {
     /// The current run, with its parts whose heads have not been sent.
     run: Option<(SlotWriter, VecDeque<Part>)>,
     large_pieces: LargePieces,
+    /// If the peer has a partial frame, the key under which the next large piece is stored, so that it outlasts a restart,
+    /// and the hash of the frame whose piece is stored there.
+    cache_slot: Option<(CacheKey, Option<u64>)>,
     has_more: bool,
     is_urgent: bool,
 }
@@ -119,7 +123,12 @@ impl SnapshotSource {
                 parts.push_back(Part { board, name: name.take(), piece, is_large, is_verified });
             }
         }
-        if let Some(kept) = peer.partial_frames.iter().find_map(|(hash, _)| large_pieces.find_piece(*hash))
+        let cache_key = (!peer.partial_frames.is_empty()).then_some(CacheKey::LargePiece(inputs.config.peer));
+        let cached: Option<LargePiece> = cache_key.and_then(|key| key.load_value(inputs.store));
+        let find_piece = |(hash, _): &(u64, u32)| {
+            large_pieces.find_piece(*hash).or_else(|| cached.clone().filter(|kept| kept.frame_hash == *hash))
+        };
+        if let Some(kept) = peer.partial_frames.iter().find_map(find_piece)
             && let Some(part) = parts.iter_mut().find(|part| {
                 (part.board, &part.piece.start, &part.piece.end)
                     == (kept.board, &kept.piece.start, &kept.piece.end)
@@ -130,6 +139,7 @@ impl SnapshotSource {
         }
         Self {
             large_pieces,
+            cache_slot: cache_key.map(|key| (key, cached.map(|kept| kept.frame_hash))),
             parts,
             origins,
             archived: state.archived.to_dots(),
@@ -203,7 +213,7 @@ impl Source for SnapshotSource {
             channel.progress.count_sent(0, frame.as_bytes().len());
             let response = Response::Slots(frame);
             if let Some(&Part { board, ref piece, is_large: true, is_verified, .. }) = parts.front() {
-                self.large_pieces.insert_piece(LargePiece {
+                let large = LargePiece {
                     frame_hash: hash_response(&response),
                     board,
                     piece: Piece {
@@ -212,7 +222,13 @@ impl Source for SnapshotSource {
                     },
                     origin: self.origins[&piece.origin_id].clone(),
                     is_verified,
-                });
+                };
+                if let Some((key, _)) =
+                    self.cache_slot.take().filter(|(_, hash)| *hash != Some(large.frame_hash))
+                {
+                    channel.deliveries.push(key.store_value(&large));
+                }
+                self.large_pieces.insert_piece(large);
             }
             let begun_count =
                 parts.partition_point(|part| next.as_ref().is_none_or(|next| part.board <= next.board));
@@ -224,6 +240,14 @@ impl Source for SnapshotSource {
             return Ok(heads.into_iter().chain([response]).collect());
         }
         Ok(vec![self.start_run(channel).unwrap_or(Response::End { has_more: self.has_more })])
+    }
+}
+
+/// Removes the large piece that is stored for `peer`, once that has no partial frame.
+pub fn remove_cached_piece(inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+    let key = CacheKey::LargePiece(inputs.config.peer);
+    if peer.partial_frames.is_empty() && key.load_value::<()>(inputs.store).is_some() {
+        channel.deliveries.push(key.remove_value());
     }
 }
 
