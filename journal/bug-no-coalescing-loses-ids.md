@@ -6,9 +6,9 @@
 
 **Cause.** The crew mate took a state transfer, so it lacked the history and answered `Stale`. The tablet then replaced its boards by that mate's snapshots.
 
-**Fix.** A tablet asks for steps while a local peer with one of its boards refuses transfers. A tablet with `--no-coalescing` that has met an archive in the last four days ignores a crew mate's `Stale`.
+**Fix.** A tablet asks for steps while a local peer with one of its boards refuses transfers. A tablet with `--no-coalescing` that has met an archive in the last four days ignores a crew mate's `Stale` [in their first meeting](bug-no-coalescing-waits-four-days.md).
 The first fix also ignored a gateway's, and an independent model tester of the fixes showed that such a tablet then waited for history that had expired.
 
 **Test.** The cases `no_coalescing_loses_ids` and `no_coalescing_stalls_behind_gateway`.
 
-**Cost.** The crew's uplink carries steps. Where only a mate's snapshots are within reach, such a tablet waits up to four days for the history. Not measured.
+**Cost.** The crew's uplink carries steps. Not measured.

@@ -29,17 +29,20 @@ pub(crate) enum CacheKey {
     SentNeighbors(DeviceId),
     /// The large piece of a snapshot that the peer has probably received in part.
     LargePiece(DeviceId),
+    /// Present if join requests took much of the last meeting with the peer, which was cut. It is the device of the last one.
+    JoinRequestCursor(DeviceId),
 }
 
 impl CacheKey {
     /// The keys that only sessions with `peer` use.
-    pub fn list_peer_keys(peer: DeviceId) -> [Self; 5] {
+    pub fn list_peer_keys(peer: DeviceId) -> [Self; 6] {
         [
             Self::Baselines(peer),
             Self::PartialFrame(Some(peer)),
             Self::UplinkRoundTrip(peer),
             Self::SentNeighbors(peer),
             Self::LargePiece(peer),
+            Self::JoinRequestCursor(peer),
         ]
     }
 

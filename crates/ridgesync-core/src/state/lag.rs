@@ -38,6 +38,13 @@ struct OpenLag {
     news_count: u8,
 }
 
+impl Lag {
+    /// Whether the last meeting has left this device behind the archived cut.
+    pub fn is_open(&self) -> bool {
+        self.open.is_some()
+    }
+}
+
 impl State {
     /// Whether this device is stale and still hears from an archive. Its boards would then only take the room of later
     /// snapshots in a relay.

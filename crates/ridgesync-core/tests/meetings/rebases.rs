@@ -1,10 +1,11 @@
 //! A stale tablet replaces its boards in one step, and any peer that has what it needs ends its wait.
 
 use ridgesync_core::local::apply_deliveries;
-use ridgesync_core::{Delivery, Notice, SignedNotice};
+use ridgesync_core::{Delivery, DeviceId, Notice, Replica, ReplicaConfig, SignedNotice};
 use serde_json::json;
 
 use crate::fleet::Fleet;
+use crate::links::Network;
 
 const WRITER: usize = 0;
 const TABLET: usize = 1;
@@ -136,4 +137,28 @@ fn the_meeting_that_refills_an_archive_ends_a_rebase_and_a_join() {
     fleet.change_replica_set(TABLET, "Z", "");
     fleet.run_meeting(TABLET, ARCHIVE, false);
     assert_eq!(['X', 'Y', 'Z'].map(|board| fleet.get_count(TABLET, board)), [3, 2, 1].map(Some));
+}
+
+#[test]
+fn a_tablet_without_coalescing_takes_a_mates_snapshots_in_their_second_meeting() {
+    for is_live in [false, true] {
+        let mut fleet = Fleet::new(&["X", "X", "X", "*"]);
+        let config = ReplicaConfig::new(DeviceId(TABLET as u32), false, 99);
+        let store = fleet.replicas[TABLET].store().clone();
+        fleet.replicas[TABLET] =
+            Replica::open(ReplicaConfig { min_coalesced_count: None, ..config }, store).unwrap();
+        upload_addition(&mut fleet, "X");
+        fleet.run_meeting(PEER, ARCHIVE, false);
+        fleet.compact(PEER);
+        let mut network = Network::new(fleet, ARCHIVE);
+        network.connect([TABLET, PEER], 1);
+        network.run_for(30_000);
+        assert_eq!(network.fleet.get_count(TABLET, 'X'), Some(0));
+        if is_live {
+            network.run_for(40_000);
+        } else {
+            network.fleet.run_meeting(TABLET, PEER, false);
+        }
+        assert_eq!(network.fleet.get_count(TABLET, 'X'), Some(1));
+    }
 }

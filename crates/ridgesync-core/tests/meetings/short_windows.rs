@@ -173,3 +173,45 @@ fn a_staged_transfer_is_dropped_if_it_lacks_a_slice_on_a_board_that_was_joined_m
     network.meet_archive(TABLET);
     assert_eq!(['A', 'B'].map(|board| network.fleet.get_count(TABLET, board)), [Some(1); 2]);
 }
+
+#[test]
+fn many_join_requests_delay_neither_a_catch_up_nor_each_other_for_good() {
+    let (mut fleet, [relay, tablet]) = (Fleet::new(&["A", "A"]), [0, 1]);
+    let holder = fleet.add_device("");
+    let mut joins = Vec::new();
+    for _ in 0..100 {
+        fleet.restart(holder);
+        let (board, joiner) = (fleet.replicas[holder].create_board("new").unwrap(), fleet.add_device(""));
+        fleet.flush(holder);
+        fleet.replicas[joiner].change_replica_set(&[board], &[]).unwrap();
+        fleet.run_meeting(joiner, relay, false);
+        joins.push((joiner, board));
+    }
+    fleet.add(relay, "A");
+    let mut network = Network { relay: true, ..Network::new(fleet, relay) };
+    (0..20).for_each(|_| network.interrupt_meeting([tablet, relay], 2_500));
+    let fleet = &mut network.fleet;
+    assert_eq!(fleet.get_count(tablet, 'A'), Some(1));
+    fleet.run_meeting(tablet, holder, true);
+    for (joiner, board) in joins {
+        fleet.run_meeting(joiner, tablet, false);
+        assert!(fleet.replicas[joiner].view().get_board(board).is_ok(), "device {joiner} is still joining");
+    }
+}
+
+#[test]
+fn trimmed_history_above_the_memory_limit_arrives_in_several_responses() {
+    let (mut fleet, [author, relay]) = (Fleet::new(&["*", "A", "AB", "A"]), [2, 3]);
+    fleet.tuning.max_planned_bytes = 1;
+    fleet.restart(relay);
+    (0..80).for_each(|index| fleet.create_large_item(author, 'A', &index.to_string(), 1, 20_000));
+    for device in [author, relay] {
+        fleet.run_meeting(device, ARCHIVE, false);
+    }
+    let mut network = Network::new(fleet, ARCHIVE);
+    network.connect([TABLET, relay], 1);
+    network.run_until(400, |network| network.links[0].get_dialer_progress().expected_entries > 0);
+    assert!(network.links[0].get_dialer_progress().expected_entries <= 27);
+    network.complete_meetings();
+    assert_eq!(network.fleet.hash_board(TABLET, 'A'), network.fleet.hash_board(ARCHIVE, 'A'));
+}

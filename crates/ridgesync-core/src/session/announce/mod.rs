@@ -1,6 +1,7 @@
 //! What a device tells a peer unasked: its inventory, new entries, receipts and its neighbors' needs.
 
 mod copies;
+mod join_requests;
 mod neighbors;
 mod push;
 mod reports;

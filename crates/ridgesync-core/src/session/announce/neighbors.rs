@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
+use super::join_requests::JoinRequestGossip;
 use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::wire::{self, Claim, Message};
-use crate::state::VERIFICATION_HOP_COUNT;
 use crate::view::ViewId;
 use crate::{BoardSet, Delivery, DeviceId, ProtocolPath, Stamp};
 
@@ -24,8 +24,8 @@ pub struct NeighborGossip {
     sent_neighbors: Option<[BoardSet; 2]>,
     /// Until a tablet is known to have received those, the stream offset of their end.
     unconfirmed_offset: Option<u64>,
-    /// The versions of the requests that the peer has sent or been sent.
-    join_versions: BTreeMap<DeviceId, Stamp>,
+    join_requests: JoinRequestGossip,
+    /// The versions of the refill requests that the peer has sent or been sent.
     refill_times_s: BTreeMap<DeviceId, u64>,
     /// On an archive, whether its last refill request named any entry, and when that was sent.
     sent_refill: Option<(bool, u64)>,
@@ -57,29 +57,12 @@ impl NeighborGossip {
             self.checked_view.replace(ViewId::new(inputs.view)).is_some_and(|view| view.is_same(inputs.view));
         if inputs.state.is_archive {
             return self.send_lost_entries(is_checked, inputs, channel);
-        } else if is_checked {
+        } else if is_checked && !self.join_requests.has_cursor() {
             return;
         }
         self.send_neighbors(inputs, channel);
+        self.join_requests.send_requests(inputs, peer, channel);
         let neighborhood = &inputs.state.neighborhood;
-        for (request, _) in
-            neighborhood.requests.values().filter(|(request, _)| request.device != inputs.config.peer)
-        {
-            if self.record_join_request(request.device, request.version) {
-                let crate::state::JoinRequest { device, version, ref boards, hop_count, ref snapshot_boards } =
-                    *request;
-                let is_verification = device == inputs.state.device
-                    && !inputs.state.lag.needs_history
-                    && !inputs.state.select_boards_to_verify().is_empty();
-                channel.send(Message::JoinRequest(wire::JoinRequest {
-                    device,
-                    version,
-                    boards: boards.clone().into(),
-                    hop_count: if is_verification { VERIFICATION_HOP_COUNT } else { hop_count },
-                    snapshot_boards: snapshot_boards.clone().into(),
-                }));
-            }
-        }
         for (&archive, request) in &neighborhood.refill_requests {
             if self.record_refill_request(archive, request.time_s) {
                 let request = wire::RefillRequest {
@@ -98,9 +81,8 @@ impl NeighborGossip {
         }
     }
 
-    /// Records that the peer has this version of a join request, and returns whether that is new.
-    pub fn record_join_request(&mut self, device: DeviceId, version: Stamp) -> bool {
-        self.join_versions.insert(device, version) != Some(version)
+    pub fn record_join_request(&mut self, device: DeviceId, version: Stamp) {
+        self.join_requests.record_version(device, version);
     }
 
     pub fn record_refill_request(&mut self, archive: DeviceId, time_s: u64) -> bool {

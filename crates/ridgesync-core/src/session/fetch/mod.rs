@@ -6,6 +6,7 @@
 mod carried_snapshots;
 mod crew;
 mod final_check;
+mod history_wait;
 mod needs;
 mod neighborhood;
 mod receiver;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 
 pub(super) use self::crew::CrewRole;
 use self::final_check::FinalCheck;
+use self::history_wait::HistoryWait;
 use self::needs::{
     ACTIVE, ARCHIVED, Asked, CARRIED_SNAPSHOTS, Demand, GAPS, MAX_REQUEST_COUNT, NAMES, REFILL,
 };
@@ -59,6 +61,7 @@ pub(super) struct Fetch {
     steps_count: u64,
     announced_scope: Option<BoardSet>,
     final_check: FinalCheck,
+    history_wait: HistoryWait,
     /// The archived entries that the peer shows, and that its last response on the active boards did not reach. Once
     /// another session has brought some, the peer may be able to send the entries that follow them.
     unserved_dots: DotSet,
@@ -108,6 +111,12 @@ impl Fetch {
         channel: &mut Channel,
     ) -> Result<(), SessionError> {
         let open = self.streams.get_mut(&stream).ok_or(SessionError::UnexpectedResponse(stream.0))?;
+        if stream == ACTIVE
+            && matches!(response, Response::Stale(_))
+            && self.history_wait.ignores_stale(inputs, peer)
+        {
+            return Ok(());
+        }
         open.receive_response((stream, response), inputs, peer, channel)?;
         if open.outcome.has_more.is_some() {
             channel.link.end_response();
@@ -154,6 +163,9 @@ impl Fetch {
         self.cancel_streams(inputs, crew, channel);
         if !self.refreshed_boards.is_empty() && !channel.wait_until(self.refresh_ms.0, inputs.now) {
             self.refreshed_boards = BoardSet::default();
+            self.rounds[URGENT].iter_mut().for_each(|round| round.news_count = u64::MAX);
+        }
+        if self.history_wait.poll_timeout(inputs, channel) {
             self.rounds[URGENT].iter_mut().for_each(|round| round.news_count = u64::MAX);
         }
         let mut requests = Vec::new();

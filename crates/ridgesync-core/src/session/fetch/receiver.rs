@@ -9,7 +9,7 @@ use crate::session::config::SessionError;
 use crate::session::frames::{EntryReader, read_references};
 use crate::session::names::decode_names;
 use crate::session::wire::{CatchUp, Message, Purpose, Request, Response, Stream, features};
-use crate::state::{MAX_LAG_S, StagingOptions};
+use crate::state::StagingOptions;
 use crate::{BoardSet, Delivery, DotSet, ProtocolPath, View};
 
 pub struct OpenStream {
@@ -117,9 +117,6 @@ impl OpenStream {
         match (response, &self.request, &mut self.receiver) {
             (Response::Stale(cut), Request::CatchUp(request), _) => {
                 if matches!(request.purpose, Purpose::Active(_)) {
-                    if awaits_history(inputs, peer) {
-                        return Ok(());
-                    }
                     inputs.hub.count_path(ProtocolPath::FoundStale);
                     self.outcome.is_stale = true;
                     channel.deliveries.push(Delivery::Stale(cut.set));
@@ -207,16 +204,4 @@ fn expect_entries(request: &CatchUp, entry_count: u64, channel: &mut Channel) {
     if matches!(request.purpose, Purpose::Active(_)) {
         channel.progress.expected_entries = channel.progress.entries_received.saturating_add(entry_count);
     }
-}
-
-/// Whether a tablet that needs every transaction id ignores `Stale`. A crew mate also lacks the history that it has taken
-/// as state, which a tablet that meets archives itself can still get.
-fn awaits_history(Inputs { state, config, now, .. }: &Inputs<'_>, peer: &Peer) -> bool {
-    let is_recent_archive =
-        |(met_s, is_archive): &(u64, bool)| *is_archive && met_s.abs_diff(now.wall_s) < MAX_LAG_S;
-    state.volatile.min_coalesced_count.is_none()
-        && !(config.is_peer_archive || peer.is_gateway || state.is_gateway())
-        && state.active.is_subset(&peer.active)
-        && state.archive_expired.is_subset(&state.visible)
-        && state.meetings.values().any(is_recent_archive)
 }

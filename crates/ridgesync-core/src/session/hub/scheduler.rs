@@ -198,6 +198,10 @@ impl Scheduler {
         crew
     }
 
+    pub fn has_archive_link(&self) -> bool {
+        self.links.values().any(|link| link.is_peer_archive)
+    }
+
     pub fn count_local_links(&self) -> usize {
         self.links.values().filter(|link| !link.is_uplink).count()
     }

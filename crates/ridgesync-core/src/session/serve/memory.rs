@@ -3,6 +3,7 @@
 use super::plan::{Plan, Selection};
 use super::source::Source;
 use super::transfer::limit_cut;
+use crate::DotSet;
 use crate::session::channel::Channel;
 use crate::session::hub::Reservation;
 use crate::session::wire::Response;
@@ -19,8 +20,28 @@ pub fn limit_target(plan: &mut Plan<'_>, selection: &Selection) -> bool {
     }
     let reserved_bytes = plan.inputs.hub.get_catch_up_bytes().get_total();
     let free_bytes = plan.inputs.get_tuning().max_planned_bytes.saturating_sub(reserved_bytes);
-    let cut = limit_cut(plan, selection, MIN_RESPONSE_LENGTH.max(free_bytes / 2));
+    let max_length = MIN_RESPONSE_LENGTH.max(free_bytes / 2);
+    let cut = if plan.target.difference(&plan.base).is_subset(&plan.inputs.state.whole) {
+        limit_cut(plan, selection, max_length)
+    } else {
+        limit_to_known_cut(plan, selection, max_length)
+    };
     std::mem::replace(&mut plan.target, cut) != plan.target
+}
+
+/// Like [`limit_cut`] for trimmed history, which ends only at known cuts. The first of those with an entry of `selection` can
+/// exceed `max_length`.
+fn limit_to_known_cut(plan: &Plan<'_>, selection: &Selection, max_length: usize) -> DotSet {
+    let count_bytes = |cut: &DotSet| -> usize {
+        selection.entries.iter().filter(|entry| cut.contains(entry.dot)).map(|entry| entry.body.len()).sum()
+    };
+    if count_bytes(&plan.target) <= max_length {
+        return plan.target.clone();
+    }
+    let cuts = plan.inputs.state.list_cuts().filter(|cut| cut.is_subset(&plan.target));
+    let candidates = cuts.map(|cut| (count_bytes(cut), cut)).filter(|(length, _)| *length > 0);
+    let best = candidates.min_by_key(|(length, _)| (*length > max_length, length.abs_diff(max_length)));
+    best.map_or(plan.target.clone(), |(_, cut)| plan.base.union(cut))
 }
 
 /// A source whose entries count against that memory until it has encoded them.

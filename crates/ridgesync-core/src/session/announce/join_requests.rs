@@ -1,0 +1,90 @@
+//! Forwards the open join requests.
+//!
+//! They precede all responses, so that the peer can ask for their snapshots in the same meeting. Many of them would then fill
+//! every short window. After such a cut meeting they get only a share of the next, and continue after the last one sent.
+
+use std::collections::BTreeMap;
+
+use crate::peer_cache::CacheKey;
+use crate::session::channel::{Channel, Inputs, Peer};
+use crate::session::wire::{self, Message};
+use crate::state::{JoinRequest, State, VERIFICATION_HOP_COUNT};
+use crate::{DeviceId, Stamp};
+
+/// That share is this many bytes, and the acknowledged ones over `SHARE_DIVISOR`.
+const MIN_SHARE_BYTES: u64 = 256;
+const SHARE_DIVISOR: u64 = 4;
+
+#[derive(Default)]
+pub struct JoinRequestGossip {
+    /// The versions of the requests that the peer has sent or been sent.
+    versions: BTreeMap<DeviceId, Stamp>,
+    sent_bytes: u64,
+    /// The value of [`CacheKey::JoinRequestCursor`] at the first call, and its present one.
+    initial_cursor: Option<Option<DeviceId>>,
+    cursor: Option<DeviceId>,
+}
+
+impl JoinRequestGossip {
+    pub fn record_version(&mut self, device: DeviceId, version: Stamp) {
+        self.versions.insert(device, version);
+    }
+
+    /// Whether `send_requests` has work also without a change of the state.
+    pub fn has_cursor(&self) -> bool {
+        self.cursor.is_some()
+    }
+
+    pub fn send_requests(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        let (state, key) = (inputs.state, CacheKey::JoinRequestCursor(inputs.config.peer));
+        let initial_cursor = *self.initial_cursor.get_or_insert_with(|| {
+            self.cursor = key.load_value(inputs.store);
+            self.cursor
+        });
+        let share_bytes = if peer.is_synced {
+            u64::MAX
+        } else {
+            MIN_SHARE_BYTES + channel.link.acked_bytes / SHARE_DIVISOR
+        };
+        let is_unsent = |request: &&JoinRequest| {
+            request.device != inputs.config.peer
+                && self.versions.get(&request.device) != Some(&request.version)
+        };
+        let mut requests: Vec<_> =
+            state.neighborhood.requests.values().map(|(request, _)| request).filter(is_unsent).collect();
+        if let Some(cursor) = initial_cursor {
+            requests.sort_by_key(|request| request.device <= cursor);
+        }
+        let mut last_device = self.cursor;
+        for request in requests {
+            let is_foreign = request.device != state.device;
+            if is_foreign && initial_cursor.is_some() && self.sent_bytes > share_bytes {
+                continue;
+            }
+            let start_length = channel.output.len();
+            channel.send(create_message(request, state));
+            self.record_version(request.device, request.version);
+            if is_foreign {
+                last_device = Some(request.device);
+                self.sent_bytes += (channel.output.len() - start_length) as u64;
+            }
+        }
+        let cursor = last_device.filter(|_| self.sent_bytes > share_bytes);
+        if std::mem::replace(&mut self.cursor, cursor) != cursor {
+            channel.deliveries.push(cursor.map_or(key.remove_value(), |device| key.store_value(&device)));
+        }
+    }
+}
+
+fn create_message(request: &JoinRequest, state: &State) -> Message {
+    let JoinRequest { device, version, ref boards, hop_count, ref snapshot_boards } = *request;
+    let is_verification =
+        device == state.device && !state.lag.needs_history && !state.select_boards_to_verify().is_empty();
+    Message::JoinRequest(wire::JoinRequest {
+        device,
+        version,
+        boards: boards.clone().into(),
+        hop_count: if is_verification { VERIFICATION_HOP_COUNT } else { hop_count },
+        snapshot_boards: snapshot_boards.clone().into(),
+    })
+}
