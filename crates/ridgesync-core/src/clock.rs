@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::Stamp;
 
-/// 2020-01-01. An earlier wall clock has been reset, so its time orders nothing.
-const MIN_PLAUSIBLE_WALL_S: u64 = 1_577_836_800;
+/// 2027-01-01, which precedes this release. An earlier wall clock is slow, so the stamps ahead of it may be true ones.
+const MIN_PLAUSIBLE_WALL_S: u64 = 1_798_761_600;
 
 /// A later wall clock counts as this, which leaves room for the stamps that follow.
 const MAX_WALL_S: u64 = 1 << 38;
@@ -91,7 +91,9 @@ impl Stamp {
             Some(end - BLOCK_RESERVE - (end / STAMPS_PER_SECOND - wall_s) * STEP_PER_SECOND)
         };
         let block_index = self.0 / block_length;
-        match find_position(block_index).filter(|_| wall_s >= MIN_PLAUSIBLE_WALL_S) {
+        // A longer block above a true stamp would lie in the future.
+        let can_use_block = block_length == STAMPS_PER_SECOND || wall_s >= MIN_PLAUSIBLE_WALL_S;
+        match find_position(block_index).filter(|_| can_use_block) {
             Some(position) if position > self.0 => Self(position),
             Some(position) if self.0 - position > MAX_BURST_STEP => {
                 find_position(block_index + 1).map_or(successor, Self)
@@ -154,6 +156,14 @@ mod tests {
             assert_eq!(future.follow_at(NOW_S).estimate_wall_s(NOW_S - 7 * DAY_S), NOW_S);
             assert_eq!(future.follow_at(NOW_S).infer_wall_s(NOW_S + 20 * DAY_S), NOW_S, "{lead_s}");
             assert_eq!(future.infer_wall_s(NOW_S), NOW_S + lead_s);
+        }
+    }
+
+    #[test]
+    fn a_reset_clock_keeps_the_stamps_in_the_present() {
+        for reset_s in [5, NOW_S - 5 * 365 * DAY_S, NOW_S - 365 * DAY_S, MIN_PLAUSIBLE_WALL_S - 1] {
+            let alternate = |stamp: Stamp, delay_s| stamp.follow_at(NOW_S + delay_s).follow_at(reset_s);
+            assert_eq!((0..=20).fold(Stamp(0), alternate).seconds(), NOW_S + 20, "{reset_s}");
         }
     }
 
