@@ -152,6 +152,8 @@ impl<'a> ValueChecker<'a> {
             let is_expired = |entry: u32| self.run.entries.get(entry).at + self.run.retention_s <= at;
             Some(model.add_expired_deletes(compute_reach(model, board, at)?, is_expired))
         };
+        let read_boards: FixedBitSet =
+            boards.iter().map(|(observation, _)| observation.board as usize).collect();
         // The item, the index in `boards`, and how many items with that id are shown or pending there.
         let check_board = |(index, &(observation, pending)): (usize, &(&Observation, &[u32]))| {
             let (mut findings, mut counts, board) =
@@ -170,7 +172,9 @@ impl<'a> ValueChecker<'a> {
                 if model.needs_repair() || model.has_several_births() {
                     counts.push((item, index, copies.len() + usize::from(is_pending)));
                 }
-                if let Err((promise, reason)) = check_item(&model, reach, board, copies, is_pending) {
+                if let Err((promise, reason)) =
+                    check_item(&model, reach, &read_boards, board, copies, is_pending)
+                {
                     findings.add(promise, observation.device, observation.at, || {
                         self.describe_item(item, &format!("on {}: {reason}", self.run.get_board_name(board)))
                     });
@@ -297,6 +301,7 @@ impl<'a> ValueChecker<'a> {
 fn check_item(
     model: &ItemModel,
     reach: Reach,
+    read_boards: &FixedBitSet,
     board: usize,
     copies: &[Vec<ValueHash>],
     is_pending: bool,
@@ -313,8 +318,11 @@ fn check_item(
         (locations.contains(&Some(board)), locations.iter().all(|&location| location == Some(board)))
     };
     // A device that knows of a later move to a board that it does not store lists the earlier copy as pending.
-    let is_withheld =
-        copies.is_empty() && model.needs_repair() && !reach.is_complete && model.was_ever_on(board);
+    let is_withheld = copies.is_empty()
+        && model.needs_repair()
+        && !reach.is_complete
+        && model.was_ever_on(board)
+        && model.list_locations(&reach).into_iter().flatten().any(|location| !read_boards.contains(location));
     match (copies.len() + usize::from(is_pending), is_pending) {
         (0, _) if is_required => fail("it is missing"),
         (0, _) => Ok(()),
