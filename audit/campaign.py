@@ -307,7 +307,7 @@ class Campaign:
             if not result["complete"]:
                 failures.append(f"{node.name} with {peer.name}: {result}")
             elif peer.is_archive and not node.is_archive and self.fleet.upgrade_binary in (None, node.binary):
-                node.require_caught_up(peer, result, may_lack_confirmation=True)
+                node.require_caught_up(peer, result)
         return failures
 
     def compare_devices(self) -> tuple[dict[str, Items], list[str]]:

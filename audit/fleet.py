@@ -72,7 +72,6 @@ class Node:
         self.listen_address: Address | None = None
         self.api_address: Address | None = None
         self.stop_count = 0
-        self.expected_failure_count = 0
         # The simulated time that has passed. Unlike a fault's clock error, it outlasts a restart.
         self.elapsed_s = 0
         self.clock_error_s = 0
@@ -229,32 +228,14 @@ class Node:
         result = self.meet(peer, relay)
         require(result["complete"], f"the meeting of {self.name} with {peer.name} is incomplete: {result}")
 
-    def read_cut(self) -> dict[str, int]:
-        """The sequence number of each writer's last visible transaction."""
-        cut = self.call("POST", "/v1/read", {"include_cut": True})["cut"]
-        return {writer: int(sequence) for writer, sequence in (dot.split("-") for dot in cut)}
-
-    def has_uploaded_all(self, archive: "Node") -> bool:
-        cut, archive_cut = self.read_cut(), archive.read_cut()
-        is_shown = all(last <= archive_cut.get(writer, 0) for writer, last in cut.items())
-        return is_shown and not self.get_status()["unforwarded_count"]
-
-    def require_caught_up(self, archive: "Node", result: Any, may_lack_confirmation: bool = False) -> None:
-        """`result` is that of a complete meeting with `archive`, to which nobody else is writing.
-
-        `may_lack_confirmation` makes journal/bug-last-upload-unconfirmed.md an expected failure.
-        """
+    def require_caught_up(self, archive: "Node", result: Any) -> None:
+        """`result` is that of a complete meeting with `archive`, to which nobody else is writing."""
         # An archive that has lost entries cannot show those that follow them.
         if archive.get_status()["missing_count"]:
             return
         label = f"one meeting: after a complete meeting with {archive.name}, {self.name}"
-        require(not result["needs_snapshots"], f"{label} has needs_snapshots")
-        if count := result["unarchived_count"]:
-            require(
-                may_lack_confirmation and self.has_uploaded_all(archive),
-                f"{label} has unarchived_count {count}",
-            )
-            self.expected_failure_count += 1
+        for key in ("unarchived_count", "needs_snapshots"):
+            require(not result[key], f"{label} has {key} {result[key]}")
         shown, expected = (node.call("POST", "/v1/read", {})["boards"] for node in (self, archive))
         for board, part in itertools.product(shown, ("items", "pending")):
             own, other = (boards.get(board, {}).get(part, {}) for boards in (shown, expected))

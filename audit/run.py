@@ -98,7 +98,6 @@ def run_worker(arguments: argparse.Namespace) -> int:
         else:
             CASES[name](fleet)
         fleet.check_logs()
-        counts["expected failures"] += sum(node.expected_failure_count for node in fleet.nodes)
     except Exception as error:
         (fleet.directory / "traceback.txt").write_text(traceback.format_exc())
         fleet.write_statuses()

@@ -52,6 +52,8 @@ pub(super) struct Peer {
     pub inventory: Option<Inventory>,
     /// The dots of its inventories, and the whole entries that the session has carried in either direction.
     pub known_dots: DotSet,
+    /// On an archive, the entries that its last inventory named as unarchived, until they are confirmed.
+    pub unconfirmed_dots: DotSet,
     /// The visible cut that it has, or will have once it has applied the last response.
     pub visible: DotSet,
     /// Its active boards, and those together with the boards of the tablets that it downloads for.
@@ -75,6 +77,15 @@ impl Peer {
     /// Whether a further inventory will have the rest of its directory.
     pub fn has_partial_directory(&self) -> bool {
         self.inventory.as_ref().is_some_and(Inventory::has_partial_directory)
+    }
+
+    /// Removes the `archived` entries from `unconfirmed_dots`, and returns whether there were any.
+    pub fn confirm_dots(&mut self, archived: &DotSet) -> bool {
+        if self.unconfirmed_dots.is_empty() {
+            return false;
+        }
+        let remaining = self.unconfirmed_dots.difference(archived);
+        std::mem::replace(&mut self.unconfirmed_dots, remaining) != self.unconfirmed_dots
     }
 
     /// Whether its `Hello` has arrived, with the bit `feature`.

@@ -367,6 +367,10 @@ impl Components {
     fn poll_announcements(&mut self, inputs: &Inputs<'_>) -> Result<(), StoreError> {
         let (channel, peer) = (&mut self.channel, &mut self.peer);
         self.announce.poll_announcements(self.serve.is_serving_urgent(), inputs, peer, channel)?;
+        // This precedes `Synced` and the end of the peer's final check, whichever session or call has brought the entries.
+        if !channel.progress.is_complete && peer.confirm_dots(&inputs.state.archived) {
+            self.announce.send_inventory(false, inputs, channel)?;
+        }
         self.gossip.poll_requests(inputs, peer, channel);
         self.copies.poll_assignments(self.serve.is_idle(), inputs, peer, channel)?;
         let claim = self.gossip.take_changed_claim(inputs, channel);

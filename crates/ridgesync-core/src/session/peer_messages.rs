@@ -41,6 +41,9 @@ pub(super) fn receive_inventory(
     if let Some(directory) = &inventory.directory {
         channel.known_directory = channel.known_directory.union(directory);
     }
+    if state.is_archive {
+        peer.unconfirmed_dots = inventory.stored.difference(&inventory.archived);
+    }
     peer.steps_count += u64::from(inventory.has_steps);
     peer.known_dots = inventory.stored.union(&peer.known_dots);
     peer.visible = inventory.visible.union(&peer.visible);

@@ -96,3 +96,31 @@ fn an_upload_has_no_hashes_after_a_meeting_that_was_too_short_for_the_fallback()
     assert!(count_stored(&network) > 0);
     assert_eq!(network.hubs[ARCHIVE].get_path_count(ProtocolPath::DictionaryFailed), 1);
 }
+
+/// The archive has nothing new for the tablet, so no step names its archived cut.
+#[test]
+fn a_complete_meeting_confirms_the_upload_in_any_chunking() {
+    for byte_limit in [1, 2, 3, 5, 8, 13, 21, 34, 55, 400] {
+        let mut network = Network::new(Fleet::new(&["*", "AB"]), ARCHIVE);
+        network.configure = |config| ridgesync_core::SessionConfig { is_live: false, ..config };
+        network.fleet.add(1, "AB");
+        network.dial_archive(1);
+        network.run_until(byte_limit, |network| network.links[0].get_dialer_progress().is_complete);
+        assert_eq!(network.fleet.get_status(1).unarchived_count, 0, "byte_limit {byte_limit}");
+    }
+}
+
+#[test]
+fn a_complete_meeting_confirms_an_entry_that_another_session_has_uploaded() {
+    let mut network = Network::new(Fleet::new(&["*", "AB"]), ARCHIVE);
+    network.configure = |config| ridgesync_core::SessionConfig { is_live: false, ..config };
+    // A large entry is never part of the upload that precedes the inventory.
+    let operation = network.fleet.describe_large_item('A', "map", 4, 20_000);
+    let dot = network.fleet.commit(1, json!([operation]));
+    // An archive that dials sends its inventory in the first tick.
+    network.connect([ARCHIVE, 1], crate::links::SATELLITE_ROUND_TRIP_MS);
+    network.run_until(400, |network| network.links[0].count_written_bytes() > 0);
+    network.fleet.copy_entry(dot, 1, ARCHIVE);
+    network.run_until(400, |network| network.links[0].get_listener_progress().is_complete);
+    assert_eq!(network.fleet.get_status(1).unarchived_count, 0);
+}
