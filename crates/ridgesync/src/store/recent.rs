@@ -53,8 +53,8 @@ pub(super) struct RecentEntries {
 
 /// A verified row of the `commits` table.
 pub(super) struct CommitRecord<'a> {
-    number: u64,
-    oldest_number: u64,
+    pub number: u64,
+    pub oldest_number: u64,
     pair_digest: u64,
     updates: &'a [u8],
 }

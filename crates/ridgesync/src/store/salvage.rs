@@ -1,14 +1,20 @@
 //! Reading what is left of a damaged database, row by row, without its indexes.
 
+mod leaf_rows;
+mod pages;
+
 use std::cell::Cell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::Write;
-use std::path::Path;
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{Entry, EntryRef};
+use ridgesync_core::{Dot, Entry, EntryRef};
 use rusqlite::{Connection, OptionalExtension, Row};
 
+use self::leaf_rows::{LeafRow, list_leaf_rows};
+use self::pages::PageReader;
 use super::bad_sectors::truncate_at_bad_sector;
 use super::block::Block;
 use super::database::{build_first_page, connect_salvager, get_blob};
@@ -26,6 +32,7 @@ pub(crate) struct DamagedStore {
     /// `None` if the schema is damaged.
     connection: Option<Connection>,
     file: File,
+    log_path: PathBuf,
     has_bad_sectors: Cell<bool>,
 }
 
@@ -33,7 +40,8 @@ impl DamagedStore {
     /// Frees the reserve, and replaces the header and the schema, so that damage to them hides no row.
     pub(crate) fn open(store_directory: &Path) -> Result<Self, StoreError> {
         let _ = fs::remove_file(store_directory.join(RESERVE_FILE_NAME));
-        let _ = truncate_at_bad_sector(&store_directory.join(LOG_FILE_NAME));
+        let log_path = store_directory.join(LOG_FILE_NAME);
+        let _ = truncate_at_bad_sector(&log_path);
         let path = store_directory.join(DATABASE_FILE_NAME);
         let mut file = open_private_file(&path).map_err(DiskError::from)?;
         if let Err(error) = file.write_all(&build_first_page()?)
@@ -41,7 +49,7 @@ impl DamagedStore {
         {
             return Err(DiskError::from(error).into());
         }
-        let mut store = Self { connection: None, file, has_bad_sectors: Cell::new(false) };
+        let mut store = Self { connection: None, file, log_path, has_bad_sectors: Cell::new(false) };
         store.connection = store.read_unless_damaged(|| connect_salvager(&path))?;
         Ok(store)
     }
@@ -51,19 +59,57 @@ impl DamagedStore {
         &self,
         mut visit: impl FnMut(Vec<Entry>) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        let decode_block = |row: &Row<'_>| {
-            let block = Block::decode(get_blob(row, 0)?)?;
-            Ok(block.runs.iter().filter_map(|run| run.verify()).flatten().map(EntryRef::to_entry).collect())
+        let (mut block_ends, mut commit_numbers, mut oldest_number) = (BTreeMap::new(), BTreeSet::new(), 0);
+        let copy_value = |row: &Row<'_>| Ok(get_blob(row, 0)?.to_vec());
+        self.scan_rows("block", "blocks", copy_value, |value| {
+            let Ok(block) = Block::decode(&value) else { return Ok(()) };
+            block_ends.insert(block.start, block.end);
+            visit(list_block_entries(&block).map(EntryRef::to_entry).collect())
+        })?;
+        self.scan_rows("record", "commits", copy_value, |value| {
+            let Ok(record) = CommitRecord::decode(&value) else { return Ok(()) };
+            commit_numbers.insert(record.number);
+            oldest_number = oldest_number.max(record.oldest_number);
+            visit(copy_commit_entries(&record))
+        })?;
+        // Free pages have deleted rows, so only what the tables lack counts.
+        let is_lacking = |dot: Dot| block_ends.range(..=dot).next_back().is_none_or(|(_, end)| *end <= dot);
+        self.scan_leaves(|row, value| {
+            let entries = if row.has_integer_key {
+                let record = CommitRecord::decode(value).ok();
+                record
+                    .filter(|record| record.number >= oldest_number && commit_numbers.insert(record.number))
+                    .map(|record| copy_commit_entries(&record))
+            } else {
+                Block::decode(value).ok().map(|block| {
+                    let entries = list_block_entries(&block).filter(|entry| is_lacking(entry.dot));
+                    entries.map(EntryRef::to_entry).collect()
+                })
+            };
+            entries.filter(|entries| !entries.is_empty()).map_or(Ok(()), &mut visit)
+        })
+    }
+
+    /// Visits the rows on every leaf page, each with its value.
+    fn scan_leaves(
+        &self,
+        mut visit: impl FnMut(&LeafRow<'_>, &[u8]) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let convert_error = |error: io::Error| match error.kind() {
+            ErrorKind::UnexpectedEof => DiskError::damaged("the database is truncated"),
+            _ => DiskError(StoreError::Unreadable(error.to_string())),
         };
-        self.scan_rows("block", "blocks", decode_block, &mut visit)?;
-        let decode_commit = |row: &Row<'_>| {
-            let updates = CommitRecord::decode(get_blob(row, 0)?)?.updates();
-            Ok(updates
-                .flat_map(|(writer, bytes)| decode_run(writer, bytes))
-                .map(EntryRef::to_entry)
-                .collect())
-        };
-        self.scan_rows("record", "commits", decode_commit, visit)
+        let open_reader = || PageReader::open(&self.file, &self.log_path).map_err(convert_error);
+        let Some(reader) = self.read_unless_damaged(open_reader)? else { return Ok(()) };
+        let read_page = |number| self.read_unless_damaged(|| reader.read_page(number).map_err(convert_error));
+        // The first page has the schema.
+        for number in 2..=reader.page_count {
+            let Some(page) = read_page(number)? else { continue };
+            for row in list_leaf_rows(&page) {
+                visit(&row, &row.read_value(read_page)?)?;
+            }
+        }
+        Ok(())
     }
 
     /// Visits the intact keys and values of `table`.
@@ -141,4 +187,12 @@ impl DamagedStore {
             result => result.map(Some),
         }
     }
+}
+
+fn list_block_entries<'a>(block: &Block<'a>) -> impl Iterator<Item = EntryRef<'a>> {
+    block.runs.iter().filter_map(|run| run.verify()).flatten()
+}
+
+fn copy_commit_entries(record: &CommitRecord<'_>) -> Vec<Entry> {
+    record.updates().flat_map(|(writer, bytes)| decode_run(writer, bytes)).map(EntryRef::to_entry).collect()
 }

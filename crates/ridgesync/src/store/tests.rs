@@ -339,6 +339,43 @@ fn mutated_files_never_give_a_wrong_answer_in_a_long_campaign() {
     (2..42).into_par_iter().for_each(|seed| run_mutation_campaign(seed, 2500));
 }
 
+#[test]
+fn a_damaged_root_page_hides_no_entry_from_a_salvage() {
+    let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(1));
+    let (mut store, mut model) = (open_store(&directory), Model::default());
+    while model.entries.len() < 1500 {
+        model.write_randomly(&mut store, &mut random);
+        store.commit().unwrap();
+    }
+    store.merge_recent_entries().unwrap();
+    let mut commit_entry = |store: &mut DiskStore, sequence, length| {
+        let entry = build_entry(Dot::new(WriterId(sequence as u64 % WRITER_COUNT), sequence), 5, length);
+        store.put_entries(std::slice::from_ref(&entry)).unwrap();
+        store.commit().unwrap();
+        model.entries.insert(entry.dot, entry);
+    };
+    (1000..1030).for_each(|sequence| commit_entry(&mut store, sequence, 5000));
+    drop(store);
+    // The last commit is only in the write-ahead log.
+    let mut store = open_store(&directory);
+    commit_entry(&mut store, 1030, 10);
+    let path = get_database_path(&directory);
+    for root_offset in [4096, 3 * 4096] {
+        let (copy, mut bytes) = (tempdir().unwrap(), fs::read(&path).unwrap());
+        assert_eq!(bytes[root_offset], 5, "the root at {root_offset} is not an interior page");
+        bytes[root_offset..][..4096].fill(0);
+        fs::write(copy.path().join(DATABASE_FILE_NAME), bytes).unwrap();
+        fs::copy(path.with_file_name(LOG_FILE_NAME), copy.path().join(LOG_FILE_NAME)).unwrap();
+        let mut lacking = model.entries.clone();
+        let remove_entries = |entries: Vec<Entry>| {
+            lacking.retain(|_, entry| !entries.contains(entry));
+            Ok(())
+        };
+        DamagedStore::open(copy.path()).unwrap().scan_entries(remove_entries).unwrap();
+        assert_eq!(lacking.len(), 0, "root at {root_offset}");
+    }
+}
+
 /// Flips a byte or truncates the database. Reading it must give the model or report damage.
 fn run_mutation_campaign(seed: u64, mutation_count: usize) {
     let (directory, mut random) = (tempdir().unwrap(), StdRng::seed_from_u64(seed));
