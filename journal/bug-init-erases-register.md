@@ -7,14 +7,15 @@
 - **Test.** `init_keeps_the_register_of_a_fleet_whose_key_is_elsewhere`, and the regression case `init_erases_register`.
 - **Cost.** Not measured.
 
-## A register that is restored from an older copy
+## A fleet directory that is restored from an older copy
 
-An independent tester showed that a restore of `devices.json` alone can be handled. The file `next-index` now keeps the indexes unique then, which the
-regression case `restored_register_repeats_index` checks.
+- **Found by** an independent model tester of operations.
+- **Symptom.** Two devices got one index.
+- **Cause.** The copy has no record of the later enrollments.
+- **Fix.** `next-index` records the inode and the change time of `devices.json`, which no copy preserves. If they differ, or release 0.4.0 wrote the register,
+  `enroll` skips a random 65,536 to 1,048,575 indexes, and then continues consecutively. So the first restore repeats no index unless it lost over 65,536 enrollments.
+- **Test.** `restored_fleet_directory_repeats_index`, `restored_register_repeats_index` and `a_fleet_directory_that_is_overwritten_by_its_backup_gives_new_indexes`.
+- **Cost.** Larger indexes after a restore, a move or an upgrade. Their bytes on the wire were not measured.
 
-For a restore of the whole directory, no fix exists within the promises.
-`enroll` reads only the fleet directory, and a restored one is byte for byte a directory in which the later
-enrollments never happened. So it must behave alike in both, and can avoid the lost indexes only by chance. Random indexes would make a collision
-unlikely but not impossible, and would end the consecutive indexes that `enroll_devices` documents and that cuts are compressed for.
-
-The regression case `restored_fleet_directory_repeats_index` shows what remains open, as an expected failure.
+Two restores of one backup that enroll m and n devices overlap with a probability of about (m + n) in 983,000. A rollback of the whole file system keeps inodes and
+times, so `enroll` cannot tell it from a directory in which nothing else has happened.

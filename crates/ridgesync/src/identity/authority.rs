@@ -72,8 +72,12 @@ pub fn enroll_device(
 pub fn enroll_devices(fleet_directory: &Path, enrollments: &[Enrollment]) -> Result<Vec<DeviceId>> {
     let authority = load_authority(fleet_directory)?;
     let register = Register::open(fleet_directory)?;
-    let next_index = register.read_next_index()?;
-    let enrollments: Vec<_> = (next_index..).map(DeviceId).zip(enrollments.iter().cloned()).collect();
+    // `issue_identities` refuses the indexes above the maximum, which follow once none is free.
+    let devices = register
+        .list_free_indexes(enrollments.len())
+        .into_iter()
+        .chain((DeviceId::MAX.0 + 1..).map(DeviceId));
+    let enrollments: Vec<_> = devices.zip(enrollments.iter().cloned()).collect();
     issue_identities(&authority, register, &enrollments)?;
     Ok(enrollments.into_iter().map(|(device, _)| device).collect())
 }
@@ -160,7 +164,7 @@ fn issue_identities(
             return Err(Error::InvalidArgument(format!("data directory {directory} is listed twice")));
         }
         let (name, is_archive) = (enrollment.name.clone(), enrollment.is_archive);
-        register.records.push(DeviceRecord { device, name, is_archive, is_revoked: false });
+        register.add_record(DeviceRecord { device, name, is_archive, is_revoked: false });
     }
     for directory in directories {
         create_private_directory(directory).map_err(Error::for_path("create", directory))?;
