@@ -11,10 +11,11 @@
   `unforwarded_count_after_rebuild`.
 - **Cost.** An archive that rebuilds at a start applies its whole log before it is ready. Not measured.
 
-If the earlier entry's causal past is lost too, a commit cannot follow it until a meeting has returned that past. A commit is shown at once, and a
-cut that has it must have all that it follows, so following that entry would mean refusing every write until then. The commit does get a
-later stamp, so it wins against the earlier one.
+## If the earlier entry's causal past is lost too
 
-The regression case `commit_after_rebuild_with_lost_past` shows what remains open, as an expected failure.
-An independent tester judged that this does not show a fix to be impossible: the mirror could hold that past, or writes could be refused until it
-returns. Neither has been tried.
+An independent model tester of that fix removed the whole database. A commit could then not follow the earlier entry until a meeting had returned its past.
+A tablet now continues from its [board mirror](bug-rebuild-discards-intact-boards.md), which has the cut and the dependencies, and is synced before a commit that follows
+received data is acknowledged. The regression case is `commit_after_rebuild_with_lost_past`.
+
+An archive has no board mirror, since it would double the writes of every board of the fleet and stop the writer for each rewrite. One that loses its database
+behaves as after a restore: `archive_commit_after_rebuild_with_lost_past` is an expected failure. So does a tablet for what it received while its disk was full.

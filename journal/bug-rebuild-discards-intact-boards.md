@@ -12,9 +12,12 @@
   `a_store_that_is_removed_under_a_node_is_rebuilt_with_its_boards_and_log`.
 - **Cost.** Not measured.
 
-If a start cannot load the state, joined boards are still `joining` until a meeting. They came from snapshots, so the log does not determine
-them, and keeping them would take a second copy of every save point and of all received entries.
+## Damage that a start finds
 
-The regression case `joined_board_unavailable_after_rebuild` shows what remains open, as an expected failure.
-An independent tester judged that this does not show a fix to be impossible: a second copy of the state row could be combined with the intact
-rows of the boards. That has not been tried.
+- **Symptom.** Joined boards were `joining` until a meeting, and a board that the tablet had created could block that join (K59).
+- **Cause.** Those boards came from snapshots, so the log does not determine them, and only the database had them.
+- **Fix.** Each flush of a tablet appends the changed slots and the growth of the cuts to the file `board-mirror`. A rebuild continues from its last whole update, as a
+  running node does from memory. A damaged write-ahead log that has lost received data causes a rebuild too. A second copy of the state row alone would have left
+  damage to a board's row, to the journal or to the whole file.
+- **Test.** `joined_board_unavailable_after_rebuild`, `rejoin_blocked_by_created_board`, `rejoin_blocked_by_written_board` and `tests/node/board_mirror.rs`.
+- **Cost.** Not measured.

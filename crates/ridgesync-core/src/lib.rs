@@ -38,6 +38,7 @@ pub mod store;
 mod tuning;
 pub mod varint;
 mod view;
+mod writes;
 
 pub use board_set::{BoardSet, Scope};
 pub use change::{Change, Cursor};

@@ -24,16 +24,21 @@ pub(crate) fn open_private_file(path: &Path) -> io::Result<File> {
 
 /// Replaces `path` atomically and durably with a private file that holds `content`.
 pub(crate) fn replace_file(path: &Path, content: &[u8]) -> io::Result<()> {
+    replace_file_with(path, |mut file| file.write_all(content))
+}
+
+/// Like [`replace_file`], with the content that `write` gives the new file.
+pub(crate) fn replace_file_with<T>(path: &Path, write: impl FnOnce(&File) -> io::Result<T>) -> io::Result<T> {
     let temporary_path = path.with_added_extension("new");
     let write_and_rename = || {
-        let mut file = open_private_file(&temporary_path)?;
+        let file = open_private_file(&temporary_path)?;
         file.set_len(0)?;
-        file.write_all(content)?;
+        let result = write(&file)?;
         file.sync_all()?;
-        fs::rename(&temporary_path, path)
+        fs::rename(&temporary_path, path).map(|()| result)
     };
-    write_and_rename().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
-    sync_parent_directory(path)
+    let result = write_and_rename().inspect_err(|_| drop(fs::remove_file(&temporary_path)))?;
+    sync_parent_directory(path).map(|()| result)
 }
 
 /// False only if `path` is known to be missing, or to name another file than the open `file`.

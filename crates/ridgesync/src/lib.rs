@@ -5,6 +5,7 @@
 
 #![forbid(unsafe_code)]
 
+mod board_mirror;
 mod changes;
 mod clock;
 mod config;

@@ -1,7 +1,7 @@
 //! Opening a data directory's replica, and recovering it from a damaged store.
 //!
 //! A store with damage outside log entries is renamed to `salvage`, a new one is filled from it and from
-//! the mirror, and it is then renamed to `quarantine`. A crash in between repeats the rebuild.
+//! the mirrors, and it is then renamed to `quarantine`. A crash in between repeats the rebuild.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,10 +11,11 @@ use std::path::Path;
 use ridgesync_core::store::{StoreError, StoreReader, Table};
 use ridgesync_core::{Delivery, Entry, RecoveryState, Replica, ReplicaConfig, Time, View};
 
+use crate::board_mirror::read_board_mirror;
 use crate::clock::Clock;
 use crate::files::{create_private_directory, sync_parent_directory};
 use crate::mirroring::MirrorContents;
-use crate::store::{DamagedStore, DirectoryLock, STORE_DIRECTORY_NAME, read_mirror};
+use crate::store::{DamagedStore, DirectoryLock, STORE_DIRECTORY_NAME, is_space_error, read_mirror};
 use crate::{DiskStore, Error, Result, read_device_info};
 
 const SALVAGE_DIRECTORY_NAME: &str = "salvage";
@@ -63,7 +64,7 @@ pub(crate) fn open_or_recover(
     } else if !DiskStore::exists(&lock.path)? && !read_mirror(&lock.path)?.is_empty() {
         "the database is missing".to_owned()
     } else {
-        // A rebuild drops a tablet's boards, so one failed or wrong read does not start it.
+        // A rebuild drops the trimmed entries, so one failed or wrong read does not start it.
         let result = open_intact(lock, config, now).or_else(|error| match error {
             Error::Store(
                 StoreError::Damaged(_) | StoreError::DamagedEntries(_) | StoreError::Unreadable(_),
@@ -121,12 +122,19 @@ pub(crate) fn rebuild_replica(
 
     let damaged_store = DamagedStore::open(&salvage_path)?;
     let requests = salvage_rows(&damaged_store, Table::Requests)?;
-    let begin_recovery = |last_view| {
-        remove_directory(&store_path).map_err(Error::for_path("remove", &store_path))?;
-        let store = DiskStore::open_locked(lock.clone(), config.device)?;
-        Ok::<_, Error>(Recovery::begin(store, config, last_view, &requests, now)?)
+    let mirrored_view = match last_view {
+        None => read_board_mirror(&lock.path, config.device)?,
+        Some(_) => None,
     };
-    let result = begin_recovery(last_view).and_then(|mut recovery| {
+    let base = last_view.map_or(mirrored_view.as_ref().map_or(Base::Store, Base::Mirrored), Base::Running);
+    let remove_store = || remove_directory(&store_path).map_err(Error::for_path("remove", &store_path));
+    let begin_recovery = |base| {
+        remove_store()?;
+        let store = DiskStore::open_locked(lock.clone(), config.device)?;
+        Ok::<_, Error>(Recovery::begin(store, config, base, &requests, now)?)
+    };
+    let recover_all_entries = |base| -> Result<Replica<DiskStore>> {
+        let mut recovery = begin_recovery(base)?;
         // The reported boards and the arrivals describe the state of `last_view`.
         if last_view.is_some() {
             recovery
@@ -134,16 +142,36 @@ pub(crate) fn rebuild_replica(
         }
         damaged_store.scan_entries(|entries| recovery.add_entries(entries))?;
         Ok(recovery.finish()?)
-    });
-    drop(damaged_store);
-    // An archive keeps `salvage` until an operator adds space. A tablet starts with what the mirror has.
+    };
+    let result = recover_all_entries(base);
+    // An archive keeps `salvage` until an operator adds space. A tablet starts with what the mirrors have.
     let (replica, target_path) = if is_full(&result) && !config.is_archive {
         tracing::warn!(
             "the disk has no space for two stores; the damaged store's entries follow when it has"
         );
-        let recover = |last_view| Ok(begin_recovery(last_view)?.finish()?);
-        let result = recover(last_view);
-        let replica = if is_full(&result) && last_view.is_some() { recover(None)? } else { result? };
+        let recover = |base| Ok(begin_recovery(base)?.finish()?);
+        let mut result = recover(base);
+        // Without a save point of its boards a store needs less space, if the log alone gives them again.
+        if let Some(view) = last_view.or(mirrored_view.as_ref()).filter(|_| is_full(&result)) {
+            result = recover_all_entries(Base::Store).and_then(|replica| {
+                match view.has_received_since(&replica.view()) {
+                    true => Err(StoreError::Full.into()),
+                    false => Ok(replica),
+                }
+            });
+        }
+        if is_full(&result) {
+            tracing::warn!("the disk has no space for a new store; the node only reads until it has");
+            remove_store()?;
+            let store = DiskStore::open_in_memory(lock.clone(), config.device, &salvage_path)?;
+            let mut recovery = Recovery::begin(store, config, base, &requests, now)?;
+            let view = recovery.replica.view();
+            let is_needed = |entry: &Entry| view.needs_salvaged_entry(entry.as_ref());
+            damaged_store
+                .scan_entries(|entries| recovery.add_entries(entries.into_iter().filter(is_needed)))?;
+            return Ok(recovery.finish()?);
+        }
+        let replica = result?;
         replica.store().release_reserve()?;
         let directory = lock.path.join(PENDING_DIRECTORY_NAME);
         create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
@@ -151,6 +179,7 @@ pub(crate) fn rebuild_replica(
     } else {
         (result?, quarantine_path)
     };
+    drop(damaged_store);
     rename_durably(&salvage_path, &target_path)
         .and_then(|()| sync_parent_directory(&salvage_path))
         .map_err(Error::for_path("rename", &salvage_path))?;
@@ -266,14 +295,40 @@ fn open_intact(
     }
     tracing::error!("the write-ahead log is damaged; restoring local writes from the mirror");
     store.check_integrity()?;
-    Ok((Recovery::begin(store, config, None, &Rows::new(), now)?.finish()?, true))
+    let recover = || {
+        let recovery = Recovery::begin(store, config, Base::Store, &Rows::new(), now)?;
+        let mirrored_view = read_board_mirror(&lock.path, config.device)?;
+        if mirrored_view.is_some_and(|view| view.has_received_since(&recovery.replica.view())) {
+            return Err(StoreError::Damaged("the lost commits have received data that was shown".into()));
+        }
+        recovery.finish()
+    };
+    match recover() {
+        // Only a rebuild can do without space.
+        Err(StoreError::Full) if !config.is_archive => {
+            Err(StoreError::Damaged("the disk has no space for the lost commits".into()).into())
+        }
+        result => Ok((result?, true)),
+    }
+}
+
+/// The state from which a recovery continues.
+#[derive(Clone, Copy)]
+enum Base<'a> {
+    /// That of the store, which is empty or has lost commits.
+    Store,
+    /// That of the board mirror, which can be older than the mirror.
+    Mirrored(&'a View),
+    /// The last one that the running node has flushed.
+    Running(&'a View),
 }
 
 /// A replica that is being filled from the mirror and from a damaged store. A restart repeats it until it has finished.
 struct Recovery {
     replica: Replica<DiskStore>,
-    /// What the mirror has of the state, unless the replica continues from a view.
+    /// What the mirror has of the state, unless the replica continues from [`Base::Running`].
     mirrored_state: Option<RecoveryState>,
+    is_from_view: bool,
     batch: Vec<Entry>,
     batch_length: usize,
     now: Time,
@@ -284,7 +339,7 @@ impl Recovery {
     fn begin(
         store: DiskStore,
         config: &ReplicaConfig,
-        last_view: Option<&View>,
+        base: Base<'_>,
         salvaged_requests: &Rows,
         now: Time,
     ) -> Result<Self, StoreError> {
@@ -294,15 +349,19 @@ impl Recovery {
             StoreError::Full => store.release_reserve().and_then(|()| store.begin_recovery()),
             _ => Err(error),
         })?;
-        let (replica, mirrored_state) = match last_view {
-            Some(view) => (Replica::open_from_view(reseed(config), store, view)?, None),
-            None => {
-                let mut replica = Replica::open(reseed(config), store)?;
-                commit_change(&mut replica, |replica| replica.begin_recovery(&mirror.state, now))?;
-                (replica, Some(std::mem::take(&mut mirror.state)))
+        let mut replica = match base {
+            Base::Store => Replica::open(reseed(config), store)?,
+            Base::Mirrored(view) | Base::Running(view) => {
+                Replica::open_from_view(reseed(config), store, view)?
             }
         };
-        let mut recovery = Self { replica, mirrored_state, batch: Vec::new(), batch_length: 0, now };
+        let mirrored_state = (!matches!(base, Base::Running(_))).then(|| std::mem::take(&mut mirror.state));
+        if let Some(state) = &mirrored_state {
+            commit_change(&mut replica, |replica| replica.begin_recovery(state, now))?;
+        }
+        let is_from_view = !matches!(base, Base::Store);
+        let mut recovery =
+            Self { replica, mirrored_state, is_from_view, batch: Vec::new(), batch_length: 0, now };
         let entries = mirror.copy_entries();
         // The mirror can lack the last commit of the damaged store.
         let mut requests = mirror.requests;
@@ -348,7 +407,10 @@ impl Recovery {
     fn finish(mut self) -> Result<Replica<DiskStore>, StoreError> {
         self.commit_batch()?;
         commit_change(&mut self.replica, |replica| {
-            replica.finish_recovery(self.mirrored_state.as_ref(), self.now)
+            if self.is_from_view {
+                replica.finish_recovery(None, self.now)?;
+            }
+            self.mirrored_state.iter().try_for_each(|state| replica.finish_recovery(Some(state), self.now))
         })?;
         self.replica.store().end_recovery();
         Ok(self.replica)
@@ -386,6 +448,7 @@ fn commit_change(
 
 fn is_full<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Error::Store(StoreError::Full)))
+        || matches!(result, Err(Error::Io { cause, .. }) if is_space_error(cause))
 }
 
 /// Each replica that is opened must get a writer id of its own.

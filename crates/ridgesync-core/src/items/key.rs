@@ -17,7 +17,9 @@ pub struct ItemKey<'a> {
 /// Where an item was created. Concurrent creates of one id and kind on one board have equal births, so they merge.
 ///
 /// `generation` is the number of earlier items of the kind that the board had created with the id.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub enum Birth {
     /// Created by a release before 0.4, which recorded neither board nor generation.
     #[default]

@@ -125,6 +125,11 @@ fn build_slice<'a>(
 }
 
 impl BoardState {
+    /// The slice that writes the property `fields` of this board.
+    pub(crate) fn build_property_slice(&self, fields: &[Field<'_>], stamp: Stamp, wall_s: u64) -> Vec<u8> {
+        build_slice(self, fields.iter().copied(), stamp, wall_s)
+    }
+
     /// The updates whose values the board has, each with its stamp: at most one name, and one closing or reopening.
     pub fn list_updates(&self) -> impl Iterator<Item = (Stamp, BoardUpdate<'_>)> {
         let updates = self.list_properties("").map(|field| {

@@ -21,7 +21,7 @@ pub enum Value {
 }
 
 /// A borrowed field value, or the tombstone of a removed field. Among equal stamps the greater value wins.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize)]
 pub enum ValueRef<'a> {
     /// The field was removed.
     Null,

@@ -73,6 +73,7 @@ impl<S: Store> Replica<S> {
                 || replica.repair_slots(now)?
                 || replica.repair_orphans(now)?
                 || replica.compensate_repeated_requests(now)?
+                || replica.revert_repeated_writes(now)?
                 || replica.leave_kept_boards()?
                 || replica.leave_closed_boards(now)?
                 || replica.expire_backlog(now)?;

@@ -205,6 +205,9 @@ impl<S: Store> Replica<S> {
         let slices = build(&self.state, stamp, &self.future_stamps)?;
         Ok(self.run_staged(|replica| {
             replica.state.counters.clock = clock;
+            if request_id.is_some() {
+                replica.record_overwritten(stamp, &slices)?;
+            }
             let dot = replica.append_entry(stamp, request_id.map(RequestHash::new), &slices)?;
             replica.record_request(request_id, RequestOutcome::Committed { id: dot })?;
             Ok(dot)

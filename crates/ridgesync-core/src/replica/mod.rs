@@ -24,6 +24,7 @@ mod restoration;
 mod sharing;
 mod slot_expiry;
 mod snapshots;
+mod write_backs;
 mod write_offs;
 
 use std::sync::Arc;

@@ -68,7 +68,7 @@ impl<S: Store> Replica<S> {
 }
 
 /// The slices that cancel the additions of `entry`.
-fn negate_additions(entry: EntryRef<'_>) -> Slices {
+pub(super) fn negate_additions(entry: EntryRef<'_>) -> Slices {
     let negate_slice = |(board, slice)| {
         let mut negation = Vec::new();
         for operation in parse_slice(slice) {

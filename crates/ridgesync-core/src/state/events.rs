@@ -132,6 +132,9 @@ pub(crate) enum Event {
     RefillingTabletLearned(DeviceId),
     /// This archive no longer counts on the copies that the device keeps.
     CopyHolderRemoved(DeviceId),
+    /// A request that may be a repeated one overwrites these versions.
+    VersionsOverwritten(Vec<crate::writes::Write>),
+    RepeatedWritesChanged(Box<super::RepeatedWrites>),
 }
 
 impl State {
@@ -142,6 +145,7 @@ impl State {
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
         use Event::*;
+        self.observe_event(&event, store)?;
         match event {
             BoardsNamed(_)
             | PieceStaged(..)
@@ -232,7 +236,10 @@ impl State {
             RequestsReturned(dots) => {
                 self.added.returned_requests = self.added.returned_requests.union(&dots)
             }
+            VersionsOverwritten(writes) => self.added.repeated_writes.overwritten.extend(writes),
+            RepeatedWritesChanged(writes) => self.added.repeated_writes = *writes,
             RequestsChecked(dots) => {
+                self.added.repeated_writes.needs_search = true;
                 self.added.returned_requests = self.added.returned_requests.difference(&dots)
             }
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),

@@ -4,6 +4,7 @@
 mod added;
 mod ages;
 mod apply;
+mod board_mirror;
 mod budget;
 mod cuts;
 mod events;
@@ -13,6 +14,7 @@ mod lag;
 mod neighborhood;
 mod prepared_boards;
 mod recovery;
+mod repeated_writes;
 mod reports;
 mod required_past;
 mod second_copies;
@@ -44,6 +46,7 @@ pub(crate) use self::neighborhood::{
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
+pub(crate) use self::repeated_writes::RepeatedWrites;
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};
 pub use self::required_past::RequiredPast;

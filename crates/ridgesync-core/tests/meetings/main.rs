@@ -18,6 +18,7 @@ mod recoveries;
 mod refills;
 mod relaying;
 mod repairs;
+mod repeated_requests;
 mod reports;
 mod restores;
 mod satellite;

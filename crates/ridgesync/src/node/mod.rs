@@ -101,7 +101,7 @@ impl Node {
         let writer = Writer::start(lock, replica_config, clock.clone(), shutdown.clone()).await?;
         let (publisher, unsaved_revocations) = (writer.publisher.clone(), writer.unsaved_revocations.clone());
         let is_revoked = Box::new(move |device| {
-            publisher.get_state().view.is_revoked(device) || unsaved_revocations.lock().contains(&device)
+            publisher.get_state().view.is_revoked(device) || unsaved_revocations.contains(device)
         });
         let endpoint = Endpoint::new(&identity, is_revoked, config.silence_timeout)
             .map_err(|reason| Error::invalid_file(&config.data_directory, reason))?;

@@ -234,7 +234,7 @@ impl<'a> Driver<'a> {
             let revoked_devices = list_revoked_devices(&deliveries);
             let result = host.writer.ingest(deliveries, Some(generation)).await;
             if result.is_err() {
-                host.writer.unsaved_revocations.lock().extend(revoked_devices);
+                revoked_devices.into_iter().for_each(|device| host.writer.unsaved_revocations.insert(device));
             }
             match result {
                 Err(Error::Store(StoreError::Full)) if !is_optional && can_serve => {
@@ -327,7 +327,7 @@ impl<'a> Driver<'a> {
         self.hub_versions.mark_unchanged();
         let published = self.published_states.borrow_and_update().clone();
         let peer = self.handle.peer.device;
-        if published.view.is_revoked(peer) || self.host.writer.unsaved_revocations.lock().contains(&peer) {
+        if published.view.is_revoked(peer) || self.host.writer.unsaved_revocations.contains(peer) {
             return Err("the peer is revoked".into());
         }
         if published.generation != self.generation {

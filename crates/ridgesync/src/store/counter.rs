@@ -28,7 +28,9 @@ pub(super) struct CounterRecord {
     pub mirror_length: u64,
 }
 
-pub(super) struct CommitCounter(File);
+/// The default has no file, and records nothing.
+#[derive(Default)]
+pub(super) struct CommitCounter(Option<File>);
 
 impl CommitCounter {
     /// Also returns the stored record.
@@ -42,7 +44,7 @@ impl CommitCounter {
             Ok((digest, STORE_FORMAT_VERSION, length)) => (digest, length),
             _ => (None, 0),
         };
-        Ok((Self(file), CounterRecord { commit_count, mirror_digest, mirror_length }))
+        Ok((Self(Some(file)), CounterRecord { commit_count, mirror_digest, mirror_length }))
     }
 
     /// A failure leaves an older record or that of a recovery, both of which are safe.
@@ -52,13 +54,13 @@ impl CommitCounter {
 
     /// Follows a record whose count or length can be below the previous one's, which must not return after a power loss.
     pub(super) fn sync_record(&self) {
-        let _ = self.0.sync_data();
+        let _ = self.0.iter().try_for_each(File::sync_data);
     }
 
     /// Makes each start find lost commits, until the next [`CommitCounter::write`].
     pub(super) fn mark_recovery(&mut self) -> io::Result<()> {
         self.write_record(CounterRecord { commit_count: RECOVERY_COUNT, ..CounterRecord::default() })?;
-        self.0.sync_data()
+        self.0.iter().try_for_each(File::sync_data)
     }
 
     fn write_record(&mut self, record: CounterRecord) -> io::Result<()> {
@@ -70,6 +72,6 @@ impl CommitCounter {
         );
         let mut bytes = Vec::with_capacity(48);
         write_checksummed(&mut bytes, &postcard::to_stdvec(&fields).expect("every field has a known length"));
-        self.0.rewind().and_then(|()| self.0.write_all(&bytes))
+        self.0.iter_mut().try_for_each(|file| file.rewind().and_then(|()| file.write_all(&bytes)))
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::{Read, Seek};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 pub use ridgesync_core::STORE_FORMAT_VERSION;
 use ridgesync_core::store::StoreError;
@@ -22,6 +22,9 @@ pub(super) const PAGE_SIZE: u64 = 4096;
 /// Fields of the header of a SQLite file.
 const WRITE_VERSION_OFFSET: usize = 18;
 const PAGE_COUNT_OFFSET: usize = 28;
+
+/// Starts the URI of a database in memory, which the connections of this process share.
+const MEMORY_URI_PREFIX: &str = "file:/ridgesync-memory-";
 
 const SCHEMA: &str = "
     CREATE TABLE blocks(start BLOB PRIMARY KEY, block BLOB);
@@ -61,6 +64,15 @@ pub(super) fn connect_writer(path: &Path, mut file: &File, log_index: LogIndex) 
     Ok(connection)
 }
 
+/// Creates a database in memory. Returns its writer, and the path for [`connect_reader`].
+pub(super) fn connect_memory_writer() -> DiskResult<(Connection, PathBuf)> {
+    let path = PathBuf::from(format!("{MEMORY_URI_PREFIX}{:016x}?vfs=memdb", rand::random::<u64>()));
+    let connection = connect(&path, OpenFlags::SQLITE_OPEN_READ_WRITE, LogIndex::File)?;
+    connection.pragma_update(None, "page_size", PAGE_SIZE.cast_signed())?;
+    connection.execute_batch("PRAGMA journal_mode = MEMORY; PRAGMA temp_store = MEMORY;")?;
+    Ok((connection, path))
+}
+
 /// Opens a connection that only copies the write-ahead log to the database.
 pub(super) fn connect_checkpointer(path: &Path) -> DiskResult<Connection> {
     let connection = connect(path, OpenFlags::SQLITE_OPEN_READ_WRITE, LogIndex::File)?;
@@ -98,7 +110,8 @@ fn configure_reader(connection: Connection) -> DiskResult<Connection> {
 }
 
 fn connect(path: &Path, access: OpenFlags, log_index: LogIndex) -> DiskResult<Connection> {
-    let flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let mut flags = access | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    flags.set(OpenFlags::SQLITE_OPEN_URI, path.to_string_lossy().starts_with(MEMORY_URI_PREFIX));
     let connection = match log_index {
         LogIndex::Memory if cfg!(unix) => Connection::open_with_flags_and_vfs(path, flags, c"unix-excl")?,
         _ => Connection::open_with_flags(path, flags)?,

@@ -97,7 +97,7 @@ pub(super) fn is_commit_recoverable(error: &rusqlite::Error) -> bool {
     !matches!(code, Some(ffi::SQLITE_FULL | ffi::SQLITE_IOERR_WRITE))
 }
 
-pub(super) fn is_space_error(error: &io::Error) -> bool {
+pub(crate) fn is_space_error(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge)
 }
 

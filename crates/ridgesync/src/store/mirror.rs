@@ -66,10 +66,14 @@ pub(crate) fn decode_mirror(mut bytes: &[u8]) -> impl Iterator<Item = MirrorReco
 
 /// The content of the mirror, which is empty if the file is missing.
 pub(crate) fn read_mirror(data_directory: &Path) -> Result<Vec<u8>, StoreError> {
-    let path = data_directory.join(MIRROR_FILE_NAME);
-    fs::read(&path).or_else(|error| match error.kind() {
+    read_intact_content(&data_directory.join(MIRROR_FILE_NAME))
+}
+
+/// The content of `path` with zeros for its bad sectors. It is empty if the file is missing.
+pub(crate) fn read_intact_content(path: &Path) -> Result<Vec<u8>, StoreError> {
+    fs::read(path).or_else(|error| match error.kind() {
         io::ErrorKind::NotFound => Ok(Vec::new()),
-        _ => read_intact_pages(&path)
+        _ => read_intact_pages(path)
             .ok_or_else(|| StoreError::Io(format!("cannot read {}: {error}", path.display()))),
     })
 }

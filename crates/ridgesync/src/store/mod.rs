@@ -31,10 +31,13 @@ use rusqlite::Connection;
 
 pub(crate) use self::checksum::{read_checksummed, write_checksummed};
 pub use self::database::STORE_FORMAT_VERSION;
+pub(crate) use self::error::is_space_error;
 use self::error::{DiskError, DiskResult};
 pub(crate) use self::lock::DirectoryLock;
 use self::mirror::Mirror;
-pub(crate) use self::mirror::{MirrorRecord, MirrorVerifier, decode_mirror, read_mirror};
+pub(crate) use self::mirror::{
+    MirrorRecord, MirrorVerifier, decode_mirror, read_intact_content, read_mirror,
+};
 pub use self::reader::DiskReader;
 pub(crate) use self::salvage::DamagedStore;
 use self::writer::{Contents, StoreWriter};
@@ -98,7 +101,9 @@ impl DiskStore {
     /// Whether another program has removed or replaced the open database, and has left the data directory.
     pub(crate) fn is_database_removed(&self) -> bool {
         let path = self.lock.path.join(STORE_DIRECTORY_NAME).join(DATABASE_FILE_NAME);
-        !is_file_at(&self.writer.borrow().database_file, &path) && self.lock.is_in_place()
+        !self.writer.borrow().is_in_memory()
+            && !is_file_at(&self.writer.borrow().database_file, &path)
+            && self.lock.is_in_place()
     }
 
     /// Closes the store. If its database has been removed, copies the open file back for a rebuild to salvage.
@@ -116,14 +121,26 @@ impl DiskStore {
     }
 
     pub(crate) fn open_locked(lock: DirectoryLock, device: DeviceId) -> Result<Self> {
-        let (writer, reader) = StoreWriter::open(&lock.path)?;
-        Ok(Self {
-            writer: RefCell::new(writer),
-            reader,
-            device,
-            has_removed_own_entries: Cell::new(false),
-            lock,
-        })
+        Ok(Self::from_parts(StoreWriter::open(&lock.path)?, lock, device))
+    }
+
+    /// An empty store in memory, for a rebuild that has no space. After [`DiskStore::end_recovery`] each write fails with
+    /// [`StoreError::Full`]. The existing `directory` gets an empty reserve.
+    pub(crate) fn open_in_memory(lock: DirectoryLock, device: DeviceId, directory: &Path) -> Result<Self> {
+        Ok(Self::from_parts(StoreWriter::open_in_memory(&lock.path, directory)?, lock, device))
+    }
+
+    /// Whether the store is in memory, and the disk now has space for it.
+    pub(crate) fn can_move_to_disk(&self) -> bool {
+        self.writer.borrow_mut().can_move_to_disk()
+    }
+
+    fn from_parts(
+        (writer, reader): (StoreWriter, DiskReader),
+        lock: DirectoryLock,
+        device: DeviceId,
+    ) -> Self {
+        Self { writer: RefCell::new(writer), reader, device, has_removed_own_entries: Cell::new(false), lock }
     }
 
     /// A handle that reads the committed state from other threads.

@@ -78,6 +78,12 @@ impl Reserve {
         Ok(())
     }
 
+    /// Whether `length` bytes can be allocated. Releases the reserve.
+    pub(super) fn has_space(&mut self, length: u64) -> bool {
+        fs4::available_space(&self.path).is_ok_and(|free_length| free_length >= length)
+            && self.allocate(length).and_then(|()| self.release()).is_ok()
+    }
+
     /// Whether the disk or a quota refuses [`PROBE_LENGTH`] more bytes.
     pub(super) fn is_disk_full(&mut self) -> bool {
         let result = self.file.seek(SeekFrom::End(0)).and_then(|_| self.file.write_all(&[0; PROBE_LENGTH]));

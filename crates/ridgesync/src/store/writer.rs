@@ -22,6 +22,9 @@ use crate::{Error, Result};
 
 const REVOCATION_ATTEMPT_COUNT: usize = 3;
 
+/// More than the rebuild of an empty store writes.
+const MIN_REBUILD_LENGTH: u64 = 512 << 10;
+
 pub(super) struct StoreWriter {
     /// Dropped before `connection`, which must be the last to close.
     pub checkpointer: Checkpointer,
@@ -46,6 +49,16 @@ pub(super) struct StoreWriter {
     is_recovering: bool,
     /// Whether the next commit must raise the format version, so that an older release refuses the store.
     has_old_format: bool,
+    medium: Medium,
+}
+
+#[derive(PartialEq)]
+enum Medium {
+    Disk,
+    /// A recovery is filling a database in memory.
+    Memory,
+    /// That recovery has ended. A further write would not be durable.
+    ReadOnlyMemory,
 }
 
 #[derive(Clone, Default)]
@@ -140,9 +153,56 @@ impl StoreWriter {
             has_lost_commits,
             is_recovering: false,
             has_old_format: format_version.is_some_and(|version| version < STORE_FORMAT_VERSION),
+            medium: Medium::Disk,
         };
         writer.grow_reserve();
         Ok((writer, reader))
+    }
+
+    /// See [`DiskStore::open_in_memory`](super::DiskStore::open_in_memory).
+    pub(super) fn open_in_memory(data_directory: &Path, directory: &Path) -> Result<(Self, DiskReader)> {
+        let reserve_path = directory.join(RESERVE_FILE_NAME);
+        let open_files = || {
+            Ok((
+                Reserve::open(&reserve_path)?,
+                open_private_file(&reserve_path)?,
+                Mirror::open(data_directory)?,
+            ))
+        };
+        let (reserve, empty_file, mirror) =
+            open_files().map_err(Error::for_path("open the files in", data_directory))?;
+        let (connection, path) = database::connect_memory_writer()?;
+        let contents = create_database(&connection)?;
+        let reader = DiskReader::new(path.clone(), contents.recent.clone());
+        let writer = Self {
+            checkpointer: Checkpointer::new(path),
+            database_length: 0,
+            connection,
+            database_file: empty_file,
+            transaction: DatabaseTransaction::Idle,
+            staged: contents.clone(),
+            committed: contents,
+            staged_mirror_records: Vec::new(),
+            mirror,
+            counter: CommitCounter::default(),
+            reserve,
+            is_full: true,
+            deallocated_commit_count: 0,
+            has_lost_commits: false,
+            is_recovering: true,
+            has_old_format: false,
+            medium: Medium::Memory,
+        };
+        Ok((writer, reader))
+    }
+
+    pub(super) fn is_in_memory(&self) -> bool {
+        self.medium != Medium::Disk
+    }
+
+    /// The database, its write-ahead log and a second save point each need up to its length.
+    pub(super) fn can_move_to_disk(&mut self) -> bool {
+        self.is_in_memory() && self.reserve.has_space(3 * self.database_length + MIN_REBUILD_LENGTH)
     }
 
     pub(super) fn is_idle(&self) -> bool {
@@ -168,6 +228,9 @@ impl StoreWriter {
         let begun = match &self.transaction {
             DatabaseTransaction::Failed(error) => return Err(error.clone()),
             DatabaseTransaction::Open => Ok(()),
+            DatabaseTransaction::Idle if self.medium == Medium::ReadOnlyMemory => {
+                return Err(StoreError::Full);
+            }
             DatabaseTransaction::Idle => execute(&self.connection, "BEGIN IMMEDIATE"),
         };
         let result =
@@ -239,7 +302,7 @@ impl StoreWriter {
         self.write(|connection, contents| contents.recent.write_row(connection, contents.pair_digest))?;
         // Beyond a file size limit no checkpoint could succeed, and so no later removal either.
         let database_length = database::get_database_length(&self.connection)?;
-        if database_length > self.database_length {
+        if database_length > self.database_length && !self.is_in_memory() {
             self.reserve.check_size_limit(database_length).map_err(DiskError::from)?;
         }
         // Any other error means that the mirror is the damaged file, which must not stop the writes.
@@ -257,6 +320,10 @@ impl StoreWriter {
     }
 
     pub(super) fn end_recovery(&mut self) {
+        if self.is_in_memory() {
+            self.medium = Medium::ReadOnlyMemory;
+            return;
+        }
         self.is_recovering = false;
         self.mirror.append(&prefix_commit_count(self.committed.recent.get_commit_count(), &[]));
         self.write_counter();
@@ -322,7 +389,8 @@ impl StoreWriter {
 
     pub(super) fn deallocate_free_pages(&mut self) -> DiskResult<()> {
         let commit_count = self.committed.recent.get_commit_count();
-        if self.deallocated_commit_count == commit_count
+        if self.is_in_memory()
+            || self.deallocated_commit_count == commit_count
             || database::get_free_length(&self.connection)? == 0
             || !self.truncate_log()?
         {
@@ -343,7 +411,9 @@ impl StoreWriter {
     }
 
     pub(super) fn grow_reserve(&mut self) {
-        if let Ok(lengths) = self.get_file_lengths() {
+        if !self.is_in_memory()
+            && let Ok(lengths) = self.get_file_lengths()
+        {
             let allocate = if self.is_full { Reserve::restore } else { Reserve::grow };
             self.is_full = allocate(&mut self.reserve, lengths).is_err();
         }

@@ -2,8 +2,9 @@
 
 mod event_loop;
 mod request;
+mod unsaved_revocations;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, mpsc};
 
@@ -16,6 +17,7 @@ use tokio_util::sync::CancellationToken;
 use self::event_loop::EventLoop;
 pub(crate) use self::request::WriteContext;
 use self::request::{IngestJob, LocalWriteFn, MaintenanceRequest, Reply, Request, split_deliveries};
+use self::unsaved_revocations::UnsavedRevocations;
 use crate::changes::Publisher;
 use crate::clock::Clock;
 use crate::store::DirectoryLock;
@@ -26,8 +28,7 @@ pub(crate) struct Writer {
     requests: mpsc::Sender<Request>,
     pub publisher: Arc<Publisher>,
     pub counts: Arc<WriterCounts>,
-    /// The devices whose revocation a session has delivered, but could not store. They are refused until the node stops.
-    pub unsaved_revocations: Arc<Mutex<BTreeSet<DeviceId>>>,
+    pub unsaved_revocations: Arc<UnsavedRevocations>,
     peer_names: Mutex<BTreeMap<DeviceId, String>>,
     exit: tokio::sync::Mutex<Option<oneshot::Receiver<Result<()>>>>,
 }
@@ -47,6 +48,7 @@ impl Writer {
         clock: Arc<Clock>,
         shutdown: CancellationToken,
     ) -> Result<Self> {
+        let unsaved_revocations = Arc::new(UnsavedRevocations::load(&lock.path)?);
         let (requests, request_receiver) = mpsc::channel();
         let (start_sender, start_receiver) = oneshot::channel();
         let (exit_sender, exit_receiver) = oneshot::channel();
@@ -71,7 +73,7 @@ impl Writer {
             requests,
             publisher,
             counts,
-            unsaved_revocations: Arc::default(),
+            unsaved_revocations,
             peer_names,
             exit: Some(exit_receiver).into(),
         })

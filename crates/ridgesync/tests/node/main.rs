@@ -1,6 +1,7 @@
 //! The node on real files and loopback sockets. Discovery runs only in a network namespace of its own.
 
 mod access;
+mod board_mirror;
 mod couriers;
 mod damage;
 mod identity;

@@ -5,6 +5,7 @@ use ridgesync_core::{BoardId, Delivery};
 
 use super::EventLoop;
 use crate::recovery::{rebuild_replica, remove_quarantine};
+use crate::writer::request::Reply;
 use crate::{Error, Result};
 
 /// The database is scanned for bad sectors at this many failed reads, and at each doubling.
@@ -14,8 +15,7 @@ impl EventLoop {
     /// Fails the work that was rolled back, and removes the cause of `error` if it can. Returns an error
     /// only if the node cannot go on.
     pub(super) fn handle_failure(&mut self, error: &StoreError) -> Result<()> {
-        let replies = self.staged_replies.drain(..).chain(self.current_jobs.drain(..).map(|job| job.reply));
-        let replies: Vec<_> = replies.collect();
+        let replies = self.take_replies();
         (self.needs_advance, self.needs_merge) = (false, false);
         // Dropping damaged entries can need space, and dropping relay data can find damage.
         let result = self.remove_cause(error).or_else(|second_error| match second_error {
@@ -25,7 +25,10 @@ impl EventLoop {
             _ => Err(second_error),
         });
         let result = match result {
-            Err(StoreError::Damaged(cause)) => self.rebuild(&cause),
+            Err(StoreError::Damaged(cause)) => {
+                self.counts.count_damage();
+                self.rebuild(&cause)
+            }
             Err(error) => {
                 tracing::error!(%error, "an operation on the store failed");
                 Ok(())
@@ -111,8 +114,20 @@ impl EventLoop {
         }
     }
 
+    /// Repeats the rebuild that had no space. The work in progress fails, as it would have on the store in memory.
+    pub(super) fn move_store_to_disk(&mut self) -> Result<()> {
+        let replies = self.take_replies();
+        self.rebuild("the disk has space again")?;
+        self.publish(Vec::new());
+        replies.into_iter().for_each(|reply| drop(reply.send(Err(StoreError::Full.into()))));
+        Ok(())
+    }
+
+    fn take_replies(&mut self) -> Vec<Reply<()>> {
+        self.staged_replies.drain(..).chain(self.current_jobs.drain(..).map(|job| job.reply)).collect()
+    }
+
     fn rebuild(&mut self, cause: &str) -> Result<()> {
-        self.counts.count_damage();
         let view = self.replica().view();
         if let Some(Err(error)) = self.replica.take().map(|replica| replica.into_store().close_for_rebuild())
         {
@@ -123,6 +138,7 @@ impl EventLoop {
         self.generation += 1;
         self.reported_errors = Vec::from_iter(self.complete_mirror().err());
         (self.unconfirmed_damage, self.read_failure_count) = (None, 0);
+        self.maintain_board_mirror();
         self.needs_advance = true;
         Ok(())
     }

@@ -16,6 +16,7 @@ use ridgesync_core::{BoardId, Change, Delivery, DeviceId, Replica, ReplicaConfig
 
 use super::WriterCounts;
 use super::request::{IngestJob, LocalWrite, MaintenanceRequest, Reply, Request, WriteContext};
+use crate::board_mirror::BoardMirror;
 use crate::changes::{PublishedState, Publisher};
 use crate::clock::Clock;
 use crate::mirroring::{complete_mirror, trim_mirror};
@@ -61,6 +62,7 @@ pub(super) struct EventLoop {
     /// Where the next maintenance continues to save boards, or `None` once it has passed them all.
     next_saved_board: Option<BoardId>,
     mirror_verifier: Option<MirrorVerifier>,
+    board_mirror: BoardMirror,
     pending_salvage: PendingSalvage,
     needs_advance: bool,
     /// The monotonic time at which `needs_advance` is set again.
@@ -77,11 +79,16 @@ impl EventLoop {
         let mirror_verifier = replica.store().borrow_mirror().adopt_recorded_digest();
         // Whatever the first view shows must have its second copy. `run` handles a failure.
         let _ = complete_mirror(replica.store(), &replica.view());
+        let mut board_mirror = BoardMirror::new(&lock.path);
+        if !replica.store().is_full() {
+            board_mirror.maintain_file(&replica.view());
+        }
         Ok(Self {
             publisher: Arc::new(Publisher::new(build_published_state(&replica, 0))),
             published_commit_count: replica.store().get_commit_count(),
             replica: Some(replica),
             config,
+            board_mirror,
             lock,
             clock,
             counts: Arc::new(counts),
@@ -120,6 +127,9 @@ impl EventLoop {
             if !self.is_stopping {
                 self.receive_requests(&requests);
             }
+            if self.store().can_move_to_disk() {
+                self.move_store_to_disk()?;
+            }
             self.run_local_writes()?;
             if let Err(error) = self.run_background_unit() {
                 self.handle_failure(&error)?;
@@ -138,6 +148,8 @@ impl EventLoop {
         if let Err(error) = self.complete_mirror() {
             tracing::warn!(%error, "cannot complete the mirror");
         }
+        self.maintain_board_mirror();
+        self.board_mirror.sync_received_data();
         Ok(())
     }
 
@@ -239,6 +251,7 @@ impl EventLoop {
             write.stage(WriteContext { replica: self.replica(), now, needs_advance: &mut needs_advance })?;
         }
         self.flush()?;
+        self.board_mirror.sync_received_data();
         self.needs_advance |= needs_advance;
         Ok(())
     }
@@ -284,6 +297,7 @@ impl EventLoop {
             self.needs_merge = self.store().merge_recent_entries()?;
         } else if self.store().is_full() {
             self.store().restore_reserve();
+            self.maintain_board_mirror();
             self.flush()?;
         } else {
             self.store().run_deferred_checkpoint();
@@ -317,6 +331,7 @@ impl EventLoop {
         self.store().restore_reserve();
         self.store().reader().release_memory();
         self.check_database_file()?;
+        self.maintain_board_mirror();
         let view = self.replica().view();
         if let Err(error) = trim_mirror(self.store(), &view) {
             tracing::warn!(%error, "cannot trim the mirror");
@@ -337,6 +352,14 @@ impl EventLoop {
     fn complete_mirror(&mut self) -> Result<(), StoreError> {
         let view = self.replica().view();
         complete_mirror(self.store(), &view)
+    }
+
+    /// On a full disk the board mirror stays as it is, and leaves the space to local writes.
+    fn maintain_board_mirror(&mut self) {
+        if !self.store().is_full() {
+            let view = self.replica().view();
+            self.board_mirror.maintain_file(&view);
+        }
     }
 
     fn resume_salvage(&mut self) -> Result<(), StoreError> {
@@ -371,6 +394,10 @@ impl EventLoop {
         let commit_count = self.store().get_commit_count();
         let has_committed = std::mem::replace(&mut self.published_commit_count, commit_count) != commit_count;
         self.counts.flush_count.fetch_add(has_committed.into(), Ordering::Relaxed);
+        if has_committed && !self.store().is_full() {
+            let view = self.replica().view();
+            self.board_mirror.append_update(&view);
+        }
         let is_full_changed = self.publisher.get_state().is_disk_full != self.store().is_full();
         if has_committed || is_full_changed || !self.staged_replies.is_empty() {
             self.publish(changes);

@@ -1,0 +1,333 @@
+//! A second copy of what a tablet shows, as a list of *updates* that a host keeps outside the store.
+//!
+//! An update is the difference between two flushed states: some records, and then a [`Record::End`]. So each prefix that
+//! ends with a whole update gives boards and a visible cut that the device has had together. Relay data, staged snapshots
+//! and knowledge of peers are left out.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use serde::{Deserialize, Serialize};
+
+use super::{BoardLabel, Counters, Origin, Piece, STORE_FORMAT_VERSION, State};
+use crate::items::{Birth, BoardMap, Slot, visit_changed_slots};
+use crate::serialization::{compute_hash, serialize};
+use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, SignedNotice, View};
+
+/// The most ranges in one record.
+const MAX_RANGE_COUNT: usize = 1_024;
+
+/// The variant order is part of the disk format.
+#[derive(Serialize, Deserialize)]
+enum Record<'a> {
+    End(Box<Summary>),
+    /// Dots that enter the visible (0) or the archived (1) cut.
+    Dots(usize, Vec<DotRange>),
+    /// Dots that leave the visible cut.
+    LoweredDots(DotSet),
+    /// The heads of an active board. `None` removes it and its slots.
+    Heads(BoardId, Option<DotSet>),
+    Slot(BoardId, &'a [u8]),
+    /// The origin's cut is replaced by the dots that it has beyond the visible cut, and those that it lacks.
+    Origin(u64, Box<(Origin, [DotSet; 2])>),
+    Retained(BoardId, Option<Box<Piece>>),
+    Name(BoardId, Option<Arc<str>>),
+    FirstName(BoardId, Option<Arc<str>>),
+    Label(BoardId, Option<BoardLabel>),
+    Notice(SignedNotice),
+    Flags(Box<Flags>),
+}
+
+/// The fields that most updates change, and a hash that tells states with other contents apart.
+#[derive(Serialize, Deserialize)]
+struct Summary {
+    device: DeviceId,
+    dependencies: DotSet,
+    unforwarded: Vec<DotRange>,
+    counters: Counters,
+    content_hash: u64,
+}
+
+/// What else is known about the boards and the retained snapshots. It seldom changes.
+#[derive(Serialize, Deserialize)]
+struct Flags {
+    write_offs: [DotSet; 3],
+    board_sets: [BoardSet; 3],
+    unverified_retained: OrdSet<BoardId>,
+}
+
+impl View {
+    /// Calls `emit` with each record of the update from `previous`, or from nothing. Equal states give no records.
+    pub fn encode_board_update(&self, previous: Option<&View>, emit: &mut dyn FnMut(&[u8])) {
+        let state = self.0.without_gateway_boards();
+        let earlier = previous.map(|view| view.0.without_gateway_boards()).unwrap_or_default();
+        let mut has_changed = previous.is_none();
+        state.list_changes(&earlier, &mut |record| {
+            has_changed = true;
+            emit(&serialize(&record));
+        });
+        let end = state.encode_end();
+        if has_changed || end != earlier.encode_end() {
+            emit(&end);
+        }
+    }
+
+    /// Whether `record` is the last of an update.
+    pub fn is_update_end(record: &[u8]) -> bool {
+        matches!(postcard::from_bytes(record), Ok(Record::End(_)))
+    }
+
+    /// Whether `record` ends an update that leads to this view.
+    pub fn ends_board_update(&self, record: &[u8]) -> bool {
+        self.0.without_gateway_boards().encode_end() == record
+    }
+
+    /// Whether this view shows anything that `earlier` and the device's own entries do not determine.
+    pub fn has_received_since(&self, earlier: &View) -> bool {
+        let (state, added) = (&self.0, self.0.visible.difference(&earlier.0.visible));
+        let activated = state.active.difference(&earlier.0.active);
+        added != state.select_own_dots(&added)
+            || activated
+                .iter()
+                .any(|board| board.creator() != state.device || earlier.0.directory.contains(board))
+    }
+
+    /// The state of `device` after the last whole update of `records`, for
+    /// [`Replica::open_from_view`](crate::Replica::open_from_view). `None` if there is none, or a record is malformed.
+    pub fn decode_board_updates(device: DeviceId, records: &[&[u8]]) -> Option<View> {
+        let mut decoder = Decoder::default();
+        for record in &records[..=records.iter().rposition(|record| Self::is_update_end(record))?] {
+            decoder.apply_record(postcard::from_bytes(record).ok()?)?;
+        }
+        let state = decoder.finish_state()?;
+        (state.device == device && state.check_invariants(&state).is_ok()).then(|| View(Arc::new(state)))
+    }
+}
+
+impl State {
+    /// A gateway's boards are a cache.
+    fn without_gateway_boards(self: &Arc<Self>) -> Arc<Self> {
+        let Some(dependencies) = self.own_dependencies.clone() else { return self.clone() };
+        let mut state = Self { dependencies, ..Self::clone(self) };
+        (state.boards, state.board_heads, state.hidden, state.written_off) = Default::default();
+        state.added.unverified.active = BoardSet::default();
+        Arc::new(state)
+    }
+
+    fn encode_end(&self) -> Vec<u8> {
+        let sizes = [self.boards.len(), self.snapshots.retained.len(), self.names.len(), self.notices.len()];
+        let dot_counts = [self.visible.count_dots(), self.archived.count_dots()];
+        serialize(&Record::End(Box::new(Summary {
+            device: self.device,
+            dependencies: self.dependencies.clone(),
+            unforwarded: self.unforwarded.clone(),
+            counters: Counters { foreign_bytes: 0, custody_bytes: 0, ..self.counters },
+            content_hash: compute_hash(&(sizes, dot_counts, self.collect_flags())),
+        })))
+    }
+
+    fn collect_flags(&self) -> Flags {
+        let unverified = &self.added.unverified;
+        Flags {
+            write_offs: [&self.written_off, &self.applied_write_offs, &self.unverified_write_offs]
+                .map(Clone::clone),
+            board_sets: [&self.hidden, &self.closing_boards, &unverified.active].map(Clone::clone),
+            unverified_retained: unverified.retained.clone(),
+        }
+    }
+
+    fn list_changes(&self, earlier: &Self, emit: &mut dyn FnMut(Record<'_>)) {
+        if !earlier.visible.is_subset(&self.visible) {
+            emit(Record::LoweredDots(earlier.visible.difference(&self.visible)));
+        }
+        let added = [self.visible.difference(&earlier.visible), self.archived.difference(&earlier.archived)];
+        for (index, dots) in added.iter().enumerate() {
+            let mut ranges = dots.ranges().peekable();
+            while ranges.peek().is_some() {
+                emit(Record::Dots(index, ranges.by_ref().take(MAX_RANGE_COUNT).collect()));
+            }
+        }
+        self.list_board_changes(earlier, emit);
+        let mut origin_ids = Vec::new();
+        let is_same_piece =
+            |left: &Piece, right: &Piece| left.origin_id == right.origin_id && left.slots == right.slots;
+        for (board, piece) in
+            list_differences(&self.snapshots.retained, &earlier.snapshots.retained, is_same_piece)
+        {
+            if let Some(id) =
+                piece.as_ref().map(|piece| piece.origin_id).filter(|id| !origin_ids.contains(id))
+            {
+                let mut origin = self.snapshots.origins[&id].clone();
+                let cut = std::mem::take(&mut origin.cut);
+                emit(Record::Origin(
+                    id,
+                    Box::new((origin, [cut.difference(&self.visible), self.visible.difference(&cut)])),
+                ));
+                origin_ids.push(id);
+            }
+            emit(Record::Retained(board, piece.map(Box::new)));
+        }
+        for (board, name) in list_differences(&self.names, &earlier.names, PartialEq::eq) {
+            emit(Record::Name(board, name));
+        }
+        for (board, name) in
+            list_differences(&self.added.first_names, &earlier.added.first_names, PartialEq::eq)
+        {
+            emit(Record::FirstName(board, name));
+        }
+        for (board, label) in list_differences(&self.labels, &earlier.labels, PartialEq::eq) {
+            emit(Record::Label(board, label));
+        }
+        for (_, signed) in list_differences(&self.notices, &earlier.notices, PartialEq::eq) {
+            signed.into_iter().for_each(|signed| emit(Record::Notice(signed)));
+        }
+        let flags = self.collect_flags();
+        if serialize(&flags) != serialize(&earlier.collect_flags()) {
+            emit(Record::Flags(Box::new(flags)));
+        }
+    }
+
+    fn list_board_changes(&self, earlier: &Self, emit: &mut dyn FnMut(Record<'_>)) {
+        let mut heads =
+            BTreeMap::from_iter(list_differences(&self.board_heads, &earlier.board_heads, PartialEq::eq));
+        for (board, slots) in list_differences(&self.boards, &earlier.boards, PartialEq::eq) {
+            let Some(slots) = slots else {
+                emit(Record::Heads(board, None));
+                continue;
+            };
+            let earlier_slots = earlier.boards.get(&board).cloned().unwrap_or_default();
+            let [map, earlier_map] =
+                [&slots, &earlier_slots].map(|slots| BoardMap::unit(board, slots.clone()));
+            let mut changed = Vec::new();
+            visit_changed_slots(&map, &earlier_map, |_, slot| changed.push(slot.clone()));
+            let added_count =
+                changed.iter().filter(|slot| earlier_slots.get_slot_by_key(slot.key()).is_none()).count();
+            // A snapshot can replace a board by one that lacks some of its slots.
+            if earlier_slots.slot_count() + added_count != slots.slot_count() {
+                emit(Record::Heads(board, None));
+                changed = slots.slots().cloned().collect();
+            }
+            changed.into_iter().for_each(|slot| emit(Record::Slot(board, slot.as_bytes())));
+            heads.insert(board, self.board_heads.get(&board).cloned());
+        }
+        for (board, heads) in heads.into_iter().filter(|(board, _)| self.boards.contains_key(board)) {
+            emit(Record::Heads(board, Some(heads.unwrap_or_default())));
+        }
+    }
+}
+
+/// The keys whose values differ, each with its value in `later`.
+fn list_differences<K: Ord + Copy, V: Clone>(
+    later: &OrdMap<K, V>,
+    earlier: &OrdMap<K, V>,
+    is_same: impl Fn(&V, &V) -> bool,
+) -> Vec<(K, Option<V>)> {
+    if later.ptr_eq(earlier) {
+        return Vec::new();
+    }
+    let (mut differences, mut earlier) = (Vec::new(), earlier.iter().peekable());
+    for (key, value) in later {
+        while let Some((removed_key, _)) = earlier.next_if(|(other_key, _)| *other_key < key) {
+            differences.push((*removed_key, None));
+        }
+        if !earlier
+            .next_if(|(other_key, _)| *other_key == key)
+            .is_some_and(|(_, other)| is_same(value, other))
+        {
+            differences.push((*key, Some(value.clone())));
+        }
+    }
+    differences.extend(earlier.map(|(key, _)| (*key, None)));
+    differences
+}
+
+#[derive(Default)]
+struct Decoder {
+    state: State,
+    /// The ranges that the visible and the archived cut of `state` still lack.
+    added_ranges: [Vec<DotRange>; 2],
+    slots: BTreeMap<BoardId, BTreeMap<(Vec<u8>, Birth), Slot>>,
+}
+
+impl Decoder {
+    fn apply_record(&mut self, record: Record<'_>) -> Option<()> {
+        if matches!(record, Record::LoweredDots(_) | Record::Origin(..)) {
+            self.extend_cuts()?;
+        }
+        let state = &mut self.state;
+        match record {
+            Record::End(summary) => {
+                (state.device, state.counters) = (summary.device, summary.counters);
+                (state.dependencies, state.unforwarded) = (summary.dependencies, summary.unforwarded);
+            }
+            Record::Dots(index, ranges) => self.added_ranges.get_mut(index)?.extend(ranges),
+            Record::LoweredDots(dots) => state.visible = state.visible.difference(&dots).try_into().ok()?,
+            Record::Heads(board, heads) => {
+                if heads.is_none() {
+                    self.slots.remove(&board);
+                }
+                set_value(&mut state.board_heads, board, heads);
+            }
+            Record::Slot(board, bytes) => {
+                let slot = Slot::from_bytes(bytes).ok()?;
+                self.slots
+                    .entry(board)
+                    .or_default()
+                    .insert((slot.id_bytes().to_vec(), slot.key().birth), slot);
+            }
+            Record::Origin(id, parts) => {
+                let (origin, [added, removed]) = *parts;
+                let cut = state.visible.union(&added).difference(&removed).try_into().ok()?;
+                state.snapshots.origins.insert(id, Origin { cut, ..origin });
+            }
+            Record::Retained(board, piece) => {
+                set_value(&mut state.snapshots.retained, board, piece.map(|piece| *piece))
+            }
+            Record::Name(board, name) => set_value(&mut state.names, board, name),
+            Record::FirstName(board, name) => set_value(&mut state.added.first_names, board, name),
+            Record::Label(board, label) => set_value(&mut state.labels, board, label),
+            Record::Notice(signed) => drop(state.notices.insert(signed.notice, signed)),
+            Record::Flags(flags) => {
+                [state.written_off, state.applied_write_offs, state.unverified_write_offs] = flags.write_offs;
+                [state.hidden, state.closing_boards, state.added.unverified.active] = flags.board_sets;
+                state.added.unverified.retained = flags.unverified_retained;
+            }
+        }
+        Some(())
+    }
+
+    fn extend_cuts(&mut self) -> Option<()> {
+        for (cut, ranges) in
+            [&mut self.state.visible, &mut self.state.archived].into_iter().zip(&mut self.added_ranges)
+        {
+            *cut = Cut::try_from(cut.union(&std::mem::take(ranges).into_iter().collect())).ok()?;
+        }
+        Some(())
+    }
+
+    fn finish_state(mut self) -> Option<State> {
+        self.extend_cuts()?;
+        let (mut state, mut boards) = (self.state, BoardMap::new());
+        for &board in state.board_heads.keys() {
+            let (slots, saved) =
+                (boards.entry(board).or_default(), self.slots.remove(&board).unwrap_or_default());
+            saved.into_values().try_for_each(|slot| slots.push_slot(slot)).ok()?;
+        }
+        state.set_active_boards(boards.keys().copied().collect());
+        state.boards = boards;
+        state.hidden = state.hidden.intersection(&state.active);
+        state.directory = state.names.keys().copied().collect();
+        state.unshared_boards = state.active.iter().filter(|board| board.creator() == state.device).collect();
+        state.snapshots.drop_boards(&BoardSet::default(), &BoardSet::default());
+        state.added.saved_format = STORE_FORMAT_VERSION;
+        Some(state)
+    }
+}
+
+fn set_value<V: Clone>(map: &mut OrdMap<BoardId, V>, board: BoardId, value: Option<V>) {
+    match value {
+        Some(value) => map.insert(board, value),
+        None => map.remove(&board),
+    };
+}

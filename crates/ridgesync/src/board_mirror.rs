@@ -1,0 +1,143 @@
+//! The file with a second copy of a tablet's boards and visible cut, from which a rebuild at a start continues.
+//!
+//! Each flush appends an update. The file is synced before a commit that follows received data is acknowledged. A failed
+//! write leaves an older state, and never fails the commit: the database has it.
+
+use std::fs::File;
+use std::io::{self, BufWriter, Seek, SeekFrom, Write};
+use std::path::{Path, PathBuf};
+
+use ridgesync_core::store::StoreError;
+use ridgesync_core::varint::Reader;
+use ridgesync_core::{DeviceId, View};
+
+use crate::files::{is_file_at, open_private_file, replace_file_with};
+use crate::store::{read_checksummed, read_intact_content, write_checksummed};
+
+const FILE_NAME: &str = "board-mirror";
+
+/// The file is written anew once its updates exceed the first one by this many bytes.
+const MIN_REWRITE_LENGTH: u64 = 1 << 20;
+
+pub(crate) struct BoardMirror {
+    path: PathBuf,
+    /// `None` until the file is known to hold a state of this run.
+    content: Option<Content>,
+}
+
+struct Content {
+    file: File,
+    view: View,
+    length: u64,
+    first_update_length: u64,
+    /// Whether received data has been appended since the last sync.
+    needs_sync: bool,
+}
+
+/// The state in the board mirror of `data_directory`, up to its first damaged record.
+pub(crate) fn read_board_mirror(data_directory: &Path, device: DeviceId) -> Result<Option<View>, StoreError> {
+    let bytes = read_intact_content(&data_directory.join(FILE_NAME))?;
+    Ok(View::decode_board_updates(device, &Vec::from_iter(split_records(&bytes).map(|(record, _)| record))))
+}
+
+impl BoardMirror {
+    /// Nothing is written until [`BoardMirror::maintain_file`].
+    pub(crate) fn new(data_directory: &Path) -> Self {
+        Self { path: data_directory.join(FILE_NAME), content: None }
+    }
+
+    /// Appends the update that leads to `view`.
+    pub(crate) fn append_update(&mut self, view: &View) {
+        let Some(content) = &mut self.content else { return };
+        match write_update(&content.file, content.length, view, Some(&content.view)) {
+            Ok(length) => {
+                content.needs_sync = content.needs_sync || view.has_received_since(&content.view);
+                (content.view, content.length) = (view.clone(), length);
+            }
+            Err(error) => {
+                let _ = content.file.set_len(content.length);
+                self.record_failure(&error);
+            }
+        }
+    }
+
+    /// Makes the causal past of the latest commit durable. The mirror has the commit itself.
+    pub(crate) fn sync_received_data(&mut self) {
+        let Some(content) = self.content.as_mut().filter(|content| content.needs_sync) else { return };
+        content.needs_sync = false;
+        if let Err(error) = content.file.sync_data() {
+            self.record_failure(&error);
+        }
+    }
+
+    /// Writes the file anew if it does not hold `view`, has been removed, or has grown too long.
+    pub(crate) fn maintain_file(&mut self, view: &View) {
+        if view.is_archive() {
+            return;
+        }
+        self.append_update(view);
+        self.content = self.content.take().or_else(|| self.open_content(view));
+        let is_usable = |content: &Content| {
+            content.length <= 2 * content.first_update_length + MIN_REWRITE_LENGTH
+                && is_file_at(&content.file, &self.path)
+                && content.file.metadata().is_ok_and(|metadata| metadata.len() == content.length)
+        };
+        if !self.content.as_ref().is_some_and(is_usable)
+            && let Err(error) = self.rewrite_file(view)
+        {
+            tracing::warn!(%error, "cannot replace the board mirror; each maintenance tries again");
+        }
+    }
+
+    fn open_content(&self, view: &View) -> Option<Content> {
+        let bytes = read_intact_content(&self.path).ok()?;
+        let (_, length) =
+            split_records(&bytes).last().filter(|(record, _)| view.ends_board_update(record))?;
+        let (_, first_update_length) =
+            split_records(&bytes).find(|(record, _)| View::is_update_end(record))?;
+        let file = open_private_file(&self.path).ok()?;
+        Some(Content { file, view: view.clone(), length, first_update_length, needs_sync: true })
+    }
+
+    fn rewrite_file(&mut self, view: &View) -> io::Result<()> {
+        let length = replace_file_with(&self.path, |file| write_update(file, 0, view, None))?;
+        let file = open_private_file(&self.path)?;
+        self.content = Some(Content {
+            file,
+            view: view.clone(),
+            length,
+            first_update_length: length,
+            needs_sync: false,
+        });
+        Ok(())
+    }
+
+    fn record_failure(&mut self, error: &io::Error) {
+        tracing::warn!(%error, "cannot append to the board mirror; the next maintenance writes it anew");
+        self.content = None;
+    }
+}
+
+/// Writes the update from `previous` to `view` at `offset`, and returns the offset of its end.
+fn write_update(mut file: &File, mut offset: u64, view: &View, previous: Option<&View>) -> io::Result<u64> {
+    file.seek(SeekFrom::Start(offset))?;
+    let (mut writer, mut buffer, mut result) = (BufWriter::with_capacity(64 << 10, file), Vec::new(), Ok(()));
+    view.encode_board_update(previous, &mut |record| {
+        if result.is_ok() {
+            buffer.clear();
+            write_checksummed(&mut buffer, record);
+            offset += buffer.len() as u64;
+            result = writer.write_all(&buffer);
+        }
+    });
+    result.and_then(|()| writer.flush()).map(|()| offset)
+}
+
+/// The records before the first damaged one, each with the offset of its end. Zeros would decode as empty records.
+fn split_records(bytes: &[u8]) -> impl Iterator<Item = (&[u8], u64)> {
+    let mut reader = Reader::new(bytes);
+    std::iter::from_fn(move || {
+        let record = read_checksummed(&mut reader).ok().filter(|record| !record.is_empty())?;
+        Some((record, (bytes.len() - reader.remaining.len()) as u64))
+    })
+}
