@@ -115,6 +115,7 @@ impl<S: Store> Replica<S> {
                     self.drop_gateway_boards()?;
                 }
                 self.publish_refill_request(wall_s)?;
+                self.join_unserved_boards()?;
                 self.record(Event::Met { peer, is_archive, wall_s })
             }
             Delivery::Report(report, profile) => self.learn_report(report, profile, wall_s),

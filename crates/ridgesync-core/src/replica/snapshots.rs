@@ -1,10 +1,12 @@
 //! Stages snapshots, and shows them where an ordinary join does not: in place of stale or unverified boards, at a lower
 //! cut, or from the log alone.
 
+use std::collections::BTreeSet;
+
 use super::Replica;
 use crate::state::{Event, Origin, Piece, StagingOptions};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, DotSet};
+use crate::{BoardId, BoardSet, DotSet, Notice};
 
 impl<S: Store> Replica<S> {
     pub(super) fn stage_snapshots(
@@ -121,15 +123,38 @@ impl<S: Store> Replica<S> {
     /// Without an archive, shows from the log each joining board that this device has created. After a restore no device
     /// may have a snapshot of it. Returns whether there were any.
     pub(super) fn join_created_boards(&mut self) -> Result<bool, StoreError> {
-        let state = &self.state;
-        if !state.archived.is_empty() || state.shows_written_off() || !state.visible.is_subset(&state.whole) {
+        let named = self.find_boards_to_join_from_log().intersection(&self.state.directory);
+        self.join_from_log(&named.iter().filter(|board| board.creator() == self.state.device).collect())
+    }
+
+    /// The same after a meeting that has brought no snapshot, for each board on which the log can show an entry or whose creator
+    /// is revoked. All its holders may have been destroyed.
+    pub(super) fn join_unserved_boards(&mut self) -> Result<bool, StoreError> {
+        let (state, candidates) = (&self.state, self.find_boards_to_join_from_log());
+        if candidates.is_empty() {
             return Ok(false);
         }
-        let named =
-            state.joining.intersection(&state.directory).difference(state.snapshots.get_staged_boards());
-        let created: BoardSet = named.iter().filter(|board| board.creator() == state.device).collect();
-        let boards =
-            self.stage_local_snapshots(&created.difference(&state.snapshots.collect_kept_boards()), true)?;
+        let is_revoked =
+            |board: &BoardId| state.notices.contains_key(&Notice::Revocation { device: board.creator() });
+        let mut boards: BTreeSet<BoardId> =
+            candidates.intersection(&state.directory).iter().filter(is_revoked).collect();
+        self.store.scan_dots(&state.volatile.walked_cut.union(&state.visible), &mut |entry| {
+            boards.extend(entry.slices().map(|(board, _)| board).filter(|board| candidates.contains(*board)));
+        })?;
+        self.join_from_log(&boards.into_iter().collect())
+    }
+
+    /// The joining boards without a snapshot, if no archive is known, so that the log has every visible entry.
+    fn find_boards_to_join_from_log(&self) -> BoardSet {
+        let (state, snapshots) = (&self.state, &self.state.snapshots);
+        if !state.archived.is_empty() || state.shows_written_off() || !state.visible.is_subset(&state.whole) {
+            return BoardSet::default();
+        }
+        state.joining.difference(snapshots.get_staged_boards()).difference(&snapshots.collect_kept_boards())
+    }
+
+    fn join_from_log(&mut self, boards: &BoardSet) -> Result<bool, StoreError> {
+        let boards = self.stage_local_snapshots(boards, true)?;
         if boards.is_empty() {
             return Ok(false);
         }

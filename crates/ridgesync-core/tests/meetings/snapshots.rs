@@ -154,3 +154,14 @@ fn an_edited_large_item_arrives_from_two_senders_that_restart_between_windows() 
     }
     assert!(fleet.hash_board(joiner, 'X').is_some());
 }
+
+#[test]
+fn without_an_archive_a_board_is_joined_from_the_entries_of_a_relay() {
+    let (mut fleet, [destroyed, mate]) = (Fleet::new(&["XY", "X"]), [0, 1]);
+    fleet.add(destroyed, "XY");
+    fleet.add(destroyed, "Y");
+    fleet.run_meeting(mate, destroyed, true);
+    let replacement = fleet.add_device("XY");
+    (0..2).for_each(|_| _ = fleet.run_meeting(replacement, mate, true));
+    assert_eq!(['X', 'Y'].map(|board| fleet.get_count(replacement, board)), [Some(1), Some(2)]);
+}
