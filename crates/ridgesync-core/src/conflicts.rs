@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeBounds;
 
-use crate::items::{BoardState, Conflict, ConflictId, Slot};
+use crate::items::{BoardState, Conflict, ConflictId, Slot, list_current_conflicts};
 use crate::serialization::compute_hash;
 use crate::state::State;
 use crate::{BoardId, ReplicaError, Stamp, View};
@@ -149,26 +149,12 @@ impl State {
     ) -> impl Iterator<Item = ConflictRecord<'_>> {
         let shown = self.boards.range(boards).filter(|(board, _)| !self.hidden.contains(**board));
         shown.flat_map(move |(&board, slots)| {
-            let mut conflicts = slots.list_slot_conflicts(board);
-            conflicts.retain_mut(|(slot, conflict)| self.follow_winner(slot, conflict));
+            let mut conflicts = list_current_conflicts(&self.boards, board);
             if self.get_label(board).has_edits_after_close {
                 conflicts.extend(slots.list_edits_after_close());
                 conflicts.sort_by(|(_, left), (_, right)| left.item().cmp(right.item()));
             }
             conflicts.into_iter().map(move |(slot, conflict)| ConflictRecord::new(board, slot, conflict))
         })
-    }
-
-    /// Gives a superseded move the id that its task has on the board that won. Returns false if the task is known to have
-    /// left that board since, which closes the conflict although `slot` keeps its record for good.
-    fn follow_winner(&self, slot: &Slot, conflict: &mut Conflict) -> bool {
-        let Conflict::SupersededMove { item, winner: Some(winner), .. } = conflict else { return true };
-        let Some(slots) = self.boards.get(winner) else { return true };
-        let Some(task) = slots.get_slot_by_key(slot.key()).filter(|task| task.is_located()) else {
-            return false;
-        };
-        task.id().clone_into(item);
-        let [arrival, recorded] = [task, slot].map(|slot| slot.parse().location().map(|key| key.stamp));
-        arrival <= recorded
     }
 }

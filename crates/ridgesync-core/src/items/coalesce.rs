@@ -87,7 +87,9 @@ fn coalesce_slot<'a>(
             Effect::Update { fields, .. } => is_stated &= fields.is_empty() || change.is_located(board),
             Effect::Repair { locations, .. } => {
                 is_stated = false;
-                settled.extend(Location::list_settled(locations));
+                settled.extend(
+                    Location::list_settled(locations).map(|key| Location { is_superseded: false, ..key }),
+                );
             }
             effect => {
                 is_stated = operation.stated_count == Some(change.tallies.slice_count);
@@ -111,19 +113,11 @@ fn coalesce_slot<'a>(
     {
         change.content.absent.retain(|field| !is_here(field));
     }
-    // Without the base's moves between them, a key that led on to the winner looks like one that lost to it.
-    if let Some(sender) =
-        slot.filter(|_| change.locations.iter().any(|key| key.is_superseded)).map(Slot::parse)
-    {
-        for key in &mut change.locations {
-            key.is_superseded &=
-                sender.locations.iter().any(|other| other.is_superseded && other.rank() == key.rank());
-        }
-    }
     change.merge_locations(&settled);
-    // A board's own key matters only while it wins.
+    // A board's own key matters only while it wins, or if it has lost.
     if !change.is_located(board) {
-        change.locations.retain(|key| key.board != Some(board) || key.is_superseded);
+        change.locations.retain(|key| key.board != Some(board) || key.has_lost());
     }
+    change.clear_unreported_flags();
     difference
 }

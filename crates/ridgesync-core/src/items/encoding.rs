@@ -53,8 +53,10 @@ pub struct Location {
     pub board: Option<BoardId>,
     /// The stamp of the latest such operation.
     pub stamp: Stamp,
-    /// Whether that operation lost to a concurrent one. Only the conflict report reads it.
+    /// Whether a repair says that the operation lost to a concurrent one.
     pub is_superseded: bool,
+    /// Whether this device has seen it lose, and no repair says so yet. No repair or difference has this flag.
+    pub is_unreported: bool,
     /// Whether a repair has reached the board, so that the key remains only for the conflict report.
     pub is_settled: bool,
 }
@@ -62,7 +64,12 @@ pub struct Location {
 impl Location {
     /// A key that is neither superseded nor settled.
     pub fn new(board: Option<BoardId>, stamp: Stamp) -> Self {
-        Self { board, stamp, is_superseded: false, is_settled: false }
+        Self { board, stamp, is_superseded: false, is_unreported: false, is_settled: false }
+    }
+
+    /// Whether the operation is known to have lost to a concurrent one.
+    pub fn has_lost(&self) -> bool {
+        self.is_superseded || self.is_unreported
     }
 
     /// The address of the values that travel under this key. A delete has none.
@@ -182,7 +189,8 @@ impl Element<'_> for Location {
         output.push(
             u8::from(self.board.is_some())
                 | u8::from(self.is_superseded) << 1
-                | u8::from(self.is_settled) << 2,
+                | u8::from(self.is_settled) << 2
+                | u8::from(self.is_unreported) << 3,
         );
         if let Some(board) = self.board {
             output.extend_from_slice(&board.0.to_le_bytes());
@@ -198,6 +206,7 @@ impl Element<'_> for Location {
             board,
             stamp: read_stamp(reader, base)?,
             is_superseded: flags & 2 != 0,
+            is_unreported: flags & 8 != 0,
             is_settled: flags & 4 != 0,
         })
     }

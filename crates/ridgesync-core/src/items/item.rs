@@ -228,7 +228,7 @@ impl Slot {
             conflicts.push(Conflict::DuplicateId { item: get_id(), original: to_str(data.id).to_owned() });
         }
         let winner = data.location().and_then(|location| location.board);
-        for location in data.locations.iter().filter(|location| location.is_superseded) {
+        for location in data.list_reported_keys(board) {
             if let Some(to) = location.board.filter(|&to| Some(to) != winner) {
                 conflicts.push(Conflict::SupersededMove {
                     item: get_id(),

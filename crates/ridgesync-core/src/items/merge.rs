@@ -25,8 +25,14 @@ impl<'a> SlotData<'a> {
         is_stated = is_stated && self.is_plausible(board, stamp, &operation.effect);
         let has_location_changed = match &operation.effect {
             Effect::Update { .. } => false,
-            Effect::Create { .. } | Effect::MoveIn { .. } => {
-                self.relocate(board, Some(board), stamp, is_stated)
+            Effect::Create { .. } => self.relocate(board, Some(board), stamp, is_stated),
+            Effect::MoveIn { .. } => {
+                let has_changed = self.relocate(board, Some(board), stamp, is_stated);
+                // Slices arrive in causal order, so the winner's author had not seen this move.
+                if !self.is_located(board) {
+                    self.flag_unreported(Location::new(Some(board), stamp));
+                }
+                has_changed
             }
             Effect::MoveOut { to, .. } => self.relocate(board, Some(*to), stamp, is_stated),
             Effect::Delete { .. } => self.relocate(board, None, stamp, is_stated),
@@ -34,8 +40,7 @@ impl<'a> SlotData<'a> {
                 self.relocate(board, None, locations[0].stamp, is_stated)
             }
             Effect::Repair { content, locations } => {
-                let previous = self.location().filter(|key| key.board == Some(board));
-                let has_changed = self.merge_repaired_locations(board, locations, previous);
+                let has_changed = self.merge_repaired_locations(board, locations);
                 self.end_repaired_compression(board, content, locations);
                 let winner = self.location();
                 let is_covered = (self.locations.iter())
@@ -60,7 +65,7 @@ impl<'a> SlotData<'a> {
 
     /// Applies the run of slices on `board` that `difference` stands for.
     pub fn apply_difference<'b: 'a>(&mut self, board: BoardId, difference: &SlotDifference<'b>) {
-        let SlotData { is_due, tallies, incarnation, content, locations, counters, .. } = &difference.change;
+        let SlotData { is_due, tallies, incarnation, content, counters, .. } = &difference.change;
         let is_base = self.tallies.slice_count == difference.base_count;
         self.tallies.merge(*tallies);
         if difference.change.is_compressed {
@@ -74,18 +79,7 @@ impl<'a> SlotData<'a> {
             counters.iter().for_each(|counter| self.merge_counter(*counter));
             has_new_value = self.content.merge(board, content);
         }
-        let departures =
-            locations.iter().filter(|key| difference.starts_with_departure && key.board != Some(board));
-        let mut has_location_changed = (departures.min_by_key(|key| key.rank()))
-            .is_some_and(|first| self.relocate(board, first.board, first.stamp, false));
-        if is_base && difference.has_stated_move {
-            self.close_conflicts();
-        }
-        has_location_changed |= self.merge_locations(locations);
-        if locations.iter().any(|key| key.is_settled) {
-            self.settle_locations(board, locations.iter().copied().filter(|key| key.is_settled));
-            has_location_changed |= self.has_unrepaired_key(board, locations);
-        }
+        let has_location_changed = self.merge_transferred_locations(board, difference);
         self.remove_inactive_markers(board);
         self.end_shown_compression(board);
         self.update_due_flag(board, is_base && !is_due, has_location_changed, has_new_value);
@@ -124,7 +118,11 @@ impl<'a> SlotData<'a> {
         // A slot that names no other board has nobody to inform.
         self.is_due = (is_due && !is_stated && self.names_other_board(board))
             || self.has_move_after_final_delete()
-            || self.may_hide_arrival(board);
+            || self.may_hide_arrival(board)
+            || self.has_unreported_loss(board);
+        if !self.is_due {
+            self.clear_unreported_flags();
+        }
     }
 
     /// Whether the task is deleted, and no key may lead a later move back to its values. A repair of a release before 0.4
@@ -147,50 +145,89 @@ impl<'a> SlotData<'a> {
             || open_keys.any(|key| Some(key.rank()) < winner && find_key(repaired, key).is_none())
     }
 
-    /// Merges the map of a repair, and settles its losing keys. `own_key` is the winner so far, if it names `board`.
-    /// Returns whether the stamp of another key changed: no repair passes a settled key on, so one that a duplicate
-    /// repair brings back is no change.
-    fn merge_repaired_locations(
-        &mut self,
-        board: BoardId,
-        locations: &[Location],
-        own_key: Option<Location>,
-    ) -> bool {
-        let settled: SmallVec<[Location; 4]> = Location::list_settled(locations).collect();
+    /// Merges the map of a repair, and settles its losing keys. Returns whether the stamp of another key changed: no repair
+    /// passes a settled key on, so one that a duplicate repair brings back is no change.
+    fn merge_repaired_locations(&mut self, board: BoardId, repaired: &[Location]) -> bool {
+        let Some(winner) = repaired.iter().copied().max_by_key(Location::rank) else { return false };
+        let marked = repaired.iter().copied().filter(|key| key.is_superseded);
+        let lost_arrival = self.find_lost_arrival(board, winner, marked.clone());
+        let (locations, order) = self.admit_marks(board, repaired, true);
+        let settled: SmallVec<[Location; 4]> = Location::list_settled(&locations).collect();
         let mut has_changed = false;
-        for key in locations {
+        for key in &locations {
             match find_key(&settled, key) {
                 Some(index) => _ = self.merge_locations(&settled[index..=index]),
                 None => has_changed |= self.merge_locations(&[*key]),
             }
         }
-        if let Some(key) = own_key.filter(|_| !self.is_located(board)) {
-            self.merge_locations(&[Location { is_superseded: true, ..key }]);
+        if order.is_ge() {
+            // The repair knows better than this slot whether the move to another board lost, or led on to the winner.
+            self.locations.iter_mut().for_each(|key| key.is_unreported &= find_key(repaired, key).is_none());
+            lost_arrival.into_iter().for_each(|key| self.flag_unreported(key));
         }
         self.settle_locations(board, settled.into_iter());
-        // A winning delete settles no key, but a repair that names the move that lost knows better which ones did not.
-        if locations.iter().any(|key| key.is_superseded && key.board.is_some())
-            && locations.iter().map(Location::rank).max().is_some_and(|(_, winner)| winner.is_none())
-        {
-            for key in locations.iter().filter(|key| !key.is_superseded && key.is_open_elsewhere(board)) {
-                if let Some(index) = find_key(&self.locations, key) {
-                    self.locations[index].is_superseded = false;
-                }
+        if order.is_lt() && marked.clone().next().is_some() {
+            let has_stayed =
+                self.is_located(board) || self.find_arrival(board).is_some_and(|key| key.has_lost());
+            if winner.board == Some(board) && has_stayed && self.birth != Birth::Unknown {
+                marked.for_each(|key| {
+                    has_changed |= self.merge_locations(&[Location::new(key.board, key.stamp)])
+                });
             }
+            self.flag_compressed_winner();
         }
         has_changed
     }
 
-    /// Removes `keys` from the location map. Those that the conflict report reads are only marked. A repair knows
-    /// better than this slot whether the move to another board lost, or led on to the winner.
+    /// Merges the map of `difference`. Returns whether the slot has gained a key that other boards may lack.
+    fn merge_transferred_locations(&mut self, board: BoardId, difference: &SlotDifference<'_>) -> bool {
+        let change = &difference.change;
+        let arrival = self.find_transferred_arrival(board, difference);
+        let hides_marks = change.is_compressed
+            && !self.is_located(board)
+            && self.locations.iter().any(|key| key.is_superseded);
+        // Of several keys, the lowest need not be the first departure: a repair can have brought it.
+        let mut has_changed = match change.locations[..] {
+            [key] if difference.starts_with_departure && !change.is_compressed => {
+                self.relocate(board, key.board, key.stamp, false)
+            }
+            _ => false,
+        };
+        let (locations, order) = self.admit_marks(board, &change.locations, false);
+        has_changed |= self.merge_locations(&locations);
+        let may_have_departure = difference.starts_with_departure
+            || difference.has_stated_move
+            || change.tallies.task_balance != 0;
+        if order.is_gt() && may_have_departure {
+            self.clear_unreported_flags();
+        }
+        // A key that both the slot and the run have comes from a repair, which knows better.
+        for key in self.locations.iter_mut().filter(|key| locations.len() > 1 && key.is_open_elsewhere(board))
+        {
+            key.is_unreported &= find_key(&locations, key).is_none();
+        }
+        if let Some(key) = arrival.filter(|_| !self.is_located(board)) {
+            self.flag_unreported(key);
+        }
+        if hides_marks {
+            self.flag_compressed_winner();
+        }
+        if locations.iter().any(|key| key.is_settled) {
+            self.settle_locations(board, locations.iter().copied().filter(|key| key.is_settled));
+            has_changed |= self.has_unrepaired_key(board, &locations);
+        }
+        has_changed
+    }
+
+    /// Removes `keys` from the location map, except those that the conflict report needs.
     fn settle_locations(&mut self, board: BoardId, keys: impl Iterator<Item = Location>) {
         for key in keys {
             let Some(index) = find_key(&self.locations, &key) else { continue };
             let current = &mut self.locations[index];
-            if key.is_superseded
-                || (current.is_superseded && (current.is_settled || key.board == Some(board)))
-            {
+            if current.is_superseded {
                 current.is_settled = true;
+            } else if current.is_unreported && key.board == Some(board) {
+                current.is_settled = false;
             } else {
                 self.locations.remove(index);
             }
@@ -198,16 +235,18 @@ impl<'a> SlotData<'a> {
     }
 
     /// Merges keys into the location map. Returns whether a stamp changed, or a settled key is open again.
+    ///
+    /// A superseded key also stands for the higher, losing keys of its board, since its repair has reached that board.
     pub(super) fn merge_locations(&mut self, locations: &[Location]) -> bool {
         let mut has_changed = false;
         for &location in locations {
             let (current, is_new) = find_or_insert(&mut self.locations, location);
             has_changed |= is_new || location.stamp > current.stamp;
-            if (location.stamp, location.is_superseded) > (current.stamp, current.is_superseded) {
+            if (location.is_superseded, location.stamp) > (current.is_superseded, current.stamp) {
                 *current = location;
             } else if current.is_settled
                 && !location.is_settled
-                && [current.stamp, Stamp(0)].contains(&location.stamp)
+                && (location.stamp >= current.stamp || location.stamp == Stamp(0))
             {
                 (current.is_settled, has_changed) = (false, true);
             }
@@ -215,26 +254,25 @@ impl<'a> SlotData<'a> {
         has_changed
     }
 
-    /// Writes one location key, and marks the loser if the item had already left `board` for another target.
+    /// Writes one location key, and flags the loser if the item had already left `board` for another target.
     fn relocate(&mut self, board: BoardId, target: Option<BoardId>, stamp: Stamp, is_stated: bool) -> bool {
-        let location = Location::new(target, stamp);
-        let is_elsewhere = |location: &Location| location.board != Some(board);
-        let conflicting_location = self.location().filter(|conflicting_location| {
-            is_elsewhere(conflicting_location) && conflicting_location.board != target
-        });
+        let (location, previous) = (Location::new(target, stamp), self.location());
+        let is_departure = target != Some(board);
+        if previous.is_some_and(|key| key.rank() < location.rank()) {
+            self.close_conflicts(board, !is_stated && !is_departure);
+        }
         let has_changed = self.merge_locations(&[location]);
-        if is_stated {
-            self.close_conflicts();
-        } else if let Some(conflicting_location) = conflicting_location.filter(|_| is_elsewhere(&location)) {
-            let loser = std::cmp::min_by_key(conflicting_location, location, Location::rank);
-            self.merge_locations(&[Location { is_superseded: true, ..loser }]);
+        if is_departure {
+            let arrivals =
+                self.locations.iter_mut().filter(|key| key.board == Some(board) && key.stamp < stamp);
+            arrivals.for_each(|key| key.is_unreported = false);
+            if let Some(previous) =
+                previous.filter(|key| !is_stated && ![Some(board), target].contains(&key.board))
+            {
+                self.flag_unreported(std::cmp::min_by_key(previous, location, Location::rank));
+            }
         }
         has_changed
-    }
-
-    fn close_conflicts(&mut self) {
-        self.locations.retain(|location| !location.is_settled);
-        self.locations.iter_mut().for_each(|location| location.is_superseded = false);
     }
 
     /// Merges the fields and counters of `operation`. Returns whether a field got a new value.
@@ -308,7 +346,7 @@ impl Location {
 }
 
 /// The index in `locations` of the key with the board and the stamp of `key`.
-fn find_key(locations: &[Location], key: &Location) -> Option<usize> {
+pub(super) fn find_key(locations: &[Location], key: &Location) -> Option<usize> {
     let index = locations.binary_search_by_key(&key.board, Element::key).ok()?;
     (locations[index].stamp == key.stamp).then_some(index)
 }

@@ -113,7 +113,8 @@ impl<'a> SlotData<'a> {
     /// `change` stands for.
     pub(super) fn start_compression(&mut self, board: BoardId, change: &SlotData<'_>, is_base: bool) {
         let departure = change.location().filter(|_| is_base).map(|key| key.rank());
-        self.locations.retain(|key| key.board != Some(board) || Some(key.rank()) >= departure);
+        self.locations
+            .retain(|key| key.board != Some(board) || key.is_superseded || Some(key.rank()) >= departure);
         self.is_compressed = true;
     }
 

@@ -49,7 +49,7 @@ impl<'a> RepairScope<'a> {
                 scope.indices.insert(position, (board, scope.slots.len()));
                 let (_, data) = scope.slots.push_mut((board, SlotData::default()));
                 slot.parse_into(data);
-                unvisited.extend(list_linked_boards(board, data));
+                unvisited.extend(list_linked_boards(board, data).chain(list_lost_boards(board, data)));
             }
         }
         scope
@@ -138,25 +138,22 @@ impl<'a> RepairScope<'a> {
         let mut unvisited: Vec<BoardId> =
             self.slots.iter().filter(needs_slice).map(|(board, _)| *board).chain(winner.board).collect();
         let (mut targets, mut joined) = (BTreeSet::new(), SlotData::default());
-        joined.merge_locations(&[winner]);
+        joined.merge_locations(&[Location::new(winner.board, winner.stamp)]);
         while let Some(board) = unvisited.pop() {
             let (true, Some(slot)) = (targets.insert(board), self.get_slot(board)) else { continue };
             unvisited.extend(list_linked_boards(board, slot));
-            slot.locations
-                .iter()
-                .filter(|key| !key.is_settled)
-                .for_each(|key| _ = joined.merge_locations(&[*key]));
+            unvisited.extend(list_lost_boards(board, slot).filter(|_| winner.board != Some(board)));
+            for key in slot.locations.iter().filter(|key| !key.is_settled) {
+                joined.merge_locations(&[Location::new(key.board, key.stamp)]);
+            }
             // A deleted task's values stay on their boards. A later move must lead back to each of them.
             if winner.board.is_none() {
                 joined.merge_locations(&[Location::new(Some(board), Stamp(0))]);
             }
         }
-        for key in &mut joined.locations {
-            if let Some((board, slot)) = key.board.and_then(|board| Some((board, self.get_slot(board)?))) {
-                let has_lost =
-                    |own: &Location| own.board == key.board && (own.is_superseded || slot.is_located(board));
-                key.is_superseded = key.board != winner.board && slot.locations.iter().any(has_lost);
-            }
+        for key in self.list_lost_keys(winner, |board| targets.contains(board)) {
+            joined
+                .merge_locations(&[Location { is_superseded: true, ..Location::new(key.board, key.stamp) }]);
         }
         (targets, joined.locations)
     }
@@ -220,4 +217,10 @@ fn list_fields<'a>(board: BoardId, slot: &SlotData<'a>) -> impl Iterator<Item = 
 /// The other boards that the open keys of `slot`, which is on `board`, name.
 pub(super) fn list_linked_boards(board: BoardId, slot: &SlotData<'_>) -> impl Iterator<Item = BoardId> {
     slot.locations.iter().filter(move |key| key.is_open_elsewhere(board)).filter_map(|key| key.board)
+}
+
+/// The boards of the moves that have lost to the arrival of `slot` on `board`, while the task is there.
+fn list_lost_boards(board: BoardId, slot: &SlotData<'_>) -> impl Iterator<Item = BoardId> {
+    let is_linked = slot.links_lost_moves(board);
+    slot.locations.iter().filter(move |key| is_linked && key.is_superseded).filter_map(|key| key.board)
 }

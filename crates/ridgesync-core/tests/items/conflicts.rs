@@ -419,3 +419,41 @@ fn large_stranded_values_are_divided_among_repairs() {
     assert_eq!(network.devices[0].boards[&Y].get_item(Y, "t").unwrap().fields.len(), EDIT_COUNT);
     assert!(network.log.iter().flat_map(|entry| &entry.slices).all(|(_, slice)| slice.len() < 5 << 20));
 }
+
+/// The destinations of the lost moves that `device` lists.
+fn list_lost_destinations(network: &Network, device: usize) -> Vec<BoardId> {
+    let lost_moves = list_lost_moves(&network.devices[device].boards);
+    let destinations = lost_moves.iter().filter_map(|(_, conflict)| match conflict {
+        Conflict::SupersededMove { to, .. } => Some(*to),
+        _ => None,
+    });
+    std::collections::BTreeSet::from_iter(destinations).into_iter().collect()
+}
+
+#[test]
+fn a_move_back_to_the_source_is_reported_when_it_loses() {
+    let mut network = create_network();
+    network.commit(0, &[move_task(X, "t", Y)]);
+    network.commit(0, &[move_task(Y, "t", X)]);
+    (0..2).for_each(|value| _ = network.commit(1, &[set_field(X, "t", "a", Some(value))]));
+    network.commit(1, &[move_task(X, "t", Z)]);
+    network.deliver_until_converged();
+    (0..3).for_each(|device| assert_eq!(list_lost_destinations(&network, device).first(), Some(&X)));
+}
+
+#[test]
+fn a_lost_move_stays_listed_when_a_third_concurrent_move_arrives() {
+    const W: BoardId = BoardId(4);
+    for (third, expected) in [(W, &[Y, Z][..]), (Z, &[Y])] {
+        let mut network = Network::new(&[&[X, Y, Z, W][..], &[X, Y], &[X, Z], &[X, third], &[X]]);
+        network.make_archive(0);
+        network.commit(0, &[create_task(X, "t", &[])]);
+        network.deliver_until_converged();
+        for (device, to) in [(1, Y), (2, Z), (3, third)] {
+            network.commit(device, &[move_task(X, "t", to)]);
+            network.deliver(0, network.log.len() - 1);
+        }
+        assert!(network.try_converge_through_archive());
+        [0, 4].into_iter().for_each(|device| assert_eq!(list_lost_destinations(&network, device), expected));
+    }
+}

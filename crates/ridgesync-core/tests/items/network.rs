@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use ridgesync_core::items::{
-    BoardMap, BoardState, Item, ItemKey, LoggedOperation, Operation, OperationError, TaskIndex, Value,
-    build_repair_with_limit, build_restoration, build_slices, coalesce_entries, collect_slices,
-    compress_paths, needs_restoration, parse_slice, validate_slice,
+    BoardMap, BoardState, Conflict, Item, ItemKey, LoggedOperation, Operation, OperationError, TaskIndex,
+    Value, build_repair_with_limit, build_restoration, build_slices, coalesce_entries, collect_slices,
+    compress_paths, list_current_conflicts, needs_restoration, parse_slice, validate_slice,
 };
 use ridgesync_core::{BoardId, Dot, Entry, Stamp};
 
@@ -17,7 +17,7 @@ pub const Z: BoardId = BoardId(3);
 
 pub type Slices = Vec<(BoardId, Vec<u8>)>;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct LoggedEntry {
     pub stamp: Stamp,
     pub slices: Slices,
@@ -25,7 +25,7 @@ pub struct LoggedEntry {
     is_released: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Device {
     pub boards: BoardMap,
     /// The wall clock, in seconds.
@@ -38,7 +38,7 @@ pub struct Device {
     last_stamp: Stamp,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Network {
     pub devices: Vec<Device>,
     pub log: Vec<LoggedEntry>,
@@ -223,6 +223,36 @@ impl Network {
         })
     }
 
+    /// Like [`Network::try_converge`], for tablets that keep meeting an archive: they repair only unreported losses.
+    pub fn try_converge_through_archive(&mut self) -> bool {
+        (0..20).any(|_| {
+            let length = self.log.len();
+            self.deliver_all();
+            for device in 0..self.devices.len() {
+                let Device { boards, is_archive, .. } = &self.devices[device];
+                let has_loss = |(&board, state): (_, &BoardState)| {
+                    state.slots().any(|slot| slot.parse().has_unreported_loss(board))
+                };
+                if *is_archive || boards.iter().any(has_loss) {
+                    self.repair(device);
+                }
+            }
+            self.log.len() == length
+        })
+    }
+
+    pub fn has_archive(&self) -> bool {
+        self.devices.iter().any(|device| device.is_archive)
+    }
+
+    /// Whether `device` lists the conflicts that its entries give when they are applied in the order of the log.
+    pub fn has_deterministic_conflicts(&self, device: usize) -> bool {
+        let Device { boards, applied, .. } = &self.devices[device];
+        let entries = applied.iter().map(|&index| &self.log[index]);
+        let expected = boards.keys().map(|&board| (board, replay_entries(entries.clone(), board))).collect();
+        list_lost_moves(boards) == list_lost_moves(&expected)
+    }
+
     #[track_caller]
     pub fn deliver_until_converged(&mut self) {
         assert!(self.try_converge(), "repair does not terminate");
@@ -316,6 +346,18 @@ pub fn replay_entries<'a>(entries: impl IntoIterator<Item = &'a LoggedEntry>, bo
         slices.for_each(|(_, slice)| state.apply_slice(board, entry.stamp, slice));
     }
     state
+}
+
+/// The open lost moves of `boards`, with each board that records them.
+pub fn list_lost_moves(boards: &BoardMap) -> Vec<(BoardId, Conflict)> {
+    let list_board = |&board| {
+        list_current_conflicts(boards, board).into_iter().map(move |(_, conflict)| (board, conflict))
+    };
+    boards
+        .keys()
+        .flat_map(list_board)
+        .filter(|(_, conflict)| matches!(conflict, Conflict::SupersededMove { .. }))
+        .collect()
 }
 
 pub fn list_due_slots(boards: &BoardMap) -> Vec<(BoardId, ItemKey<'_>)> {

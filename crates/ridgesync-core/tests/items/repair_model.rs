@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::prelude::*;
 use rand_chacha::ChaCha8Rng;
 use ridgesync_core::items::{
-    Birth, BoardMap, BoardState, ItemKey, Operation, PendingTask, Slot, ValueRef, parse_slice,
+    Birth, BoardMap, BoardState, Effect, ItemKey, Operation, PendingTask, Slot, ValueRef, parse_slice,
 };
 use ridgesync_core::{BoardId, Stamp};
 
@@ -57,6 +57,12 @@ enum RepairForm {
 enum Failure {
     Unterminated,
     Nondeterministic,
+    /// The list of conflicts depends on the order in which entries arrived.
+    DifferentConflicts,
+    /// A repair marks a move that has led to its winner.
+    FalseConflict,
+    /// No repair marks the last move of a branch that has lost.
+    UnreportedMove,
     Duplicate,
     WrongBoard,
     /// A copy is among the items, although the device has applied a later move or delete.
@@ -80,6 +86,8 @@ struct Record {
     twin: u64,
     boards: Vec<BoardId>,
     location: Option<(Stamp, Option<BoardId>)>,
+    /// The location that its author showed.
+    parent: Option<(Stamp, Option<BoardId>)>,
     /// The fields that its author showed afterwards, or before a delete.
     versions: Versions,
     write: Option<(String, Stamp, Option<i64>)>,
@@ -272,6 +280,8 @@ impl Execution {
             Err(error) => return assert_eq!(error.code(), "item_exists"),
         };
         let birth = parse_slice(&self.network.log[entry].slices[0].1).next().unwrap().birth;
+        let parent =
+            previous.as_ref().and_then(|slot| slot.parse().location()).map(|key| (key.stamp, key.board));
         let mut versions = previous.map(|slot| list_versions(&slot, board)).unwrap_or_default();
         let to_integer = |value: &_| serde_json::to_value(value).unwrap().as_i64();
         let (location, write) = match &operation {
@@ -291,6 +301,7 @@ impl Execution {
             twin: self.workload.get_twin(board),
             boards: operation.boards().collect(),
             location: location.map(|location| (stamp, location)),
+            parent,
             versions,
             write: write.map(|(name, value)| (name.clone(), stamp, value)),
         });
@@ -390,9 +401,72 @@ impl Execution {
         self.records.iter().filter(move |record| (record.birth, record.twin) == task)
     }
 
+    /// Judges the marks of all repairs against the tree of the moves.
+    fn judge_marks(&self) -> Result<(), Failure> {
+        let moves: Vec<_> =
+            self.records.iter().filter_map(|record| record.location.zip(record.parent)).collect();
+        let slices = self.network.log.iter().flat_map(|entry| &entry.slices);
+        let mut marked = BTreeSet::new();
+        for operation in slices.flat_map(|(_, slice)| parse_slice(slice)) {
+            let Effect::Repair { locations, .. } = operation.effect else { continue };
+            let marks = Vec::from_iter(
+                locations.iter().filter(|key| key.is_superseded).map(|key| (key.stamp, key.board)),
+            );
+            let mut ancestor = locations.iter().map(|key| (key.stamp, key.board)).max();
+            let mut ancestors = Vec::new();
+            while let Some(key) = ancestor {
+                // Two devices can write equal keys.
+                let [(_, parent)] = Vec::from_iter(moves.iter().filter(|(other, _)| *other == key))[..]
+                else {
+                    break;
+                };
+                ancestors.push(key);
+                ancestor = Some(*parent);
+            }
+            // A mark also stands for the later moves to its board.
+            let lost = moves.iter().map(|(key, _)| key).filter(|key| !ancestors.contains(key));
+            let is_false = |mark: &(Stamp, _)| {
+                ancestors.contains(mark)
+                    && !lost.clone().any(|key| key.1 == mark.1 && (mark..&ancestors[0]).contains(&key))
+            };
+            check(!marks.iter().any(is_false), Failure::FalseConflict)?;
+            marked.extend(marks);
+        }
+        let winner = moves.iter().map(|(key, _)| *key).max();
+        // A later move to or from its destination stands for a move.
+        let is_last = |&(stamp, board): &(Stamp, Option<BoardId>)| {
+            moves.iter().all(|(key, parent)| key.0 <= stamp || ![key.1, parent.1].contains(&board))
+        };
+        let mut lost =
+            moves.iter().map(|(key, _)| *key).filter(|key| key.1.is_some() && Some(*key) != winner);
+        check(
+            lost.all(|key| !is_last(&key) || marked.iter().any(|mark| mark.1 == key.1)),
+            Failure::UnreportedMove,
+        )
+    }
+
+    fn judge_conflicts(&self) -> Result<(), Failure> {
+        if matches!(self.workload, Workload::Concurrent | Workload::ConcurrentWithExpiry) {
+            self.judge_marks()
+                .inspect_err(|_| self.print_history(&BoardMap::new(), 0..self.network.log.len()))?;
+        }
+        self.network.devices.iter().enumerate().try_for_each(|(index, device)| {
+            check(self.network.has_deterministic_conflicts(index), Failure::DifferentConflicts)
+                .inspect_err(|_| self.print_history(&device.boards, 0..self.network.log.len()))
+        })
+    }
+
     /// Lets every device repair until none does, and judges the result.
     fn judge_outcome(mut self) -> Result<(), Failure> {
+        if self.network.has_archive() {
+            let mut network = self.network.clone();
+            check(network.try_converge_through_archive(), Failure::Unterminated)?;
+            std::mem::swap(&mut self.network, &mut network);
+            self.judge_conflicts()?;
+            self.network = network;
+        }
         check(self.network.try_converge(), Failure::Unterminated)?;
+        self.judge_conflicts()?;
         let mut boards = BoardMap::new();
         for (&board, state) in self.network.devices.iter().flat_map(|device| &device.boards) {
             let mut snapshot = BoardState::default();

@@ -50,7 +50,7 @@ impl LocationModel {
             let is_superseded =
                 self.is_superseded[usize::from(is_own_board)].code(coder, source.is_superseded);
             let is_settled = self.is_settled[usize::from(is_superseded)].code(coder, source.is_settled);
-            result.push(Location { board, stamp, is_superseded, is_settled });
+            result.push(Location { is_superseded, is_settled, ..Location::new(board, stamp) });
         }
         Ok(result)
     }

@@ -145,7 +145,7 @@ fn record_locations(
     let mut locations =
         SmallVec::<[_; MAX_KNOWN_LOCATION_COUNT + 1]>::from_slice(items.get_locations(&item.locations));
     let mut has_changed = false;
-    for &Location { board, stamp, is_settled, is_superseded } in keys {
+    for &Location { board, stamp, is_settled, is_superseded, .. } in keys {
         let Some(board) = board.filter(|_| stamp != slot.created) else { continue };
         if !locations.iter().any(|known| (known.board, known.stamp) == (board, stamp)) {
             let (has_flag, is_own) = (is_settled || is_superseded, board == slot.board_id);
