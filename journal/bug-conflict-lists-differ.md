@@ -1,13 +1,15 @@
-# Open: devices with the same transactions list different lost moves
+# Devices with the same transactions listed different lost moves
 
 **Found by** the project's own comparison of shared transfers, and reduced to a case by an independent model tester of the record of requests.
 
-**How it showed.** A move lost, and the task was then concurrently deleted on and moved from the winning board. The archive listed the conflict with the next board as `winner`, and a tablet with every board listed none. Under load the lists differed in all 36 runs that compared them, sometimes between two archives. The items were equal.
+**How it showed.** A move lost, and the task was then concurrently deleted on and moved from the winning board. The archive listed the conflict with the next board as `winner`, and a tablet with every board listed none. Under load the lists differed in all 36 runs that compared them. The items were equal.
 
-**Cause.** Not traced for this case. The mark of a lost move is a flag of a location key, and `relocate`, `close_conflicts` and `settle_locations` set and clear it depending on the order of arrival.
+**Cause.** The mark of a lost move was set and cleared depending on the order in which slices arrived.
 
-**Fix.** None, and none has been tried. Two other causes are fixed: [state transfers](bug-transfer-lists-false-lost-move.md), and the move that led to a winning delete. Left to try: derive the marks from the repairs alone, so that they merge in any order.
+**Fix.** A slot has exactly the marks of the repairs whose winner is its own, which merge in any order. What the order of arrival proves is a separate flag, which stays on the device and ends with the next repair. A repair carries earlier marks over if their winner loses in turn. A compressed slot that displaces marks causes a repair. A mark that 0.4.0 has saved is hidden if the move's destination contradicts it.
 
-**Test.** `closed_move_conflict_stays_on_archive`, an expected failure.
+**Left.** A device without that destination keeps a surplus mark of 0.4.0 until a user accepts it. Before a repair arrives, a holder of the source lists what it can infer.
 
-**Cost.** None.
+**Test.** `closed_move_conflict_stays_on_archive`. The item model compares every device's list with that of a replay, and judges each mark against the tree of the moves.
+
+**Cost.** A further repair if the first lacks a mark. Not measured.

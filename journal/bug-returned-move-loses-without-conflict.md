@@ -1,21 +1,15 @@
-# Moves that took a task away and back lose without a conflict
+# Moves that took a task away and back lost without a conflict
 
 **Found by** an independent model tester of the core.
 
 **How it showed.** One tablet moved a task away and back. Another's later move from that board won, and no device listed a conflict. The task and its fields were right.
 
-**Cause.** A source marks a loser only if the task is elsewhere when the second departure arrives.
+**Cause.** A source marked a loser only if the task was elsewhere when the second departure arrived. After a return, the slot cannot tell whether the departure's author had seen it.
 
-**Fix.** Open. No code was tried; these designs were considered.
+**Fix.** The other order decides it: slices arrive in causal order, so a move that arrives after a higher departure was not seen by that author. The winner's author always has this order. Such a device writes a repair with the mark when its download ends, unless one has arrived.
 
-The slot cannot decide it. A departure carries only its author's slice count, which is also too low if the author saw the return and missed two edits or repairs. Marking every such departure would list moves that took effect.
+**Left.** Nothing is listed if every device with that order runs 0.4.0, or leaves the board before the return reaches it.
 
-| Design | Why not |
-|---|---|
-| A departure names the key that its author saw | It needs a reserved field in every move, since 0.4.0 fixes the layout, and the codec could no longer imply the departure's list. |
-| A return records its slice count in the slot | It misses a mover with edits of its own, and the marker would travel with the task. |
-| An archive decides from its log | It would read the log for each conflict of any task that has ever returned. |
+**Test.** `returned_move_loses_without_conflict`, `a_move_back_to_the_source_is_reported_when_it_loses`, and `UnreportedMove` in the item model.
 
-The first is exact, and fits a later change of the layout.
-
-**Test.** `returned_move_loses_without_conflict`, which is expected to fail. The task's history shows the moves.
+**Cost.** One more repair for each such device. Not measured.

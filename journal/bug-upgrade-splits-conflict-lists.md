@@ -6,9 +6,9 @@
 
 **Cause.** The [fix for a winning delete](bug-move-before-winning-delete.md) also cleared the only mark of a conflict, on the devices that replayed the repair from their journal.
 
-**Fix.** A repair clears marks only if it names another move that lost.
+**Fix.** Marks [come from repairs alone](bug-conflict-lists-differ.md), and a saved one is hidden if the move's destination contradicts it.
 
-**Left.** A surplus mark that a device has saved under 0.4.0 stays until a user accepts the conflict.
+**Left.** A surplus mark that a device without that destination has saved under 0.4.0 stays until a user accepts the conflict.
 
 **Test.** `upgrade_splits_conflict_lists`.
 

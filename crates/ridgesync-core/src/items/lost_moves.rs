@@ -18,8 +18,21 @@ use crate::BoardId;
 /// The conflicts that `board` records, each with its slot, without those that another of `boards` shows to be closed.
 pub fn list_current_conflicts(boards: &BoardMap, board: BoardId) -> Vec<(&Slot, Conflict)> {
     let mut conflicts = boards[&board].list_slot_conflicts(board);
-    conflicts.retain_mut(|(slot, conflict)| follow_winner(boards, slot, conflict));
+    conflicts.retain_mut(|(slot, conflict)| {
+        !is_refuted(boards, slot, conflict) && follow_winner(boards, slot, conflict)
+    });
     conflicts
+}
+
+/// Whether the destination of a superseded move has the winner of `slot`, but not the mark, which a repair gives to both.
+/// Release 0.4 also saved marks that no repair had.
+fn is_refuted(boards: &BoardMap, slot: &Slot, conflict: &Conflict) -> bool {
+    let Conflict::SupersededMove { to, .. } = conflict else { return false };
+    let Some(other) = boards.get(to).and_then(|slots| slots.get_slot_by_key(slot.key())) else {
+        return false;
+    };
+    let [winner, other_winner] = [slot, other].map(|slot| slot.parse().location().map(|key| key.rank()));
+    winner == other_winner && !other.parse().find_arrival(*to).is_some_and(|key| key.has_lost())
 }
 
 /// Gives a superseded move the id that its task has on the board that won. Returns false if the task is known to have
