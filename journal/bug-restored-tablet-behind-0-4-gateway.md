@@ -1,13 +1,13 @@
-# Open: a restored tablet does not regain its own entries through a gateway of 0.4.0
+# A restored tablet did not regain its own entries through a gateway of 0.4.0
 
 **Found by** an independent model tester of the fixes of sessions.
 
 **How it showed.** The tablet synced only through that gateway. When the archive then lost its disk, an archived transaction had no copy left.
 
-**Cause.** 0.4.0 skips the message `TabletRefillRequest`.
+**Cause.** 0.4.0 skips the message `TabletRefillRequest`. It carries an ordinary `RefillRequest`, but keeps those of 16 devices for good and then refuses an archive's.
 
-**Fix.** The first fix of K23 sent an ordinary `RefillRequest`, which 0.4.0 carries. It was undone, since such a relay keeps 16 requests for good, and then refuses an archive's. Upgrading the gateway ends it.
+**Fix.** A peer of 0.4.0 gets the requests of all tablets as one `RefillRequest`, under the largest device id, so they take one of its slots. A device merges the open requests that it knows into the peer's version, and removes the entries that it has regained. Any relaying device of 0.5.0 closes a version that is 14 days old. A tablet with `"relay":false` is not sent the peer's version, so it replaces it; the other tablets add theirs again at their next meeting.
 
-**Test.** `restored_tablet_behind_0_4_gateway`, an expected failure. It replaces the part of `older_peer_gets_notices_and_names` that tested the first fix.
+**Test.** `restored_tablet_behind_0_4_gateway`. `tablet_requests_block_0_4_refill` checks that an archive's request still finds a slot.
 
-**Cost.** None.
+**Cost.** Not measured.

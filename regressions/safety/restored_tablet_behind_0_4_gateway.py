@@ -1,6 +1,6 @@
 """Expected: a restored tablet regains its own entries through a gateway of 0.4.0, so an archive refills (G11, G12,
 R26).
-0.4.0 and candidate: the tablet never gets them back whole, and the archive that has lost its disk lacks its draw.
+0.4.0: the tablet never gets them back whole, and the archive that has lost its disk lacks its draw.
 """
 
 from support.api import read_count

@@ -24,25 +24,27 @@ impl<S: Store> Replica<S> {
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
-            replica.maintain_refill_requests(wall_s)?;
-            // A checkpoint from before a clock jump expires early, which costs bytes but is safe.
+            // What is dated by a clock that has been reset would expire with its correction.
+            let expiry_clock_s = wall_s.max(replica.state.get_latest_news_s().unwrap_or(0));
+            replica.maintain_refill_requests(expiry_clock_s)?;
             let retention_checkpoints = &replica.state.retention_checkpoints;
             if let Some(index) = retention_checkpoints
                 .iter()
-                .rposition(|(set_s, _)| wall_s.saturating_sub(*set_s) >= retention_s)
+                .rposition(|(set_s, _)| expiry_clock_s.saturating_sub(*set_s) >= retention_s)
             {
                 replica.expire_history(retention_checkpoints[index].1.clone())?;
             }
             replica
                 .state
                 .retention_checkpoints
-                .retain(|(set_s, _)| *set_s <= wall_s.saturating_add(retention_s));
-            let is_recent =
-                |(set_s, _): &(u64, Cut)| set_s.abs_diff(wall_s) < retention_s / CHECKPOINTS_PER_RETENTION;
+                .retain(|(set_s, _)| *set_s <= expiry_clock_s.saturating_add(retention_s));
+            let is_recent = |(set_s, _): &(u64, Cut)| {
+                set_s.abs_diff(expiry_clock_s) < retention_s / CHECKPOINTS_PER_RETENTION
+            };
             if !replica.state.retention_checkpoints.last().is_some_and(is_recent)
                 && !replica.state.find_evictable().is_subset(&replica.state.expired)
             {
-                replica.record(Event::RetentionCheckpointSet { wall_s })?;
+                replica.record(Event::RetentionCheckpointSet { wall_s: expiry_clock_s })?;
             }
             if replica.state.neighborhood.is_expiry_due(wall_s) {
                 replica.record(Event::NeighborhoodExpired { wall_s })?;

@@ -49,7 +49,11 @@ impl<S: Store> Replica<S> {
             state.neighborhood.get_boards(0).union(&state.neighborhood.collect_requested_boards());
         // Activation would consume the snapshot of a board that this device has left, which can be the last one.
         needed = needed.difference(&state.snapshots.retained.keys().copied().collect());
-        if state.shows_written_off() || !state.meetings.values().any(is_recent_archive) {
+        // Without an archive it joins no board. Those that it has can be the only state that reaches their tablets.
+        if !state.meetings.values().any(is_recent_archive) {
+            needed = needed.intersection(&state.active);
+        }
+        if state.shows_written_off() {
             needed = BoardSet::default();
         } else if state.needs_rebase() {
             needed = state.select_stale_gateway_boards(&needed);

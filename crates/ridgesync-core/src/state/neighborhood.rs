@@ -109,7 +109,10 @@ impl Neighborhood {
     pub fn is_expiry_due(&self, wall_s: u64) -> bool {
         self.period_start_s.abs_diff(wall_s) >= PERIOD_S
             || !self.has_room_for(&BoardSet::default())
-            || self.requests.values().any(|(_, arrival_s)| arrival_s.abs_diff(wall_s) >= REQUEST_LIFETIME_S)
+            || self
+                .requests
+                .values()
+                .any(|(_, arrival_s)| wall_s.saturating_sub(*arrival_s) >= REQUEST_LIFETIME_S)
     }
 
     pub fn expire(&mut self, wall_s: u64) {
@@ -117,14 +120,23 @@ impl Neighborhood {
         if !self.has_room_for(&BoardSet::default()) {
             (self.current, self.previous, self.requests) = Default::default();
         }
-        if self.period_start_s.abs_diff(wall_s) >= PERIOD_S {
+        let has_period_ended = wall_s.saturating_sub(self.period_start_s) >= PERIOD_S;
+        if has_period_ended {
             self.previous = std::mem::take(&mut self.current);
+            self.period_start_s = wall_s;
+        } else if self.period_start_s.saturating_sub(wall_s) >= PERIOD_S {
+            // The clock may have been reset, and its correction will end this period.
+            self.current = [0, 1, 2].map(|index| self.get_boards(index));
             self.period_start_s = wall_s;
         }
         self.requested_boards = Arc::default();
         let requests = self.requests.clone().into_iter();
+        // An arrival in the future counts as wrong once the present clock has run for a period.
+        let get_age_s = |arrival_s: u64| {
+            if has_period_ended { wall_s.abs_diff(arrival_s) } else { wall_s.saturating_sub(arrival_s) }
+        };
         self.requests =
-            requests.filter(|(_, (_, arrival_s))| arrival_s.abs_diff(wall_s) < REQUEST_LIFETIME_S).collect();
+            requests.filter(|(_, (_, arrival_s))| get_age_s(*arrival_s) < REQUEST_LIFETIME_S).collect();
     }
 
     /// Whether `insert_request` would keep `request`.

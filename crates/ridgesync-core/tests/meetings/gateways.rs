@@ -313,3 +313,39 @@ fn closed_join_requests_do_not_displace_an_open_one() {
     fleet.run_meeting(joiner, relay, true);
     assert_eq!(fleet.get_count(joiner, 'B'), Some(1));
 }
+
+#[test]
+fn a_gateway_that_has_met_no_archive_for_the_retention_period_still_serves_its_boards() {
+    let (tablet, mate, gateway) = (2, 3, 4);
+    let mut fleet = Fleet::new(&["*", "AB", "AB", "AB", ""]);
+    dispatch(&mut fleet);
+    fleet.run_meeting(gateway, ARCHIVE, true);
+    for _ in 0..9 {
+        fleet.pass_day();
+        fleet.run_meeting(mate, gateway, true);
+    }
+    fleet.run_meeting(tablet, gateway, true);
+    assert_eq!(fleet.get_count(tablet, 'A'), Some(1));
+}
+
+#[test]
+fn a_relay_keeps_what_it_carries_through_a_reset_and_a_correction_of_its_clock() {
+    for relay_boards in ["", "Z"] {
+        let (tablet, relay) = (2, 3);
+        let mut fleet = Fleet::new(&["*", "AB", "AB", relay_boards]);
+        let joiner = fleet.add_device("A");
+        fleet.pass_time(1);
+        fleet.run_meeting(joiner, relay, true);
+        dispatch(&mut fleet);
+        fleet.run_meeting(relay, ARCHIVE, true);
+        for wall_s in [fleet.now.wall_s - 30 * 86_400, fleet.now.wall_s] {
+            fleet.now.wall_s = wall_s;
+            fleet.replicas[relay].maintain(fleet.now).unwrap();
+            fleet.flush(relay);
+        }
+        for device in [joiner, tablet] {
+            fleet.run_meeting(device, relay, true);
+            assert_eq!(fleet.get_count(device, 'A'), Some(1), "device {device}, relay {relay_boards:?}");
+        }
+    }
+}

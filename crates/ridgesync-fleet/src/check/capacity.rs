@@ -52,6 +52,9 @@ pub(super) struct Knowledge {
     /// The boards that it has joined and that have not become active since, each with the time of the join.
     open_joins: Vec<(usize, f64)>,
     lost_disk_at: Option<f64>,
+    /// Whether this archive has lost the set-up, which every entry follows and only archives store, and no archive that
+    /// has it has had any contact since.
+    lacks_set_up: bool,
     known_archived: EntrySet,
     /// When the device had news of the latest write-off that it knows of.
     pub write_off_known_at: Option<f64>,
@@ -81,6 +84,9 @@ pub(super) fn compute_assured_knowledge(
     let mut deadlines = (devices.len() <= MAX_TRACED_DEVICE_COUNT).then(|| Deadlines::new(devices.len()));
     for &(at, occurrence) in &schedule.occurrences {
         flood.advance(at);
+        if let Occurrence::ContactStart(contact) | Occurrence::ContactEnd(contact) = occurrence {
+            flood.offer_set_up(contact);
+        }
         match occurrence {
             Occurrence::Commit { device, entry } => {
                 flood.knowledge[device].holdings.add_written(entry);
@@ -88,8 +94,12 @@ pub(super) fn compute_assured_knowledge(
             }
             Occurrence::Disk { device, event } => {
                 flood.apply_events(device, at);
+                let lacks_set_up = flood.is_archive(device);
                 let knowledge = &mut flood.knowledge[device];
-                event.apply(knowledge, &mut backups[device], Knowledge::default);
+                event.apply(knowledge, &mut backups[device], || Knowledge {
+                    lacks_set_up,
+                    ..Knowledge::default()
+                });
                 if event != DiskEvent::Backup {
                     (knowledge.changed_at, knowledge.lost_disk_at) = (at, Some(at));
                 }
@@ -101,6 +111,9 @@ pub(super) fn compute_assured_knowledge(
                 let Some(deadlines) = &mut deadlines else { continue };
                 for &device in &schedule.contacts[contact].devices {
                     flood.apply_events(device, at);
+                    if !flood.knowledge[device].can_have_set_up() {
+                        continue;
+                    }
                     deadlines.check_device(
                         run,
                         (device, at),
@@ -211,6 +224,15 @@ impl<'a> AssuredFlood<'a> {
 
     fn is_archive(&self, device: usize) -> bool {
         self.run.scenario.devices[device].archive
+    }
+
+    /// Takes the set-up to reach every archive, if one that has it is in the contact with `index`.
+    fn offer_set_up(&mut self, index: usize) {
+        let has_set_up =
+            |&device: &usize| self.is_archive(device) && self.knowledge[device].can_have_set_up();
+        if self.contacts[index].devices.iter().any(has_set_up) {
+            self.knowledge.iter_mut().for_each(|knowledge| knowledge.lacks_set_up = false);
+        }
     }
 
     /// Whether the contact with `index` carries archived entries to `device` only on request.
@@ -516,6 +538,11 @@ impl<'a> AssuredFlood<'a> {
 }
 
 impl Knowledge {
+    /// If not, no transaction has a chain of meetings for its whole causal past.
+    pub fn can_have_set_up(&self) -> bool {
+        !self.lacks_set_up || self.holdings.shown != EntrySet::default()
+    }
+
     fn add_answer(&mut self, state: &ArchiveState, requested_at: f64) {
         self.holdings.add_answered(&state.entries);
         let times = self.answer_times.entry(state.archive).or_default();

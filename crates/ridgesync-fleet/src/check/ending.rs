@@ -216,7 +216,8 @@ fn count_undelivered(run: &Run, live_devices: &[LiveDevice], ending: &mut Ending
     let list_undelivered = |device: &LiveDevice| {
         let assured = device.collect_accepted().to_frontier(run.entries);
         let mut undelivered = device.state.absent.clone();
-        undelivered.retain(|&entry| run.entries.is_within(entry, &assured));
+        undelivered
+            .retain(|&entry| run.entries.is_within(entry, &assured) && device.knowledge.can_have_set_up());
         if !undelivered.is_empty() {
             // A transaction is due only if its whole causal past had a chain of meetings too.
             let closed = run.causality.find_closed_frontier(run.entries.create_empty_frontier(), &assured);

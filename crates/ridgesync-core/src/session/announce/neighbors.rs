@@ -6,15 +6,20 @@ use super::join_requests::JoinRequestGossip;
 use crate::peer_cache::CacheKey;
 use crate::serialization::compute_hash;
 use crate::session::channel::{Channel, Inputs, Peer};
-use crate::session::wire::{self, Claim, Message};
+use crate::session::wire::{self, Claim, Message, features};
+use crate::state::State;
 use crate::view::ViewId;
-use crate::{BoardSet, Delivery, DeviceId, ProtocolPath, Stamp};
+use crate::{BoardSet, Delivery, DeviceId, DotSet, ProtocolPath, Stamp};
 
 /// Unless they have changed, the boards of neighbors are sent to a peer at most this often.
 const NEIGHBORS_INTERVAL_S: u64 = 4 * 3_600;
 
 /// An archive repeats an open refill request this often.
 const REFILL_INTERVAL_MS: u64 = 60_000;
+
+/// A relay of release 0.4.0 keeps the refill requests of 16 devices for good. So those of all tablets reach it as one,
+/// under this id.
+const ALL_TABLETS: DeviceId = DeviceId::MAX;
 
 #[derive(Default)]
 pub struct NeighborGossip {
@@ -27,6 +32,8 @@ pub struct NeighborGossip {
     join_requests: JoinRequestGossip,
     /// The versions of the refill requests that the peer has sent or been sent.
     refill_times_s: BTreeMap<DeviceId, u64>,
+    /// The latest of those versions for [`ALL_TABLETS`], and the entries that this session has last merged into one.
+    merged_refill: (u64, Option<DotSet>),
     /// On an archive, whether its last refill request named any entry, and when that was sent.
     sent_refill: Option<(bool, u64)>,
     /// Whether that archive lacks any entry, named or not.
@@ -57,7 +64,12 @@ impl NeighborGossip {
             self.checked_view.replace(ViewId::new(inputs.view)).is_some_and(|view| view.is_same(inputs.view));
         if inputs.state.is_archive {
             return self.send_lost_entries(is_checked, inputs, channel);
-        } else if is_checked && !self.join_requests.has_cursor() {
+        }
+        // The peer's own requests precede its first response.
+        if channel.progress.is_current && !peer.has_feature(features::COPY_ASSIGNMENTS) {
+            self.send_merged_refill(inputs, channel);
+        }
+        if is_checked && !self.join_requests.has_cursor() {
             return;
         }
         self.send_neighbors(inputs, channel);
@@ -70,9 +82,7 @@ impl NeighborGossip {
                     time_s: request.time_s,
                     dots: request.dots.clone().into(),
                 };
-                let is_tablet =
-                    archive == inputs.state.device || inputs.state.added.refilling_tablets.contains(&archive);
-                channel.send(if is_tablet {
+                channel.send(if is_tablet(inputs.state, archive) {
                     Message::TabletRefillRequest(request)
                 } else {
                     Message::RefillRequest(request)
@@ -86,7 +96,27 @@ impl NeighborGossip {
     }
 
     pub fn record_refill_request(&mut self, archive: DeviceId, time_s: u64) -> bool {
+        if archive == ALL_TABLETS {
+            self.merged_refill.0 = self.merged_refill.0.max(time_s);
+        }
         self.refill_times_s.insert(archive, time_s) != Some(time_s)
+    }
+
+    /// Adds the open requests of tablets to that of [`ALL_TABLETS`], and removes the entries that this device has regained.
+    fn send_merged_refill(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) {
+        let (state, requests) = (inputs.state, &inputs.state.neighborhood.refill_requests);
+        let known = requests.get(&ALL_TABLETS).map(|request| request.dots.clone()).unwrap_or_default();
+        let remaining = known.difference(&state.select_lasting_dots(&known).intersection(&state.whole));
+        let dots = requests
+            .iter()
+            .filter(|(device, _)| is_tablet(state, **device))
+            .fold(remaining, |dots, (_, request)| dots.union(&request.dots));
+        if dots != known && self.merged_refill.1.as_ref() != Some(&dots) {
+            let time_s = inputs.now.wall_s.max(self.merged_refill.0.saturating_add(1));
+            self.merged_refill = (time_s, Some(dots.clone()));
+            let request = wire::RefillRequest { archive: ALL_TABLETS, time_s, dots: dots.into() };
+            channel.send(Message::RefillRequest(request));
+        }
     }
 
     /// This device's claim, if the peer is a tablet on a local link and has not been told.
@@ -180,6 +210,11 @@ impl NeighborGossip {
             }));
         }
     }
+}
+
+/// Whether the refill request of `device` is that of a tablet.
+fn is_tablet(state: &State, device: DeviceId) -> bool {
+    device == state.device || state.added.refilling_tablets.contains(&device)
 }
 
 /// A tablet adds the peer's neighbors to its own. An archive answers with the boards that complete them.

@@ -3,12 +3,12 @@
 //! A tablet announces a claim on its local links, and leads once each peer has confirmed it. A confirmation follows
 //! that peer's own claim on the same connection, so of two simultaneous claims each side sees the other's in time.
 
-use crate::ProtocolPath;
 use crate::session::channel::{Channel, Inputs};
 use crate::session::hub::{Crew, LinkState};
 use crate::session::link::Link;
 use crate::session::sets::BaselineHint;
 use crate::session::wire::{BaselineSets, Claim, Phase};
+use crate::{ProtocolPath, ReplicaConfig};
 
 /// A tablet leads after this long although a local peer has not confirmed its claim, or still has data for it.
 const CLAIM_TIMEOUT_MS: u64 = 500;
@@ -27,7 +27,7 @@ pub struct CrewRole {
     /// Since when a follower has known that its leader is served.
     forwarding_start_ms: Option<u64>,
     has_started: bool,
-    /// Whether the session downloaded relay data at the last poll. A quota can change that.
+    /// Whether the session downloaded the crew's relay data at the last poll. A quota can change that.
     was_relaying: bool,
     pub has_followed: bool,
     /// The baseline of a local peer that has been served, and this session's own.
@@ -38,7 +38,7 @@ pub struct CrewRole {
 impl CrewRole {
     /// Whether the session may make its first request.
     pub fn poll_start(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {
-        let relay = inputs.is_relaying();
+        let relay = can_relay_for_crew(inputs);
         if std::mem::replace(&mut self.was_relaying, relay) != relay {
             inputs.hub.update_link(|link| link.claim.iter_mut().for_each(|claim| claim.relay = relay));
         }
@@ -149,13 +149,20 @@ impl CrewRole {
                 peer: inputs.config.peer,
                 is_peer_archive: inputs.config.is_peer_archive,
                 phase,
-                relay: inputs.is_relaying(),
+                relay: can_relay_for_crew(inputs),
                 baseline: self.baseline.clone(),
             });
             inputs.hub.update_link(|link| link.claim = claim);
         }
         has_changed
     }
+}
+
+/// Whether crew mates may leave the relay data to this device. With less than the default budget it can lack room for
+/// what they would carry.
+fn can_relay_for_crew(inputs: &Inputs<'_>) -> bool {
+    inputs.is_relaying()
+        && inputs.state.volatile.relay_budget_bytes >= ReplicaConfig::DEFAULT_RELAY_BUDGET_BYTES
 }
 
 fn collect_crew(inputs: &Inputs<'_>) -> Crew {
