@@ -34,7 +34,7 @@ pub use config::{DEFAULT_PORT, NodeConfig, PeerConfig, SyncOptions, build_runtim
 pub use error::{Error, Result};
 pub use identity::{
     DeviceInfo, DeviceRecord, Enrollment, MAX_DEVICE_NAME_LENGTH, enroll_device, enroll_devices,
-    enroll_devices_with_ids, init_fleet, init_fleet_with_seed, list_devices, read_api_token,
+    enroll_devices_with_ids, init_fleet, init_fleet_with_seed, issue_notice, list_devices, read_api_token,
     read_device_info, sign_notice,
 };
 pub use json::check_exact_numbers;

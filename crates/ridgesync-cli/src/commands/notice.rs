@@ -80,13 +80,14 @@ impl NoticeOptions {
                 "cancelled, and nothing has changed"
             );
         }
-        let signed_notice = ridgesync::sign_notice(&self.fleet.path, notice)?;
-        match client.submit_notice(&signed_notice) {
-            result @ Err(ClientError::Transport { .. }) => {
-                result.context("the notice may not have reached any device, so repeat the command")
+        ridgesync::issue_notice(&self.fleet.path, notice, |signed_notice| {
+            match client.submit_notice(&signed_notice) {
+                result @ Err(ClientError::Transport { .. }) => {
+                    result.context("the notice may not have reached any device, so repeat the command")
+                }
+                result => Ok(result?),
             }
-            result => Ok(result?),
-        }
+        })
     }
 }
 

@@ -1,5 +1,6 @@
 //! Random executions of a small fleet, checked in every state against true happens-before.
 
+mod board_mirrors;
 mod crews;
 mod execution;
 mod heads;
@@ -24,4 +25,9 @@ fn random_joins_of_crews_keep_every_promise() {
 #[test]
 fn random_executions_with_write_offs_converge() {
     run_seeds(write_offs::run_execution);
+}
+
+#[test]
+fn random_executions_with_rebuilds_from_the_board_mirror_keep_every_promise() {
+    run_seeds(board_mirrors::run_execution);
 }

@@ -13,9 +13,10 @@ use super::ADDRESS_FILE_NAME;
 use super::connections::Connections;
 use super::router::build_router;
 use super::state::ApiState;
+use crate::Node;
 use crate::files::open_private_file;
+use crate::identity::read_or_replace_api_token;
 use crate::net::Listener;
-use crate::{Node, read_api_token};
 
 /// How long [`ApiServer::stop`] waits for responses in progress.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -32,7 +33,7 @@ impl ApiServer {
     /// Binds `address`, where port 0 picks a free port, and writes the result to [`ADDRESS_FILE_NAME`] in
     /// the node's data directory.
     pub async fn start(node: Node, address: SocketAddr) -> io::Result<Self> {
-        let token = read_api_token(node.data_directory()).map_err(io::Error::other)?;
+        let token = read_or_replace_api_token(node.data_directory()).map_err(io::Error::other)?;
         let listener = Listener::bind(address).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot listen on API address {address}: {error}"))
         })?;

@@ -8,12 +8,12 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 use rcgen::{CertifiedIssuer, KeyPair, SigningKey};
 use ridgesync_core::{DeviceId, Notice, SignedNotice};
-use rustls::pki_types::PrivatePkcs8KeyDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer};
 
 use super::certificate::{MAX_DEVICE_NAME_LENGTH, build_authority_parameters, build_device_parameters};
-use super::device::{IDENTITY_FILE_NAME, TOKEN_FILE_NAME};
-use super::register::{DeviceRecord, Register, has_devices, read_fleet_file};
+use super::device::{IDENTITY_FILE_NAME, TOKEN_FILE_NAME, generate_token};
+use super::register::{DeviceRecord, Register, has_devices, list_devices, read_fleet_file};
 use crate::files::{create_private_directory, replace_file, sync_parent_directory};
 use crate::{Error, Result};
 
@@ -91,15 +91,31 @@ pub fn enroll_devices_with_ids(fleet_directory: &Path, enrollments: &[(DeviceId,
 /// Signs a revocation or a write-off, for any node's [`submit_notice`](crate::Node::submit_notice).
 /// A revocation is also recorded in the register.
 pub fn sign_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedNotice> {
+    issue_notice(fleet_directory, notice, Ok)
+}
+
+/// Like [`sign_notice`], but records a revocation only once `submit` has succeeded with it.
+pub fn issue_notice<T, E: From<Error>>(
+    fleet_directory: &Path,
+    notice: Notice,
+    submit: impl FnOnce(SignedNotice) -> Result<T, E>,
+) -> Result<T, E> {
+    let result = submit(build_signed_notice(fleet_directory, notice)?)?;
+    if let Notice::Revocation { device } = notice {
+        let mut register = Register::open(fleet_directory)?;
+        register.records.iter_mut().for_each(|record| record.is_revoked |= record.device == device);
+        register.save()?;
+    }
+    Ok(result)
+}
+
+fn build_signed_notice(fleet_directory: &Path, notice: Notice) -> Result<SignedNotice> {
     let authority = load_authority(fleet_directory)?;
     match notice {
         Notice::Revocation { device } => {
-            let mut register = Register::open(fleet_directory)?;
-            let record = register.records.iter_mut().find(|record| record.device == device);
-            let not_enrolled =
-                || Error::InvalidArgument(format!("device {} is not in the register", device.0));
-            record.ok_or_else(not_enrolled)?.is_revoked = true;
-            register.save()?;
+            if !list_devices(fleet_directory)?.iter().any(|record| record.device == device) {
+                return Err(Error::InvalidArgument(format!("device {} is not in the register", device.0)));
+            }
         }
         Notice::WriteOff { range } if !notice.is_valid() => {
             let (first, last, limit) = (range.first, range.last, Notice::MAX_WRITE_OFF_COUNT);
@@ -132,6 +148,17 @@ fn load_authority(fleet_directory: &Path) -> Result<Authority> {
     let key =
         PrivatePkcs8KeyDer::from_pem_slice(&pem).map_err(|reason| Error::invalid_file(&path, reason))?;
     let key = KeyPair::try_from(&key).map_err(|reason| Error::invalid_file(&path, reason))?;
+    // Any 32 bytes are a key, so only the certificate shows that they have changed.
+    let public_key = key.public_key_raw();
+    let lacks_key = |certificate: CertificateDer<'_>| {
+        !certificate.windows(public_key.len()).any(|part| part == public_key)
+    };
+    if CertificateDer::from_pem_slice(&pem).is_ok_and(lacks_key) {
+        return Err(Error::invalid_file(
+            &path,
+            "its key does not match its certificate; restore it from a backup",
+        ));
+    }
     Ok(build_authority(key))
 }
 
@@ -197,7 +224,7 @@ fn write_identity(authority: &Authority, device: DeviceId, enrollment: &Enrollme
         .signed_by(&key, authority)
         .expect("a UTF-8 name and a serial number can always be encoded");
     let identity = key.serialize_pem() + &certificate.pem() + &authority.pem();
-    let token = hex::encode(rand::random::<[u8; 32]>());
+    let token = generate_token();
     let directory = &enrollment.data_directory;
     replace_file(&directory.join(TOKEN_FILE_NAME), token.as_bytes())
         .and_then(|()| replace_file(&directory.join(IDENTITY_FILE_NAME), identity.as_bytes()))

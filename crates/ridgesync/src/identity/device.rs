@@ -1,13 +1,15 @@
 //! The identity files of a data directory.
 
 use std::fs;
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 
 use super::certificate::{DeviceInfo, FleetTrust};
+use crate::files::open_private_file;
+use crate::store::read_intact_content;
 use crate::{Error, Result};
 
 /// The device's private key, its certificate and the authority's certificate.
@@ -22,6 +24,28 @@ pub fn read_device_info(data_directory: &Path) -> Result<DeviceInfo> {
 /// Reads the bearer token of the HTTP API.
 pub fn read_api_token(data_directory: &Path) -> Result<String> {
     Ok(read_enrolled_file(data_directory, TOKEN_FILE_NAME)?.trim().to_owned())
+}
+
+/// Like [`read_api_token`], but replaces a token that is missing, or that no client could send.
+pub(crate) fn read_or_replace_api_token(data_directory: &Path) -> Result<String> {
+    let path = data_directory.join(TOKEN_FILE_NAME);
+    let token = String::from_utf8(read_intact_content(&path)?).unwrap_or_default().trim().to_owned();
+    if !token.is_empty() && !token.contains(char::is_control) {
+        return Ok(token);
+    }
+    tracing::error!("{} is missing or damaged; clients must read the new token", path.display());
+    let token = generate_token();
+    // Overwriting the file needs no free space.
+    let write_token = |mut file: fs::File| {
+        file.write_all(token.as_bytes())?;
+        file.set_len(token.len() as u64).and_then(|()| file.sync_all())
+    };
+    open_private_file(&path).and_then(write_token).map_err(Error::for_path("write", &path))?;
+    Ok(token)
+}
+
+pub(super) fn generate_token() -> String {
+    hex::encode(rand::random::<[u8; 32]>())
 }
 
 /// A device's credentials.

@@ -7,10 +7,11 @@ mod register;
 
 pub use authority::{
     Enrollment, enroll_device, enroll_devices, enroll_devices_with_ids, init_fleet, init_fleet_with_seed,
-    sign_notice,
+    issue_notice, sign_notice,
 };
 pub(crate) use certificate::FleetTrust;
 pub use certificate::{DeviceInfo, MAX_DEVICE_NAME_LENGTH};
 pub(crate) use device::Identity;
+pub(crate) use device::read_or_replace_api_token;
 pub use device::{read_api_token, read_device_info};
 pub use register::{DeviceRecord, list_devices};

@@ -31,7 +31,7 @@ pub struct DeviceRecord {
     pub name: String,
     /// Whether the device stores every board.
     pub is_archive: bool,
-    /// Whether a revocation has been signed.
+    /// Whether a revocation has been issued.
     pub is_revoked: bool,
 }
 

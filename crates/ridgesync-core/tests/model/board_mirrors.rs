@@ -1,0 +1,58 @@
+//! Executions in which tablets lose their state, and continue from their board mirrors and their whole entries.
+
+use rand::Rng;
+use ridgesync_core::store::StoreReader;
+use ridgesync_core::{Delivery, MemoryStore, RecoveryState, Replica, View};
+
+use crate::execution::Execution;
+
+pub fn run_execution(seed: u64) {
+    let mut execution = Execution::new(seed);
+    // A restore would replace the board mirror too.
+    execution.has_lost_disk = true;
+    let mut mirrors = vec![(None, Vec::new()); execution.network.devices.len()];
+    for _ in 0..execution.random.random_range(100..400) {
+        execution.run_action();
+        for (index, (previous, records)) in mirrors.iter_mut().enumerate() {
+            let view = execution.network.devices[index].replica.view();
+            if view.is_archive() {
+                continue;
+            }
+            view.encode_board_update(previous.as_ref(), &mut |record| records.push(record.to_vec()));
+            *previous = Some(view);
+            if execution.random.random_bool(0.005) {
+                execution.rebuild_tablet(index, &Vec::from_iter(records.iter().map(Vec::as_slice)));
+            }
+        }
+    }
+    execution.check_delivery();
+}
+
+impl Execution {
+    fn rebuild_tablet(&mut self, index: usize, records: &[&[u8]]) {
+        let (device, now) = (&self.network.devices[index], self.network.get_time(index));
+        let (view, mirrored) =
+            (device.replica.view(), View::decode_board_updates(device.config.device, records).unwrap());
+        assert_eq!((mirrored.visible_cut(), mirrored.cursor()), (view.visible_cut(), view.cursor()));
+        let copy: RecoveryState = view.list_recovery_records(&RecoveryState::default()).into_iter().collect();
+        let views = self.network.devices.iter().map(|device| device.replica.view());
+        let known_dots =
+            views.fold(ridgesync_core::DotSet::new(), |dots, view| dots.union(view.visible_cut()));
+        let mut entries = Vec::new();
+        device
+            .replica
+            .store()
+            .scan_dots(&known_dots, &mut |entry| entries.extend(entry.is_whole().then(|| entry.to_entry())))
+            .unwrap();
+        let config = ridgesync_core::ReplicaConfig { seed: !device.config.seed, ..device.config };
+        let mut replica = Replica::open_from_view(config, MemoryStore::new(), &mirrored).unwrap();
+        replica.begin_recovery(&copy, now).unwrap();
+        replica.ingest(Delivery::Recovered(entries), now).unwrap();
+        [None, Some(&copy)].into_iter().try_for_each(|copy| replica.finish_recovery(copy, now)).unwrap();
+        replica.flush().unwrap();
+        for &board in self.boards.iter().filter(|board| view.get_board(**board).is_ok()) {
+            assert_eq!(replica.view().get_board(board).unwrap(), view.get_board(board).unwrap());
+        }
+        self.network.restart(index, replica.into_store());
+    }
+}
