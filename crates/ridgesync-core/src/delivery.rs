@@ -65,8 +65,6 @@ pub enum Delivery {
     StoredUpstream(DotSet),
     /// Pieces of snapshots that were taken at one cut.
     Snapshots(Origin, Vec<(BoardId, Piece)>, StagingOptions),
-    /// A session is about to send the names or snapshots of these boards, after which other devices can write on them.
-    BoardsShared(BoardSet),
     /// The peer no longer serves the history below this cut.
     Stale(DotSet),
     /// An archive no longer serves the history below this cut, so it is no use asking for it as relay data.
@@ -78,6 +76,8 @@ pub enum Delivery {
     JoinServed,
     /// The active boards are current with an archive or a gateway.
     BoardsCurrent,
+    /// The boards that a device other than their creator has written on.
+    ForeignWrites(crate::state::ForeignWrites),
     /// Board names.
     Names(Vec<(BoardId, String)>),
     /// The host must drop the notices whose signature is invalid before it ingests these.

@@ -71,12 +71,12 @@ impl<S: Store> Replica<S> {
             Delivery::PeerStores(dots) => self.learn_forwarded(&dots),
             Delivery::StoredUpstream(dots) => self.record(Event::StoredUpstream(dots)),
             Delivery::Snapshots(origin, pieces, options) => self.stage_snapshots(origin, pieces, options),
-            Delivery::BoardsShared(boards) => {
-                self.mark_shared(&boards);
-                Ok(())
-            }
             Delivery::Stale(cut) if cut.is_subset(&state.stale_until.union(&state.visible)) => Ok(()),
             Delivery::Stale(cut) => self.record(Event::FoundStale(Cut::find_within(cut))),
+            Delivery::ForeignWrites(writes) => match writes.difference(&state.added.foreign_writes) {
+                added if added.dots.is_empty() || state.is_archive => Ok(()),
+                added => self.record(Event::ForeignWritesLearned(added)),
+            },
             Delivery::Expired(cut) => self.record(Event::ExpiryLearned(Cut::find_within(cut))),
             Delivery::Download(peer, download) => {
                 self.downloads.record_download(peer, download, now);

@@ -73,6 +73,10 @@ impl<S: Store> Replica<S> {
                 "leave names board {board}, but an archive stores every board"
             )));
         }
+        // A gateway's boards are not in its replica set, so a leave changes nothing.
+        if self.state.is_gateway() && join.is_empty() {
+            return Ok(());
+        }
         let replica_set = self.state.active.union(&self.state.joining).union(&join).difference(&leave);
         check_limit("board count", replica_set.len(), MAX_REPLICA_SET_SIZE)?;
         Ok(self.run_staged(|replica| {

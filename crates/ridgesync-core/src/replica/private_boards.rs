@@ -4,29 +4,39 @@
 //! catching up at that peer. But another device can write on it only after getting its name or a snapshot, or in an entry
 //! that follows one of this tablet's on it. Until then every archived entry is covered on the board.
 
+use std::sync::{MutexGuard, PoisonError};
+
 use super::Replica;
 use crate::board_set::Scope;
-use crate::state::Event;
+use crate::state::{Event, State};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotSet};
+
+impl State {
+    /// Ends the private state of `boards` in all clones of this state, and so in the replica.
+    pub fn mark_shared(&self, boards: &BoardSet) {
+        let mut private = self.lock_private_boards();
+        *private = private.difference(boards);
+    }
+
+    fn lock_private_boards(&self) -> MutexGuard<'_, BoardSet> {
+        self.volatile.private_boards.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
 
 impl<S: Store> Replica<S> {
     pub(super) fn mark_private(&mut self, board: BoardId) -> Result<(), StoreError> {
         if !self.state.is_archive {
-            let volatile = &mut self.state.volatile;
-            volatile.private_boards = volatile.private_boards.union(&BoardSet::from_iter([board]));
+            let mut private = self.state.lock_private_boards();
+            *private = private.union(&BoardSet::from_iter([board]));
         }
         self.cover_private_boards(&DotSet::new())
-    }
-
-    pub(super) fn mark_shared(&mut self, boards: &BoardSet) {
-        self.state.volatile.private_boards = self.state.volatile.private_boards.difference(boards);
     }
 
     /// Covers the archived cut, which has just gained the entries `added`, on the boards that are still private.
     pub(super) fn cover_private_boards(&mut self, added: &DotSet) -> Result<(), StoreError> {
         let state = &self.state;
-        let private = state.volatile.private_boards.clone();
+        let private = state.lock_private_boards().clone();
         if private.is_empty() {
             return Ok(());
         }
@@ -36,12 +46,12 @@ impl<S: Store> Replica<S> {
         let own = state.select_own_dots(added);
         self.store.scan_dots(&own, &mut |entry| shared.extend(entry.slices().map(|(board, _)| board)))?;
         let has_all_slices = own.is_subset(&state.whole.difference(&state.applied_write_offs));
-        self.mark_shared(&if has_all_slices { shared.into_iter().collect() } else { private });
+        state.mark_shared(&if has_all_slices { shared.into_iter().collect() } else { private });
         let (boards, dots) =
-            (&self.state.volatile.private_boards, self.state.archived.difference(&self.state.whole));
+            (state.lock_private_boards().clone(), self.state.archived.difference(&self.state.whole));
         if boards.is_empty() || dots.is_empty() {
             return Ok(());
         }
-        self.record(Event::Covered(Scope::Only(boards.clone()), dots))
+        self.record(Event::Covered(Scope::Only(boards), dots))
     }
 }

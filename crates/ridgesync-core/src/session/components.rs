@@ -2,7 +2,9 @@
 
 use std::collections::VecDeque;
 
-use super::announce::{Announce, CopyAssignments, NeighborGossip, ReportExchange, receive_neighbors};
+use super::announce::{
+    Announce, CopyAssignments, ForeignWriteGossip, NeighborGossip, ReportExchange, receive_neighbors,
+};
 use super::channel::{Channel, Inputs, Peer};
 use super::chunks::Reassembly;
 use super::config::SessionError;
@@ -49,6 +51,7 @@ pub(super) struct Components {
     announce: Announce,
     gossip: NeighborGossip,
     copies: CopyAssignments,
+    foreign_writes: ForeignWriteGossip,
     /// The unshared boards at the first poll. An archive has their names when it sends `Synced`.
     offered_boards: Option<BoardSet>,
     pub reports: ReportExchange,
@@ -81,6 +84,7 @@ impl Components {
             announce: Announce::default(),
             gossip: NeighborGossip::default(),
             copies: CopyAssignments::default(),
+            foreign_writes: ForeignWriteGossip::default(),
             offered_boards: None,
             reports: ReportExchange::default(),
             reassembly,
@@ -217,6 +221,9 @@ impl Components {
                 peer.news_count += u64::from(!dots.is_subset(&inputs.state.whole));
                 let is_new = inputs.config.is_peer_archive && !dots.is_subset(&inputs.state.pinned_dots);
                 channel.deliveries.extend(is_new.then_some(Delivery::CopiesAssigned(dots)));
+            }
+            Message::ForeignWrites { cut, added_boards } => {
+                self.foreign_writes.receive_writes(cut.set, &added_boards, channel)
             }
             Message::NamesStored(boards) => record_peer_names(&boards, inputs, channel),
             Message::Report(report) => self.reports.receive_report(report, inputs, channel)?,
@@ -399,6 +406,7 @@ impl Components {
             // Announcements have waited for the response.
             channel.wake_ms = inputs.now.monotonic_ms;
         }
+        self.foreign_writes.poll_gossip(self.serve.is_idle(), inputs, peer, channel);
         if std::mem::take(&mut channel.sets.has_sent_parts) {
             inputs.hub.count_path(ProtocolPath::SetInParts);
         }

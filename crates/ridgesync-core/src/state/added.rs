@@ -36,6 +36,8 @@ pub(crate) struct AddedState {
     pub join_request_version: crate::Stamp,
     /// The union of the visible cuts that [`Event::VisibleCutLowered`](super::Event) has replaced.
     pub cut_before_lowering: crate::Cut,
+    pub foreign_writes: super::ForeignWrites,
+    pub overtaken_joins: super::overtaken_joins::OvertakenJoins,
 }
 
 impl State {

@@ -24,6 +24,8 @@ pub(crate) struct LoadedStep {
     /// Own entries that have no slice on the active boards.
     own_entries: Vec<(Stamp, Dot)>,
     prepared: PreparedBoards,
+    /// On an archive, the boards that these entries add to [`ForeignWrites`](super::ForeignWrites).
+    foreign_boards: BoardSet,
 }
 
 /// The dots of a [`LoadedStep`], and the parts of the state that its slices and custody bytes depend on.
@@ -58,7 +60,7 @@ impl State {
         let (mut batch, mut graph) = (SliceBatch::default(), DependencyGraph::default());
         let (unarchived, unforwarded) = (added.difference(&self.archived), self.collect_unforwarded());
         let (mut custody_bytes, mut forwarded, mut own_entries) = (0, Vec::new(), Vec::new());
-        let shown_reissues = self.list_shown_reissues();
+        let (shown_reissues, mut foreign_boards) = (self.list_shown_reissues(), Vec::new());
         let scanned = if self.active.is_empty() && !self.is_archive {
             &unarchived.union(&self.select_own_dots(added))
         } else {
@@ -66,6 +68,9 @@ impl State {
         };
         store.scan_dots(scanned, &mut |entry| {
             graph.insert(entry);
+            if self.is_archive {
+                foreign_boards.extend(self.added.foreign_writes.list_new_boards(entry));
+            }
             let is_applied =
                 !shown_reissues.contains(entry.dot) && batch.insert(entry, &self.volatile.active_filter);
             if (!is_applied || self.is_gateway()) && unarchived.contains(entry.dot) {
@@ -97,6 +102,7 @@ impl State {
             forwarded,
             own_entries,
             prepared: PreparedBoards::default(),
+            foreign_boards: foreign_boards.into_iter().collect(),
         })
     }
 
@@ -122,8 +128,20 @@ impl State {
     }
 
     fn apply_step(&mut self, step: LoadedStep) -> Option<Change> {
-        let LoadedStep { inputs, mut batch, boards, graph, custody_bytes, forwarded, own_entries, prepared } =
-            step;
+        if !step.foreign_boards.is_empty() {
+            self.added.foreign_writes.boards = self.added.foreign_writes.boards.union(&step.foreign_boards);
+        }
+        let LoadedStep {
+            inputs,
+            mut batch,
+            boards,
+            graph,
+            custody_bytes,
+            forwarded,
+            own_entries,
+            prepared,
+            ..
+        } = step;
         self.visible = self.visible.extend(&inputs.added);
         self.counters.custody_bytes += custody_bytes;
         if !forwarded.is_empty() {

@@ -135,6 +135,7 @@ pub(crate) enum Event {
     /// A request that may be a repeated one overwrites these versions.
     VersionsOverwritten(Vec<crate::writes::Write>),
     RepeatedWritesChanged(Box<super::RepeatedWrites>),
+    ForeignWritesLearned(super::ForeignWrites),
 }
 
 impl State {
@@ -167,7 +168,11 @@ impl State {
             CopyHolderRemoved(holder) => self.added.copy_holders.remove_holder(holder),
             RefillingTabletLearned(device) => drop(self.added.refilling_tablets.insert(device)),
             StoredUpstream(dots) => self.upstream_dots = dots,
+            ForeignWritesLearned(added) => self.added.foreign_writes.extend(&added),
             StoreUpgraded => {
+                if self.is_archive {
+                    self.added.foreign_writes.boards = self.active.clone();
+                }
                 self.mark_all_unverified();
                 self.added.returned_requests = self.select_own_dots(&self.whole);
                 self.added.saved_format = super::STORE_FORMAT_VERSION;
@@ -436,8 +441,9 @@ impl State {
 
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {
         let previous = self.meetings.insert(peer, (wall_s, is_archive));
+        self.update_overtaken_joins(wall_s);
         self.update_lag(previous.map(|(previous_s, _)| previous_s), wall_s);
-        if is_archive || self.archived.is_subset(&self.visible) {
+        if self.archived.is_subset(&self.visible) {
             self.lost_transfer_count = 0;
         }
         if self.meetings.len() > MAX_MEETING_COUNT {

@@ -8,10 +8,12 @@ mod board_mirror;
 mod budget;
 mod cuts;
 mod events;
+mod foreign_writes;
 mod invariants;
 mod labels;
 mod lag;
 mod neighborhood;
+mod overtaken_joins;
 mod prepared_boards;
 mod recovery;
 mod repeated_writes;
@@ -38,6 +40,7 @@ pub(crate) use self::apply::LoadedStep;
 pub(crate) use self::cuts::HeadSummary;
 pub use self::cuts::KnownCut;
 pub(crate) use self::events::Event;
+pub use self::foreign_writes::ForeignWrites;
 pub(crate) use self::labels::BoardLabel;
 pub(crate) use self::lag::MAX_LAG_S;
 pub(crate) use self::neighborhood::{
@@ -209,8 +212,8 @@ pub(crate) struct Volatile {
     /// The boards that differ from their copy in the store.
     pub unsaved_boards: OrdSet<BoardId>,
     /// The boards that this run has created, and that no other device can write on yet. It must not be durable: a
-    /// restored disk would take a shared board for private.
-    pub private_boards: BoardSet,
+    /// restored disk would take a shared board for private. Clones share it, so that a session needs no flush to remove one.
+    pub private_boards: Arc<std::sync::Mutex<BoardSet>>,
     /// The boards that were left since the last save point.
     pub left_boards: BoardSet,
     /// The entries that a restart would replay.

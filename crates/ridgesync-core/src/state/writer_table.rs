@@ -34,6 +34,7 @@ impl State {
             &mut self.relay_floor,
             &mut self.archive_expired,
             &mut self.added.cut_before_lowering,
+            &mut self.added.overtaken_joins.cut,
             &mut self.volatile.walked_cut,
         ]
         .into_iter()
@@ -42,6 +43,7 @@ impl State {
         [&mut self.whole, &mut self.pinned_dots, &mut self.known_dots, &mut self.volatile.removed]
             .into_iter()
             .chain(self.ages.iter_mut().map(|(_, cut)| cut))
+            .chain([&mut self.added.foreign_writes.dots])
             .chain(self.coverage.list_sets_mut())
             .for_each(&mut visit);
         for known in &mut self.known_cuts {

@@ -87,3 +87,14 @@ fn a_live_session_replaces_blocked_snapshots_as_soon_as_the_peer_shows_later_one
     network.run_for(8_000);
     assert_eq!(network.fleet.get_count(tablet, 'B'), Some(3));
 }
+
+#[test]
+fn a_gateway_keeps_its_boards_when_its_replica_set_stays_empty() {
+    for leave in ["", "A"] {
+        let (mut fleet, gateway) = (Fleet::new(&["*", "A", ""]), 2);
+        fleet.change_replica_set(gateway, "", leave);
+        let joiner = fleet.add_device("A");
+        fleet.run_meeting(joiner, gateway, false);
+        assert_eq!(fleet.get_count(joiner, 'A'), Some(0));
+    }
+}

@@ -162,3 +162,56 @@ fn a_tablet_without_coalescing_takes_a_mates_snapshots_in_their_second_meeting()
         assert_eq!(network.fleet.get_count(TABLET, 'X'), Some(1));
     }
 }
+
+#[test]
+fn a_board_that_only_its_creator_has_written_blocks_no_catch_up_after_a_restart() {
+    for [needs_snapshots, is_archived, is_relayed] in (0..8).map(|bits| [1, 2, 4].map(|bit| bits & bit != 0))
+    {
+        let mut fleet = create_board_offline();
+        let mate = if is_relayed { fleet.add_device("X") } else { PEER };
+        fleet.run_meeting(mate, ARCHIVE, false);
+        fleet.create_large_item(TABLET, 'N', "note", 1, 10);
+        if is_archived {
+            let operation = fleet.describe_large_item('N', "second", 1, 10);
+            fleet.run_meeting(TABLET, ARCHIVE, false);
+            let dot = fleet.commit(TABLET, json!([operation]));
+            fleet.copy_entry(dot, TABLET, ARCHIVE);
+        }
+        let expected_hash = fleet.hash_board(TABLET, 'N');
+        upload_addition(&mut fleet, "XY");
+        fleet.restart(ARCHIVE);
+        fleet.run_meeting(PEER, ARCHIVE, false);
+        if is_relayed {
+            fleet.run_meeting(mate, PEER, false);
+        }
+        if needs_snapshots {
+            fleet.compact(mate);
+        }
+        fleet.add(mate, "X");
+        [TABLET, mate].into_iter().for_each(|device| fleet.restart(device));
+        fleet.run_meeting(TABLET, mate, false);
+        assert_eq!(
+            (fleet.get_count(TABLET, 'X'), fleet.hash_board(TABLET, 'N')),
+            (Some(2), expected_hash),
+            "needs_snapshots {needs_snapshots}, is_archived {is_archived}, is_relayed {is_relayed}"
+        );
+    }
+}
+
+#[test]
+fn a_restored_creator_does_not_skip_its_own_entry_on_its_board() {
+    let mut fleet = create_board_offline();
+    let backup = fleet.replicas[TABLET].store().clone();
+    let operations = ['X', 'N'].map(|board| fleet.describe_large_item(board, "task", 1, 10));
+    fleet.commit(TABLET, json!(operations));
+    [TABLET, PEER].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    fleet.replicas[TABLET] = fleet.open_replica(TABLET, false, backup);
+    for (peer, expected) in [(PEER, false), (ARCHIVE, true)] {
+        fleet.run_meeting(TABLET, peer, false);
+        let view = fleet.replicas[TABLET].view();
+        assert_eq!(
+            ['X', 'N'].map(|board| view.boards()[&fleet.boards[&board]].get_slot(b"task").is_some()),
+            [expected; 2]
+        );
+    }
+}

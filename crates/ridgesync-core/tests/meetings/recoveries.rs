@@ -131,15 +131,23 @@ fn a_rebuilt_tablet_still_keeps_the_second_copy_of_an_archives_entry() {
 
 #[test]
 fn a_restored_board_stays_active_while_a_join_waits() {
-    for is_written in [false, true] {
-        let (mut fleet, [holder, tablet]) = (Fleet::new(&["X", "X", "XY", "*"]), [1, 2]);
+    for (is_written, is_shared) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (mut fleet, [holder, tablet, archive]) = (Fleet::new(&["X", "X", "XY", "*"]), [1, 2, 3]);
+        // The join waits only if another device has written on the restored board.
+        if is_shared {
+            fleet.create_large_item(archive, 'Y', "task", 1, 10);
+            fleet.meet_all();
+        }
         [holder, tablet].into_iter().for_each(|device| fleet.compact(device));
         recover_tablet(&mut fleet, tablet, MemoryStore::new());
         if is_written {
             fleet.add(tablet, "Y");
         }
         (0..2).for_each(|_| _ = fleet.run_meeting(tablet, holder, true));
-        assert_eq!(['X', 'Y'].map(|board| fleet.get_count(tablet, board)), [None, Some(is_written.into())]);
+        assert_eq!(
+            ['X', 'Y'].map(|board| fleet.get_count(tablet, board)),
+            [(!is_shared).then_some(0), Some(is_written.into())]
+        );
         fleet.meet_all();
         assert_eq!(
             ['X', 'Y'].map(|board| fleet.get_count(tablet, board)),

@@ -165,3 +165,40 @@ fn without_an_archive_a_board_is_joined_from_the_entries_of_a_relay() {
     (0..2).for_each(|_| _ = fleet.run_meeting(replacement, mate, true));
     assert_eq!(['X', 'Y'].map(|board| fleet.get_count(replacement, board)), [Some(1), Some(2)]);
 }
+
+/// In each round the courier leaves the archive one transaction before the leader does, and reaches the joiner after it.
+#[test]
+fn catch_ups_wait_for_a_join_that_they_have_overtaken_twice_until_the_courier_is_overdue() {
+    for (needs_snapshots, courier_returns) in [(false, true), (true, true), (false, false)] {
+        let (mut fleet, [writer, leader, joiner, courier, archive]) =
+            (Fleet::new(&["XY", "X", "X", "Z", "*"]), [0, 1, 2, 3, 4]);
+        fleet.change_replica_set(joiner, "Y", "");
+        fleet.run_meeting(joiner, courier, true);
+        for round_index in 0..3 {
+            fleet.pass_time(8 * 3_600);
+            fleet.run_meeting(courier, archive, true);
+            fleet.add(writer, "XY");
+            [writer, leader].into_iter().for_each(|device| _ = fleet.run_meeting(device, archive, false));
+            if needs_snapshots {
+                fleet.compact(leader);
+            }
+            fleet.run_meeting(joiner, leader, true);
+            fleet.restart(joiner);
+            if courier_returns || round_index < 2 {
+                fleet.run_meeting(joiner, courier, true);
+            }
+        }
+        let get_counts = |fleet: &Fleet| ['X', 'Y'].map(|board| fleet.get_count(joiner, board));
+        assert_eq!(
+            get_counts(&fleet),
+            [Some(2), courier_returns.then_some(2)],
+            "needs_snapshots {needs_snapshots}"
+        );
+        if !courier_returns {
+            fleet.pass_time(8 * 3_600);
+            assert_eq!(get_counts(&fleet), [Some(3), None]);
+        }
+        fleet.run_meeting(joiner, archive, false);
+        assert_eq!(get_counts(&fleet), [Some(3); 2]);
+    }
+}

@@ -1,12 +1,14 @@
 //! What a device tells a peer unasked: its inventory, new entries, receipts and its neighbors' needs.
 
 mod copies;
+mod foreign_writes;
 mod join_requests;
 mod neighbors;
 mod push;
 mod reports;
 
 pub(super) use self::copies::CopyAssignments;
+pub(super) use self::foreign_writes::ForeignWriteGossip;
 pub(super) use self::neighbors::{NeighborGossip, receive_neighbors};
 use self::push::Pushes;
 pub(super) use self::reports::ReportExchange;

@@ -337,7 +337,7 @@ impl Fetch {
             Request::Snapshots(request) => {
                 round.snapshot_boards = round.snapshot_boards.union(&request.boards);
                 let replaced = request.boards.intersection(inputs.state.snapshots.get_complete_boards());
-                if !replaced.is_empty() {
+                if !replaced.is_subset(&self.refreshed_boards) {
                     let interval_ms =
                         (4 * self.refresh_ms.1).clamp(REFRESH_INTERVALS_MS.0, REFRESH_INTERVALS_MS.1);
                     self.refresh_ms = (inputs.now.monotonic_ms + interval_ms, interval_ms);

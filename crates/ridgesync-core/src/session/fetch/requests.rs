@@ -133,6 +133,7 @@ fn request_active_boards(situation: &Situation<'_>, scope: &BoardSet) -> Request
             .any(needs_steps)
         && !state.is_gateway()
         && !state.shows_written_off()
+        && state.select_overtaken_joins().is_empty()
         && state.lost_transfer_count < MAX_LOST_TRANSFER_COUNT;
     let purpose = ActiveBoards {
         is_gateway: state.is_gateway(),
@@ -218,7 +219,21 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
     let blocked: BoardSet = state.find_blocked_snapshots().iter().filter(is_replaceable).collect();
     let boards = blocked.union(&find_boards_without_custody(state));
     let postponed = situation.refreshed_boards.difference(&find_outdated_at_peer(situation));
-    request_own_snapshots(situation, boards.difference(&postponed).difference(situation.deferred_boards))
+    let boards = boards.difference(situation.deferred_boards);
+    request_own_snapshots(situation, boards.difference(&postponed))
+        .or_else(|| request_later_snapshots(situation, boards.difference(&situation.round.snapshot_boards)))
+}
+
+/// Asks a relay for those snapshots of `boards` that add to the staged ones. It may have got them since the last request.
+fn request_later_snapshots(situation: &Situation<'_>, boards: BoardSet) -> Option<Request> {
+    let Inputs { state, config, .. } = situation.inputs;
+    let request = request_own_snapshots(situation, boards.clone()).filter(|_| !config.is_peer_archive)?;
+    let Request::Snapshots(request) = request else { return None };
+    let held_cut = state
+        .snapshots
+        .list_staged_cuts(&boards)
+        .fold(request.held_cut.set.clone(), |union, cut| union.union(cut));
+    Some(Request::Snapshots(Snapshots { held_boards: boards.into(), held_cut: held_cut.into(), ..request }))
 }
 
 /// The needed boards that the peer shows at a later cut than their staged snapshots, unless this round has asked for them

@@ -31,7 +31,7 @@ use super::link::ACK_INTERVAL_BYTES;
 use super::names::encode_names;
 use super::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
 use super::work::{PendingWork, Work};
-use crate::{BoardSet, Delivery, DotSet};
+use crate::DotSet;
 
 /// A response for an uplink is encoded ahead by up to the second length, whenever less than the first is left.
 const ENCODE_AHEAD_LENGTHS: (usize, usize) = (512 << 10, 1 << 20);
@@ -337,17 +337,13 @@ impl Reply {
     ) -> Result<bool, SessionError> {
         let Some(request) = &self.request else { return Ok(true) };
         let state = inputs.state;
-        let shared = match request {
+        // The peer can write on these boards once it has the response.
+        match request {
             Request::Snapshots(Snapshots { boards, .. }) | Request::Names(Some(boards)) => {
-                state.volatile.private_boards.intersection(boards)
+                state.mark_shared(boards)
             }
-            Request::Names(None) => state.volatile.private_boards.clone(),
-            _ => BoardSet::default(),
-        };
-        // The replica must know that before the peer can write on these boards. A newer view follows.
-        if !shared.is_empty() {
-            channel.deliveries.push(Delivery::BoardsShared(shared));
-            return Ok(false);
+            Request::Names(None) => state.mark_shared(&state.directory),
+            _ => {}
         }
         match request {
             Request::CatchUp(request) => {

@@ -280,7 +280,14 @@ impl<'a> Plan<'a> {
             }
             self.scope = boards;
         }
-        self.covered = state.find_covered(&self.scope);
+        self.covered = state.find_servable_dots(&self.scope);
+        // Expired entries are no gap on boards that they do not touch.
+        if self.request.purpose == Purpose::Gaps
+            && !state.is_archive
+            && state.expired.is_subset(&self.covered.union(&self.request.covered))
+        {
+            (self.base, self.target) = (self.request.from.set.clone(), self.request.from.set.clone());
+        }
         Ok(())
     }
 

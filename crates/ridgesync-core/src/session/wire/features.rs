@@ -4,6 +4,9 @@
 /// [`Stream::VERIFIED_SNAPSHOTS`](super::Stream).
 pub(in crate::session) const VERIFIED_SNAPSHOTS: u64 = 1 << 0;
 
+/// The device stores `Message::ForeignWrites`.
+pub(in crate::session) const FOREIGN_WRITES: u64 = 1 << 1;
+
 /// The device answers `Message::NoticeSummary`.
 pub(in crate::session) const NOTICE_SUMMARY: u64 = 1 << 3;
 
@@ -15,4 +18,4 @@ pub(in crate::session) const DIRECTORY_PARTS: u64 = 1 << 5;
 
 /// The extensions that this release understands.
 pub(in crate::session) const SUPPORTED: u64 =
-    VERIFIED_SNAPSHOTS | NOTICE_SUMMARY | COPY_ASSIGNMENTS | DIRECTORY_PARTS;
+    VERIFIED_SNAPSHOTS | FOREIGN_WRITES | NOTICE_SUMMARY | COPY_ASSIGNMENTS | DIRECTORY_PARTS;

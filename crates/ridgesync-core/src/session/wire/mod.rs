@@ -23,7 +23,7 @@ pub const PROTOCOL_VERSION: u32 = 5;
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 30;
+const MESSAGE_KIND_COUNT: u64 = 31;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -89,6 +89,11 @@ pub(super) enum Message {
     NamesStored(BoardSet),
     /// A tablet's request. Release 0.4.0 skips it, which keeps its 16 slots free for those of archives.
     TabletRefillRequest(RefillRequest),
+    /// See [`crate::state::ForeignWrites`]. Its boards are those of all such messages of the session.
+    ForeignWrites {
+        cut: SetRef<DotSet>,
+        added_boards: SetRef<BoardSet>,
+    },
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -515,6 +520,10 @@ impl Message {
                 visitor.visit_boards(&mut sets.directory);
             }
             Self::Neighbors(sets) => sets.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
+            Self::ForeignWrites { cut, added_boards } => {
+                visitor.visit_cut(cut);
+                visitor.visit_boards(added_boards)
+            }
             Self::JoinRequest(request) => {
                 visitor.visit_boards(&mut request.boards);
                 visitor.visit_boards(&mut request.snapshot_boards)
