@@ -1,20 +1,15 @@
-# K58: A join through a courier never ends while the joiner's own board is always fresher
+# K58: A join through a courier never ended while the joiner's own board was always fresher
 
-**Open.** No fix keeps the other promises. **Found by** an independent model tester of replication.
+**Found by** an independent model tester of replication.
 
-**How it shows.** Each day a courier leaves the archive, a transaction then writes on both the crew's board and the joined one, and the crew's leader downloads it with `"relay":false`. The joiner meets the leader, and then the courier. The join is open after 30 days.
+**How it showed.** Each day a courier left the archive, a transaction then wrote on both the crew's board and the joined one, and the crew's leader downloaded it with `"relay":false`. The joiner met the leader, and then the courier. The join was open after 30 days.
 
-**Cause.** A snapshot needs the joined board's slices up to the visible cut, which is always one transaction beyond the courier's.
+**Cause.** A snapshot needs the joined board's slices up to the visible cut, which was always one transaction beyond the courier's.
 
-**Why no fix exists.** On day *d*, only the archive and the author have the slice of that day's transaction on the joined board, and the joiner meets neither. The join can complete only in a meeting with the courier. At that time one of these must hold:
+**Fix.** The join can end only if the joiner does not show the leader's latest transaction yet: anything else breaks atomicity, or takes back what was shown. So once relays have closed one gap of the snapshot and left a new one,
+known cuts and rebases wait until they are covered on that board, and the tablet asks for no state transfer (`state/overtaken_joins.rs`). That is the pace at which it catches up after the join anyway. A leave ends the wait. So does a timeout of twice the time that the gap took to close, from an hour to four days.
+Relays that need more than four days for each trip can therefore still be overtaken.
 
-| Option | Breaks |
-|---|---|
-| The joiner shows the transaction on the crew's board, and activates the other without it. | Atomicity |
-| It has shown the transaction, and takes it back. | What a device has shown stays shown. |
-| It has not shown it, after a complete meeting with the leader. | A tablet catches up on its own boards in one meeting. It cannot know whether a courier will come, so an open join would hide the crew's edits for days. |
-| The leader has downloaded the slice. | `"relay":false` downloads only what the device's own boards need. |
+**Test.** `join_overtaken_by_catch_ups`, and `catch_ups_wait_for_a_join_that_they_have_overtaken_twice_until_the_courier_is_overdue`.
 
-The join completes once the leader relays, the courier comes first, or the joiner meets a holder that is as fresh as it is.
-
-**Test.** The case `join_overtaken_by_catch_ups`, which is expected to fail.
+**Cost.** During that wait a meeting with the leader does not make the tablet current, and the crew's edits that follow the waiting transactions are held back too.

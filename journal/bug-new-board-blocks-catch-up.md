@@ -9,9 +9,11 @@
 **Fix.** Another device can write on a new board only after getting its name or a snapshot, or after one of the creator's entries on it. Until then the board is *private*, and every archived entry is covered on it
 (`replica/private_boards.rs`). A tablet that a response leaves behind on only some boards asks again for those. In a rebase, a covered board is its own snapshot.
 
-**What no fix can do.** Once the name has left the tablet, an archive can have a transaction on both boards, and a peer without the new board's history cannot rule that out. The board is then like any other that the peer must carry.
-The same holds after a restart: a tablet cannot tell it from the restore of a backup that predates the sharing, and would then skip the other devices' writes for good.
+That state cannot outlast a restart, which a tablet cannot tell from the restore of a backup that predates the sharing. So the proof also comes from the other side: an archive records the boards that any device but their creator has written on, and sends
+them after each catch-up (`state/foreign_writes.rs`). Tablets pass that on. On any other board, a sender covers all archived entries but the creator's.
 
-**Tests.** `meetings/rebases.rs`, and the cases `own_board_blocks_catch_up` and `new_board_blocks_crew_mate`. `new_board_blocks_crew_mate_after_restart` is expected to fail.
+A peer must still carry a board that another device has written on, or that an archive had before its upgrade. Above about 1 KiB the set can be left out, as for a tablet of a large fleet that downloads no names.
 
-**Cost.** Two more round trips in such a meeting.
+**Test.** `meetings/rebases.rs`, and the cases `own_board_blocks_catch_up`, `new_board_blocks_crew_mate`, `new_board_blocks_crew_mate_after_restart` and `upgraded_archive_reports_foreign_write`.
+
+**Cost.** Up to two more round trips in such a meeting. One more message after each catch-up, and one more cut and set of boards in the state. Not measured.

@@ -1,15 +1,14 @@
 # K59: after a rebuild, a board that the tablet had created blocked the join of its crew's board
 
-- **Found by** an independent model tester of storage.
-- **Symptom.** The crew's board was still `joining` after eight complete meetings with a holder.
-- **Cause.** The created board restarts at the empty cut. Once history has expired, only a snapshot of it can take the tablet to the
-  holder's cut, and the holder has none.
-- **Attempt, undone.** The restored boards became `joining` in place of the crew's board. That withdrew boards which were current
-  ([the regression](bug-rejoin-withdraws-unshared-board.md)), so this bug is **open**.
-- **Test.** The regression cases `rejoin_blocked_by_created_board` and `rejoin_blocked_by_written_board`, as expected failures.
+**Found by** an independent model tester of storage.
 
-Showing both is not possible once the created board has been shared. The expired history may have a transaction on both boards, and neither
-device can tell, so the tablet could show half of it. The join waits for an archive or a holder of both, as on any stale tablet. Leaving the
-created boards ends that wait. A board that was never shared could stay active, but that needs a durable record before its name is first
-sent, which has not been tried.
-An independent tester confirmed the argument for a shared board only.
+**How it showed.** The crew's board was still `joining` after eight complete meetings with a holder.
+
+**Cause.** The created board restarts at the empty cut. Once history has expired, only a snapshot of it could take the tablet to the holder's cut, and the holder has none.
+
+**Fix.** A rebuild now [keeps the boards](bug-rebuild-discards-intact-boards.md) from their second copy. If that is lost too, the holder [knows from an archive](bug-new-board-blocks-catch-up.md) that no other device has written on the created board, and brings it to its own cut without history.
+If another device has written on it, the expired history may have a transaction on both boards, so the join waits for an archive or a holder of both. An earlier fix [was undone](bug-rejoin-withdraws-unshared-board.md).
+
+**Test.** `rejoin_blocked_by_created_board`, `rejoin_blocked_by_written_board`, and without the second copy `a_restored_board_stays_active_while_a_join_waits`.
+
+**Cost.** That of those two fixes.

@@ -4,6 +4,6 @@
 - **Symptom.** A rebuilt tablet met a holder of its crew's board. A current board that it had created became `joining` until it met an archive.
 - **Cause.** The fix gave up the created boards to raise the visible cut, also above the cut of their only holders.
 - **Fix.** That fix is undone, since a rebuilt tablet cannot tell who else has such a board. [Its bug](bug-rejoin-blocked-by-created-board.md)
-  is open again.
+  has another fix.
 - **Test.** `a_restored_board_stays_active_while_a_join_waits`, and the regression case `rejoin_withdraws_unshared_board`.
-- **Cost.** The crew's board waits, as in 0.4.0.
+- **Cost.** None.

@@ -1,6 +1,6 @@
 """Expected: a meeting of a tablet whose disk is full ends, at the latest once the disk has space again (A18, S17, S19).
-0.5.0: if the tablet has created a board since its last meeting, it never answers the request for that board's name, so
-`POST /v1/sync` never responds.
+Without the fix: if the tablet has created a board since its last meeting, it never answers the request for that board's
+name, so `POST /v1/sync` never responds.
 """
 
 import contextlib

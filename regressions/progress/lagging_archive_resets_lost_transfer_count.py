@@ -1,6 +1,6 @@
 """Expected: short windows keep what arrived, and after two overtaken state transfers a tablet asks for steps until it
 has caught up (R4, R5, B2).
-0.5.0: a meeting with an archive that lags resets that count, so the transfer starts over in every window.
+Without the fix: a meeting with an archive that lags resets that count, so the transfer starts over in every window.
 """
 
 import random

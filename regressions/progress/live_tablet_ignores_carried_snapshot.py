@@ -1,7 +1,6 @@
 """Expected: a stale tablet in a live session with a crew mate catches up once the mate carries the snapshot that it
-lacks (B2, R7, G13).
-0.5.0: a blocked snapshot is replaced at once only if the peer shows that board. A carried one waits for the session's
-refresh interval, which grows to 300 s.
+lacks (B2, R7, G13). Without the fix: a blocked snapshot is replaced at once only if the peer shows that board. A
+carried one waits for the session's refresh interval, which grows to 300 s.
 """
 
 import time

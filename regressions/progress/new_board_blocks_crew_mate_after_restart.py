@@ -1,5 +1,5 @@
 """Expected: a tablet gets a crew mate's edits on their common board, also if it has created a board and restarted (B2,
-B12, R3). Open: after a restart the board may have been shared, so the crew mate would have to carry it.
+B12, R3). Without the fix: after a restart the board may have been shared, so the crew mate has to carry it.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,6 @@
 """Expected: after a rebuild, a tablet's joined boards are `joining` only until it meets a holder (S11, R8, B6).
-Open: a created board that is written after the rebuild stays active at its old cut, so the join needs a peer with both.
+0.4.0: a created board that is written after the rebuild stays active at its old cut, so the join needs a peer with
+both.
 """
 
 import signal

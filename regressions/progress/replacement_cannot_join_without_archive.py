@@ -1,6 +1,6 @@
 """Expected: in a fleet without an archive, a destroyed tablet's replacement can join its board, since another tablet
 stores every transaction on it whole (G11, G14, O6, B2).
-0.5.0: only the board's creator joins from the log. The replacement's join stays open for good.
+Without the fix: only the board's creator joins from the log. The replacement's join stays open for good.
 """
 
 from support.api import find_count
