@@ -4,7 +4,7 @@ use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeBounds;
 
-use crate::items::{BoardState, Conflict, ConflictId, Slot, list_current_conflicts};
+use crate::items::{BoardState, Conflict, ConflictId, ItemKey, Slot, list_current_conflicts};
 use crate::serialization::compute_hash;
 use crate::state::State;
 use crate::{BoardId, ReplicaError, Stamp, View};
@@ -22,11 +22,19 @@ impl View {
         &self,
         boards: impl RangeBounds<BoardId> + Clone,
     ) -> impl Iterator<Item = (ConflictId, BoardId, Conflict)> {
+        self.list_keyed_conflicts(boards).map(|(_, listed)| listed)
+    }
+
+    /// Like [`View::list_open_conflicts`], with the key of each conflict's item. Its id alone can also name another item.
+    pub fn list_keyed_conflicts(
+        &self,
+        boards: impl RangeBounds<BoardId> + Clone,
+    ) -> impl Iterator<Item = (ItemKey<'_>, (ConflictId, BoardId, Conflict))> {
         let acceptances = LazyCell::new(|| Acceptances::from_boards(self.boards().values()));
         let mut listed = HashSet::new();
         (self.0.list_recorded_conflicts(boards))
             .filter(move |record| !acceptances.accepts(record) && listed.insert(record.identity))
-            .map(|record| (record.compute_id(), record.board, record.conflict))
+            .map(|record| (record.slot.key(), (record.compute_id(), record.board, record.conflict)))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use ridgesync_core::items::{self, ConflictId, Slot};
+use ridgesync_core::items::{self, ConflictId, ItemKey};
 use ridgesync_core::store::{StoreError, StoreReader};
 use ridgesync_core::{BoardId, View};
 use serde::{Deserialize, Serialize};
@@ -96,13 +96,12 @@ pub(crate) fn list_conflicts(
     now_s: u64,
 ) -> Result<ConflictList, StoreError> {
     let boards = query.board.map_or(BoardId(0)..=BoardId(u64::MAX), |board| board..=board);
-    let open: Vec<_> = view.list_open_conflicts(boards).collect();
+    let open: Vec<_> = view.list_keyed_conflicts(boards).collect();
     let total_count = open.len();
     let page = Vec::from_iter(open.iter().skip(query.offset).take(query.limit.unwrap_or(usize::MAX)));
-    let moves = Vec::from_iter(page.iter().map(|(_, board, conflict)| match conflict {
-        items::Conflict::SupersededMove { item, to, stamp, .. } if query.include_causes => {
-            let item = view.boards()[board].get_slot(item.as_bytes()).map_or(item.as_bytes(), Slot::id_bytes);
-            Some(RecordedMove { item, to: *to, stamp: *stamp })
+    let moves = Vec::from_iter(page.iter().map(|(key, (.., conflict))| match conflict {
+        items::Conflict::SupersededMove { to, stamp, .. } if query.include_causes => {
+            Some(RecordedMove { item: key.id, to: *to, stamp: *stamp })
         }
         _ => None,
     }));
@@ -113,7 +112,7 @@ pub(crate) fn list_conflicts(
         find_moves(view, reader, index, &distinct_moves)?
     };
     let mut conflicts =
-        Vec::from_iter(page.iter().map(|&listed| describe_conflict(view, listed.clone(), now_s)));
+        Vec::from_iter(page.iter().map(|(key, listed)| describe_conflict(view, *key, listed.clone(), now_s)));
     for (conflict, recorded) in conflicts.iter_mut().zip(moves) {
         let Some(cause) = recorded.and_then(|recorded| causes.remove(&recorded)) else { continue };
         // After a clock that was ahead, the stamp gives only an estimate of the time.
@@ -128,6 +127,7 @@ pub(crate) fn list_conflicts(
 
 fn describe_conflict(
     view: &View,
+    key: ItemKey<'_>,
     (id, board, conflict): (ConflictId, BoardId, items::Conflict),
     now_s: u64,
 ) -> Conflict {
@@ -145,8 +145,7 @@ fn describe_conflict(
     // A task that has moved on has its values on the winning board. A deleted one keeps them in its slot.
     let winner = if let ConflictKind::SupersededMove { winner, .. } = kind { winner } else { None };
     let title = winner.into_iter().chain([board]).find_map(|board| {
-        let state = view.boards().get(&board)?;
-        let slot = state.get_slot(item.as_bytes()).or_else(|| state.slots_with_id(item.as_bytes()).last())?;
+        let slot = view.boards().get(&board)?.get_slot_by_key(key)?;
         find_title(&slot.parse().content.fields)
     });
     Conflict { id, board, item, title, kind, cause: None }

@@ -16,7 +16,7 @@ use super::types::{HistoryCursor, ItemHistory, ItemHistoryQuery};
 /// The reads of the log that one query spends on finding lost values, about 80 ms.
 const MAX_SEARCH_READ_COUNT: usize = 1200;
 
-/// Without `exact`, the changes on each side of a page among which the winners over its values are looked for.
+/// The changes outside a page are searched for the winners over its values in batches of this many.
 const LOOKAHEAD_COUNT: usize = 200;
 
 /// Reads the history of every item that has had the id `query.id` on `board`, on all boards that it has visited.
@@ -40,17 +40,17 @@ pub(crate) fn read_item_history(
     let describe = |entry: &Entry| ItemChange::new(view, entry.as_ref(), id, &lineages);
     let mut changes: Vec<_> = entries.iter().map(describe).collect();
 
+    let max_read_count = if query.exact { usize::MAX } else { MAX_SEARCH_READ_COUNT };
     let mut overriding = OverridingEntries::new(&changes);
     // Returns whether it has read all of `cursors`.
-    let mut search_entries = |mut cursors: &[HistoryCursor]| -> Result<bool, StoreError> {
-        loop {
+    let mut search_entries = |all_cursors: &[HistoryCursor]| -> Result<bool, StoreError> {
+        let mut cursors = &all_cursors[..all_cursors.len().min(max_read_count)];
+        while !cursors.is_empty() {
             let (entries, last_read) = read_page(reader, cursors, LOOKAHEAD_COUNT)?;
             entries.iter().for_each(|entry| overriding.observe_entry(entry, describe(entry)));
             cursors = skip_cursors(cursors, last_read);
-            if cursors.is_empty() || !query.exact {
-                return Ok(cursors.is_empty());
-            }
         }
+        Ok(all_cursors.len() <= max_read_count)
     };
     let (has_earlier, has_later) = (search_entries(skip_cursors(earlier, previous))?, search_entries(later)?);
     let first_key = entries.first().map(|entry| (entry.stamp, entry.dot));
@@ -63,7 +63,7 @@ pub(crate) fn read_item_history(
         previous.is_none() && view.is_archive() && view.visible_cut().is_subset(view.whole_dots());
     let coverage =
         Coverage { page: before.len()..before.len() + entries.len(), has_first, has_earlier, has_later };
-    let mut search = CausalSearch::new(reader, if query.exact { usize::MAX } else { MAX_SEARCH_READ_COUNT });
+    let mut search = CausalSearch::new(reader, max_read_count);
     mark_losses(&mut changes, &lineages, &coverage, &mut search)?;
     let changes = changes.drain(coverage.page).map(|change| change.change);
     Ok(ItemHistory {

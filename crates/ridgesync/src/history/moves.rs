@@ -60,6 +60,13 @@ pub(crate) fn find_title(fields: &[StampedField<'_>]) -> Option<String> {
     })
 }
 
+fn find_carried_title(edit: &SliceOperation<'_>) -> Option<String> {
+    let Effect::Create { fields, .. } = &edit.effect else { return find_title(list_moved_fields(edit)) };
+    find_title(&Vec::from_iter(
+        fields.iter().map(|field| StampedField::new(field.name, Stamp(0), field.value)),
+    ))
+}
+
 /// The entries in `segments` that may have one of `moves`. Fails with a segment that cannot be read.
 fn find_indexed_moves(
     segments: &[Arc<Segment>],
@@ -76,8 +83,7 @@ fn find_indexed_moves(
             ))
             .map_err(|_| segment.clone())?;
             // An entry's stamp exceeds that of its move if the author had seen a write from a clock that is ahead.
-            postings
-                .retain(|posting| posting.linked_board != posting.board && posting.stamp >= recorded.stamp);
+            postings.retain(|posting| posting.stamp >= recorded.stamp);
             dots.extend(postings.drain(..).map(|posting| posting.dot));
         }
     }
@@ -94,7 +100,8 @@ fn push_causes(
     let find_index = |board, edit: &SliceOperation<'_>| {
         let to = match edit.effect {
             Effect::MoveOut { to, .. } => to,
-            Effect::MoveIn { .. } => board,
+            // A task that moves in the transaction of its create has that create on its destination.
+            Effect::MoveIn { .. } | Effect::Create { .. } => board,
             _ => return None,
         };
         indexes.get(&RecordedMove { item: edit.item, to, stamp: edit.get_stamp(entry.stamp) }).copied()
@@ -103,7 +110,7 @@ fn push_causes(
     for (board, edit) in list_edits(entry, |board| view.boards().contains_key(&board)) {
         if let Some(index) = find_index(board, &edit) {
             indexes_by_slot.insert((edit.item, (board, edit.birth)), index);
-            titles.extend(find_title(list_moved_fields(&edit)).map(|title| (index, title)));
+            titles.extend(find_carried_title(&edit).map(|title| (index, title)));
         }
     }
     if indexes_by_slot.is_empty() {

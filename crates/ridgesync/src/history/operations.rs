@@ -24,7 +24,20 @@ pub(super) fn list_edits<'a>(
     let slices = entry.slices().filter(move |(board, _)| is_board_selected(*board));
     let operations =
         slices.flat_map(|(board, slice)| parse_slice(slice).map(move |operation| (board, operation)));
-    operations.filter(|(_, operation)| !operation.effect.is_maintenance() && !is_substitute_create(operation))
+    operations.filter(move |(_, operation)| {
+        !operation.effect.is_maintenance()
+            && !is_substitute_create(operation)
+            && !is_substitute_update(entry, operation)
+    })
+}
+
+/// Whether an archive of release 0.4 wrote `operation` in place of a written-off value. A client's operation has a time only
+/// if its clock is behind the stamp of `entry`, and never writes a stamp from before that time.
+fn is_substitute_update(entry: EntryRef<'_>, operation: &SliceOperation<'_>) -> bool {
+    matches!(operation.effect, Effect::Update { .. })
+        && operation
+            .time
+            .is_some_and(|time| time.wall_s >= entry.stamp.seconds() || time.stamp.seconds() < time.wall_s)
 }
 
 /// Whether an archive wrote `operation` in place of a written-off create. Its stamp is below that of any clock.

@@ -1,0 +1,26 @@
+"""Expected: an archive gives the cause of a lost move, with the draw that still counts (I26).
+The binary: there is no cause if the task shows with a suffix on the board that won.
+"""
+
+from support.api import send_query
+from support.case import IS_CONTROL, check_condition
+from support.fleet import Fleet
+from support.meetings import add_holder, sync_through
+from support.operations import build_create, build_draw, build_move, build_supply
+
+fleet = Fleet()
+archive = fleet.add_node("archive", is_archive=True)
+boards = source, losing_board, winning_board = [archive.create_board(name) for name in ("source", "losing", "winning")]
+archive.commit_operations(build_create(source, "1", {"title": "Cut line"}), build_supply(source))
+loser, winner = (add_holder(fleet, name, archive, *boards) for name in ("loser", "winner"))
+if not IS_CONTROL:
+    archive.commit_operations(build_create(winning_board, "1", {"title": "Fill tank"}))
+loser.send_request("PUT", "/v1/clock", {"offset_s": 5})
+winner.send_request("PUT", "/v1/clock", {"offset_s": 10})
+transaction = loser.commit_operations(build_move(source, "1", losing_board), build_draw(source, 3))
+winner.commit_operations(build_move(source, "1", winning_board))
+sync_through(archive, loser, winner)
+
+conflicts = send_query(archive, "/v1/conflicts", include_causes="true")["conflicts"]
+conflict = next(entry for entry in conflicts if entry["type"] == "superseded_move")
+check_condition(conflict.get("cause", {}).get("transaction") == transaction, f"the archive lists {conflict}")
