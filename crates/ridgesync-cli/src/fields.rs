@@ -1,6 +1,8 @@
 //! Fields and counters as the command line reads and prints them.
 
-use anyhow::{Context, Result};
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
 use ridgesync::core::items::Value;
 use serde_json::json;
 
@@ -15,6 +17,22 @@ pub fn parse_field(text: &str) -> Result<(String, Value)> {
         .context("expected NAME=VALUE, such as status=done")?;
     let is_exact = |typed: &Value| matches!(typed, Value::Text(_)) || format_value(typed) == value;
     Ok((name.to_owned(), serde_json::from_str(value).ok().filter(is_exact).unwrap_or_else(|| value.into())))
+}
+
+/// Fails if `fields`, which come from `parameter`, give one name two values: the map could keep only one.
+pub fn collect_fields<V: PartialEq>(
+    parameter: &str,
+    fields: impl IntoIterator<Item = (String, V)>,
+) -> Result<BTreeMap<String, V>> {
+    let mut values = BTreeMap::new();
+    for (name, value) in fields {
+        ensure!(
+            values.get(&name).is_none_or(|earlier| *earlier == value),
+            "field {name:?} has two different values in {parameter}: expected one"
+        );
+        values.insert(name, value);
+    }
+    Ok(values)
 }
 
 /// Formats text without quotes, and other values as JSON.

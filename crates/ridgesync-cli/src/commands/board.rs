@@ -11,7 +11,7 @@ use ridgesync::http::types::{
 use serde_json::json;
 
 use crate::directory::{Directory, format_state};
-use crate::fields::{format_value, parse_field};
+use crate::fields::{collect_fields, format_value, parse_field};
 use crate::output::{Output, escape_controls, format_count, format_list, format_table};
 
 #[derive(clap::Args)]
@@ -181,7 +181,7 @@ fn find_items(
     output: Output,
 ) -> Result<()> {
     let FindArguments { board, search, filter, sort, descending, limit } = arguments;
-    let filter = filter.into_iter().map(|(name, value)| (name, Some(value))).collect();
+    let filter = collect_fields("--where", filter.into_iter().map(|(name, value)| (name, Some(value))))?;
     let query = ItemsQuery {
         search,
         filter,

@@ -1,7 +1,5 @@
 //! `ridgesync item`: one item at a time.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
 use ridgesync::core::items::{Operation, Value};
 use ridgesync::http::client::Client;
@@ -9,7 +7,7 @@ use ridgesync::http::types::ItemDetail;
 
 use super::transaction::{CommitOptions, list_other_counters};
 use crate::directory::Directory;
-use crate::fields::{DEFAULT_COUNTER, format_value, parse_field};
+use crate::fields::{DEFAULT_COUNTER, collect_fields, format_value, parse_field};
 use crate::output::{Output, format_table, format_time, print_warning};
 
 #[derive(clap::Args)]
@@ -100,7 +98,12 @@ pub fn run_item_command(arguments: ItemArguments, client: &Client, output: Outpu
                 warn_about_count_field(&fields, "--count N creates a supply");
                 let board = directory.resolve_active_board(&board)?;
                 let counters = count.map(|count| (DEFAULT_COUNTER.to_owned(), count)).into_iter().collect();
-                Ok(vec![Operation::Create { board, item, fields: BTreeMap::from_iter(fields), counters }])
+                Ok(vec![Operation::Create {
+                    board,
+                    item,
+                    fields: collect_fields("NAME=VALUE", fields)?,
+                    counters,
+                }])
             })
         }
         ItemCommand::Set { reference, fields, unset, options } => {
@@ -108,8 +111,8 @@ pub fn run_item_command(arguments: ItemArguments, client: &Client, output: Outpu
                 warn_about_count_field(&fields, "`ridgesync item add` changes a supply's count");
                 let (board, item) = locate_item(directory, reference)?;
                 let removals = unset.into_iter().map(|name| (name, None));
-                let fields =
-                    removals.chain(fields.into_iter().map(|(name, value)| (name, Some(value)))).collect();
+                let values = fields.into_iter().map(|(name, value)| (name, Some(value)));
+                let fields = collect_fields("NAME=VALUE and --unset", removals.chain(values))?;
                 Ok(vec![Operation::Set { board, item, fields }])
             })
         }

@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::directory::Directory;
-use crate::fields::{DEFAULT_COUNTER, parse_field};
+use crate::fields::{DEFAULT_COUNTER, collect_fields, parse_field};
 use crate::input::read_text;
 use crate::output::{Output, escape_controls};
 
@@ -139,7 +139,8 @@ pub fn move_task(arguments: MoveArguments, client: &Client, output: Output) -> R
         );
         let mut operations = vec![Operation::Move { board, item: task.clone(), to }];
         if !fields.is_empty() {
-            let fields = fields.into_iter().map(|(name, value)| (name, Some(value))).collect();
+            let fields =
+                collect_fields("--set", fields.into_iter().map(|(name, value)| (name, Some(value))))?;
             operations.push(Operation::Set { board: to, item: task, fields });
         }
         for (item, amount) in draws {
