@@ -8,8 +8,10 @@
 
 **Fix.** If a name stays unresolved, or the joined board turns out to have another, a further session asks for the peer's names of the known boards. They decide the join, and are not stored, since they have no stamps. A second tester found that a live sync then kept two sessions; the first now ends.
 
-**Left.** A reused name is noticed only if the joined board's data arrives in that sync (`join_by_reused_name_through_relay`). The names of a peer without the board may be older than the tablet's, so preferring them would join the wrong board in the opposite case. Telling the two apart needs stamps in the names' message.
+A third tester's tablet joined a closed board whose name a new one had taken. A join by name now always downloads the names of unknown boards, and resolves again if one of them has the name. That also finds a reused name at a peer that stores neither board.
 
-**Test.** `join_by_new_name`, `join_by_reused_name`, `join_by_new_name_at_older_peer`, `live_join_opens_two_sessions`.
+**Left.** The tablet knows both boards by their earlier names, and the peer stores neither and carries no rename (`join_by_swapped_name_through_relay`). That peer's names may be the older ones, so preferring them would join the wrong board in the opposite case. Telling the two apart needs stamps in the names' message and in each device's directory, which was not attempted.
+
+**Test.** `join_by_new_name`, `join_by_reused_name`, `join_by_new_name_at_older_peer`, `live_join_opens_two_sessions`. Also `join_by_name_takes_closed_namesake` and `join_by_reused_name_through_relay`.
 
 **Cost.** A mistyped name downloads every known name before it is refused. Not measured.

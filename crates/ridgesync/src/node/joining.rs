@@ -22,9 +22,9 @@ struct JoinSessions<'a> {
 impl Node {
     /// Joins the boards with the names or ids `references`, and meets the device at `address` to download them.
     ///
-    /// If a name is unknown here, or turns out to be a board's earlier name, further sessions download the peer's
-    /// names, and the report counts them all. If the peer is not reached, or a name matches no board or several, no
-    /// board is joined.
+    /// If a name is unknown here, or turns out to be a board's earlier name or another board's too, further sessions
+    /// download the peer's names, and the report counts them all. If the peer is not reached, or a name matches no
+    /// board or several, no board is joined.
     pub async fn sync_and_join(
         &self,
         address: &str,
@@ -51,9 +51,11 @@ impl JoinSessions<'_> {
         let mut added_boards = Vec::from_iter(boards.iter().copied().filter(is_absent));
         drop(view);
         let cancellation = node.0.network.shutdown.child_token();
+        let is_name = |&(board, reference): &(&BoardId, &String)| reference.parse().ok() != Some(*board);
+        let named_boards = Vec::from_iter(boards.iter().zip(references).filter(is_name));
         let is_complete = self
             .run_session(
-                self.options,
+                SyncOptions { names: self.options.names || !named_boards.is_empty(), ..self.options },
                 JoinStep {
                     boards: boards.clone(),
                     board_names: None,
@@ -62,15 +64,18 @@ impl JoinSessions<'_> {
             )
             .await?;
 
-        // The session has brought the present names of `boards`. Another board may have taken over an earlier one.
-        let is_renamed = |&(board, reference): &(&BoardId, &String)| {
-            let name = node.view().get_board_info(*board).name;
-            reference.parse().ok() != Some(*board)
-                && name.is_some_and(|name| fold_name(&name) != fold_name(reference))
+        if named_boards.is_empty() {
+            return Ok(());
+        }
+        // The session has brought the present names of `boards`, and those of the boards that were unknown here.
+        let keys = BoardKeys::from_view(&node.view());
+        let is_doubtful = |&(board, reference): &(&BoardId, &String)| {
+            let key = fold_name(reference);
+            keys.0.iter().any(|(other, other_key)| (other == board) != (*other_key == key))
         };
-        let renamed_boards =
-            Vec::from_iter(boards.iter().zip(references).filter(is_renamed).map(|(board, _)| *board));
-        if renamed_boards.is_empty() {
+        let doubtful_boards =
+            Vec::from_iter(named_boards.into_iter().filter(is_doubtful).map(|(board, _)| *board));
+        if doubtful_boards.is_empty() {
             return Ok(());
         }
         let resolve_again = async {
@@ -87,7 +92,7 @@ impl JoinSessions<'_> {
         }
         added_boards.retain(|board| match &result {
             Ok(Some(present_boards)) => !present_boards.contains(board),
-            Ok(None) => renamed_boards.contains(board),
+            Ok(None) => doubtful_boards.contains(board),
             Err(_) => true,
         });
         if !added_boards.is_empty() {
