@@ -15,6 +15,9 @@ impl<S: Store> Replica<S> {
     }
 
     fn ingest_delivery(&mut self, delivery: Delivery, now: Time) -> Result<(), StoreError> {
+        if self.state.has_future_age(now.wall_s) {
+            self.record(Event::FutureAgesRemoved { wall_s: now.wall_s })?;
+        }
         let (state, wall_s) = (&self.state, now.wall_s);
         match delivery {
             Delivery::Entries(entries) => {

@@ -4,7 +4,7 @@ use super::Replica;
 use crate::arrivals::load_row;
 use crate::peer_cache::CacheKey;
 use crate::serialization::serialize;
-use crate::state::{Event, Profile, ProfileSummary, Report, StoredReport};
+use crate::state::{Age, Event, Profile, ProfileSummary, Report, StoredReport};
 use crate::store::{Store, StoreError, Table};
 use crate::{BoardSet, DeviceId};
 
@@ -16,6 +16,12 @@ impl<S: Store> Replica<S> {
         profile: Option<Profile>,
         wall_s: u64,
     ) -> Result<(), StoreError> {
+        if !report.path.is_empty() && Age::is_future_time(report.contact_s, wall_s) {
+            // A wrong clock has dated the contact, which is only known to follow the age of the device's boards.
+            let earliest_s = report.age.and_then(Age::get_shown_time_s).filter(|&time_s| time_s <= wall_s);
+            let Some(earliest_s) = earliest_s else { return Ok(()) };
+            report.contact_s = earliest_s;
+        }
         report.contact_s = if report.path.is_empty() { wall_s } else { report.contact_s.min(wall_s) };
         let (device, known) = (report.device, self.state.reports.get(&report.device));
         let is_outdated = known.is_some_and(|known| {

@@ -24,7 +24,8 @@ pub(super) fn receive_inventory(
     if !state.is_archive && hop_count != known_count && (has_news || is_shorter()) {
         channel.deliveries.push(Delivery::ArchiveHopCount(hop_count));
     }
-    let age = inventory.age.filter(|age| state.accepts_age(*age, &inventory.archived));
+    let has_future_age = state.has_future_age(inputs.now.wall_s);
+    let age = inventory.age.filter(|age| has_future_age || state.accepts_age(*age, &inventory.archived));
     channel.deliveries.extend(age.map(|age| Delivery::Age(age, inventory.archived.set.clone())));
     record_stored_entries(inventory.stored.set.clone(), inputs, channel);
     record_upstream_entries(&inventory, inputs, channel);

@@ -29,6 +29,11 @@ pub struct Age {
 }
 
 impl Age {
+    /// Whether `time_s` is so far ahead of `wall_s` that one of the two clocks is wrong.
+    pub fn is_future_time(time_s: u64, wall_s: u64) -> bool {
+        time_s > wall_s.saturating_add(MAX_CLOCK_DIFFERENCE_S)
+    }
+
     /// The time that users see, unless it is unknown.
     pub(crate) fn get_shown_time_s(self) -> Option<u64> {
         (self.archive != UNDATED_ARCHIVE).then_some(self.time_s)
@@ -37,7 +42,7 @@ impl Age {
     /// Makes the time unknown if a relay has sent it and it is ahead of `wall_s`. The replica then lowers it to
     /// `wall_s`, which would mean "just now", although the relay may have had no news for days.
     pub(crate) fn check_relayed_time(&mut self, wall_s: u64) {
-        if self.time_s > wall_s.saturating_add(MAX_CLOCK_DIFFERENCE_S) {
+        if Self::is_future_time(self.time_s, wall_s) {
             self.archive = UNDATED_ARCHIVE;
         }
     }
@@ -103,6 +108,11 @@ impl State {
             entry_count = entry_count.min(arrival.map_or(0, |arrival| arrival.entry_count.saturating_sub(1)));
         }
         Ok(has_times.then_some(Age { archive: self.device, time_s, entry_count }))
+    }
+
+    /// Whether a stored age is ahead of `wall_s`. It would outrank every right one until the clock reaches it.
+    pub fn has_future_age(&self, wall_s: u64) -> bool {
+        self.get_latest_news_s().is_some_and(|time_s| Age::is_future_time(time_s, wall_s))
     }
 
     /// Whether it is news that `cut` has all that an archive had at `age`.

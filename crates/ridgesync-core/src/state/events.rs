@@ -136,6 +136,9 @@ pub(crate) enum Event {
     VersionsOverwritten(Vec<crate::writes::Write>),
     RepeatedWritesChanged(Box<super::RepeatedWrites>),
     ForeignWritesLearned(super::ForeignWrites),
+    FutureAgesRemoved {
+        wall_s: u64,
+    },
 }
 
 impl State {
@@ -278,6 +281,7 @@ impl State {
                 self.lost_transfer_count += u32::from(is_lost);
             }
             AgeLearned(age, cut) => self.learn_age(age, cut),
+            FutureAgesRemoved { wall_s } => self.ages.retain(|(age, _)| age.time_s <= wall_s),
             DotsLearned(dots) => self.known_dots = self.known_dots.union(&dots),
             RefillRequested(archive, request) => {
                 self.neighborhood.insert_refill_request(archive, request);

@@ -12,9 +12,9 @@ use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::config::SessionError;
 use crate::session::sets::WireSet;
 use crate::session::wire::{self, Message};
-use crate::state::{MAX_PATH_LENGTH, Profile, Report, State};
+use crate::state::{Age, MAX_PATH_LENGTH, Profile, Report, State};
 use crate::view::ViewId;
-use crate::{BoardSet, DecodeError, Delivery, DeviceId};
+use crate::{BoardSet, DecodeError, Delivery, DeviceId, Time};
 
 /// The least time between two rounds of reports to a collector, and to any other peer. A report whose age has no new
 /// entries always waits for the longer one.
@@ -35,6 +35,9 @@ const MAX_AWAITED_ROUND_TRIP_MS: u64 = 50;
 /// The longest name or release in a profile, in bytes.
 const MAX_TEXT_LENGTH: usize = 256;
 
+/// A smaller difference between the peer's clock and the local one can be the delay of the link.
+const MIN_CLOCK_OFFSET_S: u64 = 60;
+
 #[derive(Default)]
 pub struct ReportExchange {
     /// Without a name, this device sends no report of its own.
@@ -52,6 +55,8 @@ pub struct ReportExchange {
     relay_start_ms: Option<u64>,
     /// The device and the profile hash of each report that has arrived since the last poll.
     received: Vec<(DeviceId, u32)>,
+    /// The peer's wall time in its latest own report, and the local monotonic time of that report's arrival.
+    peer_time: Option<Time>,
 }
 
 impl ReportExchange {
@@ -110,8 +115,11 @@ impl ReportExchange {
         channel: &mut Channel,
     ) -> Result<(), DecodeError> {
         let wire::Report { mut report, profile } = message;
-        if report.device != inputs.config.peer {
+        if report.device == inputs.config.peer {
+            self.peer_time = Some(Time { wall_s: report.contact_s, ..inputs.now });
+        } else {
             report.path.push(inputs.config.peer);
+            report.contact_s = self.convert_peer_time(report.contact_s, inputs.now);
         }
         let is_too_long =
             |profile: &wire::Profile| profile.name.len().max(profile.release.len()) > MAX_TEXT_LENGTH;
@@ -129,6 +137,16 @@ impl ReportExchange {
         self.received.push((report.device, report.profile_hash));
         channel.deliveries.push(Delivery::Report(report, profile));
         Ok(())
+    }
+
+    /// Converts `time_s` from the peer's clock to the local one. A result in the future shows that the peer's clock was
+    /// set back after `time_s`, so its present offset does not apply.
+    fn convert_peer_time(&self, time_s: u64, now: Time) -> u64 {
+        let Some(Time { wall_s, monotonic_ms }) = self.peer_time else { return time_s };
+        let peer_wall_s = wall_s.saturating_add(now.monotonic_ms.saturating_sub(monotonic_ms) / 1000);
+        let local_s = time_s.saturating_add(now.wall_s).saturating_sub(peer_wall_s);
+        let has_offset = peer_wall_s.abs_diff(now.wall_s) >= MIN_CLOCK_OFFSET_S;
+        if has_offset && !Age::is_future_time(local_s, now.wall_s) { local_s } else { time_s }
     }
 
     /// A relay keeps a report that it has given to another relay, since that one may give it back.
