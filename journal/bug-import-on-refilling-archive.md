@@ -6,7 +6,7 @@
 
 **Cause.** Neither read the archive's `missing_count`.
 
-**Fix.** Both warn, and an import refuses to create items on existing boards. See also [the case of a tablet's item](bug-import-overwrites-tablet-item.md).
+**Fix.** Both warn, and [an import's creates lose](bug-import-before-sync-overwrites-edits.md) to the writes that it has not seen.
 
 **Test.** `import_on_refilling_archive`, `import_on_lagging_archive`.
 

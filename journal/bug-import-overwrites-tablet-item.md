@@ -6,8 +6,8 @@
 
 **Cause.** [The first fix](bug-import-on-refilling-archive.md) was narrowed to an archive that misses its own transactions, so that one which is behind another could import. Its test was changed to match, which weakened it. Any device's missing transaction can have created the item.
 
-**Fix.** An archive that still misses any transaction after 3 s refuses to create items on existing boards, and says to sync it first. The import reads the boards after that check. A device that does not know of a transaction, such as a restored archive before its first sync, cannot detect it: its create is concurrent with the other.
+**Fix.** [An import's creates lose](bug-import-before-sync-overwrites-edits.md) to the writes that it has not seen. That replaced a refusal on every archive that misses a transaction, which also kept an interrupted import from adding the rest.
 
-**Test.** `import_on_refilling_archive_overwrites_tablet_item`, which restores the original trigger. `import_on_lagging_archive` now requires the refusal, and the import after a sync.
+**Test.** `import_on_refilling_archive_overwrites_tablet_item`, which restores the original trigger, and `import_on_lagging_archive`.
 
-**Cost.** An archive that is only behind another must sync before such an import too. Not measured.
+**Cost.** See that fix.

@@ -13,3 +13,5 @@
 **Cost.** Not measured.
 
 **Left.** A clock that is slow by less than the board's age cannot be noticed this way. `current_as_of_s` is then the true time, and "ago" is too short by the clock's error. A tablet with a slow clock stays `unconfirmed` among the holders, which claims nothing.
+
+`slow_clock_shortens_relayed_age` is expected to fail. A tablet that is 2 hours slow with a board of 5 hours gets the same messages, at the same readings of its clock, as a right one with a board of 3 hours from a relay whose clock has jumped 2 hours ahead. Any correction in the first case lets the relay's wrong clock change the tablet's times in the second, which the guarantees exclude.

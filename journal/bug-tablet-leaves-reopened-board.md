@@ -11,3 +11,5 @@
 **Test.** `catch_up_leaves_reopened_board`, `reopened_board_left_after_rebuild`, `rejoined_closed_board_is_left`, `closed_board_rejoined_after_rebuild`, `joined_closed_board_is_left`.
 
 **Cost.** A tablet that is behind keeps a closed board until it has caught up.
+
+**Left.** `fast_clock_keeps_closed_board` is expected to fail. The join and the closing are concurrent: no message links them. A tablet that is an hour fast and joins a minute before the closing has the same state and gets the same messages as a right one that joins 59 minutes after it, apart from later readings of its clock, which can have been set meanwhile. The first must leave and the second must stay, so no rule is right for both.

@@ -1,6 +1,6 @@
-"""Expected: an archive that is behind another one refuses to import onto an existing board, says what to do, and
-imports once it has synced. It imports a new board at once (C15, C16).
-0.4.0: it creates the item, which a missing transaction may have created and another edited.
+"""Expected: an archive that is behind another one imports onto existing and new boards, and warns that it misses
+transactions. A repeated import after a sync duplicates nothing (C15, C17).
+An earlier fix: it refused to import onto an existing board.
 """
 
 from support.case import check_condition
@@ -21,11 +21,11 @@ witness.sync_with(second, metered=True)
 assert second.get_status()["missing_count"] > 0
 text = "board,item\nNorth,t1\n"
 result = run_cli(second, "import", "-", stdin=text)
-check_condition(result.returncode != 0 and "Sync this archive" in result.stderr, f"expected a refusal, got {result}")
-check_condition(not second.read_items(board), "the refused import has created an item")
+check_condition(result.returncode == 0 and "misses" in result.stderr, f"expected a warning, got {result}")
+check_condition(list(second.read_items(board)) == ["t1"], "the import has not created the item")
 result = run_cli(second, "import", "-", stdin="board,item\nSouth,t2\n")
 check_condition("Imported 1 item" in result.stdout, f"the import of a new board gave {result}")
 
 second.sync_with(first)
 result = run_cli(second, "import", "-", stdin=text)
-check_condition("t1" in second.read_items(board), f"the import printed {result.stderr!r}")
+check_condition("Skipped 1 existing item" in result.stdout, f"the repeated import gave {result}")

@@ -42,12 +42,6 @@ pub fn match_boards(
             targets[index] = target;
         }
     }
-    for (board, target) in boards.iter().zip(&targets) {
-        target
-            .map(|id| directory.check_active(id))
-            .transpose()
-            .with_context(|| format!("line {}", board.line))?;
-    }
     Ok(targets)
 }
 
@@ -108,6 +102,8 @@ fn merge_spellings(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result
             );
         }
         first.items.append(&mut board.items);
+        first.is_closed |= board.is_closed;
+        first.item_ids_hash ^= board.item_ids_hash;
     }
     Ok(targets)
 }

@@ -13,6 +13,7 @@ use serde_json::json;
 use serde_json::value::RawValue;
 
 use super::csv::write_csv;
+use super::import_file::CLOSED_SUFFIX;
 use super::jsonl::write_jsonl;
 use super::{Format, Row};
 use crate::directory::Directory;
@@ -69,12 +70,6 @@ pub fn export_boards(arguments: ExportArguments, client: &Client, output: Output
         }
     }
     let directory = directory.replace_boards(properties);
-    if let closed_count @ 1.. = boards.iter().filter(|(id, _)| directory.get_summary(*id).closed).count() {
-        print_warning(&format!(
-            "the file has {}, which an import creates as open",
-            format_count(closed_count, "closed board")
-        ));
-    }
     boards.sort_by_cached_key(|(id, _)| directory.get_name(*id));
     let snapshot = Snapshot { boards, directory: &directory, board_counts: count_boards_by_name(&directory) };
 
@@ -124,16 +119,17 @@ impl Snapshot<'_> {
         }
     }
 
-    /// A board's id is included only where its name does not suffice.
+    /// A board's id is included only if the board is closed, or its name does not suffice.
     fn parse_rows(&self, id: BoardId, json: &RawValue) -> io::Result<Vec<Row>> {
         let BoardContent { mut items, pending, .. } = serde_json::from_str(json.get())?;
         items.extend(
             pending.into_iter().map(|(id, task)| (id, Item { fields: task.fields, ..Item::default() })),
         );
-        let name = self.directory.get_summary(id).name;
+        let BoardInfo { name, closed, .. } = self.directory.get_summary(id);
         let is_name_unique =
             name.as_ref().is_some_and(|name| self.board_counts[&fold_text(name, Accents::Ignore)] == 1);
-        let board_id = (!is_name_unique || items.is_empty()).then(|| id.to_string());
+        let suffix = if closed { CLOSED_SUFFIX } else { "" };
+        let board_id = (closed || !is_name_unique || items.is_empty()).then(|| format!("{id}{suffix}"));
         let create_row = || Row { board: name.clone(), board_id: board_id.clone(), ..Row::default() };
         if items.is_empty() {
             return Ok(vec![create_row()]);

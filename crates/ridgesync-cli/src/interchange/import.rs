@@ -5,14 +5,14 @@
 
 use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use rayon::prelude::*;
-use ridgesync::core::BoardId;
 use ridgesync::core::items::limits;
+use ridgesync::core::{BoardId, RequestOutcome};
 use ridgesync::http::client::Client;
+use ridgesync::http::types::UpdateBoardRequest;
 use ridgesync::text::{Accents, fold_text};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
@@ -34,9 +34,6 @@ const REQUEST_CONCURRENCY: usize = 16;
 const TRANSACTION_LENGTH: usize = 64 << 10;
 /// The most columns that the text summary lists.
 const MAX_LISTED_COLUMN_COUNT: usize = 100;
-/// An archive misses transactions for a moment whenever it hears of them before another archive has sent them.
-const MISSING_TIMEOUT: Duration = Duration::from_secs(3);
-const MISSING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct ImportArguments {
@@ -77,10 +74,12 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
     let describe_failure = || format!("nothing was imported from {}", arguments.file.display());
     let mut file = file.with_context(describe_failure)?;
     // The boards are read after this, so that a count of 0 applies to them.
-    let missing_count = wait_for_missing_transactions(client)?;
+    let missing_count = client.get_status()?.replica.missing_count;
     let directory = Directory::load(client)?;
     let targets = match_boards(&mut file.boards, &directory, client).with_context(describe_failure)?;
     file.check_item_ids(arguments.allow_repeated_ids).with_context(describe_failure)?;
+    let left_item_count =
+        skip_left_boards(&mut file.boards, &targets, &directory, client).with_context(describe_failure)?;
 
     warn_about_similar_boards(&mut file, &targets, &directory);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(REQUEST_CONCURRENCY).build()?;
@@ -103,13 +102,13 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
             false
         });
     }
-    check_targets(&file.boards, &targets, &directory, missing_count).with_context(describe_failure)?;
+    check_targets(&file.boards, &targets, &directory).with_context(describe_failure)?;
     let summary = Summary {
         is_dry_run: arguments.dry_run,
         board_count: targets.len(),
         created_board_count: targets.iter().filter(|target| target.is_none()).count(),
         created_item_count: file.boards.iter().map(|board| board.items.len()).sum(),
-        existing_item_count: matches.len(),
+        existing_item_count: matches.len() + left_item_count,
         columns: file.columns,
         warnings: file.warnings.format_messages(),
     };
@@ -136,39 +135,36 @@ fn read_file(arguments: &mut ImportArguments) -> Result<ImportFile> {
     ImportFile::parse(&text, format, &arguments.csv, arguments.board.clone(), &progress)
 }
 
-/// Waits up to [`MISSING_TIMEOUT`] for an archive to miss no transaction, and returns how many it still misses.
-fn wait_for_missing_transactions(client: &Client) -> Result<u64> {
-    let deadline = Instant::now() + MISSING_TIMEOUT;
-    loop {
-        let missing_count = client.get_status()?.replica.missing_count;
-        if missing_count == 0 || Instant::now() >= deadline {
-            return Ok(missing_count);
-        }
-        std::thread::sleep(MISSING_POLL_INTERVAL);
-    }
-}
-
-/// Fails if an item would be created on a closed board, or on an existing board of an archive that misses transactions.
-/// One of those may have created the item, and a second create would overwrite its later edits.
-fn check_targets(
-    boards: &[FileBoard],
+/// Fails if a target is not active, unless an earlier import has filled and closed it, which makes a tablet leave it.
+/// Removes the items of those boards, and returns their number.
+fn skip_left_boards(
+    boards: &mut [FileBoard],
     targets: &[Option<BoardId>],
     directory: &Directory,
-    missing_count: u64,
-) -> Result<()> {
+    client: &Client,
+) -> Result<usize> {
+    let mut item_count = 0;
+    for (board, target) in boards.iter_mut().zip(targets) {
+        let Some(id) = *target else { continue };
+        let Err(error) = directory.check_active(id) else { continue };
+        let is_imported =
+            board.is_closed && client.find_request(&format_close_request_id(id, board))?.is_some();
+        if !is_imported {
+            return Err(error.context(format!("line {}", board.line)));
+        }
+        item_count += std::mem::take(&mut board.items).len();
+    }
+    Ok(item_count)
+}
+
+/// Fails if an item would be created on a closed board.
+fn check_targets(boards: &[FileBoard], targets: &[Option<BoardId>], directory: &Directory) -> Result<()> {
     for (board, target) in boards.iter().zip(targets) {
         let (Some(id), Some(FileItem { line, .. })) = (*target, board.items.first()) else { continue };
         let name = directory.get_name(id);
         ensure!(
             !directory.get_summary(id).closed,
             "line {line}: board {name:?} is closed. Name another board, or run `ridgesync board reopen {id}`"
-        );
-        ensure!(
-            missing_count == 0,
-            "line {line}: board {name:?} may already have this item in a transaction that this archive misses, and \
-             creating it again would overwrite its edits. Sync this archive with another archive, or with the devices \
-             that `ridgesync status` lists for those transactions, and import again. If no sync brings them, see \
-             `ridgesync write-off`"
         );
     }
     Ok(())
@@ -204,32 +200,67 @@ fn write_boards(
     for (board, &target) in boards.iter().zip(targets) {
         boards_by_name.entry(board.get_name()).or_default().push((board, target));
     }
-    boards_by_name.into_par_iter().try_for_each(|(name, boards)| {
-        let mut request_count = 0;
+    boards_by_name.into_par_iter().try_for_each(|(_, boards)| {
+        let mut request_counts = HashMap::new();
         for (board, target) in boards {
-            let id = target.map_or_else(|| create_board(&name, &mut request_count, directory, client), Ok)?;
+            let id =
+                target.map_or_else(|| create_board(board, &mut request_counts, directory, client), Ok)?;
             split_transactions(&board.items).into_par_iter().try_for_each(|items| -> Result<()> {
-                client.commit(&items.iter().map(|item| item.to_operation(id)).collect::<Vec<_>>(), None)?;
+                client.commit_import(&items.iter().map(|item| item.to_operation(id)).collect::<Vec<_>>())?;
                 progress.inc(items.len() as u64);
                 Ok(())
             })?;
+            let needs_closing = board.is_closed && !directory.get_summary(id).closed;
+            if needs_closing && is_created_for_closing(id, board, client)? {
+                let request_id = Some(format_close_request_id(id, board));
+                client
+                    .update_board(id, &UpdateBoardRequest { name: None, closed: Some(true), request_id })?;
+            }
         }
         Ok(())
     })
 }
 
-/// Creates a board that `directory` lacks. Every import uses the same sequence of request ids for `name`, so the
-/// request of an interrupted one creates no second board if it arrives late.
+/// The start of the numbered request ids that create `board`. Every import uses the same sequence, so the request of an
+/// interrupted one creates no second board if it arrives late.
+fn format_create_prefix(board: &FileBoard) -> String {
+    let name_hash = xxh3_128(board.get_name().as_bytes());
+    match board.is_closed {
+        true => format!("import-closed-board-{name_hash:032x}-{:016x}", board.item_ids_hash),
+        false => format!("import-board-{name_hash:032x}"),
+    }
+}
+
+/// The request id that closes `id` once it has all the items that the file lists for `board`.
+fn format_close_request_id(id: BoardId, board: &FileBoard) -> String {
+    format!("import-close-{id}-{:016x}", board.item_ids_hash)
+}
+
+/// Whether an import has created `id` for the closed `board`. An import closes no other board.
+fn is_created_for_closing(id: BoardId, board: &FileBoard, client: &Client) -> Result<bool> {
+    let prefix = format_create_prefix(board);
+    for request_count in 1.. {
+        match client.find_request(&format!("{prefix}-{request_count}"))? {
+            Some(RequestOutcome::BoardCreated { id: created }) if created == id => return Ok(true),
+            Some(_) => {}
+            None => break,
+        }
+    }
+    Ok(false)
+}
+
+/// Creates a board that `directory` lacks. `request_counts` has the number of used request ids for each prefix.
 fn create_board(
-    name: &str,
-    request_count: &mut usize,
+    board: &FileBoard,
+    request_counts: &mut HashMap<String, usize>,
     directory: &Directory,
     client: &Client,
 ) -> Result<BoardId> {
+    let prefix = format_create_prefix(board);
+    let request_count = request_counts.entry(prefix.clone()).or_default();
     loop {
         *request_count += 1;
-        let request_id = format!("import-board-{:032x}-{request_count}", xxh3_128(name.as_bytes()));
-        let id = client.create_board_once(name, Some(&request_id))?;
+        let id = client.create_board_once(&board.get_name(), Some(&format!("{prefix}-{request_count}")))?;
         if directory.get_board(id).is_none() {
             return Ok(id);
         }

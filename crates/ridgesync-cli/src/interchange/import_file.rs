@@ -6,11 +6,15 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use ridgesync::core::items::{BoardMap, BoardState, Operation, build_slices};
 use ridgesync::core::{BoardId, MAX_BOARD_NAME_LENGTH, Stamp};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::csv::{CsvOptions, read_csv};
 use super::jsonl::read_jsonl;
 use super::{Format, Row, RowSink};
 use crate::output::shorten_value;
+
+/// Follows the `board_id` of a closed board. A column of its own could have the name of a field.
+pub(super) const CLOSED_SUFFIX: &str = ":closed";
 
 /// The valid contents of a file, grouped by board.
 #[derive(Default)]
@@ -32,6 +36,9 @@ pub struct FileBoard {
     /// The first line that names the board.
     pub line: usize,
     pub items: Vec<FileItem>,
+    pub is_closed: bool,
+    /// A hash of the ids of all its rows, in any order.
+    pub item_ids_hash: u64,
 }
 
 /// One item of the file.
@@ -93,7 +100,9 @@ impl ImportFile {
 impl RowSink for ImportFile {
     fn add_row(&mut self, line: usize, row: Row) -> Result<()> {
         let Row { board, board_id, item, fields, counters } = row;
-        let id = board_id.as_deref().map(str::parse).transpose().context("board_id")?;
+        let closed_id = board_id.as_deref().and_then(|text| text.strip_suffix(CLOSED_SUFFIX));
+        let is_closed = closed_id.is_some();
+        let id = closed_id.or(board_id.as_deref()).map(str::parse).transpose().context("board_id")?;
         let name = board.or_else(|| self.default_board.clone().filter(|_| id.is_none()));
         let name_length = name.as_ref().map_or(0, String::len);
         ensure!(
@@ -125,10 +134,20 @@ impl RowSink for ImportFile {
             }
         };
         let index = *self.board_indexes.entry((name, id)).or_insert_with_key(|(name, _)| {
-            self.boards.push(FileBoard { name: name.clone(), id, line, items: Vec::new() });
+            self.boards.push(FileBoard {
+                name: name.clone(),
+                id,
+                line,
+                items: Vec::new(),
+                is_closed,
+                item_ids_hash: 0,
+            });
             self.boards.len() - 1
         });
-        self.boards[index].items.extend(file_item);
+        let board = &mut self.boards[index];
+        board.is_closed |= is_closed;
+        board.item_ids_hash ^= file_item.as_ref().map_or(0, |item| xxh3_64(item.id.as_bytes()));
+        board.items.extend(file_item);
         Ok(())
     }
 

@@ -10,6 +10,7 @@ mod full_disk;
 mod future_stamps;
 mod gateway;
 mod hidden_boards;
+mod imports;
 mod ingest;
 mod local_writes;
 mod persistence;

@@ -8,6 +8,7 @@ mod field_cases;
 mod fleet;
 mod gateway_caches;
 mod gateways;
+mod imports;
 mod links;
 mod long_steps;
 mod malformed;

@@ -49,7 +49,7 @@ pub(super) async fn list_boards(
             None => view.list_boards(),
             Some(ids) => ids.into_iter().map(|board| view.get_board_info(board)).collect(),
         };
-        node.add_archive_ages(&view, &mut boards);
+        node.apply_clock_to_ages(&view, &mut boards);
         boards.retain(|board| !query.replicated_only || board.state != BoardStatus::Absent);
         if let Some(text) = &query.search {
             let (mut search, id) = (Search::new(text), text.trim().to_ascii_lowercase().parse().ok());

@@ -169,6 +169,21 @@ impl Client {
         preconditions: &[Precondition],
         request_id: Option<&str>,
     ) -> Result<Dot> {
+        self.send_transaction("/v1/transactions", ops, preconditions, request_id)
+    }
+
+    /// `POST /v1/transactions?is_import=true`. A node of release 0.4 commits ordinary creates.
+    pub fn commit_import(&self, creates: &[Operation]) -> Result<Dot> {
+        self.send_transaction("/v1/transactions?is_import=true", creates, &[], None)
+    }
+
+    fn send_transaction(
+        &self,
+        target: &str,
+        ops: &[Operation],
+        preconditions: &[Precondition],
+        request_id: Option<&str>,
+    ) -> Result<Dot> {
         #[derive(Serialize)]
         struct BorrowedRequest<'a> {
             ops: &'a [Operation],
@@ -190,7 +205,7 @@ impl Client {
             check_finite(|| format!("preconditions[{index}].fields"), &precondition.fields)?;
         }
         let request = BorrowedRequest { ops, preconditions, request_id };
-        Ok(self.send_json::<TransactionResponse>(Method::POST, "/v1/transactions", &request)?.id)
+        Ok(self.send_json::<TransactionResponse>(Method::POST, target, &request)?.id)
     }
 
     /// `GET /v1/requests`. `None` if the write has not taken effect so far.

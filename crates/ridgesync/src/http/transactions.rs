@@ -20,9 +20,16 @@ use crate::schemas;
 )]
 pub(super) async fn commit_transaction(
     State(node): State<Node>,
-    QueryString(TransactionQuery { if_match }): QueryString<TransactionQuery>,
+    QueryString(TransactionQuery { if_match, is_import }): QueryString<TransactionQuery>,
     TransactionBody(request): TransactionBody,
 ) -> ApiResult<Json<TransactionResponse>> {
+    if is_import {
+        if !if_match.is_empty() || !request.preconditions.is_empty() || request.request_id.is_some() {
+            let message = "is_import is true: expected no if_match, preconditions or request_id";
+            return Err(ApiError::new("invalid_request", message.to_owned()));
+        }
+        return Ok(Json(TransactionResponse { id: node.commit_import(request.ops).await? }));
+    }
     let tags = if_match.split_terminator(',').map(str::to_owned).collect();
     Ok(Json(TransactionResponse {
         id: node.commit_if_match(request.ops, request.preconditions, tags, request.request_id).await?,

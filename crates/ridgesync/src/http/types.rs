@@ -129,7 +129,7 @@ pub struct TransactionRequest {
     pub request_id: Option<String>,
 }
 
-/// The items that the client saw.
+/// The options of a transaction.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 #[serde(default)]
@@ -137,6 +137,9 @@ pub struct TransactionQuery {
     /// The `identity` or `version` of the item of each operation from the first on, separated by commas. The
     /// transaction fails with `precondition_failed` if an item has other tags just before it.
     pub if_match: String,
+    /// The operations are the creates of an import, which lose to every concurrent write of the same item. It excludes
+    /// other operations, `if_match`, `preconditions` and `request_id`.
+    pub is_import: bool,
 }
 
 /// The transaction is synced to this device's disk.

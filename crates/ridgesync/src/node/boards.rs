@@ -1,7 +1,7 @@
 //! Listing, renaming and closing boards, and reviewing their conflicts.
 
 use ridgesync_core::items::{BoardUpdate, ConflictId};
-use ridgesync_core::{BoardId, BoardInfo, BoardStatus, Dot, View};
+use ridgesync_core::{Age, BoardId, BoardInfo, BoardStatus, Dot, View};
 
 use super::Node;
 use crate::conflicts::{self, ConflictList, ConflictsQuery};
@@ -12,17 +12,26 @@ impl Node {
     pub fn list_boards(&self) -> Vec<BoardInfo> {
         let view = self.view();
         let mut boards = view.list_boards();
-        self.add_archive_ages(&view, &mut boards);
+        self.apply_clock_to_ages(&view, &mut boards);
         boards
     }
 
-    /// Makes the active ones of `boards` current as of now, if `view` is of an archive that lacks nothing.
-    pub(crate) fn add_archive_ages(&self, view: &View, boards: &mut [BoardInfo]) {
+    /// Makes the active ones of `boards` current as of now, if `view` is of an archive that lacks nothing. Hides ages
+    /// that are ahead of the clock.
+    pub(crate) fn apply_clock_to_ages(&self, view: &View, boards: &mut [BoardInfo]) {
+        boards
+            .iter_mut()
+            .for_each(|board| board.current_as_of_s = self.hide_future_time(board.current_as_of_s));
         if view.is_archive() && !view.lacks_archived_entries() {
             let now_s = self.get_wall_s();
             let active = boards.iter_mut().filter(|board| board.state == BoardStatus::Active);
             active.for_each(|board| board.current_as_of_s = Some(now_s));
         }
+    }
+
+    /// `None` if `time_s` is ahead of this device's clock. One of two clocks is then wrong, and the age is unknown.
+    pub(super) fn hide_future_time(&self, time_s: Option<u64>) -> Option<u64> {
+        time_s.filter(|&time_s| !Age::is_future_time(time_s, self.get_wall_s()))
     }
 
     /// Commits a transaction that gives the active `board` the `name`, and closes or reopens it.

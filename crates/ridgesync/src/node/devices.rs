@@ -17,7 +17,7 @@ impl Node {
             release: contact.release,
             last_contact_s: contact.last_contact_s,
             path: contact.path.into_iter().map(|relay| self.describe_device(relay)).collect(),
-            current_as_of_s: contact.current_as_of_s,
+            current_as_of_s: self.hide_future_time(contact.current_as_of_s),
             board_count: contact.board_count,
         });
         Ok(statuses.collect())

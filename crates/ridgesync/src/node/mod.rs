@@ -249,6 +249,14 @@ impl Node {
         write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
     }
 
+    /// Commits `creates` as an import. See [`ridgesync_core::Replica::commit_import`].
+    pub(crate) async fn commit_import(&self, creates: Vec<Operation>) -> Result<Dot> {
+        let write = self
+            .writer()
+            .write_once(None, move |context| context.replica.commit_import(&creates, context.now));
+        write.await.inspect(|_| _ = self.0.commit_count.fetch_add(1, Ordering::Relaxed))
+    }
+
     /// Returns the outcome of the write with `request_id`, or `None` if it has not taken effect so far.
     pub async fn find_request(&self, request_id: String) -> Result<Option<RequestOutcome>> {
         self.writer()
@@ -308,7 +316,7 @@ impl Node {
             needs_snapshots: status.needs_snapshots,
             unarchived_count: status.unarchived_count,
             undelivered_count: status.undelivered_count,
-            current_as_of_s: status.current_as_of_s,
+            current_as_of_s: self.hide_future_time(status.current_as_of_s),
         };
         Ok(SyncReport { waiting, ..report })
     }
@@ -371,7 +379,8 @@ impl Node {
                 disk_usage::measure_disk_usage(&directory, published)?,
             ))
         });
-        let (replica, disk) = read.await?;
+        let (mut replica, disk) = read.await?;
+        replica.current_as_of_s = self.hide_future_time(replica.current_as_of_s);
         let links = self.list_link_days(1).await?.pop().map(|day| day.links).unwrap_or_default();
         let peer_failures =
             self.0.live_peers.lock().values().filter_map(|peer| peer.failure.lock().clone()).collect();

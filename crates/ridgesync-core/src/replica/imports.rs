@@ -1,0 +1,44 @@
+//! Commits the creates of an import, which must not change an item that has not reached this device yet.
+//!
+//! Concurrent creates of one id on one board are one item. An import's creates write a stamp below those of all
+//! ordinary writes, so the other create wins, as does every edit, move and delete that follows it.
+
+use super::Replica;
+use crate::error::{ReplicaError, check_limit};
+use crate::items::limits::MAX_TRANSACTION_LENGTH;
+use crate::items::{Operation, SliceOperation, WriteTime, build_slices, parse_slice};
+use crate::store::Store;
+use crate::{Dot, Stamp, Time};
+
+impl<S: Store> Replica<S> {
+    /// Like [`Replica::commit`] for a transaction of `creates`, but they lose to every concurrent write of their items.
+    pub fn commit_import(&mut self, creates: &[Operation], now: Time) -> Result<Dot, ReplicaError> {
+        self.commit_slices(None, now, |state, stamp, _| {
+            for (index, create) in creates.iter().enumerate() {
+                let &Operation::Create { board, .. } = create else {
+                    let message = format!("ops[{index}] is not a create: an import has only creates");
+                    return Err(ReplicaError::InvalidRequest(message));
+                };
+                if state.get_board(board)?.is_closed() {
+                    return Err(ReplicaError::BoardClosed(board));
+                }
+            }
+            let time =
+                Some(WriteTime { wall_s: now.wall_s, stamp: compute_import_stamp(now.wall_s).min(stamp) });
+            let mut slices = build_slices(&state.select_client_boards(), creates, stamp)?;
+            for (_, slice) in &mut slices {
+                let original = std::mem::take(slice);
+                parse_slice(&original).for_each(|create| SliceOperation { time, ..create }.write(slice));
+            }
+            let length = slices.iter().map(|(_, slice)| slice.len()).sum();
+            check_limit("encoded transaction length", length, MAX_TRANSACTION_LENGTH)?;
+            Ok(slices)
+        })
+    }
+}
+
+/// A stamp in the Unix seconds 1 to 256. It falls as `wall_s` rises, so the earlier of two imports wins. Second 0 marks
+/// a slot without a create, or the substitute for a written-off one.
+fn compute_import_stamp(wall_s: u64) -> Stamp {
+    Stamp(Stamp::from_seconds(1).0 + u64::from(u32::MAX).saturating_sub(wall_s))
+}

@@ -1,0 +1,13 @@
+# An import on a device that had not received an item overwrote its edits
+
+**Found by** the model fixer of the clients, while fixing the case of a refilling archive.
+
+**How it showed.** Two devices imported one sheet. The later import reverted edits, moved a task back, revived a deleted one and reset a count.
+
+**Cause.** Concurrent creates of one id on one board are one item, and the later stamp won. No check can help, since the device does not know of the other create.
+
+**Fix.** An import's creates write a stamp in the first 257 seconds of 1970, which falls with the wall time, so every ordinary write and every earlier import wins. They carry it as the operation's own stamp, as writes from a slow clock do. So no format changes, 0.4.0 merges them alike, and history shows the true time. An archive that misses transactions now warns, and no longer refuses.
+
+**Test.** `import_before_sync_overwrites_edits`, `tests/meetings/imports.rs` and a mutant.
+
+**Cost.** Each imported create has about 12 more bytes before compression, by its layout. A field that the existing item has never had is added. A row on the board to which an unseen task has moved is a second task, listed as `duplicate_id`.
