@@ -19,5 +19,6 @@
 - **Fix.** Each flush of a tablet appends the changed slots and the growth of the cuts to the file `board-mirror`. A rebuild continues from its last whole update, as a
   running node does from memory. A damaged write-ahead log that has lost received data causes a rebuild too. A second copy of the state row alone would have left
   damage to a board's row, to the journal or to the whole file.
-- **Test.** `joined_board_unavailable_after_rebuild`, `rejoin_blocked_by_created_board`, `rejoin_blocked_by_written_board` and `tests/node/board_mirror.rs`.
-- **Cost.** Not measured.
+- **Test.** `joined_board_unavailable_after_rebuild`, `rejoin_blocked_by_created_board`, `rejoin_blocked_by_written_board` and `tests/node/board_mirror.rs`. The model test also rebuilds tablets from it.
+- **Cost.** The file, and a third sync for a commit that follows received data. The median of 400 sequential HTTP commits was 1.4 to 2.0 ms, against 1.7 ms before
+  (two runs each, overloaded machine).

@@ -226,8 +226,13 @@ impl BoardState {
         self.slots.iter_from(id).take_while(move |slot| slot.id_bytes() == id)
     }
 
+    /// Whether this state is an unchanged clone of `other`.
+    pub(crate) fn is_same_allocation(&self, other: &Self) -> bool {
+        self.slots.is_same_allocation(&other.slots)
+    }
+
     /// Calls `visit` with each slot that was written since this state was a clone of `earlier`.
-    pub(super) fn visit_changed_slots<'a>(&'a self, earlier: &Self, visit: impl FnMut(&'a Slot)) {
+    pub(crate) fn visit_changed_slots<'a>(&'a self, earlier: &Self, visit: impl FnMut(&'a Slot)) {
         if !self.slots.is_same_allocation(&earlier.slots) {
             self.slots.visit_changed_slots(&earlier.slots, visit);
         }

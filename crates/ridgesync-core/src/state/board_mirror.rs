@@ -10,9 +10,11 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+use super::repeated_writes::RepeatedWrite;
 use super::{BoardLabel, Counters, Origin, Piece, STORE_FORMAT_VERSION, State};
-use crate::items::{Birth, BoardMap, Slot, visit_changed_slots};
+use crate::items::{Birth, BoardMap, BoardState, Slot};
 use crate::serialization::{compute_hash, serialize};
+use crate::writes::WriteTarget;
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, SignedNotice, View};
 
 /// The most ranges in one record.
@@ -37,6 +39,7 @@ enum Record<'a> {
     Label(BoardId, Option<BoardLabel>),
     Notice(SignedNotice),
     Flags(Box<Flags>),
+    RepeatedWrite(WriteTarget, Option<RepeatedWrite>),
 }
 
 /// The fields that most updates change, and a hash that tells states with other contents apart.
@@ -182,6 +185,10 @@ impl State {
         for (_, signed) in list_differences(&self.notices, &earlier.notices, PartialEq::eq) {
             signed.into_iter().for_each(|signed| emit(Record::Notice(signed)));
         }
+        let [targets, earlier_targets] = [self, earlier].map(|state| &state.added.repeated_writes.targets);
+        for (target, write) in list_differences(targets, earlier_targets, PartialEq::eq) {
+            emit(Record::RepeatedWrite(target, write));
+        }
         let flags = self.collect_flags();
         if serialize(&flags) != serialize(&earlier.collect_flags()) {
             emit(Record::Flags(Box::new(flags)));
@@ -191,16 +198,15 @@ impl State {
     fn list_board_changes(&self, earlier: &Self, emit: &mut dyn FnMut(Record<'_>)) {
         let mut heads =
             BTreeMap::from_iter(list_differences(&self.board_heads, &earlier.board_heads, PartialEq::eq));
-        for (board, slots) in list_differences(&self.boards, &earlier.boards, PartialEq::eq) {
+        for (board, slots) in list_differences(&self.boards, &earlier.boards, BoardState::is_same_allocation)
+        {
             let Some(slots) = slots else {
                 emit(Record::Heads(board, None));
                 continue;
             };
             let earlier_slots = earlier.boards.get(&board).cloned().unwrap_or_default();
-            let [map, earlier_map] =
-                [&slots, &earlier_slots].map(|slots| BoardMap::unit(board, slots.clone()));
             let mut changed = Vec::new();
-            visit_changed_slots(&map, &earlier_map, |_, slot| changed.push(slot.clone()));
+            slots.visit_changed_slots(&earlier_slots, |slot| changed.push(slot.clone()));
             let added_count =
                 changed.iter().filter(|slot| earlier_slots.get_slot_by_key(slot.key()).is_none()).count();
             // A snapshot can replace a board by one that lacks some of its slots.
@@ -218,7 +224,7 @@ impl State {
 }
 
 /// The keys whose values differ, each with its value in `later`.
-fn list_differences<K: Ord + Copy, V: Clone>(
+fn list_differences<K: Ord + Clone, V: Clone>(
     later: &OrdMap<K, V>,
     earlier: &OrdMap<K, V>,
     is_same: impl Fn(&V, &V) -> bool,
@@ -229,16 +235,16 @@ fn list_differences<K: Ord + Copy, V: Clone>(
     let (mut differences, mut earlier) = (Vec::new(), earlier.iter().peekable());
     for (key, value) in later {
         while let Some((removed_key, _)) = earlier.next_if(|(other_key, _)| *other_key < key) {
-            differences.push((*removed_key, None));
+            differences.push((removed_key.clone(), None));
         }
         if !earlier
             .next_if(|(other_key, _)| *other_key == key)
             .is_some_and(|(_, other)| is_same(value, other))
         {
-            differences.push((*key, Some(value.clone())));
+            differences.push((key.clone(), Some(value.clone())));
         }
     }
-    differences.extend(earlier.map(|(key, _)| (*key, None)));
+    differences.extend(earlier.map(|(key, _)| (key.clone(), None)));
     differences
 }
 
@@ -288,6 +294,9 @@ impl Decoder {
             Record::FirstName(board, name) => set_value(&mut state.added.first_names, board, name),
             Record::Label(board, label) => set_value(&mut state.labels, board, label),
             Record::Notice(signed) => drop(state.notices.insert(signed.notice, signed)),
+            Record::RepeatedWrite(target, write) => {
+                set_value(&mut state.added.repeated_writes.targets, target, write)
+            }
             Record::Flags(flags) => {
                 [state.written_off, state.applied_write_offs, state.unverified_write_offs] = flags.write_offs;
                 [state.hidden, state.closing_boards, state.added.unverified.active] = flags.board_sets;
@@ -325,9 +334,9 @@ impl Decoder {
     }
 }
 
-fn set_value<V: Clone>(map: &mut OrdMap<BoardId, V>, board: BoardId, value: Option<V>) {
+fn set_value<K: Ord + Clone, V: Clone>(map: &mut OrdMap<K, V>, key: K, value: Option<V>) {
     match value {
-        Some(value) => map.insert(board, value),
-        None => map.remove(&board),
+        Some(value) => map.insert(key, value),
+        None => map.remove(&key),
     };
 }

@@ -12,8 +12,8 @@ use crate::{BoardSet, DotSet};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct RepeatedWrites {
-    /// What requests overwrote while the device showed own entries without their request hashes. The log lacks the
-    /// versions that a snapshot or a state transfer has brought.
+    /// What requests overwrote while the device showed own entries without their request hashes, and what may
+    /// have lost to them in a state transfer. The log lacks the versions that a snapshot or a transfer has brought.
     pub overwritten: Vector<Write>,
     /// Whether own entries have returned since the last search for repeated requests.
     pub needs_search: bool,
@@ -21,7 +21,7 @@ pub(crate) struct RepeatedWrites {
     pub targets: OrdMap<WriteTarget, RepeatedWrite>,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct RepeatedWrite {
     /// The versions of repeated requests and of write-backs.
     pub repeated: Vec<Version>,
@@ -68,12 +68,29 @@ impl State {
             (Event::Advanced(added, _) | Event::Installed { added, .. }, _) => {
                 writes.observe_entries(added, &self.active, store)
             }
-            (Event::TransferApplied(_), Some(transfer)) if !writes.targets.is_empty() => {
+            (Event::TransferApplied(_), Some(transfer)) => {
+                let own = transfer.cut.select_device(self.device);
+                let may_return_requests = !(own.is_subset(&self.visible) && own.is_subset(&self.whole));
+                if writes.targets.is_empty() && !may_return_requests {
+                    return Ok(());
+                }
                 for (board, bytes) in &transfer.difference {
                     let mut reader = Reader::new(bytes);
                     while let Ok(SlotDifference { change, .. }) = SlotDifference::read(&mut reader) {
                         let listed =
                             list_stored_writes(*board, change.key(), &change.content, &change.locations);
+                        if may_return_requests
+                            && let Some(slot) =
+                                self.boards.get(board).and_then(|slots| slots.get_slot_by_key(change.key()))
+                        {
+                            let data = slot.parse();
+                            let field_stamps = data.content.registers(*board).map(|register| register.stamp);
+                            let latest_stamp =
+                                field_stamps.chain(data.locations.iter().map(|key| key.stamp)).max();
+                            let earlier =
+                                listed.iter().filter(|(_, version)| Some(version.stamp) <= latest_stamp);
+                            writes.overwritten.extend(earlier.cloned());
+                        }
                         listed.into_iter().for_each(|write| writes.observe_write(write));
                     }
                 }

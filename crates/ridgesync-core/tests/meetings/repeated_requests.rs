@@ -3,8 +3,9 @@
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use ridgesync_core::MemoryStore;
 use ridgesync_core::items::{BoardUpdate, Operation};
+use ridgesync_core::store::StoreReader;
+use ridgesync_core::{Delivery, DeviceId, MemoryStore, Replica, ReplicaConfig, View};
 use serde_json::{Value, json};
 
 use crate::fleet::Fleet;
@@ -115,6 +116,53 @@ fn a_retry_keeps_an_edit_that_only_a_snapshot_has_brought() {
         fleet.restart(TABLET);
         assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))), "is_delete {is_delete}");
     }
+}
+
+#[test]
+fn a_retry_keeps_an_edit_that_a_later_state_transfer_brings() {
+    let (mut fleet, backup) = create_fleet();
+    let request = build_set(&fleet, "t", "started");
+    commit_request(&mut fleet, TABLET, &request, "request");
+    fleet.meet_all();
+    for _ in 0..5_000 {
+        fleet.commit(MATE, build_set(&fleet, "t", "done"));
+    }
+    fleet.run_meeting(MATE, ARCHIVE, true);
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "request");
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    let (replica, mut entry_count) = (&fleet.replicas[TABLET], 0);
+    replica.store().scan_dots(replica.view().visible_cut(), &mut |_| entry_count += 1).unwrap();
+    assert!(entry_count < 100, "{entry_count} entries have arrived in place of a state transfer");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))));
+}
+
+#[test]
+fn a_rebuild_without_the_latest_edit_in_its_log_writes_back_no_earlier_one() {
+    let (mut fleet, backup) = create_fleet();
+    for (index, (device, status)) in
+        [(TABLET, "a"), (TABLET, "b"), (MATE, "a"), (TABLET, "a")].into_iter().enumerate()
+    {
+        if index == 3 {
+            restore_tablet(&mut fleet, &backup);
+        }
+        let request = build_set(&fleet, "t", status);
+        commit_request(&mut fleet, device, &request, status);
+        fleet.meet_all();
+    }
+    let (view, device) = (fleet.replicas[TABLET].view(), DeviceId(TABLET as u32));
+    let (mut records, mut entries) = (Vec::new(), Vec::new());
+    view.encode_board_update(None, &mut |record| records.push(record.to_vec()));
+    let own = view.visible_cut().select_device(device);
+    fleet.replicas[TABLET].store().scan_dots(&own, &mut |entry| entries.push(entry.to_entry())).unwrap();
+    let mirrored =
+        View::decode_board_updates(device, &Vec::from_iter(records.iter().map(Vec::as_slice))).unwrap();
+    fleet.replicas[TABLET] =
+        Replica::open_from_view(ReplicaConfig::new(device, false, 99), MemoryStore::new(), &mirrored)
+            .unwrap();
+    fleet.replicas[TABLET].ingest(Delivery::Recovered(entries), fleet.now).unwrap();
+    fleet.flush(TABLET);
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("a"))));
 }
 
 #[test]
