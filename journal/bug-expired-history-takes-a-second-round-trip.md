@@ -12,3 +12,8 @@ The checker expects delivery after the first round trip, which began while the t
 
 **Not fixed:** the delivery is late, and neither lost nor stalled. To meet the checker's bound, every relay would have to carry
 snapshots of all its neighbors' boards unasked, or keep history past the configured retention. The checker is unchanged, so the seed still fails.
+
+**Attempt:** a trace showed that the gateway also dropped its board before the request arrived. It now
+[keeps it](bug-simulated-relays-leave-devices-behind.md), but the seed still fails: that is only one of the tablet's two boards, and by then no relay has the archive's entry.
+
+**Test:** `expired_history_needs_second_round_trip`, an expected failure.

@@ -27,7 +27,7 @@ complete_meeting(mate, leader, live=True)
 complete_meeting(leader, archive, live=True, metered=True)
 
 visitor.change_replica_set(join=[board])
-for round_trip_index in range(ROUND_TRIP_COUNT):
+for _ in range(ROUND_TRIP_COUNT):
     if not (joining_count := complete_meeting(visitor, mate)["joining_board_count"]):
         break
     complete_meeting(mate, archive, metered=True)

@@ -288,3 +288,24 @@ fn a_crew_mate_is_asked_again_once_an_uplink_has_brought_the_history_that_it_lac
         assert_eq!(['A', 'B'].map(|board| network.fleet.get_count(device, board)), [Some(1); 2]);
     }
 }
+
+#[test]
+fn a_live_session_renews_the_boards_of_the_peers_neighbors() {
+    let (archive, author, tablet, mate, leader) = (0, 1, 2, 3, 4);
+    let mut network = Network::new(Fleet::new(&["*", "AZ", "A", "Z", "Z"]), archive);
+    network.configure = |config| SessionConfig { relay: true, is_metered: config.is_peer_archive, ..config };
+    network.connect([mate, leader], 1);
+    for _ in 0..8 {
+        network.fleet.run_meeting(tablet, mate, true);
+        network.run_for(1_000);
+        network.fleet.pass_day();
+    }
+    network.links.clear();
+    network.fleet.add(author, "A");
+    network.fleet.run_meeting(author, archive, false);
+    network.meet_archive(leader);
+    for dialer in [leader, tablet] {
+        network.fleet.run_meeting(dialer, mate, true);
+    }
+    assert_eq!(network.fleet.get_count(tablet, 'A'), Some(1));
+}

@@ -80,6 +80,8 @@ pub(super) struct Announce {
     pushes: Pushes,
     /// The size of the directory when it was last searched for the peer's boards, and those boards.
     peer_boards: Option<(usize, BoardSet)>,
+    /// The boards of the tablets on this device's local links at the last poll.
+    crew_boards: BoardSet,
 }
 
 impl Announce {
@@ -113,6 +115,7 @@ impl Announce {
             self.send_inventory(false, inputs, channel)?;
         }
         self.pushes.confirm_upload(inputs, channel);
+        self.check_crew_boards(inputs, peer, channel);
         self.acknowledge_names(inputs, channel);
         self.acknowledge_entries(inputs, peer, channel)?;
         if is_serving_urgent || (!inputs.config.is_live && channel.progress.is_complete) {
@@ -214,6 +217,18 @@ impl Announce {
         channel: &mut Channel,
     ) -> Result<(), DecodeError> {
         self.pushes.receive_push(push, inputs, channel)
+    }
+
+    /// Starts a round on a live uplink if the crew has a further board. The peer pushes only those that a request has named.
+    fn check_crew_boards(&mut self, inputs: &Inputs<'_>, peer: &mut Peer, channel: &Channel) {
+        let state = inputs.state;
+        if inputs.config.is_live && channel.link.is_uplink() && !state.is_archive && !state.is_gateway() {
+            let members = inputs.hub.lock_scheduler().collect_crew(inputs.now.monotonic_ms).members;
+            let boards = BoardSet::union_all(members.into_iter().map(|member| member.peer_active));
+            let previous = std::mem::replace(&mut self.crew_boards, boards.difference(&state.active));
+            peer.news_count +=
+                u64::from(channel.progress.is_current && !self.crew_boards.is_subset(&previous));
+        }
     }
 
     /// Reports the boards that the peer has created, and whose names have been stored since the last call.

@@ -27,6 +27,8 @@ pub struct NeighborGossip {
     /// When the neighborhood had last grown, as of the last look at it.
     neighbors_learned_s: Option<u64>,
     sent_neighbors: Option<[BoardSet; 2]>,
+    /// The wall time since which `sent_neighbors` counts. The peer forgets boards that are not sent again.
+    renewed_s: u64,
     /// Until a tablet is known to have received those, the stream offset of their end.
     unconfirmed_offset: Option<u64>,
     join_requests: JoinRequestGossip,
@@ -38,11 +40,17 @@ pub struct NeighborGossip {
     sent_refill: Option<(bool, u64)>,
     /// Whether that archive lacks any entry, named or not.
     is_refilling: bool,
+    /// The number of entries that the session had brought it at the last look.
+    received_count: u64,
     sent_claim: Option<Claim>,
 }
 
 impl NeighborGossip {
     pub fn poll_requests(&mut self, inputs: &Inputs<'_>, peer: &Peer, channel: &mut Channel) {
+        if self.renewed_s.abs_diff(inputs.now.wall_s) >= NEIGHBORS_INTERVAL_S {
+            (self.renewed_s, self.neighbors_learned_s) = (inputs.now.wall_s, None);
+            (self.sent_neighbors, self.unconfirmed_offset) = (None, None);
+        }
         if inputs.config.is_peer_archive {
             if inputs.state.is_archive {
                 inputs.hub.lock_archive_cuts().insert(inputs.hub.id, peer.visible.clone());
@@ -188,10 +196,14 @@ impl NeighborGossip {
     /// `is_checked` says that the view is that of the last call.
     fn send_lost_entries(&mut self, is_checked: bool, inputs: &Inputs<'_>, channel: &mut Channel) {
         let Inputs { state, now, .. } = *inputs;
+        // A relay that left with the earlier request would keep the entries that it has delivered.
+        let received_count = channel.progress.entries_received;
+        let has_received = std::mem::replace(&mut self.received_count, received_count) != received_count
+            && !channel.progress.is_complete;
         let is_renewal_due = self.is_refilling
-            && self
-                .sent_refill
-                .is_some_and(|(_, sent_ms)| !channel.wait_until(sent_ms + REFILL_INTERVAL_MS, now));
+            && self.sent_refill.is_some_and(|(_, sent_ms)| {
+                has_received || !channel.wait_until(sent_ms + REFILL_INTERVAL_MS, now)
+            });
         if is_checked && !is_renewal_due {
             return;
         }

@@ -26,6 +26,9 @@ pub fn request_neighborhood(
     let is_reached = config.is_peer_archive && situation.has_active_response() && !state.needs_rebase();
     let goal = if is_reached { goal.intersection(&state.visible) } else { goal };
     let behind = state.coverage.find_uncovered_boards(&boards, &goal.difference(&state.whole));
+    // An urgent request also subscribes to its boards.
+    let subscribes = stream.is_urgent() && config.is_live;
+    let behind = if subscribes { behind.union(&boards.difference(&state.active)) } else { behind };
     let classes = state.coverage.partition(&behind, &state.whole);
     let is_last_request = request_count + 1 == MAX_REQUEST_COUNT;
     let (boards, covered) = if is_last_request {
