@@ -21,4 +21,4 @@
   damage to a board's row, to the journal or to the whole file.
 - **Test.** `joined_board_unavailable_after_rebuild`, `rejoin_blocked_by_created_board`, `rejoin_blocked_by_written_board` and `tests/node/board_mirror.rs`. The model test also rebuilds tablets from it.
 - **Cost.** The file, and a third sync for a commit that follows received data. The median of 400 sequential HTTP commits was 1.4 to 2.0 ms, against 1.7 ms before
-  (two runs each, overloaded machine).
+  (two runs each, overloaded machine). With 720,000 writers the file has 16.9 MB of a 25.4 MB directory, and a start that rebuilds from it takes 1.0 s (one run).
