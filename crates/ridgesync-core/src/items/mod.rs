@@ -50,7 +50,7 @@ pub use item::{Conflict, ConflictId, Item, PendingTask};
 pub use key::{Birth, ItemKey};
 pub use lost_moves::list_current_conflicts;
 pub use operation::{Operation, OperationError};
-pub(crate) use orphans::{build_orphan_repair, is_orphan, visit_changed_slots};
+pub(crate) use orphans::{build_orphan_repair, can_identify_orphan, is_orphan, visit_changed_slots};
 pub use overlap::Overlap;
 pub use path_compression::compress_paths;
 pub use properties::BoardUpdate;
@@ -59,12 +59,16 @@ pub use repair::{build_repair, build_repair_with_limit, collect_slices};
 pub(crate) use repair_time::add_wall_time;
 pub(crate) use reserved_names::is_removable_marker;
 pub use restoration::{LoggedOperation, Restoration, build_restoration, needs_restoration};
-pub(crate) use restoration::{build_proven_takeover, find_substituted_copy, may_duplicate_successor};
+pub(crate) use restoration::{
+    build_proven_takeover, build_value_restoration, has_substituted_copy, may_duplicate_successor,
+};
+pub(crate) use separation::{build_late_separation, has_missing_task, may_have_lost_task};
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };
 pub use slot::{Counter, ItemKind, Slot, SlotData};
 pub(crate) use slot_list::extract_prefix;
+pub(crate) use succession::{build_late_delete, may_have_late_delete};
 pub use tags::{ItemTags, locate_item};
 pub use tallies::Tallies;
 pub use task_index::{Inconsistencies, TaskIndex};

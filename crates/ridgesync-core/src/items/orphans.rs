@@ -5,7 +5,7 @@
 use imbl::ordmap::DiffItem;
 use smallvec::SmallVec;
 
-use super::repair_scope::RepairScope;
+use super::repair_scope::{RepairScope, list_linked_boards};
 use super::restoration::{LoggedOperation, find_copy};
 use super::separation::SharedLog;
 use super::{
@@ -29,7 +29,19 @@ pub fn visit_changed_slots(boards: &BoardMap, earlier: &BoardMap, mut visit: imp
     }
 }
 
-/// Whether `slot` on `board` may be an orphan. `boards` must be all boards.
+/// Whether [`is_orphan`] holds for `slot` on all boards if it does on `boards`.
+pub fn can_identify_orphan(boards: &BoardMap, slot: &Slot) -> bool {
+    let key = slot.key();
+    let stores_path = |birth_board| {
+        let scope = RepairScope::new(boards, [birth_board].into_iter(), key);
+        let linked = scope.slots().iter().flat_map(|(board, slot)| list_linked_boards(*board, slot));
+        linked.chain([birth_board]).all(|board| boards.contains_key(&board))
+    };
+    key.birth != Birth::Unknown
+        && (slot.parse().has_only_edits() || key.birth.board().is_some_and(stores_path))
+}
+
+/// Whether `slot` on `board` may be an orphan. `boards` must be all boards, or satisfy [`can_identify_orphan`].
 pub fn is_orphan(boards: &BoardMap, (board, slot): (BoardId, &Slot), has_write_offs: bool) -> bool {
     if slot.is_located() && !has_write_offs {
         return false;

@@ -28,6 +28,10 @@ impl<'a> LoggedOperation<'a> {
     pub fn new(board: BoardId, entry_stamp: Stamp, operation: SliceOperation<'a>) -> Self {
         Self { board, stamp: operation.get_stamp(entry_stamp), operation }
     }
+
+    pub(crate) fn has_key(&self, key: ItemKey<'_>) -> bool {
+        self.operation.key() == key
+    }
 }
 
 /// What [`build_restoration`] returns.
@@ -85,14 +89,11 @@ pub(super) fn find_copy<'a>(
     scope.slots().iter().find(|(board, slot)| slot.is_located(*board)).cloned()
 }
 
-/// The board that shows the task of `logged`, if it has a substitute for a value of `logged`.
-pub(crate) fn find_substituted_copy(boards: &BoardMap, logged: &LoggedOperation<'_>) -> Option<BoardId> {
-    let (board, slot) = find_copy(boards, logged.board, logged.operation.key())?;
-    let is_substituted = |Version { field, .. }: Version<'_>| {
-        let own = slot.content.get_register(board, field.name);
-        own.is_some_and(|own| own.stamp == field.stamp && own.value != Some(field.value))
-    };
-    list_versions(logged).any(is_substituted).then_some(board)
+/// Whether the task has left `slot` on `board` for a copy with a substitute. The original can arrive here, and then changes
+/// no other slot.
+pub(crate) fn has_substituted_copy(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
+    !slot.is_located()
+        && find_copy(boards, board, slot.key()).is_some_and(|(_, copy)| copy.may_have_substitute())
 }
 
 /// Restores the slot of `key` on `board`. `boards` must be all boards, and `log` the operations on `key` that they have
@@ -113,9 +114,10 @@ pub fn build_restoration(
     if let Some((board, data)) = find_copy(boards, board, key) {
         let mut restoration = restore_values(board, &data, log, is_log_complete);
         if restoration.slices.is_empty() && data.has_merged_items() {
-            let slice = is_log_complete.then(|| build_separation((board, &boards[&board]), &data, log));
-            restoration.is_deferred |= slice.is_none();
-            restoration.slices.extend(slice.filter(|slice| !slice.is_empty()).map(|slice| (board, slice)));
+            restoration.is_deferred |= !is_log_complete;
+            if is_log_complete {
+                restoration.slices = build_separation(boards, (board, &data), log);
+            }
         }
         return restoration;
     }
@@ -135,6 +137,19 @@ pub fn build_restoration(
         }
     }
     restoration
+}
+
+/// The part of [`build_restoration`] that gives a pending task the values that `log` has. It writes no substitute, so it
+/// needs only `board` among `boards`, and any part of the log.
+pub(crate) fn build_value_restoration(
+    boards: &BoardMap,
+    (board, key): (BoardId, ItemKey<'_>),
+    log: &[LoggedOperation<'_>],
+) -> Restoration {
+    let slot =
+        boards.get(&board).and_then(|state| state.get_slot_by_key(key)).filter(|slot| slot.is_pending());
+    let slices = slot.map(|slot| restore_values(board, &slot.parse(), log, false).slices);
+    Restoration { slices: slices.unwrap_or_default(), is_deferred: false }
 }
 
 /// Whether a move wins in `slot`, although a task without a birth has got a successor there, on `board`.
@@ -239,12 +254,17 @@ fn restore_values(
         length += measure_register(&restored);
         content.push(restored);
     }
-    if has_substitute && !slot.may_have_substitute() {
+    // The entry with an earlier mark can be written off.
+    if has_substitute {
         let mark = StampedField::new(SUBSTITUTE_FIELD, slot.content.created, ValueRef::Null);
         content.merge_fields(board, [StampedField { arrival: winner.stamp, ..mark }].into_iter());
     }
     if !content.fields.is_empty() {
-        restoration.slices.push((board, slot.encode_repair(content)));
+        // The move can be written off while this entry is reissued. Devices of release 0.4 would repair without end if the
+        // arrival of a value were then above every key.
+        let has_moved = winner.stamp != slot.content.created && !matches!(slot.birth, Birth::Supply { .. });
+        let keys = has_moved.then(|| Location::new(Some(board), winner.stamp));
+        restoration.slices.push((board, slot.encode_repair_with_keys(content, keys.into_iter().collect())));
     }
     restoration
 }
@@ -278,12 +298,19 @@ fn collect_versions<'a>(
             versions.entry(version.field.name).or_default().push(version);
         }
     }
-    // Then a value without an original has replaced a tombstone of release 0.4, and has its stamp.
-    if slot.content.find_final_delete().is_some() && slot.birth.generation() < FIRST_SUCCESSOR_GENERATION {
+    // A value without an original has then replaced a tombstone of release 0.4, and has its stamp.
+    let has_final_delete = slot.content.find_final_delete().is_some();
+    if slot.may_have_substitute() && slot.birth.generation() < FIRST_SUCCESSOR_GENERATION {
         for versions in versions.values_mut() {
             let originals = versions.iter().filter(|version| version.is_original);
             let stamps: BTreeSet<Stamp> = originals.map(|version| version.field.stamp).collect();
-            versions.retain(|version| stamps.contains(&version.field.stamp));
+            // A substitute that has replaced another has a stamp just above that of the original.
+            versions.retain(|Version { field, .. }| {
+                let original = stamps.range(..=field.stamp).next_back();
+                original == Some(&field.stamp)
+                    || !(has_final_delete
+                        || original.is_some_and(|stamp| stamp.seconds() == field.stamp.seconds()))
+            });
         }
     }
     versions

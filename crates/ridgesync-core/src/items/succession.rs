@@ -9,6 +9,8 @@ use smallvec::smallvec;
 
 use super::expiry::EXPIRED_BOARD;
 use super::repair_scope::{MAX_CARRIED_LENGTH, RepairScope, measure_register};
+use super::restoration::LoggedOperation;
+use super::separation::SharedLog;
 use super::{Address, Birth, BoardMap, BoardState, Content, ItemKey, Location, Slot, SlotData};
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
@@ -150,6 +152,55 @@ pub(super) fn build_takeover(
     let mut operations = Vec::from_iter(slot.encode_overruling_delete().map(|operation| (board, operation)));
     operations.extend(successor.parse().encode_late_move(board, destination));
     operations
+}
+
+/// Whether a delete wins in `slot` on `board`, and is later than every move of a successor that has started there.
+pub(crate) fn may_have_late_delete(boards: &BoardMap, board: BoardId, slot: &Slot) -> bool {
+    find_outdated_successor(boards, board, slot).is_some()
+}
+
+/// The first slot of the successor that [`may_have_late_delete`] describes, and its board.
+fn find_outdated_successor<'a>(
+    boards: &'a BoardMap,
+    board: BoardId,
+    slot: &'a Slot,
+) -> Option<(BoardId, SlotData<'a>)> {
+    let data = (!slot.is_located() && slot.key().birth == Birth::Unknown).then(|| slot.parse())?;
+    let delete = data.location().filter(|winner| winner.board.is_none())?;
+    let key = boards[&board].get_slot_by_key(data.get_successor_key(board))?.key();
+    let (first_board, first) = list_successors(boards, board, key).into_iter().next()?;
+    let winner = RepairScope::new(boards, [first_board].into_iter(), first.key()).find_winner()?;
+    (winner.board.is_some() && winner.stamp < delete.stamp).then_some((first_board, first))
+}
+
+/// The slices that give a successor the winning delete of its old task's slot of `key` on `board`, if a client meant that
+/// delete for this task. Successions and repairs write deletes too, which only the log tells apart: `log` has the
+/// operations on `key`, and `namesake_log` the others on its id.
+pub(crate) fn build_late_delete(
+    boards: &BoardMap,
+    (board, key): (BoardId, ItemKey<'_>),
+    log: &[LoggedOperation<'_>],
+    namesake_log: &[LoggedOperation<'_>],
+) -> Option<Vec<(BoardId, Vec<u8>)>> {
+    let slot = boards.get(&board)?.get_slot_by_key(key)?;
+    let (first_board, first) = find_outdated_successor(boards, board, slot)?;
+    let data = slot.parse();
+    let (stamp, shared_log) = (data.location()?.stamp, SharedLog::new(log, data.incarnation));
+    let origin = shared_log.find_only_task(board, stamp)?;
+    let is_succession = |delete: &LoggedOperation<'_>| {
+        namesake_log.iter().any(|other| {
+            (other.board, other.stamp) == (delete.board, stamp)
+                && other.operation.birth.generation() >= FIRST_SUCCESSOR_GENERATION
+                && !other.operation.effect.is_maintenance()
+        })
+    };
+    let mut deletes =
+        log.iter().filter(|logged| logged.operation.effect.is_delete() && logged.stamp == stamp);
+    deletes.find(|delete| {
+        !is_succession(delete) && shared_log.find_only_task(delete.board, stamp) == Some(origin)
+    })?;
+    let keys = smallvec![Location::new(None, stamp)];
+    Some(vec![(first_board, first.encode_repair_with_keys(Content::default(), keys))])
 }
 
 impl BoardState {

@@ -1,14 +1,16 @@
 //! On an archive, finds the slots that ordinary repairs leave incomplete, and completes them from the other boards or
-//! from the log. Until it hears of an archive, a tablet too has the whole causal past of its boards, and uses it to end
-//! the duplicate of a successor.
+//! from the log. Until it hears of an archive, a tablet too has the whole causal past of its boards, and does the part of
+//! that work for which its boards suffice.
 
 use std::collections::BTreeMap;
 
 use super::Replica;
 use crate::items::{
-    Birth, BoardMap, ItemKey, LoggedOperation, add_wall_time, build_orphan_repair, build_proven_takeover,
-    build_restoration, find_substituted_copy, is_orphan, may_duplicate_successor, needs_restoration,
-    parse_slice, visit_changed_slots,
+    Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_late_delete,
+    build_late_separation, build_orphan_repair, build_proven_takeover, build_restoration,
+    build_value_restoration, can_identify_orphan, has_missing_task, has_substituted_copy, is_orphan,
+    may_duplicate_successor, may_have_late_delete, may_have_lost_task, needs_restoration, parse_slice,
+    visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time, WriterId};
@@ -31,7 +33,6 @@ pub(super) struct RestorationProgress {
     /// The write-offs under which the rest was computed.
     write_offs: DotSet,
     examined_boards: BoardMap,
-    unexamined_reissues: DotSet,
     /// The slots for the next search.
     queued: Vec<SlotKey>,
     /// The slots to examine again once no entry is missing.
@@ -56,7 +57,10 @@ impl<S: Store> Replica<S> {
             self.restoration = RestorationProgress::default();
             return Ok(false);
         }
-        self.examine_reissues()?;
+        if self.restoration.write_offs != self.state.applied_write_offs {
+            let write_offs = self.state.applied_write_offs.clone();
+            self.restoration = RestorationProgress { write_offs, ..RestorationProgress::default() };
+        }
         Ok(self.examine_changed_slots(now)? || self.restore_slots(now)?)
     }
 
@@ -80,15 +84,20 @@ impl<S: Store> Replica<S> {
         let mut orphans = Vec::new();
         visit_changed_slots(&boards, &earlier, |board, slot| {
             let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
-            if !self.state.is_archive {
-                return self
-                    .restoration
-                    .queued
-                    .extend(may_duplicate_successor(&boards, board, slot).then(get_slot_key));
-            }
-            let is_orphan = is_orphan(&boards, (board, slot), has_write_offs);
+            let is_orphan = (self.state.is_archive || (has_write_offs && can_identify_orphan(&boards, slot)))
+                && is_orphan(&boards, (board, slot), has_write_offs);
             let has_birth = || slot.key().birth != Birth::Unknown;
-            if (is_orphan && !has_birth()) || needs_restoration(&boards, board, slot) {
+            let needs_log = if self.state.is_archive {
+                (is_orphan && !has_birth())
+                    || needs_restoration(&boards, board, slot)
+                    || (has_write_offs && !earlier.is_empty() && has_substituted_copy(&boards, board, slot))
+                    // For all slots at once, one search of the log is cheaper than a search of all boards for each.
+                    || (may_have_lost_task(slot) && (earlier.is_empty() || has_missing_task(&boards, slot.key())))
+            } else {
+                may_duplicate_successor(&boards, board, slot)
+                    || (has_write_offs && slot.is_pending() && has_birth())
+            };
+            if needs_log || may_have_late_delete(&boards, board, slot) {
                 self.restoration.queued.push(get_slot_key());
             }
             if is_orphan && has_birth() {
@@ -154,17 +163,16 @@ impl<S: Store> Replica<S> {
             return Ok(false);
         }
         let is_log_complete = self.is_log_complete();
-        let build_entry = if self.state.is_archive { build_restoration } else { build_proven_takeover };
         for (id, birth, board) in search.slots {
             let key = ItemKey { id: &id, birth };
-            let log: Vec<_> = (search.operations[&id].iter())
+            let (log, namesake_log): (Vec<_>, Vec<_>) = (search.operations[&id].iter())
                 .filter_map(|(board, stamp, bytes)| {
-                    let operation = parse_slice(bytes).find(|operation| operation.birth == birth)?;
-                    Some(LoggedOperation::new(*board, *stamp, operation))
+                    Some(LoggedOperation::new(*board, *stamp, parse_slice(bytes).next()?))
                 })
-                .collect();
+                .partition(|logged| logged.has_key(key));
             for _ in 0..MAX_RESTORATION_COUNT {
-                let mut restoration = build_entry(&self.state.boards, (board, key), &log, is_log_complete);
+                let mut restoration =
+                    self.build_next_restoration((board, key), &log, &namesake_log, is_log_complete);
                 if restoration.slices.is_empty() {
                     self.restoration
                         .deferred
@@ -184,41 +192,34 @@ impl<S: Store> Replica<S> {
         Ok(true)
     }
 
+    /// The next entry that the slot `target` needs. `log` has the operations on its key, and `namesake_log` the others on its id.
+    fn build_next_restoration(
+        &self,
+        target: (BoardId, ItemKey<'_>),
+        log: &[LoggedOperation<'_>],
+        namesake_log: &[LoggedOperation<'_>],
+        is_log_complete: bool,
+    ) -> Restoration {
+        let (boards, is_archive) = (&self.state.boards, self.state.is_archive);
+        let mut restoration = match target.1.birth {
+            _ if is_archive => build_restoration(boards, target, log, is_log_complete),
+            Birth::Unknown => build_proven_takeover(boards, target, log, is_log_complete),
+            _ => build_value_restoration(boards, target, log),
+        };
+        if restoration.slices.is_empty() && is_log_complete {
+            restoration.slices = build_late_delete(boards, target, log, namesake_log)
+                .or_else(|| is_archive.then(|| build_late_separation(boards, target, log)).flatten())
+                .unwrap_or_default();
+        }
+        restoration
+    }
+
     /// Ends the running search of the log, and that for the queued slots.
     pub(super) fn restore_all_slots(&mut self, now: Time) -> Result<(), StoreError> {
         while self.restoration.search.is_some() || !self.restoration.queued.is_empty() {
             self.restore_slots(now)?;
         }
         Ok(())
-    }
-
-    /// Starts anew after a write-off, and queues the tasks that have a substitute for a value of a reissued entry.
-    fn examine_reissues(&mut self) -> Result<(), StoreError> {
-        let (state, progress) = (&self.state, &mut self.restoration);
-        if progress.write_offs != state.applied_write_offs {
-            *progress = RestorationProgress {
-                write_offs: state.applied_write_offs.clone(),
-                unexamined_reissues: state.compute_reissued_dots().map_dots(&state.applied_write_offs),
-                ..RestorationProgress::default()
-            };
-        }
-        if progress.unexamined_reissues.is_empty() {
-            return Ok(());
-        }
-        let reissues = progress.unexamined_reissues.intersection(&state.visible);
-        progress.unexamined_reissues = progress.unexamined_reissues.difference(&reissues);
-        self.store.scan_dots(&reissues, &mut |entry| {
-            for (board, slice) in entry.slices() {
-                progress.queued.extend(parse_slice(slice).filter_map(|operation| {
-                    let ItemKey { id, birth } = operation.key();
-                    let board = find_substituted_copy(
-                        &state.boards,
-                        &LoggedOperation::new(board, entry.stamp, operation),
-                    )?;
-                    Some((id.to_vec(), birth, board))
-                }));
-            }
-        })
     }
 
     /// Whether the log has the causal past of all that the boards show. A placeholder has no dependencies, so after a
