@@ -202,3 +202,27 @@ fn catch_ups_wait_for_a_join_that_they_have_overtaken_twice_until_the_courier_is
         assert_eq!(get_counts(&fleet), [Some(3); 2]);
     }
 }
+
+#[test]
+fn a_rebase_does_not_wait_for_an_overtaken_snapshot_whose_heads_only_the_rebase_can_show() {
+    let (mut fleet, [writer, leader, joiner, holder, archive]) =
+        (Fleet::new(&["XY", "X", "X", "Y", "*"]), [0, 1, 2, 3, 4]);
+    fleet.change_replica_set(joiner, "Y", "");
+    for round_index in 0..3 {
+        fleet.run_meeting(holder, archive, false);
+        fleet.add(writer, "XY");
+        [writer, leader].into_iter().for_each(|device| _ = fleet.run_meeting(device, archive, false));
+        if round_index < 2 {
+            fleet.run_meeting(joiner, leader, false);
+        } else {
+            fleet.run_meeting(holder, archive, false);
+            fleet.compact(holder);
+        }
+        fleet.run_meeting(joiner, holder, false);
+    }
+    fleet.add(writer, "XY");
+    fleet.run_meeting(writer, archive, false);
+    fleet.compact(archive);
+    fleet.run_meeting(joiner, archive, false);
+    assert_eq!(['X', 'Y'].map(|board| fleet.get_count(joiner, board)), [Some(4); 2]);
+}

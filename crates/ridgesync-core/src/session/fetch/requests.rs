@@ -211,11 +211,16 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
     {
         return Some(Request::Snapshots(Snapshots { replaces_newer: true, ..request }));
     }
-    // A peer that shows the missing heads, and could not serve them, has only later ones.
+    // A peer that shows the missing heads, and could not serve them, has only later ones. Those wait for the snapshot
+    // of an overtaken join, so that one is replaced first.
+    let overtaken = state.select_overtaken_joins();
     let is_ahead =
         |piece: &Piece| !piece.heads.is_subset(&state.visible) && piece.heads.is_subset(&peer.visible);
-    let is_replaceable =
-        |board: &_| state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead);
+    let is_replaceable = |board: &_| {
+        state.active.contains(*board)
+            || overtaken.contains(*board)
+            || !state.snapshots.staged[board].iter().any(is_ahead)
+    };
     let blocked: BoardSet = state.find_blocked_snapshots().iter().filter(is_replaceable).collect();
     let boards = blocked.union(&find_boards_without_custody(state));
     let postponed = situation.refreshed_boards.difference(&find_outdated_at_peer(situation));
