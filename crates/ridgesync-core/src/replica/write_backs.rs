@@ -1,19 +1,21 @@
-//! Keeps a request that a restored device has committed again from overwriting the edits that followed its first commit.
+//! Undoes a request that a restored device has committed again over the edits that followed its first commit.
 //!
-//! The copy has a later stamp than those edits. Once the device has both transactions whole, it commits a *write-back*: an
-//! ordinary entry that gives each field and location of the copy the latest value that any other transaction has written.
-//! It is dated like the copy, so it beats only what the copy has beaten. An edit that arrives later causes another one.
+//! Once the device has both transactions whole, it commits a *write-back*: an ordinary entry with the values that it showed
+//! before the copy. It is dated like the copy, so it beats no later edit. Values that the device has never shown are not
+//! written back, since its log can lack the latest of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Replica;
 use super::repeated_requests::negate_additions;
 use crate::delivery::Download;
 use crate::serialization::compute_hash;
-use crate::state::{Event, RepeatedWrites};
+use crate::state::Event;
 use crate::store::{Store, StoreError};
-use crate::writes::{Write, build_write_back, list_new_writes};
-use crate::{BoardId, DotSet, Stamp, Time};
+use crate::writes::{Overwrite, Write, WriteTarget, WrittenValue, build_write_back, list_new_writes};
+use crate::{BoardId, Stamp, Time};
+
+type Values = Vec<(WriteTarget, WrittenValue)>;
 
 impl<S: Store> Replica<S> {
     /// Records what the `slices` of a request are about to overwrite, if the device may already show its first commit.
@@ -25,24 +27,46 @@ impl<S: Store> Replica<S> {
         if self.knows_shown_requests() {
             return Ok(());
         }
-        let overwritten = list_slice_writes(stamp, slices).into_iter().filter_map(|(target, _)| {
-            target.find_version(&self.state.boards).map(|version| (target, version))
+        let overwrites = list_slice_writes(stamp, slices).into_iter().filter_map(|(target, written)| {
+            target.find_version(&self.state.boards).map(|previous| Overwrite { target, written, previous })
         });
-        self.record(Event::VersionsOverwritten(overwritten.collect()))
+        self.record(Event::VersionsOverwritten(overwrites.collect()))
     }
 
-    /// Searches for repeated requests, or writes back what they have overwritten. Returns whether the state changed.
+    /// Writes back what the repeated requests of one second have overwritten. Returns whether the state changed.
     pub(super) fn revert_repeated_writes(&mut self, now: Time) -> Result<bool, StoreError> {
-        let writes = &self.state.added.repeated_writes;
-        let needs_search = writes.needs_search || !writes.overwritten.is_empty();
-        if (!needs_search && writes.targets.is_empty())
+        let state = &self.state;
+        if state.added.overwrites.is_empty()
             || self.is_fork
+            || state.is_gateway()
             || self.downloads.is_open(Download::Other, now)
             || !self.knows_shown_requests()
         {
             return Ok(false);
         }
-        if needs_search { self.search_repeated_writes().map(|()| true) } else { self.write_back_values(now) }
+        let Some((copy_s, mut values)) = self.group_overwritten_values()?.pop_first() else {
+            let targets = state.added.overwrites.iter().map(|overwrite| overwrite.target.clone());
+            return self.record(Event::OverwritesChecked(targets.collect())).map(|()| true);
+        };
+        let targets = values.iter().map(|(target, _)| target.clone()).collect();
+        let mut clock = state.counters.clock;
+        let stamp = clock.issue_stamp(now.wall_s);
+        let build_slices = |values: &Values| {
+            let slices = build_write_back(&state.boards, values, stamp, copy_s)?;
+            let writes = list_slice_writes(stamp, &slices);
+            writes.iter().all(|(_, version)| version.stamp.seconds() <= copy_s).then_some(slices)
+        };
+        // A move follows every field of its task, so after a later edit it would beat more than the copy has.
+        let slices = build_slices(&values).or_else(|| {
+            values.retain(|(target, _)| target.field.is_some());
+            build_slices(&values)
+        });
+        self.record(Event::OverwritesChecked(targets))?;
+        if let Some(slices) = slices.filter(|slices| !slices.is_empty()) {
+            self.state.counters.clock = clock;
+            self.append_entry(stamp, None, &slices)?;
+        }
+        Ok(true)
     }
 
     fn knows_shown_requests(&self) -> bool {
@@ -50,87 +74,54 @@ impl<S: Store> Replica<S> {
         state.select_own_dots(&state.visible).is_subset(&state.select_own_dots(&state.whole))
     }
 
-    fn search_repeated_writes(&mut self) -> Result<(), StoreError> {
-        let state = &self.state;
-        let RepeatedWrites { overwritten, mut targets, .. } = state.added.repeated_writes.clone();
-        self.store.scan_dots(&self.find_repeated_entries()?, &mut |entry| {
-            for (target, version) in list_new_writes(entry.stamp, entry.slices()) {
-                let repeated = &mut targets.entry(target).or_default().repeated;
-                repeated.extend((!repeated.contains(&version)).then_some(version));
+    /// The values to write back, by the second of the repeated write that is shown in their place.
+    fn group_overwritten_values(&self) -> Result<BTreeMap<u64, Values>, StoreError> {
+        let (state, first_stamps) = (&self.state, self.find_repeated_writes()?);
+        let overwrites = state.added.overwrites.iter().cloned();
+        let previous_versions = BTreeMap::from_iter(
+            overwrites.map(|Overwrite { target, written, previous }| ((target, written), previous)),
+        );
+        let mut groups = BTreeMap::<u64, Values>::new();
+        for target in BTreeSet::from_iter(first_stamps.keys().map(|(target, _)| target)) {
+            let Some(shown) = target.find_version(&state.boards) else { continue };
+            let (mut write, mut first_stamp) = ((target.clone(), shown.clone()), Stamp(0));
+            while let Some((stamp, previous)) = first_stamps.get(&write).zip(previous_versions.get(&write))
+                && previous.stamp < write.1.stamp
+            {
+                (write.1, first_stamp) = (previous.clone(), first_stamp.max(*stamp));
             }
-        })?;
-        let mut writes = RepeatedWrites { targets: targets.clone(), ..RepeatedWrites::default() };
-        let shown =
-            targets.keys().filter_map(|target| Some((target.clone(), target.find_version(&state.boards)?)));
-        shown.chain(overwritten).for_each(|write| writes.observe_write(write));
-        writes.observe_entries(&state.visible, &state.active.union(&state.joining), &self.store)?;
-        self.record(Event::RepeatedWritesChanged(Box::new(writes)))
+            let is_later_edit = write.1.stamp > first_stamp && write.1.value != shown.value;
+            let (value, copy_s) = ([(write.0, write.1.value)], shown.stamp.seconds());
+            if is_later_edit
+                && build_write_back(&state.boards, &value, state.counters.clock.latest, copy_s).is_some()
+            {
+                groups.entry(copy_s).or_default().extend(value);
+            }
+        }
+        Ok(groups)
     }
 
-    /// The visible own entries that have the request hash, the values and the additions of an earlier one.
-    fn find_repeated_entries(&self) -> Result<DotSet, StoreError> {
-        let mut copies = BTreeMap::<_, Vec<_>>::new();
+    /// The recorded writes whose entry has the request hash, the values and the additions of another visible own entry,
+    /// each with the stamp of the latest such entry that has no record.
+    fn find_repeated_writes(&self) -> Result<BTreeMap<Write, Stamp>, StoreError> {
+        let overwrites = self.state.added.overwrites.iter().cloned();
+        let recorded = BTreeSet::from_iter(overwrites.map(|overwrite| (overwrite.target, overwrite.written)));
+        let mut copies = BTreeMap::<_, (Option<Stamp>, Vec<Write>)>::new();
         self.store.scan_dots(&self.state.select_own_dots(&self.state.visible), &mut |entry| {
             let Some(hash) = entry.request_hash() else { return };
-            let writes = list_new_writes(entry.stamp, entry.slices()).into_iter();
+            let mut writes = list_new_writes(entry.stamp, entry.slices());
             // A request names items by id, so its copies can differ in their births.
-            let values = Vec::from_iter(
-                writes.map(|(target, version)| (target.id, target.board, target.field, version.value)),
-            );
-            let content_hash = compute_hash(&(values, negate_additions(entry)));
-            copies.entry((hash.0, content_hash)).or_default().push((entry.stamp, entry.dot));
+            let values = writes
+                .iter()
+                .map(|(target, version)| (&target.id, target.board, &target.field, &version.value));
+            let content_hash = compute_hash(&(Vec::from_iter(values), negate_additions(entry)));
+            let (first_stamp, repeated) = copies.entry((hash.0, content_hash)).or_default();
+            writes.retain(|write| recorded.contains(write));
+            *first_stamp = writes.is_empty().then_some(entry.stamp).max(*first_stamp);
+            repeated.extend(writes);
         })?;
-        copies.values_mut().for_each(|copies| copies.sort_unstable());
-        Ok(copies.values().flat_map(|copies| &copies[1..]).map(|(_, dot)| *dot).collect())
-    }
-
-    fn write_back_values(&mut self, now: Time) -> Result<bool, StoreError> {
-        let (state, mut writes) = (&self.state, self.state.added.repeated_writes.clone());
-        let mut clock = state.counters.clock;
-        let stamp = clock.issue_stamp(now.wall_s);
-        let (mut values, mut wall_s) = (Vec::new(), now.wall_s);
-        for (target, write) in &state.added.repeated_writes.targets {
-            let Some((expected, last)) = write.expected.as_ref().zip(write.repeated.iter().max()) else {
-                continue;
-            };
-            if expected.value == last.value {
-                continue;
-            }
-            let value = [(target.clone(), expected.value.clone())];
-            if !state.is_gateway()
-                && target.find_version(&state.boards).as_ref() == Some(last)
-                && build_write_back(&state.boards, &value, stamp, wall_s).is_some()
-            {
-                values.extend(value);
-                wall_s = wall_s.min(last.stamp.seconds());
-            } else if state.joining.is_empty() {
-                writes.targets.remove(target);
-            }
-        }
-        if values.is_empty() && writes.targets.len() == state.added.repeated_writes.targets.len() {
-            return Ok(false);
-        }
-        // The values that exceed the limits of one transaction follow in the next call.
-        let slices = loop {
-            match build_write_back(&state.boards, &values, stamp, wall_s) {
-                Some(slices) => break slices,
-                None => values.truncate(values.len() / 2),
-            }
-        };
-        let mut versions = BTreeMap::from_iter(list_slice_writes(stamp, &slices));
-        for (target, _) in values {
-            // An item that is created again has other targets.
-            if let Some((mut write, version)) = writes.targets.remove(&target).zip(versions.remove(&target)) {
-                write.repeated.push(version);
-                writes.targets.insert(target, write);
-            }
-        }
-        self.record(Event::RepeatedWritesChanged(Box::new(writes)))?;
-        if !slices.is_empty() {
-            self.state.counters.clock = clock;
-            self.append_entry(stamp, None, &slices)?;
-        }
-        Ok(true)
+        let copies = copies.into_values().filter_map(|(first_stamp, writes)| Some((first_stamp?, writes)));
+        Ok(copies.flat_map(|(stamp, writes)| writes.into_iter().map(move |write| (write, stamp))).collect())
     }
 }
 

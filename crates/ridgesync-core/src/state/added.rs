@@ -17,7 +17,8 @@ pub(crate) struct AddedState {
     pub refill_arrivals_s: imbl::OrdMap<crate::DeviceId, u64>,
     /// The own entries that peers have returned, and that have not been searched for repeated requests.
     pub returned_requests: crate::DotSet,
-    pub repeated_writes: super::RepeatedWrites,
+    /// What requests overwrote while this device showed own entries without their request hashes.
+    pub overwrites: imbl::Vector<crate::writes::Overwrite>,
     /// The wall time at which a user joined each board, until its state is known to be no older than that.
     pub join_times_s: imbl::OrdMap<crate::BoardId, u64>,
     /// Those of which this device had retained a copy. That copy can be shown, still outdated, at the end of a download.

@@ -10,11 +10,9 @@ use std::sync::Arc;
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
-use super::repeated_writes::RepeatedWrite;
 use super::{BoardLabel, Counters, Origin, Piece, STORE_FORMAT_VERSION, State};
 use crate::items::{Birth, BoardMap, BoardState, Slot};
 use crate::serialization::{compute_hash, serialize};
-use crate::writes::WriteTarget;
 use crate::{BoardId, BoardSet, Cut, DeviceId, DotRange, DotSet, SignedNotice, View};
 
 /// The most ranges in one record.
@@ -39,7 +37,6 @@ enum Record<'a> {
     Label(BoardId, Option<BoardLabel>),
     Notice(SignedNotice),
     Flags(Box<Flags>),
-    RepeatedWrite(WriteTarget, Option<RepeatedWrite>),
 }
 
 /// The fields that most updates change, and a hash that tells states with other contents apart.
@@ -185,10 +182,6 @@ impl State {
         for (_, signed) in list_differences(&self.notices, &earlier.notices, PartialEq::eq) {
             signed.into_iter().for_each(|signed| emit(Record::Notice(signed)));
         }
-        let [targets, earlier_targets] = [self, earlier].map(|state| &state.added.repeated_writes.targets);
-        for (target, write) in list_differences(targets, earlier_targets, PartialEq::eq) {
-            emit(Record::RepeatedWrite(target, write));
-        }
         let flags = self.collect_flags();
         if serialize(&flags) != serialize(&earlier.collect_flags()) {
             emit(Record::Flags(Box::new(flags)));
@@ -294,9 +287,6 @@ impl Decoder {
             Record::FirstName(board, name) => set_value(&mut state.added.first_names, board, name),
             Record::Label(board, label) => set_value(&mut state.labels, board, label),
             Record::Notice(signed) => drop(state.notices.insert(signed.notice, signed)),
-            Record::RepeatedWrite(target, write) => {
-                set_value(&mut state.added.repeated_writes.targets, target, write)
-            }
             Record::Flags(flags) => {
                 [state.written_off, state.applied_write_offs, state.unverified_write_offs] = flags.write_offs;
                 [state.hidden, state.closing_boards, state.added.unverified.active] = flags.board_sets;

@@ -133,8 +133,9 @@ pub(crate) enum Event {
     /// This archive no longer counts on the copies that the device keeps.
     CopyHolderRemoved(DeviceId),
     /// A request that may be a repeated one overwrites these versions.
-    VersionsOverwritten(Vec<crate::writes::Write>),
-    RepeatedWritesChanged(Box<super::RepeatedWrites>),
+    VersionsOverwritten(Vec<crate::writes::Overwrite>),
+    /// The overwrites of these targets need no further write-back.
+    OverwritesChecked(std::collections::BTreeSet<crate::writes::WriteTarget>),
     ForeignWritesLearned(super::ForeignWrites),
     FutureAgesRemoved {
         wall_s: u64,
@@ -149,7 +150,6 @@ impl State {
         store: &dyn StoreReader,
     ) -> Result<Option<Change>, StoreError> {
         use Event::*;
-        self.observe_event(&event, store)?;
         match event {
             BoardsNamed(_)
             | PieceStaged(..)
@@ -244,10 +244,11 @@ impl State {
             RequestsReturned(dots) => {
                 self.added.returned_requests = self.added.returned_requests.union(&dots)
             }
-            VersionsOverwritten(writes) => self.added.repeated_writes.overwritten.extend(writes),
-            RepeatedWritesChanged(writes) => self.added.repeated_writes = *writes,
+            VersionsOverwritten(writes) => self.added.overwrites.extend(writes),
+            OverwritesChecked(targets) => {
+                self.added.overwrites.retain(|overwrite| !targets.contains(&overwrite.target))
+            }
             RequestsChecked(dots) => {
-                self.added.repeated_writes.needs_search = true;
                 self.added.returned_requests = self.added.returned_requests.difference(&dots)
             }
             OriginLearned(origin) => drop(self.snapshots.origins.insert(origin.compute_id(), origin)),

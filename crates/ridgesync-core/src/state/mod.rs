@@ -16,7 +16,6 @@ mod neighborhood;
 mod overtaken_joins;
 mod prepared_boards;
 mod recovery;
-mod repeated_writes;
 mod reports;
 mod required_past;
 mod second_copies;
@@ -49,7 +48,6 @@ pub(crate) use self::neighborhood::{
 pub use self::neighborhood::{JoinRequest, RefillRequest};
 pub(crate) use self::prepared_boards::PreparedBoards;
 pub use self::recovery::{Membership, RecoveryRecord, RecoveryState};
-pub(crate) use self::repeated_writes::RepeatedWrites;
 pub(crate) use self::reports::{MAX_PATH_LENGTH, ProfileSummary, StoredReport};
 pub use self::reports::{Profile, Report};
 pub use self::required_past::RequiredPast;

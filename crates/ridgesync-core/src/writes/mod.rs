@@ -39,6 +39,14 @@ pub(crate) enum WrittenValue {
 
 pub(crate) type Write = (WriteTarget, Version);
 
+/// A write of a local commit, and the version that the device showed before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Overwrite {
+    pub target: WriteTarget,
+    pub written: Version,
+    pub previous: Version,
+}
+
 impl WriteTarget {
     fn new(board: BoardId, key: ItemKey<'_>, field: Option<&[u8]>) -> Self {
         let board = key.birth.board().is_none().then_some(board);
@@ -105,7 +113,7 @@ pub(crate) fn list_new_writes<'a>(
 }
 
 /// The writes of which a slot or a payload on `board` has the values.
-pub(crate) fn list_stored_writes(
+fn list_stored_writes(
     board: BoardId,
     key: ItemKey<'_>,
     content: &Content<'_>,
@@ -119,7 +127,7 @@ pub(crate) fn list_stored_writes(
 
 impl SliceOperation<'_> {
     /// The writes that it makes or carries, in the slice on `board` of an entry with `stamp`.
-    pub(crate) fn list_writes(&self, board: BoardId, stamp: Stamp) -> Vec<Write> {
+    fn list_writes(&self, board: BoardId, stamp: Stamp) -> Vec<Write> {
         let (key, stamp) = (self.key(), self.get_stamp(stamp));
         let locations = match &self.effect {
             Effect::Create { .. } | Effect::MoveIn { .. } => &[Location::new(Some(board), stamp)][..],
