@@ -12,6 +12,8 @@ A first version read the entries that had become visible since the clock was las
 
 **Left.** The earlier rule applies if the device lacks one of those entries whole, as after a metered catch-up, or if there are more than 4,096 new ones. Such an entry may have written the task, and causal order ranks above the order of clocks. An exact answer needs the ids with future stamps in every step and snapshot, which 0.4.0 does not send.
 
+`fast_clock_in_trimmed_catch_up` is the expected failure. Left to try, and not built: an archive's visible cut has no stranded edit, so a tablet that shows such a cut needs to examine only the entries beyond it. The cuts of a tablet's ages do not serve for that, since one can end just before the archive's repair, with an equal entry count. The archive would have to mark the exact ones.
+
 **Test.** `fast_clock_on_unrelated_item`, and two tests in `tests/meetings/clocks.rs`.
 
 **Cost.** While a stamp is ahead, commits read each new entry once, and at most 4,096 at a time. Not measured.

@@ -10,8 +10,10 @@
 
 An archive separates two merged tasks by [their origins](bug-separation-splits-one-task.md) in its log. One gets a birth and a suffix, and the other its own values back.
 
-**Left.** A successor still beats a later concurrent delete of the old task: 0.4.0 writes such deletes itself, so passing them on would delete live tasks. Merged tasks are not separated if the result has left the board before an archive sees it, and edits on a board that has held both go to the one without the suffix, since an edit of a task without a birth does not say which it means.
+If the result has moved on, the archive traces each origin through its log, and returns the missing task to the board of its last move. A delete of the old task reaches the successor if the log shows that a client meant it for that task: successions and repairs write deletes too.
 
-**Test.** `upgraded_items_merge`, `upgraded_lost_move_has_no_winner`, and `tests/items/upgrades.rs`.
+**Left.** A task does not return if a delete may have meant it, if the result is deleted, or if its id has had a separation before. Edits on a board that has held both go to the one without the suffix, since an edit of a task without a birth does not say which it means.
+
+**Test.** `upgraded_items_merge`, `upgraded_lost_move_has_no_winner`, `merged_upgraded_tasks_move_on`, `mover_without_either_path_merges_twins`, `successor_beats_later_delete`, and `tests/items/upgrades.rs`.
 
 **Cost.** Not measured.

@@ -1,4 +1,4 @@
-# Open: after two write-offs on an upgraded archive, a device of 0.4.0 can repair without end
+# After two write-offs on an upgraded archive, a device of 0.4.0 repaired without end
 
 **Found by** an independent model tester of the fixes of items.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Read from the code, not traced: the archive restores a value under a location key that is then written off. This release ends such a repair, and 0.4.0 does not.
 
-**Fix.** None, and none has been tried. Left to try: restore the value under an address that no write-off can remove. The restoration stays, since without it the same history loses fields on every device.
+**Fix.** A restoration carries the location key under which it writes its values, so its reissue brings both.
 
-**Test.** `write_off_stalls_0_4_tablet` and `write_off_stalls_0_4_archive`, which are expected failures.
+**Test.** `write_off_stalls_0_4_tablet` and `write_off_stalls_0_4_archive`.
 
-**Cost.** None.
+**Cost.** One key in each restoration. Like any repair, a reissued one keeps the task at the destination of a written-off move.

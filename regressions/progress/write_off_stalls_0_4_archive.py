@@ -1,5 +1,5 @@
 """Expected: after a write-off, an archive of release 0.4.0 keeps accepting meetings beside an upgraded one (O8, O10).
-Open: the upgraded archive restores a value under a key that is then written off. The archive of 0.4.0 repairs that task
+Once: the upgraded archive restores a value under a key that is then written off. The archive of 0.4.0 repairs that task
 without end, and no meeting with it returns. Two archives of 0.4.0 do not stall.
 """
 

@@ -1,4 +1,4 @@
-"""Expected: after a write-off on an upgraded archive, tablets of release 0.4.0 keep accepting meetings (O8, O10). Open:
+"""Expected: after a write-off on an upgraded archive, tablets of release 0.4.0 keep accepting meetings (O8, O10). Once:
 the upgraded archive restores a value under a key that is then written off. A tablet of 0.4.0 that gets the reissues
 from a crew mate stalls, and their meeting never returns. With an archive of 0.4.0 it does not stall.
 """

@@ -1,5 +1,5 @@
 """Expected: two tasks with one id survive concurrent moves to one board (B1, I15).
-Open: two of 0.3.0 stay merged if the result moves on before an archive sees it.
+An earlier version: two of 0.3.0 stay merged if the result moves on before an archive sees it.
 """
 
 from support.case import IS_CONTROL, check_condition

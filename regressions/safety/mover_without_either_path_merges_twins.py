@@ -1,4 +1,4 @@
-"""Expected: moves and an edit destroy no task (B1, I5). Open: one transaction of 0.3.0 has created an id twice, and a
+"""Expected: moves and an edit destroy no task (B1, I5). Once: one transaction of 0.3.0 has created an id twice, and a
 tablet that stores neither path moves one task to the board that the other has left. The next conflict there joins them.
 """
 

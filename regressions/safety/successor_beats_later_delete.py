@@ -1,5 +1,5 @@
 """Expected: a delete beats an earlier, concurrent move (I8).
-Open: for a task of 0.3.0, a move to a board that has held another item with its id wins.
+An earlier version: for a task of 0.3.0, a move to a board that has held another item with its id wins.
 """
 
 from support.case import IS_CONTROL, check_condition
