@@ -160,16 +160,40 @@ pub(crate) fn rebuild_replica(
                 }
             });
         }
-        if is_full(&result) {
+        // Also returns whether the damaged store has an entry that the device must keep, and that the mirror lacks.
+        let recover_in_memory = |source: Option<&DamagedStore>| -> Result<_> {
             tracing::warn!("the disk has no space for a new store; the node only reads until it has");
             remove_store()?;
             let store = DiskStore::open_in_memory(lock.clone(), config.device, &salvage_path)?;
             let mut recovery = Recovery::begin(store, config, base, &requests, now)?;
-            let view = recovery.replica.view();
-            let is_needed = |entry: &Entry| view.needs_salvaged_entry(entry.as_ref());
-            damaged_store
-                .scan_entries(|entries| recovery.add_entries(entries.into_iter().filter(is_needed)))?;
-            return Ok(recovery.finish()?);
+            let (view, mut has_needed_entry) = (recovery.replica.view(), false);
+            if let Some(source) = source {
+                source.scan_entries(|mut entries| {
+                    entries.retain(|entry| view.needs_salvaged_entry(entry.as_ref()));
+                    has_needed_entry |= !entries.is_empty();
+                    recovery.add_entries(entries)
+                })?;
+            }
+            Ok((recovery.finish()?, has_needed_entry))
+        };
+        if is_full(&result) {
+            let (replica, has_needed_entry) = recover_in_memory(Some(&damaged_store))?;
+            if has_needed_entry || matches!(base, Base::Store) {
+                return Ok(replica);
+            }
+        }
+        drop(damaged_store);
+        if is_full(&result) {
+            tracing::warn!(
+                "deleting the damaged store, since the mirrors and the archives have all its entries"
+            );
+            remove_directory(&salvage_path)
+                .and_then(|()| create_private_directory(&salvage_path))
+                .map_err(Error::for_path("empty", &salvage_path))?;
+            result = recover(base);
+        }
+        if is_full(&result) {
+            return Ok(recover_in_memory(None)?.0);
         }
         let replica = result?;
         replica.store().release_reserve()?;
@@ -177,9 +201,9 @@ pub(crate) fn rebuild_replica(
         create_private_directory(&directory).map_err(Error::for_path("create", &directory))?;
         (replica, directory.join(format!("{:016x}", rand::random::<u64>())))
     } else {
+        drop(damaged_store);
         (result?, quarantine_path)
     };
-    drop(damaged_store);
     rename_durably(&salvage_path, &target_path)
         .and_then(|()| sync_parent_directory(&salvage_path))
         .map_err(Error::for_path("rename", &salvage_path))?;
