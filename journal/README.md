@@ -126,6 +126,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [edit-before-lost-delete](bug-edit-before-lost-delete.md) | K6: an edit before a delete that lost never reached the task |
 | [create-and-move-merges](bug-create-and-move-merges.md) | K7: a task that was created and moved in one transaction merged with another |
 | [request-id-twice-after-restore](bug-request-id-twice-after-restore.md) | K8: after a restore, a `request_id` applied twice |
+| [retry-after-trimmed-return-reverts-edit](bug-retry-after-trimmed-return-reverts-edit.md) | K8: after a restore, a retry overwrote the edits that had followed its first commit |
 | [sequential-moves-merge-namesakes](bug-sequential-moves-merge-namesakes.md) | K9: three sequential moves destroyed a task of 0.3.0 |
 | [successor-duplicates-task](bug-successor-duplicates-task.md) | K10: a task of 0.3.0 stayed on two boards for good |
 | [retry-acknowledged-without-sync](bug-retry-acknowledged-without-sync.md) | K11: after a kill, a retry was acknowledged without a sync |
@@ -177,7 +178,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [database-removed-while-running](bug-database-removed-while-running.md) | K55: a database that was removed under a running node was not rebuilt |
 | [silent-first-address](bug-silent-first-address.md) | K56: a peer's second address was never tried if the first was silent |
 | [boardless-tablet-cannot-join](bug-boardless-tablet-cannot-join.md) | K57: A tablet that had never shown a board could not join from a holder that was one edit behind |
-| [join-overtaken-by-catch-ups](bug-join-overtaken-by-catch-ups.md) | K58: A join through a courier never ends while the joiner's own board is always fresher |
+| [join-overtaken-by-catch-ups](bug-join-overtaken-by-catch-ups.md) | K58: A join through a courier never ended while the joiner's own board was always fresher |
 | [rejoin-blocked-by-created-board](bug-rejoin-blocked-by-created-board.md) | K59: after a rebuild, a board that the tablet had created blocked the join of its crew's board |
 | [standby-ignores-silent-archive](bug-standby-ignores-silent-archive.md) | K60: a standby archive did not take over from a silent one for 155 s |
 | [slow-catch-up-hides-crew-edits](bug-slow-catch-up-hides-crew-edits.md) | K61: One conflict in a slow catch-up hid a crew mate's live edits |
@@ -236,90 +237,128 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [lost-move-has-no-title](bug-lost-move-has-no-title.md) | U9: a crew whose move lost saw an id instead of the task's title |
 | [archive-cannot-cancel-join](bug-archive-cannot-cancel-join.md) | An archive could not cancel a mistyped join |
 | [archived-mirror-blocks-rebuild](bug-archived-mirror-blocks-rebuild.md) | A damaged tablet with a long mirror did not start on a full disk |
-| [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | Open: a damaged board is not replaced through a relay with short windows |
+| [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
 | [cached-boards-block-uploads](bug-cached-boards-block-uploads.md) | A relay's cached boards kept out entries that an archive lacked |
 | [catch-up-adds-foreign-dependency](bug-catch-up-adds-foreign-dependency.md) | A catch-up made a tablet's next edit wait for a transaction on a board that it never stored |
+| [chains-outside-conditions](bug-chains-outside-conditions.md) | Open: some chains of meetings deliver nothing |
 | [checks-miss-data-loss](bug-checks-miss-data-loss.md) | The model test, the simulator and the audit passed a release that loses data |
 | [closed-http-1-0-request-continues](bug-closed-http-1-0-request-continues.md) | Closing an HTTP/1.0 connection did not cancel its request |
-| [conflict-lists-differ](bug-conflict-lists-differ.md) | Open: devices with the same transactions list different lost moves |
+| [conflict-lists-differ](bug-conflict-lists-differ.md) | Devices with the same transactions listed different lost moves |
 | [console-removes-untouched-field](bug-console-removes-untouched-field.md) | Edit removed a field that had become a boolean meanwhile |
 | [console-untrue-details](bug-console-untrue-details.md) | The console made several small untrue statements |
 | [corrected-clock-loses-relayed-join](bug-corrected-clock-loses-relayed-join.md) | A relayed join was ignored after a fast clock was corrected |
 | [crew-mate-not-asked-again](bug-crew-mate-not-asked-again.md) | A tablet did not ask a crew mate again after another link had brought the history that the crew mate lacked |
+| [damaged-authority-enrolls-foreign-device](bug-damaged-authority-enrolls-foreign-device.md) | A damaged `authority.pem` enrolled devices in another fleet |
 | [damaged-custody-entry-is-not-fetched](bug-damaged-custody-entry-is-not-fetched.md) | A damaged unarchived entry was not fetched again without relaying |
 | [damaged-entry-fails-meeting-report](bug-damaged-entry-fails-meeting-report.md) | A damaged held-back entry turned a finished meeting into `storage_failed` |
 | [damaged-header-discards-log](bug-damaged-header-discards-log.md) | One wrong byte in the database's first page discarded an archive's log |
 | [damaged-report-hides-holder](bug-damaged-report-hides-holder.md) | A damaged row hid a holder until its boards changed |
+| [damaged-root-page-hides-log](bug-damaged-root-page-hides-log.md) | One damaged byte in an interior page discarded an archive's whole log |
 | [damaged-run-blocks-catch-up](bug-damaged-run-blocks-catch-up.md) | A gap in an archive's log stopped every catch-up that crossed it |
 | [damaged-tablet-on-full-disk](bug-damaged-tablet-on-full-disk.md) | A damaged tablet without free space did not start |
+| [damaged-token-blocks-start](bug-damaged-token-blocks-start.md) | A damaged `api-token` prevented every start |
 | [deleted-supply-never-expires](bug-deleted-supply-never-expires.md) | A deleted supply's values no longer expired |
 | [destroyed-task-stays-lost](bug-destroyed-task-stays-lost.md) | A task that 0.4.0 had destroyed did not return in a mixed fleet |
 | [double-tap-confirms-overwrite](bug-double-tap-confirms-overwrite.md) | A double tap on Save overwrote a value that its user had not seen |
+| [edit-waits-for-unstored-board](bug-edit-waits-for-unstored-board.md) | Open: an edit waits for its unarchived causal past on boards that the tablet does not store |
 | [empty-board-update](bug-empty-board-update.md) | `PATCH /v1/boards/ID` with `{}` committed an empty transaction |
 | [environment-overrides-data-directory](bug-environment-overrides-data-directory.md) | `RIDGESYNC_API` took precedence over `--data-dir` |
-| [export-drops-closed](bug-export-drops-closed.md) | The import of an export gives a closed board as open |
+| [export-drops-closed](bug-export-drops-closed.md) | The import of an export gave a closed board as open |
 | [failed-read-empties-mirror](bug-failed-read-empties-mirror.md) | One failed read emptied the mirror during its trim |
 | [failed-read-erases-link-counts](bug-failed-read-erases-link-counts.md) | One failed read erased the day's link counts |
 | [failed-read-omits-holder](bug-failed-read-omits-holder.md) | One failed read left a holder out of the answer |
+| [failed-revocation-is-listed-as-revoked](bug-failed-revocation-is-listed-as-revoked.md) | A refused revocation was listed as revoked |
 | [finite-stream-truncated](bug-finite-stream-truncated.md) | A shutdown ended a finite change stream as if it were complete |
 | [full-disk-drops-custody-after-rebuild](bug-full-disk-drops-custody-after-rebuild.md) | After a rebuild, a full disk deleted the last copy of an entry in custody |
 | [full-tablet-cannot-upload](bug-full-tablet-cannot-upload.md) | The saved edits of a tablet with a full disk did not leave it |
 | [full-tablet-serves-revoked-device](bug-full-tablet-serves-revoked-device.md) | A tablet without free space kept serving a revoked device |
+| [full-tablet-with-new-board-hangs-meeting](bug-full-tablet-with-new-board-hangs-meeting.md) | A meeting with a full tablet hung if the peer asked for its new board |
 | [full-tablets-never-resume-session](bug-full-tablets-never-resume-session.md) | A first fix of uploads from a full disk left the session of two full tablets open forever |
+| [future-board-age](bug-future-board-age.md) | A stored board age that was ahead of the clock made stale boards look current |
 | [gateway-never-compensates](bug-gateway-never-compensates.md) | A restored tablet that had become a gateway never compensated a repeated request |
 | [heads-from-0-4-lose-dependency](bug-heads-from-0-4-lose-dependency.md) | An upgraded tablet took over a dependency loss and wrong stamps from a peer of release 0.4.0 |
+| [history-gives-up-after-200-changes](bug-history-gives-up-after-200-changes.md) | History left a loss undetermined after 200 reads instead of 1,200 |
 | [history-lists-internal-writes](bug-history-lists-internal-writes.md) | History listed writes that no client had sent |
 | [history-lists-unrelated-item](bug-history-lists-unrelated-item.md) | History merged two items with one id |
 | [history-pages-hide-losses](bug-history-pages-hide-losses.md) | A page of history missed losses to writes outside it |
+| [holder-and-archive-restored-within-days](bug-holder-and-archive-restored-within-days.md) | Open: an archive's own entry is lost if its holder and the only archive lose their disks within 14 days |
 | [import-accepts-rounded-identifier](bug-import-accepts-rounded-identifier.md) | An import stored a rounded id without an error |
+| [import-before-sync-overwrites-edits](bug-import-before-sync-overwrites-edits.md) | An import on a device that had not received an item overwrote its edits |
 | [import-on-refilling-archive](bug-import-on-refilling-archive.md) | An import on a refilling archive overwrote later edits |
 | [import-overwrites-tablet-item](bug-import-overwrites-tablet-item.md) | An import on a restored archive overwrote the edit of an item that a tablet had created |
 | [interrupted-import-duplicates-board](bug-interrupted-import-duplicates-board.md) | An interrupted import created a board twice |
 | [join-leaves-relay-budget-full](bug-join-leaves-relay-budget-full.md) | The entries of a joined board stayed counted as relay data |
 | [join-outwaits-stalled-catch-up](bug-join-outwaits-stalled-catch-up.md) | A join waited up to a minute beyond the timeout of a stalled catch-up |
 | [join-request-advances-clock](bug-join-request-advances-clock.md) | A join under a fast clock misordered later edits |
-| [joiner-lowers-cut-at-partly-refilled-archive](bug-joiner-lowers-cut-at-partly-refilled-archive.md) | Open: a joiner shows a full board as empty at a partly refilled archive |
+| [join-requests-fill-short-windows](bug-join-requests-fill-short-windows.md) | Open join requests filled every short window between two tablets |
+| [joiner-keeps-written-off-name](bug-joiner-keeps-written-off-name.md) | Open: a tablet that first heard of a board after a rename keeps that name after its write-off |
+| [joiner-lowers-cut-at-partly-refilled-archive](bug-joiner-lowers-cut-at-partly-refilled-archive.md) | A joiner showed a full board as empty at a partly refilled archive |
 | [joiner-lowers-cut-to-empty-snapshot](bug-joiner-lowers-cut-to-empty-snapshot.md) | A rebuilt tablet lowered its cut to a rebuilt archive's empty snapshots, and showed full boards as empty |
+| [lagging-archive-resets-lost-transfer-count](bug-lagging-archive-resets-lost-transfer-count.md) | A lagging archive made an overtaken state transfer start over in every window |
 | [large-write-fails-small-writes](bug-large-write-fails-small-writes.md) | A write that did not fit on the disk failed the small writes of its group |
-| [last-upload-unconfirmed](bug-last-upload-unconfirmed.md) | Open: a complete meeting with an archive can end before the last upload is confirmed as archived |
+| [last-upload-unconfirmed](bug-last-upload-unconfirmed.md) | A complete meeting with an archive could end before the upload was confirmed as archived |
+| [late-move-waits-for-expired-value](bug-late-move-waits-for-expired-value.md) | Open: a late move or create that beats an expired delete needs an archive |
+| [leader-never-subscribes-later-mate](bug-leader-never-subscribes-later-mate.md) | A leader did not subscribe to the boards of a crew mate that connected after its uplink |
 | [leader-over-quota-keeps-claim](bug-leader-over-quota-keeps-claim.md) | A leader over its quota kept its crew from downloading relay data |
 | [literal-suffix-hides-item](bug-literal-suffix-hides-item.md) | An item that was created with the text of a suffixed id hid the suffixed item |
+| [live-session-forgets-neighbors](bug-live-session-forgets-neighbors.md) | In a live session of many days, a relay forgot the boards of its peer's neighbors |
+| [live-tablet-ignores-carried-snapshot](bug-live-tablet-ignores-carried-snapshot.md) | A stale tablet ignored the snapshot that its live crew mate had fetched for it |
 | [log-uses-up-reserve](bug-log-uses-up-reserve.md) | The write-ahead log took the whole reserve, and every later write was refused |
+| [long-clock-error](bug-long-clock-error.md) | A clock error above 12 days can make an earlier edit win (open) |
+| [lost-move-has-title-of-namesake](bug-lost-move-has-title-of-namesake.md) | A lost move had the title of another task with its id |
+| [lost-move-of-new-task-has-no-cause](bug-lost-move-of-new-task-has-no-cause.md) | A lost move had no cause if its transaction had also created the task |
+| [lost-move-of-suffixed-task-has-no-cause](bug-lost-move-of-suffixed-task-has-no-cause.md) | A lost move had no cause if its task had a suffix |
 | [move-after-repair-destroys-twin](bug-move-after-repair-destroys-twin.md) | A move to a board that a namesake had left in a conflict destroyed that task |
 | [move-before-winning-delete](bug-move-before-winning-delete.md) | A move that led to the winning delete was listed as superseded |
 | [move-revives-substitute](bug-move-revives-substitute.md) | A move brought back the substitutes for reissued values |
 | [neighbors-taken-as-known](bug-neighbors-taken-as-known.md) | After a restart, a tablet did not tell its peers of its neighbors' boards |
 | [new-board-discards-staged-transfer](bug-new-board-discards-staged-transfer.md) | Creating a board discarded a staged state transfer |
+| [no-coalescing-waits-four-days](bug-no-coalescing-waits-four-days.md) | With `--no-coalescing`, a tablet took a crew mate's snapshots only after four days |
 | [one-pause-makes-an-uplink](bug-one-pause-makes-an-uplink.md) | One pause of a neighbor made a local link an uplink |
 | [oversized-entry-blocks-relay](bug-oversized-entry-blocks-relay.md) | A transaction above a relay's budget kept out unrelated edits |
 | [oversized-item-cannot-be-imported](bug-oversized-item-cannot-be-imported.md) | An export with an item above the size limit cannot be imported |
+| [rebase-and-overtaken-join-wait-for-each-other](bug-rebase-and-overtaken-join-wait-for-each-other.md) | A rebase and an overtaken join waited for each other |
 | [rebuild-discards-intact-boards](bug-rebuild-discards-intact-boards.md) | A rebuild discarded boards that the running node had intact |
+| [rebuild-in-memory-never-frees-damaged-store](bug-rebuild-in-memory-never-frees-damaged-store.md) | A rebuild in memory never freed the damaged store |
 | [rebuild-without-reserve-deletes-custody](bug-rebuild-without-reserve-deletes-custody.md) | A first fix of rebuilds on a full disk deleted the last copies of entries |
+| [refill-wastes-every-second-trip](bug-refill-wastes-every-second-trip.md) | Every second round trip of a small courier brought a refilling archive nothing |
 | [reissue-not-pinned](bug-reissue-not-pinned.md) | The reissue of an archive's own transaction had only one copy |
 | [reissues-share-one-id](bug-reissues-share-one-id.md) | Two reissued transactions could get one id |
 | [rejoin-withdraws-unshared-board](bug-rejoin-withdraws-unshared-board.md) | A first fix of joins after a rebuild withdrew a board that the tablet showed |
 | [relative-data-directory](bug-relative-data-directory.md) | An embedded node stopped syncing when its app changed the working directory |
+| [relay-clock-falsifies-last-contact](bug-relay-clock-falsifies-last-contact.md) | A relay's fast clock made an old report the latest one |
 | [relay-data-blocks-pending-salvage](bug-relay-data-blocks-pending-salvage.md) | Relay data kept the causal past of a tablet's edits in its damaged store |
+| [repeated-backup-is-nested](bug-repeated-backup-is-nested.md) | A second backup by the manual went inside the first |
+| [repeated-field-drops-value](bug-repeated-field-drops-value.md) | Of two values for one field, the command line silently used the last |
 | [repeated-if-drops-condition](bug-repeated-if-drops-condition.md) | Of several conditions on one field, the command line sent only the last |
 | [repeated-shutdown-overwrites-link-counts](bug-repeated-shutdown-overwrites-link-counts.md) | Releasing a stopped node overwrote a later run's link counts |
+| [replacement-cannot-join-without-archive](bug-replacement-cannot-join-without-archive.md) | Without an archive, a destroyed tablet's replacement could not join its board |
+| [replica-set-change-drops-gateway-boards](bug-replica-set-change-drops-gateway-boards.md) | Any change of the replica set dropped the boards of a gateway |
+| [reset-clock-drives-stamps-ahead](bug-reset-clock-drives-stamps-ahead.md) | A clock that was reset to an earlier year took stamps into the future |
+| [reset-clock-empties-gateway](bug-reset-clock-empties-gateway.md) | A reset clock and its correction made a relay drop all that it carried |
+| [restart-on-full-disk-forgets-revocation](bug-restart-on-full-disk-forgets-revocation.md) | A node without free space forgot a new revocation when it restarted |
 | [restore-compensates-old-draw](bug-restore-compensates-old-draw.md) | A restore compensated a request that 0.4.0 had doubled long before |
 | [restored-creator-cannot-rejoin](bug-restored-creator-cannot-rejoin.md) | Without an archive, a restored tablet could not join a board that it had created after its backup |
-| [restored-tablet-behind-0-4-gateway](bug-restored-tablet-behind-0-4-gateway.md) | Open: a restored tablet does not regain its own entries through a gateway of 0.4.0 |
+| [restored-tablet-behind-0-4-gateway](bug-restored-tablet-behind-0-4-gateway.md) | A restored tablet did not regain its own entries through a gateway of 0.4.0 |
 | [restored-value-beats-edit](bug-restored-value-beats-edit.md) | A restored value beat the edit that had overwritten it |
 | [resumed-transfer-needs-long-window](bug-resumed-transfer-needs-long-window.md) | A resumed state transfer made no progress in short windows |
-| [resumed-transfer-stalls-in-5-kb-windows](bug-resumed-transfer-stalls-in-5-kb-windows.md) | Open: a resumed transfer with a large item needs windows of 6 kB |
-| [retry-after-trimmed-return-reverts-edit](bug-retry-after-trimmed-return-reverts-edit.md) | Open: after a restore, a retry can commit again although its transaction has returned |
-| [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lose without a conflict |
+| [resumed-transfer-stalls-in-5-kb-windows](bug-resumed-transfer-stalls-in-5-kb-windows.md) | A resumed transfer with a large item needed windows of 6 kB |
+| [returned-move-loses-without-conflict](bug-returned-move-loses-without-conflict.md) | Moves that took a task away and back lost without a conflict |
 | [second-write-off-doubles-draw](bug-second-write-off-doubles-draw.md) | The reissue of a reissue counted twice |
 | [separation-misdirects-edit](bug-separation-misdirects-edit.md) | A separated task's edit went to the other task |
 | [separation-splits-one-task](bug-separation-splits-one-task.md) | An archive split one task of 0.3.0 in two |
 | [session-limit-exceeded](bug-session-limit-exceeded.md) | Parallel handshakes exceeded the session limit |
-| [simulated-relays-leave-devices-behind](bug-simulated-relays-leave-devices-behind.md) | Open: two simulations without direct meetings end with undelivered transactions |
+| [simulated-relays-leave-devices-behind](bug-simulated-relays-leave-devices-behind.md) | Two simulations without direct meetings ended with undelivered transactions |
 | [since-reads-date-as-seconds](bug-since-reads-date-as-seconds.md) | `--since 20990108` was read as Unix seconds |
+| [small-leader-blocks-relay-data](bug-small-leader-blocks-relay-data.md) | A leader with a small relay budget kept its crew mates from relaying |
+| [small-relays-delay-delivery](bug-small-relays-delay-delivery.md) | Open: behind relays with room for one board, a delivery can take more than 40 round trips |
 | [stale-holder-restarts-join](bug-stale-holder-restarts-join.md) | A stale holder made a join in short windows start again without end |
+| [stale-holder-withholds-board-from-relay](bug-stale-holder-withholds-board-from-relay.md) | Open: a stale tablet cannot join an equally stale holder's board through a fresh relay |
 | [stale-pieces-restart-snapshots](bug-stale-pieces-restart-snapshots.md) | Stale tablets made a gateway's snapshots start again in every window |
+| [substitute-outlasts-original](bug-substitute-outlasts-original.md) | After several write-offs, an earlier value stayed although the later one had returned |
+| [substitute-waits-for-other-write-off](bug-substitute-waits-for-other-write-off.md) | Open: a task that needs a written-off value is pending while the archive misses any transaction |
 | [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
 | [successor-duplicate-without-archive](bug-successor-duplicate-without-archive.md) | Without an archive, a task of 0.3.0 still stayed on two boards |
 | [transfer-lists-false-lost-move](bug-transfer-lists-false-lost-move.md) | A state transfer listed a move as lost although the task had only moved on |
@@ -333,11 +372,13 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [upgrade-splits-conflict-lists](bug-upgrade-splits-conflict-lists.md) | After an upgrade, tablets no longer listed a conflict that the archive did |
 | [verification-discards-carried-snapshot](bug-verification-discards-carried-snapshot.md) | A relay discarded the snapshot that a joiner waited for |
 | [watch-prints-outdated-name](bug-watch-prints-outdated-name.md) | `watch` printed a board's earlier name |
+| [write-back-loses-edits](bug-write-back-loses-edits.md) | A write-back undid a request, or beat a later edit |
 | [write-off-deletes-pending-salvage](bug-write-off-deletes-pending-salvage.md) | A write-off deleted a damaged store with the last copy of the written-off entry |
 | [write-off-drops-last-snapshot](bug-write-off-drops-last-snapshot.md) | Without an archive, a write-off could drop the last snapshot of a board |
 | [write-off-drops-only-snapshot](bug-write-off-drops-only-snapshot.md) | A write-off dropped a board's only snapshot |
 | [write-off-duplicates-upgraded-task](bug-write-off-duplicates-upgraded-task.md) | The write-off of a move left a task of 0.3.0 on two boards |
 | [write-off-hides-future-stamp](bug-write-off-hides-future-stamp.md) | An edit lost to a reissued edit that it followed |
 | [write-off-leaves-no-snapshot-source](bug-write-off-leaves-no-snapshot-source.md) | Without an archive, a write-off could leave no source of snapshots |
-| [write-off-stalls-0-4-device](bug-write-off-stalls-0-4-device.md) | Open: after two write-offs on an upgraded archive, a device of 0.4.0 can repair without end |
+| [write-off-stalls-0-4-device](bug-write-off-stalls-0-4-device.md) | After two write-offs on an upgraded archive, a device of 0.4.0 repaired without end |
 | [write-off-starts-endless-repairs](bug-write-off-starts-endless-repairs.md) | After a second write-off, an archive repaired one task without end |
+| [write-off-without-archive-hides-edits](bug-write-off-without-archive-hides-edits.md) | Without an archive, edits that followed a written-off create or move stayed hidden |

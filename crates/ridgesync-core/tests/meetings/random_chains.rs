@@ -155,16 +155,25 @@ impl Execution {
     }
 }
 
+fn check_seed(seed: u64) {
+    let mut execution = Execution::new(seed);
+    (0..FAULT_STEP_COUNT).for_each(|_| execution.run_fault_step());
+    execution.require_delivery(1);
+    execution.require_delivery(0);
+    for &(relay, budget_bytes) in &execution.relays {
+        let relay_bytes = execution.network.fleet.get_status(relay).relay_bytes;
+        assert!(relay_bytes <= budget_bytes, "relay {relay} has {relay_bytes} of {budget_bytes} bytes");
+    }
+}
+
 #[test]
 fn round_trips_alone_deliver_everything_after_random_faults() {
-    run_seeds(|seed| {
-        let mut execution = Execution::new(seed);
-        (0..FAULT_STEP_COUNT).for_each(|_| execution.run_fault_step());
-        execution.require_delivery(1);
-        execution.require_delivery(0);
-        for &(relay, budget_bytes) in &execution.relays {
-            let relay_bytes = execution.network.fleet.get_status(relay).relay_bytes;
-            assert!(relay_bytes <= budget_bytes, "relay {relay} has {relay_bytes} of {budget_bytes} bytes");
-        }
-    });
+    run_seeds(check_seed);
+}
+
+/// An expected failure (journal/bug-small-relays-delay-delivery.md).
+#[test]
+#[should_panic(expected = "lag with write_count")]
+fn small_relays_still_delay_a_delivery() {
+    check_seed(30_923);
 }
