@@ -240,6 +240,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [awaited-verification-never-resumes](bug-awaited-verification-never-resumes.md) | A damaged board was not replaced through a relay with short windows |
 | [bad-sector-in-header-blocks-start](bug-bad-sector-in-header-blocks-start.md) | A bad sector in the database's header prevented every start |
 | [bad-sector-in-log-blocks-start](bug-bad-sector-in-log-blocks-start.md) | A bad sector in the write-ahead log or in `commit-count` failed every start |
+| [blocked-join-hides-gap-of-rebase](bug-blocked-join-hides-gap-of-rebase.md) | Open: a blocked join keeps a rebase from asking for a board's history |
 | [cached-boards-block-uploads](bug-cached-boards-block-uploads.md) | A relay's cached boards kept out entries that an archive lacked |
 | [catch-up-adds-foreign-dependency](bug-catch-up-adds-foreign-dependency.md) | A catch-up made a tablet's next edit wait for a transaction on a board that it never stored |
 | [chains-outside-conditions](bug-chains-outside-conditions.md) | Open: some chains of meetings deliver nothing |
@@ -299,6 +300,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [lagging-archive-resets-lost-transfer-count](bug-lagging-archive-resets-lost-transfer-count.md) | A lagging archive made an overtaken state transfer start over in every window |
 | [large-write-fails-small-writes](bug-large-write-fails-small-writes.md) | A write that did not fit on the disk failed the small writes of its group |
 | [last-upload-unconfirmed](bug-last-upload-unconfirmed.md) | A complete meeting with an archive could end before the upload was confirmed as archived |
+| [late-edit-overwrites-separated-namesake](bug-late-edit-overwrites-separated-namesake.md) | Open: a late edit of a separated task of 0.3.0 overwrites its namesake |
 | [late-move-waits-for-expired-value](bug-late-move-waits-for-expired-value.md) | Open: a late move or create that beats an expired delete needs an archive |
 | [leader-never-subscribes-later-mate](bug-leader-never-subscribes-later-mate.md) | A leader did not subscribe to the boards of a crew mate that connected after its uplink |
 | [leader-over-quota-keeps-claim](bug-leader-over-quota-keeps-claim.md) | A leader over its quota kept its crew from downloading relay data |
@@ -317,6 +319,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [new-board-discards-staged-transfer](bug-new-board-discards-staged-transfer.md) | Creating a board discarded a staged state transfer |
 | [no-coalescing-waits-four-days](bug-no-coalescing-waits-four-days.md) | With `--no-coalescing`, a tablet took a crew mate's snapshots only after four days |
 | [one-pause-makes-an-uplink](bug-one-pause-makes-an-uplink.md) | One pause of a neighbor made a local link an uplink |
+| [open-join-hides-crew-edits](bug-open-join-hides-crew-edits.md) | Open: a join that was overtaken twice hides a crew mate's edits |
 | [oversized-entry-blocks-relay](bug-oversized-entry-blocks-relay.md) | A transaction above a relay's budget kept out unrelated edits |
 | [oversized-item-cannot-be-imported](bug-oversized-item-cannot-be-imported.md) | An export with an item above the size limit cannot be imported |
 | [rebase-and-overtaken-join-wait-for-each-other](bug-rebase-and-overtaken-join-wait-for-each-other.md) | A rebase and an overtaken join waited for each other |
@@ -360,6 +363,7 @@ The README lists the [open ones](../README.md#known-issues), and [contradictions
 | [substitute-outlasts-original](bug-substitute-outlasts-original.md) | After several write-offs, an earlier value stayed although the later one had returned |
 | [substitute-waits-for-other-write-off](bug-substitute-waits-for-other-write-off.md) | Open: a task that needs a written-off value is pending while the archive misses any transaction |
 | [succession-destroys-twin](bug-succession-destroys-twin.md) | A tablet took a second task of 0.3.0 for a concurrent move of the first |
+| [successor-deletes-merged-namesake](bug-successor-deletes-merged-namesake.md) | Open: the successor of a task of 0.3.0 deletes its merged namesake |
 | [successor-duplicate-without-archive](bug-successor-duplicate-without-archive.md) | Without an archive, a task of 0.3.0 still stayed on two boards |
 | [transfer-lists-false-lost-move](bug-transfer-lists-false-lost-move.md) | A state transfer listed a move as lost although the task had only moved on |
 | [transfer-resumed-at-0-4-stays-verified](bug-transfer-resumed-at-0-4-stays-verified.md) | A state transfer that continued at a device of 0.4.0 left its boards verified |

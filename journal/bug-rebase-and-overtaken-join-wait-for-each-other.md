@@ -1,8 +1,8 @@
 # A rebase and an overtaken join waited for each other
 
-**Found by** another model that ran the audit, before the release.
+**Found by** the model that fixed K58, by reading that fix before the release.
 
-**How it showed.** In one campaign a stale tablet with an open join got nothing in eight rounds with a gateway.
+**How it showed.** It was not seen on real nodes.
 
 **Cause.** With the fix of K58 the rebase waited for the join's snapshot. That snapshot waited for heads that only the rebase could show, and was not replaced because the peer showed them.
 

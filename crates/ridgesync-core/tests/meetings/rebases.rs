@@ -215,3 +215,22 @@ fn a_restored_creator_does_not_skip_its_own_entry_on_its_board() {
         );
     }
 }
+
+/// An expected failure (journal/bug-blocked-join-hides-gap-of-rebase.md).
+#[test]
+#[should_panic(expected = "right: [Some(1), Some(1), Some(1)]")]
+fn a_blocked_join_does_not_keep_a_rebase_from_asking_for_the_history_of_a_board() {
+    let (mut fleet, holder) = (Fleet::new(&["XYZ", "XY", "W", "*", "YZ"]), 4);
+    fleet.tuning.max_omitted_board_count = 0;
+    fleet.restart(ARCHIVE);
+    fleet.change_replica_set(PEER, "X", "");
+    fleet.run_meeting(PEER, ARCHIVE, false);
+    upload_addition(&mut fleet, "XYZ");
+    [PEER, holder].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    // The peer keeps the history of X, and no snapshot.
+    fleet.change_replica_set(PEER, "", "X");
+    fleet.compact(holder);
+    fleet.change_replica_set(TABLET, "Z", "");
+    [holder, PEER].into_iter().for_each(|peer| _ = fleet.run_meeting(TABLET, peer, false));
+    assert_eq!(['X', 'Y', 'Z'].map(|board| fleet.get_count(TABLET, board)), [Some(1); 3]);
+}
