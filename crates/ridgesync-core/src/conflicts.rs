@@ -4,7 +4,9 @@ use std::cell::LazyCell;
 use std::collections::{HashMap, HashSet};
 use std::ops::RangeBounds;
 
-use crate::items::{BoardState, Conflict, ConflictId, ItemKey, Slot, list_current_conflicts};
+use crate::items::{
+    BoardState, Conflict, ConflictId, Effect, ItemKey, SliceOperation, Slot, list_current_conflicts,
+};
 use crate::serialization::compute_hash;
 use crate::state::State;
 use crate::{BoardId, ReplicaError, Stamp, View};
@@ -90,6 +92,23 @@ impl<'a> ConflictRecord<'a> {
         stamp.unwrap_or_default()
     }
 
+    pub fn get_key(&self) -> ItemKey<'a> {
+        self.slot.key()
+    }
+
+    /// Whether `operation`, from this board's slice of an entry with `entry_stamp`, is one of the writes that
+    /// [`ConflictRecord::find_stamp`] stands for.
+    pub fn is_caused_by(&self, entry_stamp: Stamp, operation: &SliceOperation<'_>) -> bool {
+        operation.key() == self.slot.key()
+            && match (&self.conflict, &operation.effect) {
+                (Conflict::NegativeCount { counter, .. }, Effect::Update { deltas, .. }) => {
+                    deltas.iter().any(|delta| delta.name == counter.as_bytes())
+                }
+                (Conflict::DuplicateId { .. }, _) => operation.get_stamp(entry_stamp) == self.find_stamp(),
+                (_, effect) => !effect.is_maintenance(),
+            }
+    }
+
     /// The boards, stored here or not, that are known to be involved.
     pub fn list_involved_boards(&self) -> Vec<BoardId> {
         let mut boards = vec![self.board];
@@ -150,6 +169,19 @@ impl Acceptances {
 }
 
 impl State {
+    /// The open conflicts on `board` whose id an acceptance of release 0.4.0 names.
+    pub fn list_reopened_conflicts(&self, board: BoardId) -> Vec<ConflictRecord<'_>> {
+        let acceptances = Acceptances::from_boards(self.boards.get(&board).into_iter());
+        if acceptances.by_id.is_empty() {
+            return Vec::new();
+        }
+        (self.list_recorded_conflicts(board..=board))
+            .filter(|record| {
+                acceptances.by_id.contains_key(&record.compute_id()) && !acceptances.accepts(record)
+            })
+            .collect()
+    }
+
     /// The conflicts on the active boards in `boards`, accepted or not.
     pub fn list_recorded_conflicts(
         &self,

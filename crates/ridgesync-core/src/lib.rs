@@ -29,6 +29,7 @@ mod notice;
 mod peer_cache;
 mod precondition;
 mod range_list;
+mod released_acceptances;
 mod replica;
 mod serialization;
 mod session;

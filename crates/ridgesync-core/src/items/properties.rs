@@ -12,7 +12,8 @@ use super::board::strip_suffix;
 use super::limits::MAX_VALUE_LENGTH;
 use super::value::to_str;
 use super::{
-    Birth, BoardState, Conflict, Effect, Field, SliceOperation, Slot, StampedField, ValueRef, WriteTime,
+    Birth, BoardState, Conflict, Content, Effect, Field, SliceOperation, Slot, StampedField, ValueRef,
+    WriteTime,
 };
 use crate::Stamp;
 
@@ -95,6 +96,18 @@ pub(crate) fn build_acceptance(
     build_slice(state, fields, stamp, wall_s)
 }
 
+impl SliceOperation<'_> {
+    /// Whether this operation writes the value true for the acceptance `key`.
+    pub(crate) fn has_acceptance(&self, key: &str) -> bool {
+        let is_match = |field: &Field<'_>| {
+            field.name.strip_prefix(ACCEPTED_PREFIX.as_bytes()) == Some(key.as_bytes())
+                && field.value == ValueRef::Bool(true)
+        };
+        self.item == PROPERTIES_ID
+            && matches!(&self.effect, Effect::Update { fields, .. } if fields.iter().any(is_match))
+    }
+}
+
 /// The update of `fields` in an entry with `stamp`, by an author whose clock reads `wall_s`.
 fn build_slice<'a>(
     state: &BoardState,
@@ -151,6 +164,13 @@ impl BoardState {
         let fields =
             self.list_properties(ACCEPTED_PREFIX).filter(|field| field.value == ValueRef::Bool(true));
         fields.map(|field| (to_str(&field.name[ACCEPTED_PREFIX.len()..]), field.stamp))
+    }
+
+    /// The slice that writes the acceptance `key` with `stamp`. It is a repair, so history does not list it.
+    pub(crate) fn encode_acceptance_repair(&self, key: &str, stamp: Stamp) -> Option<Vec<u8>> {
+        let (name, mut content) = (format!("{ACCEPTED_PREFIX}{key}"), Content::default());
+        content.fields.push(StampedField::new(name.as_bytes(), stamp, ValueRef::Bool(true)));
+        Some(self.slots_with_id(PROPERTIES_ID).next()?.parse().encode_repair(content))
     }
 
     /// The items of a closed board that differ from what the closer showed. It hashes every item.

@@ -84,6 +84,10 @@ impl<S: Store> Replica<S> {
         let mut orphans = Vec::new();
         visit_changed_slots(&boards, &earlier, |board, slot| {
             let get_slot_key = || (slot.id_bytes().to_vec(), slot.key().birth, board);
+            // The empty id is that of the board's properties.
+            if slot.id_bytes().is_empty() && !self.state.list_reopened_items(board).is_empty() {
+                return self.restoration.queued.push(get_slot_key());
+            }
             let is_orphan = (self.state.is_archive || (has_write_offs && can_identify_orphan(&boards, slot)))
                 && is_orphan(&boards, (board, slot), has_write_offs);
             let has_birth = || slot.key().birth != Birth::Unknown;
@@ -146,6 +150,11 @@ impl<S: Store> Replica<S> {
     /// Continues the search of the log for the queued slots, and restores them at its end. Returns whether it ended.
     fn restore_slots(&mut self, now: Time) -> Result<bool, StoreError> {
         let Some(mut search) = self.restoration.take_search() else { return Ok(false) };
+        for (.., board) in search.slots.iter().filter(|(id, ..)| id.is_empty() && search.scanned.is_empty()) {
+            search
+                .operations
+                .extend(self.state.list_reopened_items(*board).into_iter().map(|id| (id, Vec::new())));
+        }
         let unscanned = self.state.visible.intersection(&self.state.whole).difference(&search.scanned);
         let ranges = unscanned.split_ranges(Dot::default(), MAX_SCANNED_COUNT).next().unwrap_or_default();
         self.store.scan_entries(&ranges, &mut |entry| {
@@ -164,6 +173,12 @@ impl<S: Store> Replica<S> {
         }
         let is_log_complete = self.is_log_complete();
         for (id, birth, board) in search.slots {
+            if id.is_empty() {
+                for slice in self.state.build_acceptance_repairs(board, &search.operations) {
+                    self.append_restoration(&mut [(board, slice)], now)?;
+                }
+                continue;
+            }
             let key = ItemKey { id: &id, birth };
             let (log, namesake_log): (Vec<_>, Vec<_>) = (search.operations[&id].iter())
                 .filter_map(|(board, stamp, bytes)| {
@@ -179,9 +194,7 @@ impl<S: Store> Replica<S> {
                         .extend(restoration.is_deferred.then(|| (id.clone(), birth, board)));
                     break;
                 }
-                let stamp = self.state.counters.clock.issue_successor();
-                add_wall_time(&mut restoration.slices, stamp, now.wall_s);
-                self.append_and_repair(stamp, &restoration.slices)?;
+                self.append_restoration(&mut restoration.slices, now)?;
             }
             if is_log_complete && self.state.is_archive {
                 self.repair_orphan((board, key), &log, now)?;
@@ -228,6 +241,12 @@ impl<S: Store> Replica<S> {
         let state = &self.state;
         state.visible.is_subset(&state.whole)
             && (state.applied_write_offs.is_empty() || state.archived.is_subset(&state.visible))
+    }
+
+    fn append_restoration(&mut self, slices: &mut [(BoardId, Vec<u8>)], now: Time) -> Result<(), StoreError> {
+        let stamp = self.state.counters.clock.issue_successor();
+        add_wall_time(slices, stamp, now.wall_s);
+        self.append_and_repair(stamp, slices)
     }
 
     fn append_and_repair(&mut self, stamp: Stamp, slices: &[(BoardId, Vec<u8>)]) -> Result<(), StoreError> {
