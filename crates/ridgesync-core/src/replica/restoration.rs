@@ -173,6 +173,11 @@ impl<S: Store> Replica<S> {
         }
         let is_log_complete = self.is_log_complete();
         for (id, birth, board) in search.slots {
+            // An entry that the log lacks may have caused the conflict again.
+            if id.is_empty() && !is_log_complete {
+                self.restoration.deferred.push((id, birth, board));
+                continue;
+            }
             if id.is_empty() {
                 for slice in self.state.build_acceptance_repairs(board, &search.operations) {
                     self.append_restoration(&mut [(board, slice)], now)?;
