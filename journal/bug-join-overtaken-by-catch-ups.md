@@ -1,4 +1,4 @@
-# K58: A join through a courier never ended while the joiner's own board was always fresher
+# K58, open: a join through a courier never ends while the joiner's own board is always fresher
 
 **Found by** an independent model tester of replication.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A snapshot needs the joined board's slices up to the visible cut, which was always one transaction beyond the courier's.
 
-**Fix.** The join can end only if the joiner does not show the leader's latest transaction yet: anything else breaks atomicity, or takes back what was shown. So once relays have closed one gap of the snapshot and left a new one,
-known cuts and rebases wait until they are covered on that board, and the tablet asks for no state transfer (`state/overtaken_joins.rs`). That is the pace at which it catches up after the join anyway. A leave ends the wait. So does a timeout of twice the time that the gap took to close, from an hour to four days.
-Relays that need more than four days for each trip can therefore still be overtaken.
+**Fix.** None. Whenever the joiner meets the courier, it shows a transaction whose slice on the joined board no device in its reach has. To activate the board then breaks atomicity, and to lower the cut takes back what was shown.
+So the join can end only if the joiner withholds the leader's latest transaction, and with it each crew edit that follows. That was built: after relays had closed one gap and left a new one, catch-ups waited for the joined board, for an hour to four days.
+It [hid crew edits](bug-open-join-hides-crew-edits.md), which is worse than an open join, and was undone.
 
-**Test.** `join_overtaken_by_catch_ups`, and `catch_ups_wait_for_a_join_that_they_have_overtaken_twice_until_the_courier_is_overdue`.
+The join ends in the first round in which the leader downloads with relay data, or brings no transaction on the joined board that the courier lacks.
 
-**Cost.** During that wait a meeting with the leader does not make the tablet current, and the crew's edits that follow the waiting transactions are held back too.
+**Test.** `join_overtaken_by_catch_ups`, an expected failure.

@@ -1,13 +1,13 @@
-# Open: a join that was overtaken twice hides a crew mate's edits
+# A join that was overtaken twice hid a crew mate's edits
 
-**Found by** an independent model tester of the fixes of joins.
+**Found by** an independent model tester of the fixes of joins, before the release.
 
 **How it showed.** Catch-ups overtook a join twice, and the courier did not return. Five complete meetings with the leader did not show its new task. Release 0.4.0 shows it.
 
-**Cause.** [The fix of K58](bug-join-overtaken-by-catch-ups.md) holds the visible cut back for the join, for an hour to four days (`overtakes_join`). That breaks R3 and B12.
+**Cause.** [A fix of K58](bug-join-overtaken-by-catch-ups.md) held the visible cut back for the join, for an hour to four days. That broke R3 and B12.
 
-**Fix.** None yet. A hidden edit is worse than an open join, so that fix should be undone.
+**Fix.** That fix is undone: catch-ups never wait for a join.
 
-**Test.** `open_join_hides_crew_edits`, an expected failure.
+**Test.** `open_join_hides_crew_edits`, and `catch_ups_do_not_wait_for_a_join_that_they_overtake`.
 
-**Cost.** None.
+**Cost.** K58 is open again.

@@ -43,10 +43,7 @@ impl Frontier {
         let joinable = LazyCell::new(|| state.find_joinable_dots(from, &state.find_covered(&state.active)));
         let mut is_settled = true;
         for KnownCut { cut, .. } in &state.known_cuts[state.known_cuts.len().saturating_sub(new_count)..] {
-            if state.is_archive
-                || self.blocking_dots.iter().any(|&dot| cut.contains(dot))
-                || state.overtakes_join(cut)
-            {
+            if state.is_archive || self.blocking_dots.iter().any(|&dot| cut.contains(dot)) {
                 is_settled = false;
             } else if !cut.is_subset(from) {
                 let Some(dot) = cut.difference(&joinable).last_dots().next() else { return Some(cut) };

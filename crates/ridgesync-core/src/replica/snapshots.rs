@@ -55,7 +55,6 @@ impl<S: Store> Replica<S> {
         let (added, replaced) = (cut.difference(&state.visible), state.find_boards_to_replace(&cut));
         if !replaced.is_subset(state.snapshots.get_complete_boards())
             || (added.is_empty() && !is_invalid)
-            || state.overtakes_join(&cut)
             || !added.difference(&state.archived).is_subset(&state.whole)
         {
             return Ok(false);

@@ -38,7 +38,6 @@ pub(crate) struct AddedState {
     /// The union of the visible cuts that [`Event::VisibleCutLowered`](super::Event) has replaced.
     pub cut_before_lowering: crate::Cut,
     pub foreign_writes: super::ForeignWrites,
-    pub overtaken_joins: super::overtaken_joins::OvertakenJoins,
 }
 
 impl State {

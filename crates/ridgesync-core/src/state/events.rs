@@ -446,7 +446,6 @@ impl State {
 
     fn record_meeting(&mut self, peer: DeviceId, is_archive: bool, wall_s: u64) {
         let previous = self.meetings.insert(peer, (wall_s, is_archive));
-        self.update_overtaken_joins(wall_s);
         self.update_lag(previous.map(|(previous_s, _)| previous_s), wall_s);
         if self.archived.is_subset(&self.visible) {
             self.lost_transfer_count = 0;

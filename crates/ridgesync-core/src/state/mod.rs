@@ -13,7 +13,6 @@ mod invariants;
 mod labels;
 mod lag;
 mod neighborhood;
-mod overtaken_joins;
 mod prepared_boards;
 mod recovery;
 mod reports;

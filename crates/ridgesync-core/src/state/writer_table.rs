@@ -34,7 +34,6 @@ impl State {
             &mut self.relay_floor,
             &mut self.archive_expired,
             &mut self.added.cut_before_lowering,
-            &mut self.added.overtaken_joins.cut,
             &mut self.volatile.walked_cut,
         ]
         .into_iter()

@@ -216,9 +216,7 @@ fn a_restored_creator_does_not_skip_its_own_entry_on_its_board() {
     }
 }
 
-/// An expected failure (journal/bug-blocked-join-hides-gap-of-rebase.md).
 #[test]
-#[should_panic(expected = "right: [Some(1), Some(1), Some(1)]")]
 fn a_blocked_join_does_not_keep_a_rebase_from_asking_for_the_history_of_a_board() {
     let (mut fleet, holder) = (Fleet::new(&["XYZ", "XY", "W", "*", "YZ"]), 4);
     fleet.tuning.max_omitted_board_count = 0;

@@ -168,7 +168,7 @@ fn without_an_archive_a_board_is_joined_from_the_entries_of_a_relay() {
 
 /// In each round the courier leaves the archive one transaction before the leader does, and reaches the joiner after it.
 #[test]
-fn catch_ups_wait_for_a_join_that_they_have_overtaken_twice_until_the_courier_is_overdue() {
+fn catch_ups_do_not_wait_for_a_join_that_they_overtake() {
     for (needs_snapshots, courier_returns) in [(false, true), (true, true), (false, false)] {
         let (mut fleet, [writer, leader, joiner, courier, archive]) =
             (Fleet::new(&["XY", "X", "X", "Z", "*"]), [0, 1, 2, 3, 4]);
@@ -189,15 +189,7 @@ fn catch_ups_wait_for_a_join_that_they_have_overtaken_twice_until_the_courier_is
             }
         }
         let get_counts = |fleet: &Fleet| ['X', 'Y'].map(|board| fleet.get_count(joiner, board));
-        assert_eq!(
-            get_counts(&fleet),
-            [Some(2), courier_returns.then_some(2)],
-            "needs_snapshots {needs_snapshots}"
-        );
-        if !courier_returns {
-            fleet.pass_time(8 * 3_600);
-            assert_eq!(get_counts(&fleet), [Some(3), None]);
-        }
+        assert_eq!(get_counts(&fleet), [Some(3), None], "needs_snapshots {needs_snapshots}");
         fleet.run_meeting(joiner, archive, false);
         assert_eq!(get_counts(&fleet), [Some(3); 2]);
     }

@@ -133,7 +133,6 @@ fn request_active_boards(situation: &Situation<'_>, scope: &BoardSet) -> Request
             .any(needs_steps)
         && !state.is_gateway()
         && !state.shows_written_off()
-        && state.select_overtaken_joins().is_empty()
         && state.lost_transfer_count < MAX_LOST_TRANSFER_COUNT;
     let purpose = ActiveBoards {
         is_gateway: state.is_gateway(),
@@ -211,16 +210,11 @@ fn request_other_snapshots(situation: &Situation<'_>) -> Option<Request> {
     {
         return Some(Request::Snapshots(Snapshots { replaces_newer: true, ..request }));
     }
-    // A peer that shows the missing heads, and could not serve them, has only later ones. Those wait for the snapshot
-    // of an overtaken join, so that one is replaced first.
-    let overtaken = state.select_overtaken_joins();
+    // A peer that shows the missing heads, and could not serve them, has only later ones.
     let is_ahead =
         |piece: &Piece| !piece.heads.is_subset(&state.visible) && piece.heads.is_subset(&peer.visible);
-    let is_replaceable = |board: &_| {
-        state.active.contains(*board)
-            || overtaken.contains(*board)
-            || !state.snapshots.staged[board].iter().any(is_ahead)
-    };
+    let is_replaceable =
+        |board: &_| state.active.contains(*board) || !state.snapshots.staged[board].iter().any(is_ahead);
     let blocked: BoardSet = state.find_blocked_snapshots().iter().filter(is_replaceable).collect();
     let boards = blocked.union(&find_boards_without_custody(state));
     let postponed = situation.refreshed_boards.difference(&find_outdated_at_peer(situation));
@@ -305,11 +299,13 @@ fn request_gaps(situation: &Situation<'_>) -> Option<Request> {
         boards = state.find_unreplayable(&state.list_replacements().intersection(complete), &state.visible);
     }
     let mut from = state.snapshots.list_staged_cuts(&boards).cloned().reduce(|left, right| left.meet(&right));
-    if boards.is_empty() && state.has_begun_rebase() && !state.shows_written_off() {
-        // A board of which the peer has sent no snapshot can be its own.
-        boards = state.find_boards_to_replace(&state.find_rebase_cut()).difference(complete);
-        let has_asked = !boards.is_empty() && boards.is_subset(&situation.round.snapshot_boards);
-        from = has_asked.then(|| state.visible.clone());
+    if state.has_begun_rebase() && !state.shows_written_off() {
+        // A board of which the peer has sent no snapshot can be its own. Blocked snapshots can wait for that rebase, and their
+        // request precedes the one for snapshots in each round.
+        let unsent = state.find_boards_to_replace(&state.find_rebase_cut()).difference(complete);
+        if !unsent.is_empty() && unsent.is_subset(&situation.round.snapshot_boards) {
+            (boards, from) = (unsent, Some(state.visible.clone()));
+        }
     }
     let from = from?;
     let covered = state.find_covered(&boards).union(&from);
