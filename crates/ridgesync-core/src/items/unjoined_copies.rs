@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use super::repair_scope::{RepairScope, list_linked_boards};
 use super::reserved_names::{MERGED_FIELD, UNRELATED_PREFIX, format_name};
-use super::{Birth, BoardMap, Content, Slot, SlotData, StampedField, ValueRef};
+use super::{Birth, BoardMap, BoardState, Content, Slot, SlotData, StampedField, ValueRef};
 use crate::{BoardId, Stamp};
 
 /// The slots of one key on the boards of a device.
@@ -92,18 +92,21 @@ pub(super) fn holds_other_item(
     if path.get_slot(source).is_some() {
         return false;
     }
-    // The task has never been on `destination` if stored boards alone lead from its create to `source`.
-    let is_other_origin = |&origin: &BoardId| {
-        boards[&origin].get_slot_by_key(key).is_some_and(|slot| slot.parse().has_create(origin)) && {
-            let own = RepairScope::new(boards, [origin].into_iter(), key);
-            let mut linked = own.slots().iter().flat_map(|(board, slot)| list_linked_boards(*board, slot));
-            own.get_slot(source).is_some()
-                && linked.all(|board| board != destination && own.get_slot(board).is_some())
-        }
+    let has_create = |(board, state): &(&BoardId, &BoardState)| {
+        state.get_slot_by_key(key).is_some_and(|slot| slot.parse().has_create(**board))
+    };
+    let origins = Vec::from_iter(boards.iter().filter(has_create).map(|(board, _)| *board));
+    // Stored boards alone lead from the task's create to `source`, and none leads to `destination`. A repair removes
+    // keys, so this counts only where a second create proves that another item has had the id.
+    let is_other_origin = |origin: &BoardId| {
+        let own = RepairScope::new(boards, [*origin].into_iter(), key);
+        let mut linked = own.slots().iter().flat_map(|(board, slot)| list_linked_boards(*board, slot));
+        own.get_slot(source).is_some()
+            && linked.all(|board| board != destination && own.get_slot(board).is_some())
     };
     let mut slots = path.slots().iter().filter(|(_, slot)| slot.content.created != Stamp(0));
     slots.any(|(_, slot)| task.differs_in_create(slot))
-        || (other_data.location().is_some() && boards.keys().any(is_other_origin))
+        || (other_data.location().is_some() && origins.len() > 1 && origins.iter().any(is_other_origin))
 }
 
 impl SlotData<'_> {

@@ -7,5 +7,6 @@ mod network;
 mod path_compression;
 mod released_rules;
 mod repair_model;
+mod successors;
 mod transactions;
 mod upgrades;
