@@ -39,13 +39,30 @@ fn is_refuted(boards: &BoardMap, slot: &Slot, conflict: &Conflict) -> bool {
 /// left that board since, which closes the conflict although `slot` keeps its record for good.
 fn follow_winner(boards: &BoardMap, slot: &Slot, conflict: &mut Conflict) -> bool {
     let Conflict::SupersededMove { item, winner: Some(winner), .. } = conflict else { return true };
-    let Some(slots) = boards.get(winner) else { return true };
+    let Some(slots) = boards.get(winner) else { return !has_later_winner(boards, slot) };
     let Some(task) = slots.get_slot_by_key(slot.key()).filter(|task| task.is_located()) else {
         return false;
     };
     task.id().clone_into(item);
     let [arrival, recorded] = [task, slot].map(|slot| slot.parse().location().map(|key| key.stamp));
     arrival <= recorded
+}
+
+/// Whether one of `boards` has the task of `slot`, or marks, under a later winner than `slot` has. That closes the conflicts of
+/// `slot`, or records them anew. No other slot counts, since a [compressed](super::path_compression) one can know of more.
+fn has_later_winner(boards: &BoardMap, slot: &Slot) -> bool {
+    let data = slot.parse();
+    let winner = data.location().map(|key| key.rank());
+    boards.values().filter_map(|state| state.get_slot_by_key(slot.key())).any(|other| {
+        let other_data = other.parse();
+        let mut marks = other_data.locations.iter().filter(|key| key.is_superseded);
+        // Without a birth, only a shared key shows that two slots are of one task.
+        let is_related = match data.birth {
+            Birth::Unknown => marks.any(|key| find_key(&data.locations, key).is_some()),
+            _ => other.is_located() || marks.next().is_some(),
+        };
+        is_related && other_data.location().map(|key| key.rank()) > winner
+    })
 }
 
 impl SlotData<'_> {

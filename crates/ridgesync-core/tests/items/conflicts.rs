@@ -457,3 +457,20 @@ fn a_lost_move_stays_listed_when_a_third_concurrent_move_arrives() {
         [0, 4].into_iter().for_each(|device| assert_eq!(list_lost_destinations(&network, device), expected));
     }
 }
+
+#[test]
+fn a_lost_move_is_closed_on_a_device_that_shows_the_task_beyond_the_winning_board() {
+    const W: BoardId = BoardId(4);
+    let mut network = Network::new(&[&[X, Y, Z, W][..], &[X, W], &[X, Y]]);
+    network.make_archive(0);
+    network.commit(0, &[create_task(X, "t", &[])]);
+    network.deliver_until_converged();
+    network.commit(2, &[move_task(X, "t", Y)]);
+    network.commit(0, &[move_task(X, "t", Z)]);
+    network.deliver(0, 1);
+    assert!(network.try_converge_through_archive());
+    assert_eq!(list_lost_destinations(&network, 1), [Y]);
+    network.commit(0, &[move_task(Z, "t", W)]);
+    assert!(network.try_converge_through_archive());
+    (0..2).for_each(|device| assert_eq!(list_lost_destinations(&network, device), []));
+}
