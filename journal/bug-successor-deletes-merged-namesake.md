@@ -1,13 +1,13 @@
-# Open: the successor of a task of 0.3.0 deletes its merged namesake
+# The successor of a task of 0.3.0 deleted its merged namesake
 
 **Found by** an independent model tester of the fixes of items.
 
-**How it showed.** Two tasks with one id moved concurrently to one board, and a later, concurrent move took one to the board that the other had left. The other was then on no board. In random histories 5 of 1,000 such pairs lose a task.
+**How it showed.** Two tasks with one id moved concurrently to one board, and a later, concurrent move took one to the board that the other had left. The other was then on no board.
 
-**Cause.** From reading, not traced: the succession's delete of the old key reaches the merged slot, so `build_late_separation` finds no copy.
+**Cause.** The succession deletes the old key, which both tasks share. An archive separated only a result that some board showed. A client's delete of one task had the same effect.
 
-**Fix.** None has been tried.
+**Fix.** An archive also separates the tasks of a deleted key: each returns to the board of its last move, unless a delete on its own path may have meant it.
 
-**Test.** `successor_deletes_merged_namesake`, an expected failure.
+**Test.** `successor_deletes_merged_namesake`, and `tests/items/separations.rs`.
 
-**Cost.** None.
+**Cost.** Not measured.

@@ -1,5 +1,5 @@
 """Expected: an edit of a task never changes another task with its id (I9, I15).
-0.5.0: after the separation of merged tasks of 0.3.0 that have moved on, a late edit of one overwrites the other.
+Once: after the separation of merged tasks of 0.3.0 that have moved on, a late edit of one overwrites the other.
 """
 
 from support.case import IS_CONTROL, check_condition

@@ -1,5 +1,5 @@
 """Expected: a task survives concurrent moves of another task with its id (B1, I15).
-0.5.0: two tasks of 0.3.0 merge on a board, and a later move of one to a successor deletes both there.
+Once: two tasks of 0.3.0 merge on a board, and a later move of one to a successor deletes both there.
 """
 
 from support.case import IS_CONTROL, check_condition

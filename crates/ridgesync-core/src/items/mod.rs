@@ -13,6 +13,7 @@ mod encoding;
 mod expiry;
 mod item;
 mod key;
+mod late_separation;
 pub mod limits;
 mod lost_moves;
 mod merge;
@@ -48,6 +49,9 @@ pub use difference::{Difference, SlotDifference};
 pub use encoding::{Address, Field, Location, StampedField};
 pub use item::{Conflict, ConflictId, Item, PendingTask};
 pub use key::{Birth, ItemKey};
+pub(crate) use late_separation::{
+    build_late_separation, has_missing_task, has_separated_task, may_have_lost_task,
+};
 pub use lost_moves::list_current_conflicts;
 pub use operation::{Operation, OperationError};
 pub(crate) use orphans::{build_orphan_repair, can_identify_orphan, is_orphan, visit_changed_slots};
@@ -62,7 +66,6 @@ pub use restoration::{LoggedOperation, Restoration, build_restoration, needs_res
 pub(crate) use restoration::{
     build_proven_takeover, build_value_restoration, has_substituted_copy, may_duplicate_successor,
 };
-pub(crate) use separation::{build_late_separation, has_missing_task, may_have_lost_task};
 pub use slice::{
     Amount, Effect, SliceOperation, WriteTime, find_wall_s, parse_slice, slice_item_ids, validate_slice,
 };

@@ -4,11 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use super::restoration::{LoggedOperation, find_copy, list_versions};
+use super::reserved_names::{SEPARATED_PREFIX, format_name};
+use super::restoration::{LoggedOperation, list_versions};
 use super::succession::FIRST_SUCCESSOR_GENERATION;
 use super::{
-    Address, Birth, BoardMap, Content, Effect, ItemKey, ItemKind, Location, Slot, SlotData, StampedField,
-    ValueRef, collect_slices,
+    Address, Birth, BoardMap, Content, Effect, ItemKey, Location, SlotData, StampedField, ValueRef,
+    collect_slices,
 };
 use crate::serialization::compute_hash;
 use crate::{BoardId, Stamp};
@@ -16,16 +17,16 @@ use crate::{BoardId, Stamp};
 /// The operations of clients on one incarnation of a key without a birth, which several items can share.
 pub(super) struct SharedLog<'l, 'a> {
     operations: Vec<&'l LoggedOperation<'a>>,
-    /// The result of [`SharedLog::trace_moves`], by the stamp and the destination of the move.
+    /// The result of [`SharedLog::trace_paths`], by the stamp and the destination of the move.
     traced_origins: BTreeMap<(Stamp, BoardId), BoardId>,
 }
 
 /// A task that needs a slot of its own.
-struct MergedTask {
-    origin: BoardId,
-    created: Stamp,
+pub(super) struct MergedTask {
+    pub origin: BoardId,
+    pub created: Stamp,
     /// The location key of that slot.
-    arrival: Address,
+    pub arrival: Address,
 }
 
 /// The slices that give each task in `merged` on `board` but one a birth and a slot of its own, and give every task its
@@ -44,108 +45,81 @@ pub(super) fn build_separation(
     // The later arrival gets the suffix, so `merged` keeps the id that clients know.
     let arrival = Address { stamp: Stamp(winner.stamp.0.saturating_add(1)), board };
     let tasks = tasks.into_iter().map(|(origin, created)| MergedTask { origin, created, arrival });
-    separate_tasks(boards, (board, merged), &log, kept, tasks)
+    separate_tasks(boards, merged.key(), &log, Some((board, merged, kept)), &Vec::from_iter(tasks))
 }
 
-/// Whether more tasks without a birth have reached `slot` than have left it, although its board shows none. A move that
-/// lost has the same result.
-pub(crate) fn may_have_lost_task(slot: &Slot) -> bool {
-    !slot.is_located() && slot.key().birth == Birth::Unknown && slot.tallies().task_balance > 0
-}
-
-/// Whether `boards`, which must be all boards, show fewer tasks with `key` than were created and not deleted.
-pub(crate) fn has_missing_task(boards: &BoardMap, key: ItemKey<'_>) -> bool {
-    let slots = boards.values().filter_map(|state| state.get_slot_by_key(key));
-    let is_task = |slot: &Slot| slot.is_located() && slot.shown_kind() != Some(ItemKind::Supply);
-    slots.map(|slot| slot.tallies().task_balance - i64::from(is_task(slot))).sum::<i64>() > 0
-}
-
-/// Like [`build_separation`], for the tasks that have left `board` only as a part of another with `key`. Each returns to
-/// the board of its own last move. `boards` and `log` must be complete.
-pub(crate) fn build_late_separation(
+/// The slices that give each of `tasks` with the old `key` its slot and its values. `kept` is the board and the slot that
+/// have that key, unless it is deleted, and the origin whose values stay there.
+pub(super) fn separate_tasks(
     boards: &BoardMap,
-    (board, key): (BoardId, ItemKey<'_>),
-    log: &[LoggedOperation<'_>],
-) -> Option<Vec<(BoardId, Vec<u8>)>> {
-    let get_slot = |board: BoardId, birth| boards.get(&board)?.get_slot_by_key(ItemKey { birth, ..key });
-    let find_merged = |board| {
-        get_slot(board, key.birth).filter(|slot| may_have_lost_task(slot))?;
-        find_copy(boards, board, key)
-    };
-    let (merged_board, merged) = find_merged(board)?;
-    let mut log = SharedLog::new(log, merged.incarnation);
-    log.trace_moves();
-    let mut paths = BTreeMap::<BoardId, Vec<_>>::new();
-    for logged in log.operations.iter().filter(|logged| is_arrival(logged)) {
-        let origin = log.find_origin(logged)?;
-        // After a separation, the values of a move no longer tell its task.
-        if get_slot(logged.board, get_separated_birth(logged.board, origin)).is_some() {
-            return None;
-        }
-        paths.entry(origin).or_default().push(*logged);
-    }
-    let winner = merged.location()?;
-    let is_winner = |logged: &&LoggedOperation<'_>| (logged.stamp, Some(logged.board)) == winner.rank();
-    let kept = *paths.iter().find(|(_, path)| path.iter().any(is_winner))?.0;
-    paths.remove(&kept);
-    let may_be_deleted = |arrival: &&LoggedOperation<'_>| {
-        let mut deletes = log.operations.iter().filter(|logged| logged.operation.effect.is_delete());
-        deletes.any(|delete| delete.board == arrival.board && delete.stamp > arrival.stamp)
-    };
-    let tasks = paths.iter().filter_map(|(&origin, path)| {
-        let last = path.last().filter(|_| !path.iter().any(may_be_deleted))?;
-        let arrival = Address { stamp: last.stamp, board: last.board };
-        (find_merged(last.board)?.0 == merged_board).then(|| MergedTask {
-            origin,
-            created: get_create_stamp(last),
-            arrival,
-        })
-    });
-    Some(separate_tasks(boards, (merged_board, &merged), &log, kept, tasks))
-}
-
-/// The slices that give each of `tasks` its slot and its values, and leave those of the origin `kept` in `merged` on `board`.
-fn separate_tasks(
-    boards: &BoardMap,
-    (board, merged): (BoardId, &SlotData<'_>),
+    key: ItemKey<'_>,
     log: &SharedLog<'_, '_>,
-    kept: BoardId,
-    tasks: impl Iterator<Item = MergedTask>,
+    kept: Option<(BoardId, &SlotData<'_>, BoardId)>,
+    tasks: &[MergedTask],
 ) -> Vec<(BoardId, Vec<u8>)> {
-    let own_fields = log.collect_fields(|origins| origins.contains(&Some(kept)));
-    let (mut corrections, mut operations) = (BTreeMap::new(), BTreeMap::new());
-    for MergedTask { origin, created, arrival } in tasks {
-        let birth = get_separated_birth(arrival.board, origin);
-        let mut task = SlotData { id: merged.id, birth, ..SlotData::default() };
-        task.content.created = created;
-        let slot = boards[&arrival.board].get_slot_by_key(task.key()).map(|slot| slot.parse());
+    // An edit that can be on several tasks goes to the one that had the key last.
+    let find_owner = |origins: &[Option<BoardId>]| match kept {
+        Some((.., kept)) if origins.is_empty() || origins.contains(&Some(kept)) => Some(kept),
+        Some(_) => find_only_value(origins.iter().copied()).flatten(),
+        None => (tasks.iter().filter(|task| origins.contains(&Some(task.origin))))
+            .max_by_key(|task| (task.created, task.origin))
+            .map(|task| task.origin),
+    };
+    let collect_fields = |origin| log.collect_fields(|origins| find_owner(origins) == Some(origin));
+    let own_fields = kept.map(|(.., origin)| collect_fields(origin)).unwrap_or_default();
+    let marks = Vec::from_iter(tasks.iter().map(|task| format_name(SEPARATED_PREFIX, task.origin)));
+    let get_old_slot = |board: BoardId| Some(boards.get(&board)?.get_slot_by_key(key)?.parse());
+    let (mut old_fields, mut operations) = (BTreeMap::<_, BTreeMap<_, _>>::new(), BTreeMap::new());
+    for (&MergedTask { origin, created, arrival }, mark) in tasks.iter().zip(&marks) {
+        let (board, mut task) = log.find_separated(boards, key, origin).unwrap_or_else(|| {
+            let birth = get_separated_birth(arrival.board, origin);
+            (arrival.board, SlotData { id: key.id, birth, ..SlotData::default() })
+        });
+        task.content.created = task.content.created.max(created);
         let mut content = Content::default();
-        for (name, field) in log.collect_fields(|origins| origins.iter().all(|other| *other == Some(origin)))
-        {
-            if slot.as_ref().and_then(|slot| slot.content.get_stamp(name)) < Some(field.stamp) {
-                content.fields.push(field);
+        for (name, field) in collect_fields(origin) {
+            if task.content.get_stamp(name) < Some(field.stamp) {
+                content.fields.push(StampedField { arrival: Stamp(0), ..field });
             }
+            let Some((board, merged, _)) = kept else { continue };
             let value = own_fields.get(name).map_or(ValueRef::Null, |own| own.value);
             if let Some(shown) =
                 merged.content.get_register(board, name).filter(|shown| shown.value != Some(value))
             {
-                corrections
-                    .insert(name, StampedField::new(name, Stamp(shown.stamp.0.saturating_add(1)), value));
+                let correction = StampedField::new(name, Stamp(shown.stamp.0.saturating_add(1)), value);
+                old_fields.entry(board).or_default().insert(name, correction);
             }
         }
-        let key = slot.is_none().then(|| Location::new(Some(arrival.board), arrival.stamp));
-        if key.is_some() || !content.fields.is_empty() {
+        let keys = task.locations.is_empty().then(|| Location::new(Some(board), arrival.stamp));
+        if keys.is_some() || !content.fields.is_empty() {
             operations.insert(
-                birth,
-                (arrival.board, task.encode_repair_with_keys(content, key.into_iter().collect())),
+                (task.birth, board),
+                task.encode_repair_with_keys(content, keys.into_iter().collect()),
             );
         }
+        // A late operation on the task changes the kept slot, or else one on its path.
+        let path = log.list_arrivals().filter(|logged| log.find_origin(logged) == Some(origin));
+        let path = path.map(|logged| logged.board).filter(|_| kept.is_none());
+        for board in path.chain(kept.map(|(board, ..)| board)) {
+            let slot = get_old_slot(board).filter(|slot| kept.is_some() || !slot.is_located(board));
+            if let Some(slot) = slot.filter(|slot| slot.content.get_stamp(mark).is_none()) {
+                let field = StampedField::new(mark, slot.content.created, ValueRef::Null);
+                old_fields.entry(board).or_default().insert(&mark[..], field);
+            }
+        }
     }
-    if !corrections.is_empty() {
-        let content = Content { fields: corrections.into_values().collect(), ..Content::default() };
-        operations.insert(merged.birth, (board, merged.encode_repair(content)));
+    for (board, fields) in old_fields {
+        let content = Content { fields: fields.into_values().collect(), ..Content::default() };
+        operations.extend(get_old_slot(board).map(|slot| ((key.birth, board), slot.encode_repair(content))));
     }
-    collect_slices(&Vec::from_iter(operations.into_values()))
+    collect_slices(&Vec::from_iter(operations.into_iter().map(|((_, board), bytes)| (board, bytes))))
+}
+
+impl Content<'_> {
+    /// Whether it has a register with [`SEPARATED_PREFIX`].
+    pub(super) fn has_separation_mark(&self) -> bool {
+        self.registers(BoardId::default()).any(|field| field.name.starts_with(SEPARATED_PREFIX))
+    }
 }
 
 /// The birth that a separation on `board` gives to the task from `origin`.
@@ -163,8 +137,8 @@ impl<'l, 'a> SharedLog<'l, 'a> {
     }
 
     /// Sorts the operations by stamp, and gives each move whose values do not identify its task the origin of the last
-    /// arrival on its source.
-    fn trace_moves(&mut self) {
+    /// arrival on its source. Returns the arrivals of each origin, unless one has none.
+    pub fn trace_paths(&mut self) -> Option<BTreeMap<BoardId, Vec<&'l LoggedOperation<'a>>>> {
         self.operations.sort_by_key(|logged| (logged.stamp, is_arrival(logged), logged.board));
         let mut last_origins = BTreeMap::new();
         for logged in self.operations.clone() {
@@ -174,6 +148,33 @@ impl<'l, 'a> SharedLog<'l, 'a> {
             }
             last_origins.extend(self.find_origin(logged).map(|origin| (logged.board, origin)));
         }
+        let mut paths = BTreeMap::<BoardId, Vec<_>>::new();
+        for logged in self.list_arrivals() {
+            paths.entry(self.find_origin(logged)?).or_default().push(logged);
+        }
+        Some(paths)
+    }
+
+    fn list_arrivals(&self) -> impl Iterator<Item = &'l LoggedOperation<'a>> {
+        self.operations.iter().copied().filter(|logged| is_arrival(logged))
+    }
+
+    pub fn list_deletes(&self) -> impl Iterator<Item = &'l LoggedOperation<'a>> {
+        self.operations.iter().copied().filter(|logged| logged.operation.effect.is_delete())
+    }
+
+    /// The first slot of the task from `origin` and its board, if that task has been separated from `key`.
+    pub fn find_separated<'b>(
+        &self,
+        boards: &'b BoardMap,
+        key: ItemKey<'_>,
+        origin: BoardId,
+    ) -> Option<(BoardId, SlotData<'b>)> {
+        let slots = self.list_arrivals().filter_map(|&LoggedOperation { board, .. }| {
+            let key = ItemKey { birth: get_separated_birth(board, origin), ..key };
+            Some((board, boards.get(&board)?.get_slot_by_key(key)?))
+        });
+        slots.min_by_key(|(board, _)| *board).map(|(board, slot)| (board, slot.parse()))
     }
 
     /// The board of the creates with the stamp `created`, or with any stamp if that is 0, if they are all on one.
@@ -230,8 +231,18 @@ impl<'l, 'a> SharedLog<'l, 'a> {
             }),
             _ => false,
         });
-        let traced = self.traced_origins.get(&(logged.stamp, logged.board));
-        find_only_value(creates.map(|create| create.board)).or(traced.copied())
+        let origins = creates.map(|create| create.board);
+        let traced = self.traced_origins.get(&(logged.stamp, logged.board)).copied();
+        // After a separation, the kept task can have the create stamp of the other.
+        let is_kept = |origin: &BoardId| content.get_stamp(&format_name(SEPARATED_PREFIX, *origin)).is_none();
+        let all_creates =
+            self.operations.iter().filter(|create| matches!(create.operation.effect, Effect::Create { .. }));
+        let kept = content.has_separation_mark().then(|| {
+            find_only_value(origins.clone().filter(is_kept))
+                .or_else(|| find_only_value(all_creates.map(|create| create.board).filter(is_kept)))
+                .or(traced.filter(is_kept))
+        });
+        kept.flatten().or_else(|| find_only_value(origins)).or(traced)
     }
 
     /// The latest write to each field, of those whose possible origins satisfy `is_selected`. A `set` can be on any task
@@ -254,7 +265,7 @@ impl<'l, 'a> SharedLog<'l, 'a> {
                 None => earlier.map(|(_, origin)| *origin).collect(),
                 origin => vec![origin],
             };
-            if !origins.is_empty() && is_selected(&origins) {
+            if is_selected(&origins) {
                 for field in
                     list_versions(logged).filter(|version| version.is_original).map(|version| version.field)
                 {
@@ -272,7 +283,7 @@ fn is_arrival(logged: &LoggedOperation<'_>) -> bool {
 }
 
 /// The stamp of the create of the task that `arrival` brings to its board.
-fn get_create_stamp(arrival: &LoggedOperation<'_>) -> Stamp {
+pub(super) fn get_create_stamp(arrival: &LoggedOperation<'_>) -> Stamp {
     arrival.operation.effect.content().map_or(arrival.stamp, |content| content.created)
 }
 

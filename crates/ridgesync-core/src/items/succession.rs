@@ -26,7 +26,7 @@ impl<'a> SlotData<'a> {
     }
 
     /// The encoded operation that deletes this task above its winning key, if that is a move.
-    fn encode_overruling_delete(&self) -> Option<Vec<u8>> {
+    pub(super) fn encode_overruling_delete(&self) -> Option<Vec<u8>> {
         let winner = self.location().filter(|key| key.board.is_some())?;
         let delete = Location::new(None, Stamp(winner.stamp.0.saturating_add(1)));
         Some(self.encode_repair_with_keys(Content::default(), smallvec![delete]))
@@ -49,7 +49,7 @@ impl<'a> SlotData<'a> {
 
     /// The encoded operations, each with its board, that give this first slot of a successor, which is on `board`, the
     /// move of its old task to `destination`. An ordinary repair then moves the values.
-    fn encode_late_move(&self, board: BoardId, destination: Address) -> Vec<(BoardId, Vec<u8>)> {
+    pub(super) fn encode_late_move(&self, board: BoardId, destination: Address) -> Vec<(BoardId, Vec<u8>)> {
         let key = Location::new(Some(destination.board), destination.stamp);
         let mut joined = SlotData::default();
         match self.location().filter(|winner| winner.rank() > key.rank()) {
@@ -187,30 +187,34 @@ pub(crate) fn build_late_delete(
     let data = slot.parse();
     let (stamp, shared_log) = (data.location()?.stamp, SharedLog::new(log, data.incarnation));
     let origin = shared_log.find_only_task(board, stamp)?;
-    let is_succession = |delete: &LoggedOperation<'_>| {
-        namesake_log.iter().any(|other| {
-            (other.board, other.stamp) == (delete.board, stamp)
-                && other.operation.birth.generation() >= FIRST_SUCCESSOR_GENERATION
-                && !other.operation.effect.is_maintenance()
-        })
-    };
     let mut deletes =
         log.iter().filter(|logged| logged.operation.effect.is_delete() && logged.stamp == stamp);
     deletes.find(|delete| {
-        !is_succession(delete) && shared_log.find_only_task(delete.board, stamp) == Some(origin)
+        !is_succession(delete, namesake_log) && shared_log.find_only_task(delete.board, stamp) == Some(origin)
     })?;
     let keys = smallvec![Location::new(None, stamp)];
     Some(vec![(first_board, first.encode_repair_with_keys(Content::default(), keys))])
 }
 
+/// Whether `delete` is part of a move that gives its task a successor. `namesake_log` has the other operations on its id.
+pub(super) fn is_succession(delete: &LoggedOperation<'_>, namesake_log: &[LoggedOperation<'_>]) -> bool {
+    namesake_log.iter().any(|other| {
+        (other.board, other.stamp) == (delete.board, delete.stamp)
+            && other.operation.birth.generation() >= FIRST_SUCCESSOR_GENERATION
+            && !other.operation.effect.is_maintenance()
+    })
+}
+
 impl BoardState {
-    /// Whether `slot` is that of a deleted task without a birth whose successor has a slot here, which reports its conflicts.
+    /// Whether `slot` is that of a deleted task without a birth that has been separated, or whose successor has a slot
+    /// here. The task's new slots report its conflicts.
     pub(super) fn is_succeeded(&self, slot: &Slot) -> bool {
         slot.key().birth == Birth::Unknown && {
             let data = slot.parse();
             let generation = data.get_successor_key(BoardId::default()).birth.generation();
             data.location().is_some_and(|winner| winner.board.is_none())
-                && self.slots_with_id(data.id).any(|other| other.key().birth.generation() == generation)
+                && (data.content.has_separation_mark()
+                    || self.slots_with_id(data.id).any(|other| other.key().birth.generation() == generation))
         }
     }
 }

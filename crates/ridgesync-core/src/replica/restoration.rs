@@ -8,9 +8,9 @@ use super::Replica;
 use crate::items::{
     Birth, BoardMap, ItemKey, LoggedOperation, Restoration, add_wall_time, build_late_delete,
     build_late_separation, build_orphan_repair, build_proven_takeover, build_restoration,
-    build_value_restoration, can_identify_orphan, has_missing_task, has_substituted_copy, is_orphan,
-    may_duplicate_successor, may_have_late_delete, may_have_lost_task, needs_restoration, parse_slice,
-    visit_changed_slots,
+    build_value_restoration, can_identify_orphan, has_missing_task, has_separated_task, has_substituted_copy,
+    is_orphan, may_duplicate_successor, may_have_late_delete, may_have_lost_task, needs_restoration,
+    parse_slice, visit_changed_slots,
 };
 use crate::store::{Store, StoreError};
 use crate::{BoardId, Dot, DotSet, Stamp, Time, WriterId};
@@ -95,6 +95,7 @@ impl<S: Store> Replica<S> {
                 (is_orphan && !has_birth())
                     || needs_restoration(&boards, board, slot)
                     || (has_write_offs && !earlier.is_empty() && has_substituted_copy(&boards, board, slot))
+                    || has_separated_task(slot)
                     // For all slots at once, one search of the log is cheaper than a search of all boards for each.
                     || (may_have_lost_task(slot) && (earlier.is_empty() || has_missing_task(&boards, slot.key())))
             } else {
@@ -226,7 +227,9 @@ impl<S: Store> Replica<S> {
         };
         if restoration.slices.is_empty() && is_log_complete {
             restoration.slices = build_late_delete(boards, target, log, namesake_log)
-                .or_else(|| is_archive.then(|| build_late_separation(boards, target, log)).flatten())
+                .or_else(|| {
+                    is_archive.then(|| build_late_separation(boards, target, log, namesake_log)).flatten()
+                })
                 .unwrap_or_default();
         }
         restoration
