@@ -20,6 +20,8 @@ pub(super) struct Downloads {
     has_caused_repair: bool,
     /// Whether a step was taken back, and the visible cut has not caught up since. A second one could starve the cut.
     pub has_undone_step: bool,
+    /// Whether a response has ended, and the visible cut has not caught up since. Its steps wait for no other response.
+    has_ended_response: bool,
     /// The boards of the staged transfer that have been applied to copies, and the id of that transfer.
     prepared: (PreparedBoards, u64),
     /// The state in which the staged transfer was last found applicable. That check is linear in the fleet.
@@ -39,6 +41,7 @@ impl Downloads {
     pub fn record_download(&mut self, peer: DeviceId, download: Download, now: Time) {
         self.open.retain(|other, (_, deadline_ms)| *other != peer && now.monotonic_ms < *deadline_ms);
         self.has_caused_repair &= download != Download::Idle;
+        self.has_ended_response |= download == Download::Idle;
         if download != Download::Idle {
             self.open.insert(peer, (download, now.monotonic_ms + DOWNLOAD_TIMEOUT_MS));
         }
@@ -52,7 +55,12 @@ impl Downloads {
     /// Whether the visible cut waits until any peer's response ends. Each step before that would repeat repairs that
     /// are still to arrive (journal/move-rules.md).
     pub fn delays_steps(&self, now: Time) -> bool {
-        self.has_caused_repair && self.is_open(Download::Other, now)
+        self.has_caused_repair && !self.has_ended_response && self.is_open(Download::Other, now)
+    }
+
+    /// Notes that the visible cut has every step that it can have.
+    pub fn record_catch_up(&mut self) {
+        (self.has_undone_step, self.has_ended_response) = (false, false);
     }
 
     /// Ends that wait, since an entry on the active boards has arrived outside the responses that it is for.
@@ -62,12 +70,7 @@ impl Downloads {
 
     /// Whether a step that needs a repair may wait until a response ends.
     pub fn may_undo_step(&self, now: Time) -> bool {
-        !self.has_undone_step && self.is_open(Download::Other, now)
-    }
-
-    /// Discards what was computed from a state that has been rolled back.
-    pub fn discard_prepared_transfer(&mut self) {
-        (self.prepared, self.checked) = Default::default();
+        !self.has_undone_step && self.is_open(Download::Other, now) && !self.has_ended_response
     }
 
     /// Lets joins go ahead of the open responses, until those deliver more.

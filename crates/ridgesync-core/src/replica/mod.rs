@@ -307,7 +307,8 @@ impl<S: Store> Replica<S> {
         *restoration = RestorationProgress::default();
         *future_stamps = FutureStamps::default();
         *has_unchecked_changes = true;
-        downloads.discard_prepared_transfer();
+        // The host can drop the end of a response with the failed work. One that continues reports itself again.
+        *downloads = Downloads::default();
         (*measured_update_count, *cache_cutoff_s) = (None, 0);
     }
 

@@ -70,7 +70,9 @@ impl<S: Store> Replica<S> {
         }
         if self.state.is_archive || !self.writes_repairs() || !self.downloads.may_undo_step(now) {
             let has_worked = self.extend_visible_cut()?;
-            self.downloads.has_undone_step &= has_worked;
+            if !has_worked {
+                self.downloads.record_catch_up();
+            }
             return Ok(has_worked);
         }
         self.repair_inconsistent_tasks()?;

@@ -132,6 +132,23 @@ fn a_conflict_waits_for_one_download_only() {
 }
 
 #[test]
+fn a_complete_meeting_does_not_wait_for_the_download_from_another_peer() {
+    let (mut fleet, _) = create_stranded_edit();
+    report_download(&mut fleet, 0, Download::ActiveBoards);
+    fleet.run_meeting(2, 1, true);
+    assert_eq!((count_shown_fields(&fleet), fleet.get_status(2).held_back_count), (1, 0));
+}
+
+#[test]
+fn a_roll_back_ends_the_wait_for_a_download() {
+    let (mut fleet, edited) = create_stranded_edit();
+    report_download(&mut fleet, 0, Download::ActiveBoards);
+    fleet.replicas[2].roll_back();
+    fleet.copy_entry(edited, 1, 2);
+    assert_eq!(count_shown_fields(&fleet), 1);
+}
+
+#[test]
 fn stranded_edits_that_exceed_one_entry_are_published_with_the_move() {
     const EDIT_COUNT: usize = 36;
     let mut fleet = Fleet::new(&[["AB"; 2].as_slice(), &["A"; EDIT_COUNT]].concat());

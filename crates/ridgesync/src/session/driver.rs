@@ -68,14 +68,12 @@ pub(super) async fn run_session(host: Arc<SessionHost>, connection: Connection, 
     tokio::spawn(close_stream(reader, writer));
 }
 
-/// Starts the repairs and joins that wait for the rest of a response, if the session can have ended within one.
+/// Starts the steps, repairs and joins that wait for the rest of a response. A complete meeting can also end within one:
+/// that of a round which began before the peer's `Synced`.
 async fn end_interrupted_response(host: &SessionHost, handle: &SessionHandle) {
-    let progress = handle.watch_state().borrow().progress;
-    if handle.options.live || !progress.is_complete {
-        let deliveries = vec![Delivery::Download(handle.peer.device, Download::Idle)];
-        // After a failure the wait times out.
-        let _ = host.writer.ingest(deliveries, None).await;
-    }
+    let deliveries = vec![Delivery::Download(handle.peer.device, Download::Idle)];
+    // A failure ends every such wait.
+    let _ = host.writer.ingest(deliveries, None).await;
 }
 
 fn list_revoked_devices(deliveries: &[Delivery]) -> Vec<DeviceId> {
