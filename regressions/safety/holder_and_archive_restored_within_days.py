@@ -1,6 +1,6 @@
-"""Expected: two days after a tablet was restored, the loss of the only archive's disk loses nothing (G11, G12). Open:
-the tablet held the second copy of the archive's own draw. It syncs only through a gateway, so the archive counts on it
-for 14 days.
+"""Expected: two days after a tablet was restored, the loss of the only archive's disk loses nothing (G11, G12). Before:
+only the tablet held a copy of the archive's own draw. It syncs only through a gateway, so the archive counted on it for
+14 days.
 """
 
 from support.api import find_active_count

@@ -88,7 +88,7 @@ pub(super) fn record_stored_entries(mut dots: DotSet, inputs: &Inputs<'_>, chann
     }
 }
 
-/// Records the peer as the holder of those of this archive's entries that it has `stored` before they were archived.
+/// Records the peer as a holder of those of this archive's entries that it has `stored` before they were archived.
 pub(super) fn record_first_copies(
     stored: &DotSet,
     peer_archived: &DotSet,
@@ -98,7 +98,7 @@ pub(super) fn record_first_copies(
     let state = inputs.state;
     if state.is_archive {
         let unarchived = state.select_own_dots(stored).difference(&state.archived).difference(peer_archived);
-        let dots = state.added.copy_holders.select_unassigned(&unarchived);
+        let dots = state.added.copy_holders.select_assignable(inputs.config.peer, &unarchived);
         channel
             .deliveries
             .extend((!dots.is_empty()).then_some(Delivery::CopyHolder(inputs.config.peer, dots)));

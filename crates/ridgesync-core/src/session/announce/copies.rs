@@ -9,7 +9,7 @@ use crate::{Delivery, DotRange, DotSet};
 /// A message of about 500 bytes.
 const RANGES_PER_MESSAGE: usize = 128;
 
-/// Of the entries without a holder, one session offers its tablet at most this many, with this many bytes of bodies.
+/// Of the entries that lack a holder, one session offers its tablet at most this many, with this many bytes of bodies.
 /// They precede relay data, so on an uplink they take only a small part of a window.
 const UPLINK_OFFER_LIMITS: (usize, usize) = (64, 4 << 10);
 const LOCAL_OFFER_LIMITS: (usize, usize) = (4_096, crate::entry::MAX_ENTRY_LENGTH);
@@ -17,11 +17,14 @@ const LOCAL_OFFER_LIMITS: (usize, usize) = (4_096, crate::entry::MAX_ENTRY_LENGT
 /// An archive offers one longer entry to a gateway at most this often.
 const LONG_OFFER_INTERVAL_S: u64 = 3_600;
 
+/// On a tablet's uplink, an entry gets its second holder only once the first has not been met for this long.
+const HOLDER_ABSENCE_S: u64 = 86_400;
+
 #[derive(Default)]
 pub struct CopyAssignments {
     /// The peer's entries that it has not been told of, once they have been listed.
     unsent: Option<Vec<DotRange>>,
-    /// The entries of which it becomes the holder once its `Synced` confirms that it stores them.
+    /// The entries of which it becomes a holder once its `Synced` confirms that it stores them.
     offered: DotSet,
 }
 
@@ -42,14 +45,23 @@ impl CopyAssignments {
         let is_told = !config.is_peer_archive && peer.has_feature(features::COPY_ASSIGNMENTS);
         if self.unsent.is_none() {
             let holders = &state.added.copy_holders;
-            let unassigned =
-                holders.select_unassigned(&state.select_own_dots(&state.archived)).intersection(&state.whole);
+            let own = state.select_own_dots(&state.archived).intersection(&state.whole);
+            let assignable = holders.select_assignable(config.peer, &own);
             if config.is_peer_archive {
-                self.offered = unassigned.intersection(&peer.visible);
+                self.offered = assignable.intersection(&peer.visible);
             } else if is_told && peer.is_relaying() {
-                self.offered = limit_offer(&unassigned, channel.link.is_uplink(), inputs)?;
-                if self.offered.is_empty() && peer.is_gateway {
-                    self.offered = take_long_offer(&unassigned, inputs);
+                let is_uplink = channel.link.is_uplink();
+                let create_offer = |candidates: &DotSet| -> Result<DotSet, StoreError> {
+                    let offer = limit_offer(candidates, is_uplink, inputs)?;
+                    let is_long = offer.is_empty() && peer.is_gateway;
+                    Ok(if is_long { take_long_offer(candidates, inputs) } else { offer })
+                };
+                self.offered = create_offer(&holders.select_unassigned(&assignable))?;
+                if self.offered.is_empty() {
+                    self.offered = create_offer(&match is_uplink && !peer.is_gateway {
+                        true => select_with_absent_holder(&assignable, inputs),
+                        false => assignable,
+                    })?;
                 }
                 send_copies(&self.offered, channel);
             }
@@ -72,12 +84,25 @@ fn send_copies(dots: &DotSet, channel: &mut Channel) {
     }
 }
 
-/// The first of the `unassigned` entries that fit in one offer.
-fn limit_offer(unassigned: &DotSet, is_uplink: bool, inputs: &Inputs<'_>) -> Result<DotSet, StoreError> {
+/// The members of `dots` that one holder keeps which this archive has not met for [`HOLDER_ABSENCE_S`].
+fn select_with_absent_holder(dots: &DotSet, Inputs { state, now, .. }: &Inputs<'_>) -> DotSet {
+    let holders = &state.added.copy_holders;
+    let is_absent = |holder: &_| {
+        state.meetings.get(holder).is_none_or(|(met_s, _)| met_s.abs_diff(now.wall_s) >= HOLDER_ABSENCE_S)
+    };
+    let absent = holders.list_holders().into_iter().filter(is_absent);
+    absent
+        .map(|holder| holders.get_dots(holder).intersection(dots))
+        .find(|kept| !kept.is_empty())
+        .unwrap_or_default()
+}
+
+/// The first of the `candidates` that fit in one offer.
+fn limit_offer(candidates: &DotSet, is_uplink: bool, inputs: &Inputs<'_>) -> Result<DotSet, StoreError> {
     let (max_count, max_length) = if is_uplink { UPLINK_OFFER_LIMITS } else { LOCAL_OFFER_LIMITS };
     let skipped = if is_uplink { inputs.hub.lock_repair_claims().long_copies.clone() } else { DotSet::new() };
     let (mut offered, mut total_length) = (Vec::new(), 0);
-    for dot in unassigned.difference(&skipped).iter().take(max_count) {
+    for dot in candidates.difference(&skipped).iter().take(max_count) {
         let mut length = 0;
         inputs.store.scan_entries(&[dot.into()], &mut |entry| length = entry.body.len())?;
         if length > max_length {
@@ -92,12 +117,12 @@ fn limit_offer(unassigned: &DotSet, is_uplink: bool, inputs: &Inputs<'_>) -> Res
     Ok(offered.into_iter().collect())
 }
 
-/// The first of the `unassigned` entries, of any length, if such an offer is due.
-fn take_long_offer(unassigned: &DotSet, inputs: &Inputs<'_>) -> DotSet {
+/// The first of the `candidates`, of any length, if such an offer is due.
+fn take_long_offer(candidates: &DotSet, inputs: &Inputs<'_>) -> DotSet {
     let (mut claims, wall_s) = (inputs.hub.lock_repair_claims(), inputs.now.wall_s);
-    if unassigned.is_empty() || claims.last_long_offer_s.abs_diff(wall_s) < LONG_OFFER_INTERVAL_S {
+    if candidates.is_empty() || claims.last_long_offer_s.abs_diff(wall_s) < LONG_OFFER_INTERVAL_S {
         return DotSet::new();
     }
     claims.last_long_offer_s = wall_s;
-    unassigned.iter().take(1).collect()
+    candidates.iter().take(1).collect()
 }
