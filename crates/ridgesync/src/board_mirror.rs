@@ -3,7 +3,7 @@
 //! Each flush appends an update. The file is synced before a commit that follows received data is acknowledged. A failed
 //! write leaves an older state, and never fails the commit: the database has it.
 
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, BufWriter, Seek, SeekFrom, Write};
 use std::path::{Path, PathBuf};
 
@@ -12,17 +12,24 @@ use ridgesync_core::varint::Reader;
 use ridgesync_core::{DeviceId, View};
 
 use crate::files::{is_file_at, open_private_file, replace_file_with};
-use crate::store::{read_checksummed, read_intact_content, write_checksummed};
+use crate::store::{is_space_error, read_checksummed, read_intact_content, write_checksummed};
 
 const FILE_NAME: &str = "board-mirror";
 
 /// The file is written anew once its updates exceed the first one by this many bytes.
 const MIN_REWRITE_LENGTH: u64 = 1 << 20;
 
+/// Without space for two files, the file is deleted before it is written anew, if that frees this many bytes.
+const MIN_OBSOLETE_LENGTH: u64 = 256 << 10;
+
 pub(crate) struct BoardMirror {
     path: PathBuf,
     /// `None` until the file is known to hold a state of this run.
     content: Option<Content>,
+    /// See [`BoardMirror::take_due_rewrite`].
+    is_rewrite_due: bool,
+    /// The file's length and the number of boards at the last [`BoardMirror::release_space`].
+    checked_sizes: Option<(u64, usize)>,
 }
 
 struct Content {
@@ -34,6 +41,12 @@ struct Content {
     needs_sync: bool,
 }
 
+impl Content {
+    fn is_too_long(&self) -> bool {
+        self.length > 2 * self.first_update_length + MIN_REWRITE_LENGTH
+    }
+}
+
 /// The state in the board mirror of `data_directory`, up to its first damaged record.
 pub(crate) fn read_board_mirror(data_directory: &Path, device: DeviceId) -> Result<Option<View>, StoreError> {
     let bytes = read_intact_content(&data_directory.join(FILE_NAME))?;
@@ -43,7 +56,12 @@ pub(crate) fn read_board_mirror(data_directory: &Path, device: DeviceId) -> Resu
 impl BoardMirror {
     /// Nothing is written until [`BoardMirror::maintain_file`].
     pub(crate) fn new(data_directory: &Path) -> Self {
-        Self { path: data_directory.join(FILE_NAME), content: None }
+        Self {
+            path: data_directory.join(FILE_NAME),
+            content: None,
+            is_rewrite_due: false,
+            checked_sizes: None,
+        }
     }
 
     /// Appends the update that leads to `view`.
@@ -52,7 +70,9 @@ impl BoardMirror {
         match write_update(&content.file, content.length, view, Some(&content.view)) {
             Ok(length) => {
                 content.needs_sync = content.needs_sync || view.has_received_since(&content.view);
+                let was_too_long = content.is_too_long();
                 (content.view, content.length) = (view.clone(), length);
+                self.is_rewrite_due |= content.is_too_long() && !was_too_long;
             }
             Err(error) => {
                 let _ = content.file.set_len(content.length);
@@ -70,6 +90,11 @@ impl BoardMirror {
         }
     }
 
+    /// Returns true once after an update has made the file too long.
+    pub(crate) fn take_due_rewrite(&mut self) -> bool {
+        std::mem::take(&mut self.is_rewrite_due)
+    }
+
     /// Writes the file anew if it does not hold `view`, has been removed, or has grown too long.
     pub(crate) fn maintain_file(&mut self, view: &View) {
         if view.is_archive() {
@@ -78,7 +103,7 @@ impl BoardMirror {
         self.append_update(view);
         self.content = self.content.take().or_else(|| self.open_content(view));
         let is_usable = |content: &Content| {
-            content.length <= 2 * content.first_update_length + MIN_REWRITE_LENGTH
+            !content.is_too_long()
                 && is_file_at(&content.file, &self.path)
                 && content.file.metadata().is_ok_and(|metadata| metadata.len() == content.length)
         };
@@ -87,6 +112,27 @@ impl BoardMirror {
         {
             tracing::warn!(%error, "cannot replace the board mirror; each maintenance tries again");
         }
+    }
+
+    /// On a full disk, frees the space of the updates that later ones have replaced.
+    pub(crate) fn release_space(&mut self, view: &View) {
+        let sizes = Some((self.read_file_length(), view.boards().len()));
+        if std::mem::replace(&mut self.checked_sizes, sizes) != sizes
+            && self.has_obsolete_updates(view)
+            && let Err(error) = self.rewrite_file(view)
+        {
+            tracing::warn!(%error, "cannot shorten the board mirror");
+        }
+    }
+
+    fn read_file_length(&self) -> u64 {
+        fs::metadata(&self.path).map_or(0, |metadata| metadata.len())
+    }
+
+    fn has_obsolete_updates(&self, view: &View) -> bool {
+        self.read_file_length().checked_sub(MIN_OBSOLETE_LENGTH).is_some_and(|max_length| {
+            write_records(io::sink(), view, None).is_ok_and(|length| length <= max_length)
+        })
     }
 
     fn open_content(&self, view: &View) -> Option<Content> {
@@ -100,7 +146,15 @@ impl BoardMirror {
     }
 
     fn rewrite_file(&mut self, view: &View) -> io::Result<()> {
-        let length = replace_file_with(&self.path, |file| write_update(file, 0, view, None))?;
+        let replace_file = |path: &Path| replace_file_with(path, |file| write_update(file, 0, view, None));
+        let length = match replace_file(&self.path) {
+            Err(error) if is_space_error(&error) && self.has_obsolete_updates(view) => {
+                self.content = None;
+                fs::remove_file(&self.path)?;
+                replace_file(&self.path)?
+            }
+            result => result?,
+        };
         let file = open_private_file(&self.path)?;
         self.content = Some(Content {
             file,
@@ -119,18 +173,23 @@ impl BoardMirror {
 }
 
 /// Writes the update from `previous` to `view` at `offset`, and returns the offset of its end.
-fn write_update(mut file: &File, mut offset: u64, view: &View, previous: Option<&View>) -> io::Result<u64> {
+fn write_update(mut file: &File, offset: u64, view: &View, previous: Option<&View>) -> io::Result<u64> {
     file.seek(SeekFrom::Start(offset))?;
-    let (mut writer, mut buffer, mut result) = (BufWriter::with_capacity(64 << 10, file), Vec::new(), Ok(()));
+    Ok(offset + write_records(BufWriter::with_capacity(64 << 10, file), view, previous)?)
+}
+
+/// Writes the records of that update, and returns their length.
+fn write_records(mut writer: impl Write, view: &View, previous: Option<&View>) -> io::Result<u64> {
+    let (mut length, mut buffer, mut result) = (0, Vec::new(), Ok(()));
     view.encode_board_update(previous, &mut |record| {
         if result.is_ok() {
             buffer.clear();
             write_checksummed(&mut buffer, record);
-            offset += buffer.len() as u64;
+            length += buffer.len() as u64;
             result = writer.write_all(&buffer);
         }
     });
-    result.and_then(|()| writer.flush()).map(|()| offset)
+    result.and_then(|()| writer.flush()).map(|()| length)
 }
 
 /// The records before the first damaged one, each with the offset of its end. Zeros would decode as empty records.

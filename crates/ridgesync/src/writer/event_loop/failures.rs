@@ -86,6 +86,7 @@ impl EventLoop {
             return Ok(());
         }
         remove_quarantine(&self.lock.path);
+        self.maintain_board_mirror();
         self.replica().drop_cached_values()?;
         self.flush()?;
         for dots in self.replica().list_droppable_entries()? {

@@ -264,6 +264,10 @@ impl EventLoop {
             self.flush()?;
             return Err(error);
         }
+        if self.board_mirror.take_due_rewrite() {
+            self.maintain_board_mirror();
+            return Ok(());
+        }
         if let Some(verifier) = &mut self.mirror_verifier {
             let Some(is_intact) = verifier.verify_part() else { return Ok(()) };
             self.mirror_verifier = None;
@@ -354,10 +358,12 @@ impl EventLoop {
         complete_mirror(self.store(), &view)
     }
 
-    /// On a full disk the board mirror stays as it is, and leaves the space to local writes.
+    /// On a full disk the board mirror does not grow, and leaves the space to local writes.
     fn maintain_board_mirror(&mut self) {
-        if !self.store().is_full() {
-            let view = self.replica().view();
+        let view = self.replica().view();
+        if self.store().is_full() {
+            self.board_mirror.release_space(&view);
+        } else {
             self.board_mirror.maintain_file(&view);
         }
     }
