@@ -17,5 +17,8 @@ An independent model tester of that fix removed the whole database. A commit cou
 A tablet now continues from its [board mirror](bug-rebuild-discards-intact-boards.md), which has the cut and the dependencies, and is synced before a commit that follows
 received data is acknowledged. The regression case is `commit_after_rebuild_with_lost_past`.
 
-An archive has no board mirror, since it would double the writes of every board of the fleet and stop the writer for each rewrite. One that loses its database
-behaves as after a restore: `archive_commit_after_rebuild_with_lost_past` is an expected failure. So does a tablet for what it received while its disk was full.
+An archive has no board mirror, since it would double the writes of every board of the fleet, and a tablet's can be lost or outdated. So a recovery also records the clients' transactions that it has restored,
+and the device refuses writes with `board_joining` until they are all visible. Repairs do not count, since their past can be the whole fleet's. A restore from a backup refuses nothing.
+
+- **Test.** `a_commit_waits_for_the_lost_past_of_a_recovered_transaction`, and the regression case `archive_commit_after_rebuild_with_lost_past`.
+- **Cost.** Such a device accepts no write until a meeting has returned that past, or an operator has written it off.

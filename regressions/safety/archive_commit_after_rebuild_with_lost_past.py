@@ -1,5 +1,6 @@
-"""Expected: a commit follows all that its device committed earlier (G1, B4). Open: if an archive has lost its database,
-and with it the causal past of its own transaction, a commit before the next meeting cannot follow that transaction.
+"""Expected: a commit follows all that its device committed earlier (G1, B4). 0.4.0: if an archive has lost its
+database, and with it the causal past of its own transaction, a commit before the next meeting does not follow that
+transaction.
 """
 
 import shutil

@@ -1,8 +1,8 @@
 //! Why a replica refuses a local request.
 
-use crate::BoardId;
 use crate::items::{ConflictId, OperationError};
 use crate::store::StoreError;
+use crate::{BoardId, Dot};
 
 /// A refused local request. Except for [`ReplicaError::Store`], it changes nothing.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -14,6 +14,11 @@ pub enum ReplicaError {
     /// The board's data has not arrived.
     #[error("board {0} is joining: its data has not arrived yet")]
     BoardJoining(BoardId),
+    /// A recovery has restored this transaction of the device, but not its causal past, so no commit can follow it.
+    #[error(
+        "this device has lost the causal past of its transaction {0} with its store: it accepts writes again once meetings have returned that past, or it is written off"
+    )]
+    OwnPastMissing(Dot),
     /// An operation names a closed board.
     #[error("board {0} is closed: reopen it to change its items")]
     BoardClosed(BoardId),
@@ -54,7 +59,7 @@ impl ReplicaError {
     pub fn code(&self) -> &'static str {
         match self {
             Self::BoardNotReplicated(_) => "board_not_replicated",
-            Self::BoardJoining(_) => "board_joining",
+            Self::BoardJoining(_) | Self::OwnPastMissing(_) => "board_joining",
             Self::BoardClosed(_) => "board_closed",
             Self::ConflictNotFound(_) => "not_found",
             Self::Operation(error) => error.code(),

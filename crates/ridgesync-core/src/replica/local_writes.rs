@@ -201,6 +201,7 @@ impl<S: Store> Replica<S> {
                 None => {}
             }
         }
+        self.check_own_past()?;
         self.wall_s = now.wall_s;
         self.run_staged(Self::repair_inconsistent_tasks)?;
         self.run_staged(|replica| replica.update_future_stamps(now.wall_s))?;

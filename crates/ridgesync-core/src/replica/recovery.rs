@@ -7,9 +7,10 @@ use std::collections::BTreeSet;
 
 use super::{Replica, ReplicaConfig};
 use crate::coverage::Coverage;
+use crate::items::slice_item_ids;
 use crate::state::{Event, RecoveryState, State, Volatile};
 use crate::store::{Store, StoreError};
-use crate::{BoardSet, Delivery, Dot, DotSet, Entry, Stamp, Time, View};
+use crate::{BoardSet, Delivery, Dot, DotSet, Entry, ReplicaError, Stamp, Time, View};
 
 impl<S: Store> Replica<S> {
     /// A replica on the empty `store` that has the state and the boards of `view`, and an empty log.
@@ -95,11 +96,22 @@ impl<S: Store> Replica<S> {
         let own = entries
             .iter()
             .filter(|entry| entry.dot.writer.device() == state.device && !known.contains(entry.dot));
-        let commit_order: BTreeSet<(Stamp, Dot)> = own.map(|entry| (entry.stamp, entry.dot)).collect();
+        let commit_order: BTreeSet<(Stamp, Dot)> =
+            own.clone().map(|entry| (entry.stamp, entry.dot)).collect();
+        let has_client_write =
+            |entry: &&Entry| entry.as_ref().slices().any(|(_, slice)| slice_item_ids(slice).next().is_some());
+        let transactions = own.filter(has_client_write).map(|entry| entry.dot).collect();
         self.store_entries(entries)?;
         let Some(&(latest_stamp, _)) = commit_order.last() else { return Ok(()) };
-        // A later write must win against these, also if their causal past is lost and it cannot follow them.
+        // A later repair must win against these, also if their causal past is lost and it cannot follow them.
         self.state.counters.clock.observe(latest_stamp);
-        self.record(Event::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))
+        self.record(Event::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))?;
+        self.record(Event::TransactionsRecovered(transactions))
+    }
+
+    /// Refuses a client's write while it would not follow every transaction that a recovery has restored.
+    pub(super) fn check_own_past(&self) -> Result<(), ReplicaError> {
+        let waiting = self.state.added.recovered_transactions.difference(&self.state.visible);
+        waiting.iter().next().map_or(Ok(()), |dot| Err(ReplicaError::OwnPastMissing(dot)))
     }
 }

@@ -38,6 +38,8 @@ pub(crate) struct AddedState {
     /// The union of the visible cuts that [`Event::VisibleCutLowered`](super::Event) has replaced.
     pub cut_before_lowering: crate::Cut,
     pub foreign_writes: super::ForeignWrites,
+    /// The transactions of this device's clients that a recovery has restored. A commit waits until they are visible.
+    pub recovered_transactions: crate::DotSet,
 }
 
 impl State {

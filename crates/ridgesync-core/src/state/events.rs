@@ -140,6 +140,8 @@ pub(crate) enum Event {
     FutureAgesRemoved {
         wall_s: u64,
     },
+    /// Those of the `Recovered` entries that a client has written.
+    TransactionsRecovered(DotSet),
 }
 
 impl State {
@@ -181,6 +183,9 @@ impl State {
                 self.added.saved_format = super::STORE_FORMAT_VERSION;
             }
             Recovered(dots) => dots.into_iter().for_each(|dot| self.mark_unforwarded(dot)),
+            TransactionsRecovered(dots) => {
+                self.added.recovered_transactions = self.added.recovered_transactions.union(&dots)
+            }
             Committed(dot) => return self.apply_commit(dot, store),
             Forwarded(dot) => self.mark_forwarded(dot),
             Advanced(added, step) => return self.advance_visible_cut(&added, step, store),
