@@ -1,0 +1,37 @@
+"""Expected: what a device has shown stays shown (G5).
+Open: the board mirror cannot grow on a full disk, so a rebuild lacks what the tablet has received since.
+"""
+
+import shutil
+
+from support.api import find_active_count
+from support.case import IS_CONTROL, check_condition
+from support.fleet import ApiError, Fleet
+from support.meetings import complete_join
+from support.operations import build_draw, build_large_task, build_supply
+from support.volumes import Volume
+
+fleet = Fleet()
+volume = Volume(fleet, "tablet", size_mib=32)
+tablet, mate = volume.node, fleet.add_node("mate")
+board = mate.create_board()
+mate.commit_operations(build_supply(board))
+complete_join(tablet, mate, board)
+if not IS_CONTROL:
+    volume.fill_space()
+    # The first write that does not fit releases the reserve.
+    for index in range(100):
+        if tablet.get_status()["disk"]["is_full"]:
+            break
+        try:
+            tablet.commit_operations(build_large_task(board, f"task-{index}", 10_000))
+        except ApiError as error:
+            assert error.code == "storage_full", error
+mate.commit_operations(build_draw(board, 3))
+tablet.sync_with(mate, relay=False)
+shown_count = find_active_count(tablet, board)
+assert shown_count == 37, shown_count
+tablet.kill()
+shutil.rmtree(tablet.directory + "/store")
+count = find_active_count(tablet.start(), board)
+check_condition(count == 37, f"the tablet showed the count 37, and shows {count} after its rebuild")
