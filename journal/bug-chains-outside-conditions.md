@@ -7,6 +7,5 @@
 | Link class | A relay's uplink omits the archived entries of boards that it has not heard of, which costs a round trip. | The relay cannot know whom it will meet, so it would have to download the whole fleet's history by satellite. The brief also scopes delivery to overlaps. `--courier` chooses the other side. |
 | Budget | A relay refuses what does not fit. | No finite disk carries every chain. The default holds any transaction. |
 | Backlog | A relay refuses more than 3,000 archived entries on its own boards that it could not show. | The brief also bounds hold-back queues. Archives keep those entries, and the tablet behind the relay asks for snapshots. |
-| Hops | The 17th relay refuses a join request, so the join needs a shorter chain. | A relay that has dropped a request learns it again from a neighbor, with a higher hop count. So only this limit ends the request of a destroyed device without trusting its clock. It also keeps requests for verified snapshots within six relays. A higher limit would exclude longer chains, and keep such requests for longer. |
 
-**Test.** `uplink_omits_unknown_board` and `join_beyond_hop_limit`, which are expected failures.
+**Test.** `uplink_omits_unknown_board`, an expected failure. The hop limit [is fixed](bug-join-beyond-hop-limit.md).

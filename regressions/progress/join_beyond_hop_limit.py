@@ -1,5 +1,5 @@
 """Expected: a join completes along any chain of relays (B2, B11).
-Open: the 17th relay refuses the request.
+0.4.0: the 17th relay refuses the request.
 """
 
 import itertools

@@ -30,6 +30,8 @@ add_expired_tasks("second")
 visitor = add_holder(fleet, "visitor", archive, other_board)
 add_expired_tasks("third")
 mate = add_holder(fleet, "mate", archive, crew_board)
+# The archive tells the mate that this history has expired only if their handshake was fast enough for a local link.
+mate.send_request("POST", "/v1/compact")
 
 # The tablet finds that it is stale, and gets an outdated snapshot from the visitor.
 complete_meeting(tablet, mate)

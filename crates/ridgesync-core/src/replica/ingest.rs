@@ -118,7 +118,7 @@ impl<S: Store> Replica<S> {
                     self.drop_gateway_boards()?;
                 }
                 self.publish_refill_request(wall_s)?;
-                self.join_unserved_boards()?;
+                self.join_unserved_boards(now)?;
                 self.record(Event::Met { peer, is_archive, wall_s })
             }
             Delivery::Report(report, profile) => self.learn_report(report, profile, wall_s),
@@ -257,7 +257,7 @@ impl<S: Store> Replica<S> {
         {
             request.version = request.version.max(Stamp(known.version.0.saturating_add(1)));
         }
-        request.hop_count = request.hop_count.saturating_add(1);
+        request.count_hop(wall_s);
         if request.device == self.state.device || !self.state.neighborhood.accepts_request(&request) {
             return Ok(());
         }

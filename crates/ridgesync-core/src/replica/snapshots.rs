@@ -4,9 +4,10 @@
 use std::collections::BTreeSet;
 
 use super::Replica;
+use crate::delivery::Download;
 use crate::state::{Event, Origin, Piece, StagingOptions};
 use crate::store::{Store, StoreError};
-use crate::{BoardId, BoardSet, DotSet, Notice};
+use crate::{BoardId, BoardSet, DotSet, Notice, Time};
 
 impl<S: Store> Replica<S> {
     pub(super) fn stage_snapshots(
@@ -124,13 +125,18 @@ impl<S: Store> Replica<S> {
     /// may have a snapshot of it. Returns whether there were any.
     pub(super) fn join_created_boards(&mut self) -> Result<bool, StoreError> {
         let named = self.find_boards_to_join_from_log().intersection(&self.state.directory);
+        let named = named.difference(self.state.snapshots.get_staged_boards());
         self.join_from_log(&named.iter().filter(|board| board.creator() == self.state.device).collect())
     }
 
-    /// The same after a meeting that has brought no snapshot, for each board on which the log can show an entry or whose creator
+    /// The same after a meeting that has brought no usable snapshot, for each board on which the log can show an entry or whose creator
     /// is revoked. All its holders may have been destroyed.
-    pub(super) fn join_unserved_boards(&mut self) -> Result<bool, StoreError> {
-        let (state, candidates) = (&self.state, self.find_boards_to_join_from_log());
+    pub(super) fn join_unserved_boards(&mut self, now: Time) -> Result<bool, StoreError> {
+        let (state, mut candidates) = (&self.state, self.find_boards_to_join_from_log());
+        // Another session can still be bringing the rest of a staged snapshot, or its heads.
+        if self.downloads.is_open(Download::Other, now) {
+            candidates = candidates.difference(state.snapshots.get_staged_boards());
+        }
         if candidates.is_empty() {
             return Ok(false);
         }
@@ -144,13 +150,14 @@ impl<S: Store> Replica<S> {
         self.join_from_log(&boards.into_iter().collect())
     }
 
-    /// The joining boards without a snapshot, if no archive is known, so that the log has every visible entry.
+    /// The joining boards without a snapshot that can be shown or that this device has retained, if no archive is known, so that the log has every visible entry.
     fn find_boards_to_join_from_log(&self) -> BoardSet {
         let (state, snapshots) = (&self.state, &self.state.snapshots);
         if !state.archived.is_empty() || state.shows_written_off() || !state.visible.is_subset(&state.whole) {
             return BoardSet::default();
         }
-        state.joining.difference(snapshots.get_staged_boards()).difference(&snapshots.collect_kept_boards())
+        let retained = snapshots.retained.keys().copied().collect();
+        state.find_unreplayable(&state.joining.difference(&retained), &state.visible)
     }
 
     fn join_from_log(&mut self, boards: &BoardSet) -> Result<bool, StoreError> {

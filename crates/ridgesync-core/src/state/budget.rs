@@ -68,8 +68,9 @@ impl State {
     }
 
     /// The cuts up to which history is evicted, roughly ascending. After the last retention checkpoint, each leaves half
-    /// of the known cuts that the one before left, so that what has just arrived can still be passed on. The last is
-    /// `evictable`.
+    /// of the known cuts that the one before left, so that what has just arrived can still be passed on. The cuts of
+    /// the oldest and the latest carried snapshot are among them, since it is of no use without the history that follows
+    /// it. The last is `evictable`.
     pub fn list_eviction_cuts(&self, evictable: Cut) -> Vec<Cut> {
         let mut cuts = vec![self.relay_floor.meet(&evictable)];
         cuts.extend(self.retention_checkpoints.iter().map(|(_, cut)| cut.clone()));
@@ -79,6 +80,17 @@ impl State {
         let kept_counts = std::iter::successors(Some(later.len() / 2), |count| Some(count / 2));
         let halves = kept_counts.take_while(|count| *count > 0).map(|count| later[later.len() - count - 1]);
         cuts.extend(halves.map(|cut| cut.meet(&evictable)));
+        let carried = self.collect_cached_boards();
+        let list_carried_cuts = || self.snapshots.list_staged_cuts(&carried).map(|cut| cut.meet(&evictable));
+        let count_dots = |cut: &Cut| cut.count_dots();
+        for carried_cut in
+            [list_carried_cuts().min_by_key(count_dots), list_carried_cuts().max_by_key(count_dots)]
+                .into_iter()
+                .flatten()
+        {
+            let index = cuts.iter().position(|cut| !cut.is_subset(&carried_cut)).unwrap_or(cuts.len());
+            cuts.insert(index, carried_cut);
+        }
         cuts.push(evictable);
         cuts
     }
@@ -126,10 +138,11 @@ impl State {
         let requested = self.neighborhood.collect_awaited_boards();
         let entry_counts: BTreeMap<u64, u64> =
             self.snapshots.origins.iter().map(|(id, origin)| (*id, origin.cut.count_dots())).collect();
+        let active_entry_count = if self.is_stale_gateway() { self.visible.count_dots() } else { u64::MAX };
         let mut ranked: Vec<BoardId> = self.collect_cached_boards().iter().collect();
         ranked.sort_by_cached_key(|&board| {
             let staged = self.snapshots.staged.get(&board);
-            let entry_count = staged.map_or(u64::MAX, |pieces| entry_counts[&pieces[0].origin_id]);
+            let entry_count = staged.map_or(active_entry_count, |pieces| entry_counts[&pieces[0].origin_id]);
             (requested.contains(board), entry_count, Reverse(self.count_cached_bytes(board)))
         });
         let is_excess = |board: &BoardId| {
@@ -146,7 +159,8 @@ impl State {
     }
 
     /// The bytes for snapshots of `boards` from a peer that shows `peer_visible`. Those that a device waits for displace
-    /// the boards that none waits for, and outdated snapshots unless the peer is as far behind.
+    /// the boards that none waits for, and outdated snapshots and a stale gateway's boards unless the peer is as far
+    /// behind.
     pub fn count_claimable_snapshot_bytes(&self, boards: &BoardSet, peer_visible: &DotSet) -> u64 {
         let requested = self.neighborhood.collect_awaited_boards();
         let mut kept = self.collect_cached_boards().difference(boards);
@@ -154,6 +168,9 @@ impl State {
             kept = kept.intersection(&requested);
             if self.find_recent_cut().is_subset(peer_visible) {
                 kept = kept.difference(&self.find_outdated_snapshots(&kept));
+            }
+            if self.is_stale_gateway() && self.stale_until.is_subset(peer_visible) {
+                kept = kept.difference(&self.active.difference(self.snapshots.get_staged_boards()));
             }
         }
         self.get_max_cached_bytes()

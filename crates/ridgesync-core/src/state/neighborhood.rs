@@ -16,8 +16,13 @@ const REQUEST_LIFETIME_S: u64 = 4 * 86_400;
 /// The most requests that a device keeps and forwards, the nearest first.
 const MAX_REQUEST_COUNT: usize = 128;
 
-/// The most relays between a joiner and a holder.
+/// A relay refuses a request with a higher hop count. That ends the request of a destroyed device, which relays would
+/// otherwise keep learning from each other.
 const MAX_HOP_COUNT: u8 = 16;
+
+/// While its version is within this time of a relay's clock, the hop count of a join stays below
+/// [`VERIFICATION_HOP_COUNT`], so that it passes any number of relays.
+const RECENT_REQUEST_AGE_S: u64 = 14 * 86_400;
 
 /// A request for verified snapshots starts with this hop count, so that relays serve and keep the joins first.
 pub(crate) const VERIFICATION_HOP_COUNT: u8 = 10;
@@ -44,6 +49,16 @@ pub struct JoinRequest {
     pub(crate) hop_count: u8,
     /// Those of `boards` of which it lacks a usable snapshot. Of the others it needs only the history.
     pub(crate) snapshot_boards: BoardSet,
+}
+
+impl JoinRequest {
+    /// Counts the hop to a relay whose clock reads `wall_s`.
+    pub(crate) fn count_hop(&mut self, wall_s: u64) {
+        let is_recent = self.version.seconds().abs_diff(wall_s) < RECENT_REQUEST_AGE_S;
+        if !is_recent || self.hop_count != VERIFICATION_HOP_COUNT - 1 {
+            self.hop_count = self.hop_count.saturating_add(1);
+        }
+    }
 }
 
 /// The entries that a device knows to be archived, must keep whole, and lacks. An empty set closes its earlier request.

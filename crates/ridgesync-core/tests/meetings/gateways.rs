@@ -1,6 +1,6 @@
 //! Tablets that reach the archive only through relays.
 
-use ridgesync_core::ProtocolPath;
+use ridgesync_core::{ProtocolPath, SessionConfig};
 
 use crate::fleet::Fleet;
 use crate::links::{Network, SATELLITE_ROUND_TRIP_MS};
@@ -295,6 +295,27 @@ fn a_request_after_an_emptied_disk_replaces_one_from_a_clock_that_was_ahead() {
         fleet.run_meeting(dialer, listener, true);
     }
     assert_eq!(fleet.get_count(joiner, 'B'), Some(1));
+}
+
+#[test]
+fn a_join_request_passes_any_number_of_relays_only_while_it_is_recent() {
+    for (day_count, expected_count) in [(0, Some(1)), (15, None)] {
+        let mut fleet = Fleet::new(&["*", "AB"]);
+        dispatch(&mut fleet);
+        let mut chain = vec![fleet.add_device("A")];
+        chain.extend((0..30).map(|_| fleet.add_device("")));
+        fleet.run_meeting(chain[0], chain[1], true);
+        fleet.now.wall_s += day_count * 86_400;
+        fleet.run_meeting(chain[1], chain[2], true);
+        chain.push(ARCHIVE);
+        let mut network = Network { relay: true, ..Network::new(fleet, ARCHIVE) };
+        network.configure = |config| SessionConfig { is_metered: true, ..config };
+        for link in chain.windows(2).skip(2).chain(chain.windows(2).rev()) {
+            network.connect([link[0], link[1]], 1);
+            network.complete_meetings();
+        }
+        assert_eq!(network.fleet.get_count(chain[0], 'A'), expected_count, "after {day_count} days");
+    }
 }
 
 #[test]

@@ -175,5 +175,10 @@ fn round_trips_alone_deliver_everything_after_random_faults() {
 #[test]
 #[should_panic(expected = "lag with write_count")]
 fn small_relays_still_delay_a_delivery() {
+    check_seed(30_495);
+}
+
+#[test]
+fn the_boards_of_a_stale_gateway_give_way_to_later_snapshots() {
     check_seed(30_923);
 }

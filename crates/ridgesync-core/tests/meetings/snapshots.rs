@@ -166,6 +166,19 @@ fn without_an_archive_a_board_is_joined_from_the_entries_of_a_relay() {
     assert_eq!(['X', 'Y'].map(|board| fleet.get_count(replacement, board)), [Some(1), Some(2)]);
 }
 
+#[test]
+fn a_partial_snapshot_does_not_prevent_a_join_from_the_log() {
+    let (mut fleet, [destroyed, mate]) = (Fleet::new(&["XY", "Y"]), [0, 1]);
+    (0..40).for_each(|index| fleet.create_large_item(destroyed, 'X', &index.to_string(), 1, 2_000));
+    fleet.run_meeting(mate, destroyed, true);
+    let replacement = fleet.add_device("X");
+    assert!(!fleet.meet_briefly(replacement, destroyed, 30_000));
+    // The download of the cut meeting times out.
+    fleet.now.monotonic_ms += 60_000;
+    (0..2).for_each(|_| _ = fleet.run_meeting(replacement, mate, true));
+    assert_eq!(fleet.hash_board(replacement, 'X'), fleet.hash_board(destroyed, 'X'));
+}
+
 /// In each round the courier leaves the archive one transaction before the leader does, and reaches the joiner after it.
 #[test]
 fn catch_ups_do_not_wait_for_a_join_that_they_overtake() {

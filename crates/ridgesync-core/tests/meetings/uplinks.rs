@@ -167,6 +167,19 @@ fn a_crew_downloads_once_at_any_round_trip_and_whenever_its_tablets_dial() {
 }
 
 #[test]
+fn a_tablet_does_not_leave_relay_data_to_a_crew_mate_whose_meeting_has_ended() {
+    let (mut network, mate) = (create_backlog('X', 1), TABLET + 1);
+    network.meet_archive(TABLET);
+    let joiner = network.fleet.add_device("X");
+    network.fleet.run_meeting(joiner, mate, true);
+    network.connect([TABLET, mate], 1);
+    network.run_for(200);
+    network.meet_archive(mate);
+    network.fleet.run_meeting(joiner, mate, true);
+    assert_eq!(network.fleet.get_count(joiner, 'X'), Some(0));
+}
+
+#[test]
 fn an_idle_uplink_sends_two_short_messages_in_160_s_and_renews_the_age() {
     let mut network = create_backlog('A', 10);
     network.dial_archive(TABLET);

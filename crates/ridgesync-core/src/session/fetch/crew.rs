@@ -8,7 +8,7 @@ use crate::session::hub::{Crew, LinkState};
 use crate::session::link::Link;
 use crate::session::sets::BaselineHint;
 use crate::session::wire::{BaselineSets, Claim, Phase};
-use crate::{ProtocolPath, ReplicaConfig};
+use crate::{DeviceId, ProtocolPath, ReplicaConfig};
 
 /// A tablet leads after this long although a local peer has not confirmed its claim, or still has data for it.
 const CLAIM_TIMEOUT_MS: u64 = 500;
@@ -30,6 +30,8 @@ pub struct CrewRole {
     /// Whether the session downloaded the crew's relay data at the last poll. A quota can change that.
     was_relaying: bool,
     pub has_followed: bool,
+    /// In a single meeting, the local peer that has downloaded the relay data at any time since its start.
+    relay_leader: Option<DeviceId>,
     /// The baseline of a local peer that has been served, and this session's own.
     pub leader_baseline: Option<BaselineHint>,
     pub baseline: Option<BaselineSets>,
@@ -49,6 +51,9 @@ impl CrewRole {
             self.has_started = self.elect_leader(inputs, channel);
         } else if let Some(deadline_ms) = self.check_silence(inputs, &channel.link) {
             channel.wait_until(deadline_ms, inputs.now);
+        }
+        if !inputs.config.is_live {
+            self.relay_leader = self.find_relay_leader(inputs, &channel.link);
         }
         self.has_started
     }
@@ -80,19 +85,29 @@ impl CrewRole {
         members
     }
 
-    /// Whether a local peer downloads the uplink's relay data, so that this device gets it from there. Of several that
-    /// have led a download, the one with the lowest id does.
+    /// Whether a local peer downloads the uplink's relay data, so that this device gets it from there.
     pub fn is_relay_delegated(&self, inputs: &Inputs<'_>, link: &Link) -> bool {
+        self.find_relay_leader(inputs, link).is_some()
+    }
+
+    /// That peer. Of several that have led a download, it is the one with the lowest id. A download that ended before
+    /// this session began does not count, since it lacks what has been uploaded or requested since.
+    fn find_relay_leader(&self, inputs: &Inputs<'_>, link: &Link) -> Option<DeviceId> {
         // A courier wants more than a leader downloads, and a gateway serves tablets that the leader never meets.
         let state = inputs.state;
         if !link.is_uplink() || inputs.config.is_courier || state.is_gateway() || state.is_archive {
-            return false;
+            return None;
         }
-        collect_crew(inputs).members.iter().any(|member| {
-            matches!(get_phase(member, inputs), Some(Phase::Downloading | Phase::Served))
-                && member.peer_claim.as_ref().is_some_and(|claim| claim.relay)
-                && (self.phase.is_none() || member.peer < state.device)
-        })
+        let is_leader = |member: &LinkState| {
+            let is_relaying = member.peer_claim.as_ref().is_some_and(|claim| claim.relay);
+            let has_download = match get_phase(member, inputs) {
+                Some(Phase::Downloading) => is_relaying,
+                Some(Phase::Served) => is_relaying || self.relay_leader == Some(member.peer),
+                _ => false,
+            };
+            has_download && (self.phase.is_none() || member.peer < state.device)
+        };
+        collect_crew(inputs).members.into_iter().find(is_leader).map(|member| member.peer)
     }
 
     fn elect_leader(&mut self, inputs: &Inputs<'_>, channel: &mut Channel) -> bool {

@@ -269,8 +269,8 @@ impl Fetch {
         let has_named_boards = inputs.state.is_archive || self.announced_scope.is_some();
         let takes_relay_data =
             has_named_boards && inputs.is_relaying() && !crew.is_relay_delegated(inputs, &channel.link);
-        let is_allowed =
-            |stream| index != RELAY || takes_relay_data || (stream == NAMES && inputs.config.names);
+        let takes_names = inputs.config.names || !inputs.state.active.is_subset(&inputs.state.directory);
+        let is_allowed = |stream| index != RELAY || takes_relay_data || (stream == NAMES && takes_names);
         let mut requests = Vec::new();
         for &stream in STREAMS[index].iter().filter(|stream| is_allowed(**stream)) {
             let open_streams: Vec<Stream> = self.streams.keys().copied().collect();

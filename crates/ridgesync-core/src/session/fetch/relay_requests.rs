@@ -20,6 +20,10 @@ pub fn create_relay_request(stream: Stream, situation: &Situation<'_>) -> Option
         NAMES if round.is_due(stream) && config.requests_known_names => {
             Some(Request::Names(Some(state.directory.clone().into())))
         }
+        // A board that was joined from the log has had no snapshot to bring its name.
+        NAMES if !config.names && !situation.inputs.is_relaying() => round
+            .is_due(stream)
+            .then(|| Request::Names(Some(state.active.difference(&state.directory).into()))),
         // The peer's directory can arrive in two parts.
         NAMES => request_names(situation, inventory).filter(|request| {
             round.is_due(stream)

@@ -18,7 +18,7 @@ const WAITER_LIFETIME_MS: u64 = 500;
 /// A local peer that has been silent for this long has left. It sends a keep-alive every 10 s.
 const DEPARTURE_MS: u64 = 15_000;
 
-/// The claim of a finished session stays this long, for tablets that dial a little later.
+/// The claim of a finished session stays this long, for tablets that dial a little later. It offers no relay data.
 const FINISHED_CLAIM_LIFETIME_MS: u64 = 60_000;
 
 #[derive(Debug, Default)]
@@ -105,6 +105,7 @@ impl Scheduler {
             return;
         };
         if let Some(claim) = link.claim {
+            let claim = Claim { relay: false, ..claim };
             self.finished_claim =
                 (claim.phase == Phase::Served).then_some((claim, last_ms + FINISHED_CLAIM_LIFETIME_MS));
             self.claim_number = self.claim_number.wrapping_add(1);
