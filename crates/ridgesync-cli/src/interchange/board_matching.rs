@@ -11,6 +11,7 @@ use ridgesync::http::types::{Item, ReadRequest};
 use ridgesync::text::fold_name;
 
 use super::import_file::FileBoard;
+use super::request_ids::list_created_for_closing;
 use crate::directory::Directory;
 
 /// What tells the boards of a file apart.
@@ -109,7 +110,8 @@ fn merge_spellings(boards: &mut Vec<FileBoard>, directory: &Directory) -> Result
 }
 
 /// Pairs the foreign `boards` of one name with the existing `candidates` of that name. An earlier import may have
-/// created those in any order of ids, so the pairs with the most items in common come first.
+/// created those in any order of ids. So the closed boards that it created come first, which a tablet may have left,
+/// and then the pairs with the most items in common.
 fn match_by_content(
     boards: &[&FileBoard],
     candidates: &[BoardId],
@@ -117,15 +119,23 @@ fn match_by_content(
     client: &Client,
 ) -> Result<Vec<Option<BoardId>>> {
     let is_active = |id: &BoardId| directory.get_state(*id) == BoardStatus::Active;
-    let common_counts = match boards.len() * candidates.len() {
+    let mut common_counts = match boards.len() * candidates.len() {
         0 | 1 => HashMap::new(),
         _ => count_common_items(boards, candidates.iter().copied().filter(is_active).collect(), client)?,
     };
+    let mut closing_pairs = HashSet::new();
+    for (index, board) in boards.iter().enumerate() {
+        for id in list_created_for_closing(board, client)?.into_iter().filter(|id| candidates.contains(id)) {
+            closing_pairs.insert((index, id));
+            common_counts.entry((index, id)).or_default();
+        }
+    }
     let has_other_name =
         |index: usize, id| directory.get_board(id).is_none_or(|board| board.name != boards[index].name);
     let mut pairs = Vec::from_iter(common_counts);
     pairs.sort_by_cached_key(|&((index, id), counts)| {
-        (Reverse(counts), has_other_name(index, id), boards[index].items.len(), index, id)
+        let is_closing_pair = closing_pairs.contains(&(index, id));
+        (Reverse((is_closing_pair, counts)), has_other_name(index, id), boards[index].items.len(), index, id)
     });
     let (mut targets, mut taken_ids) = (vec![None; boards.len()], HashSet::new());
     let list_pairs = || (0..boards.len()).flat_map(|index| candidates.iter().map(move |&id| (index, id)));

@@ -9,19 +9,19 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use encoding_rs::Encoding;
 use rayon::prelude::*;
+use ridgesync::core::BoardId;
 use ridgesync::core::items::limits;
-use ridgesync::core::{BoardId, RequestOutcome};
 use ridgesync::http::client::Client;
 use ridgesync::http::types::UpdateBoardRequest;
 use ridgesync::text::{Accents, fold_text};
 use serde::Serialize;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::Format;
 use super::board_matching::match_boards;
 use super::csv::CsvOptions;
 use super::existing::find_existing_items;
 use super::import_file::{FileBoard, FileItem, ImportFile};
+use super::request_ids::{format_close_request_id, format_create_prefix, list_created_for_closing};
 use crate::directory::Directory;
 use crate::input::{decode_text, read_bytes};
 use crate::output::{
@@ -102,7 +102,8 @@ pub fn import_file(mut arguments: ImportArguments, client: &Client, output: Outp
             false
         });
     }
-    check_targets(&file.boards, &targets, &directory).with_context(describe_failure)?;
+    let may_overwrite = missing_count > 0 && !client.supports_imports()?;
+    check_targets(&file.boards, &targets, &directory, may_overwrite).with_context(describe_failure)?;
     let summary = Summary {
         is_dry_run: arguments.dry_run,
         board_count: targets.len(),
@@ -157,14 +158,24 @@ fn skip_left_boards(
     Ok(item_count)
 }
 
-/// Fails if an item would be created on a closed board.
-fn check_targets(boards: &[FileBoard], targets: &[Option<BoardId>], directory: &Directory) -> Result<()> {
+/// Fails if an item would be created on a closed board, or with `may_overwrite` on any existing board.
+fn check_targets(
+    boards: &[FileBoard],
+    targets: &[Option<BoardId>],
+    directory: &Directory,
+    may_overwrite: bool,
+) -> Result<()> {
     for (board, target) in boards.iter().zip(targets) {
         let (Some(id), Some(FileItem { line, .. })) = (*target, board.items.first()) else { continue };
         let name = directory.get_name(id);
         ensure!(
             !directory.get_summary(id).closed,
             "line {line}: board {name:?} is closed. Name another board, or run `ridgesync board reopen {id}`"
+        );
+        ensure!(
+            !may_overwrite,
+            "line {line}: board {name:?} may already have this item in a transaction that this archive misses, and its \
+             release 0.4 would overwrite the item's edits. Upgrade or sync the archive, and import again"
         );
     }
     Ok(())
@@ -211,7 +222,7 @@ fn write_boards(
                 Ok(())
             })?;
             let needs_closing = board.is_closed && !directory.get_summary(id).closed;
-            if needs_closing && is_created_for_closing(id, board, client)? {
+            if needs_closing && list_created_for_closing(board, client)?.contains(&id) {
                 let request_id = Some(format_close_request_id(id, board));
                 client
                     .update_board(id, &UpdateBoardRequest { name: None, closed: Some(true), request_id })?;
@@ -219,34 +230,6 @@ fn write_boards(
         }
         Ok(())
     })
-}
-
-/// The start of the numbered request ids that create `board`. Every import uses the same sequence, so the request of an
-/// interrupted one creates no second board if it arrives late.
-fn format_create_prefix(board: &FileBoard) -> String {
-    let name_hash = xxh3_128(board.get_name().as_bytes());
-    match board.is_closed {
-        true => format!("import-closed-board-{name_hash:032x}-{:016x}", board.item_ids_hash),
-        false => format!("import-board-{name_hash:032x}"),
-    }
-}
-
-/// The request id that closes `id` once it has all the items that the file lists for `board`.
-fn format_close_request_id(id: BoardId, board: &FileBoard) -> String {
-    format!("import-close-{id}-{:016x}", board.item_ids_hash)
-}
-
-/// Whether an import has created `id` for the closed `board`. An import closes no other board.
-fn is_created_for_closing(id: BoardId, board: &FileBoard, client: &Client) -> Result<bool> {
-    let prefix = format_create_prefix(board);
-    for request_count in 1.. {
-        match client.find_request(&format!("{prefix}-{request_count}"))? {
-            Some(RequestOutcome::BoardCreated { id: created }) if created == id => return Ok(true),
-            Some(_) => {}
-            None => break,
-        }
-    }
-    Ok(false)
 }
 
 /// Creates a board that `directory` lacks. `request_counts` has the number of used request ids for each prefix.

@@ -7,6 +7,7 @@ pub mod export;
 pub mod import;
 mod import_file;
 mod jsonl;
+mod request_ids;
 
 use std::collections::BTreeMap;
 use std::path::Path;

@@ -366,7 +366,7 @@ impl BoardState {
     /// Gives a suffix to each item with `id` on this board, except the one that arrived first.
     fn assign_suffixes(&mut self, id: &[u8]) {
         let located = self.slots_with_id(id).filter(|slot| slot.is_located());
-        let first = located.min_by_key(|slot| slot.parse().location().map(|key| key.stamp)).map(Slot::key);
+        let first = located.min_by_key(|slot| slot.get_arrival_stamp()).map(Slot::key);
         let first = first.filter(|_| !self.is_taken_by_suffix(id));
         let needs_suffix = |slot: &Slot| slot.is_located() && Some(slot.key()) != first;
         let outdated = self.slots_with_id(id).filter(|slot| slot.has_suffix() != needs_suffix(slot));

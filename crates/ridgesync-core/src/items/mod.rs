@@ -11,6 +11,7 @@ mod difference;
 mod draft;
 mod encoding;
 mod expiry;
+mod imports;
 mod item;
 mod key;
 mod late_separation;

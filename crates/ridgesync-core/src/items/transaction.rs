@@ -205,7 +205,7 @@ impl<'a> Transaction<'a> {
         let slots = boards.get(&board).into_iter().flat_map(|state| state.slots_with_id(key_id.as_bytes()));
         let mut suffixed: Vec<_> = slots.filter(|slot| slot.has_suffix()).collect();
         if !suffixed.is_empty() && self.find_item(board, key_id).is_none() {
-            suffixed.sort_by_key(|slot| slot.parse().location().map(|key| key.stamp));
+            suffixed.sort_by_key(|slot| slot.get_arrival_stamp());
             let successor = suffixed.into_iter().find_map(|slot| self.find_item(board, slot.id()));
             self.indices.insert((board, key_id), successor);
         }

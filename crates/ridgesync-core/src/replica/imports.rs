@@ -24,7 +24,7 @@ impl<S: Store> Replica<S> {
                 }
             }
             let time =
-                Some(WriteTime { wall_s: now.wall_s, stamp: compute_import_stamp(now.wall_s).min(stamp) });
+                Some(WriteTime { wall_s: now.wall_s, stamp: Stamp::from_import_time(now.wall_s).min(stamp) });
             let mut slices = build_slices(&state.select_client_boards(), creates, stamp)?;
             for (_, slice) in &mut slices {
                 let original = std::mem::take(slice);
@@ -35,10 +35,4 @@ impl<S: Store> Replica<S> {
             Ok(slices)
         })
     }
-}
-
-/// A stamp in the Unix seconds 1 to 256. It falls as `wall_s` rises, so the earlier of two imports wins. Second 0 marks
-/// a slot without a create, or the substitute for a written-off one.
-fn compute_import_stamp(wall_s: u64) -> Stamp {
-    Stamp(Stamp::from_seconds(1).0 + u64::from(u32::MAX).saturating_sub(wall_s))
 }

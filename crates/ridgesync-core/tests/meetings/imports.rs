@@ -29,3 +29,32 @@ fn a_later_import_loses_to_an_earlier_create_and_to_an_earlier_import() {
         }
     }
 }
+
+#[test]
+fn an_import_takes_neither_the_id_nor_the_additions_of_an_item_that_has_not_arrived() {
+    let mut fleet = Fleet::new(&["*", "XY"]);
+    let [board, source] = ['X', 'Y'].map(|name| fleet.boards[&name]);
+    for operation in [
+        json!({"op": "create", "board": source, "item": "task", "fields": {"status": "done"}}),
+        json!({"op": "move", "board": source, "item": "task", "to": board}),
+        json!({"op": "create", "board": board, "item": "pump", "counters": {"count": 40}}),
+        json!({"op": "add", "board": board, "item": "pump", "counter": "damaged", "delta": 5}),
+    ] {
+        fleet.commit(1, json!([operation]));
+    }
+    let read_items = |fleet: &Fleet, device: usize| {
+        let view = fleet.replicas[device].view();
+        ["task", "pump"].map(|id| view.get_board(board).unwrap().get_item(board, id))
+    };
+    let expected = read_items(&fleet, 1);
+    fleet.pass_time(60);
+    let creates = json!([
+        {"op": "create", "board": board, "item": "task", "fields": {"status": "open"}},
+        {"op": "create", "board": board, "item": "pump", "counters": {"count": 40, "damaged": 5}},
+    ]);
+    let creates: Vec<Operation> = serde_json::from_value(creates).unwrap();
+    fleet.replicas[0].commit_import(&creates, fleet.now).unwrap();
+    fleet.flush(0);
+    fleet.meet_all();
+    assert_eq!([read_items(&fleet, 0), read_items(&fleet, 1)], [expected.clone(), expected]);
+}

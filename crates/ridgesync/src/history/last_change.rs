@@ -70,7 +70,7 @@ pub(crate) fn find_last_change(
                 // A time in the future does not show that the writes with lower stamps were earlier.
                 if latest.is_none() && wall_s <= now_s {
                     if has_all_entries || has_later_entries(entry.dot)? {
-                        unexplained.stamps.retain(|other| *other > stamp);
+                        unexplained.stamps.retain(|other| other.resolve_import_time() > stamp);
                         unexplained.sums.clear();
                     } else {
                         unexplained.remove_arrivals(&data, stamp);

@@ -135,6 +135,8 @@ impl<'a> Lineages<'a> {
                 let slot =
                     view.boards().get(&board).and_then(|state| state.get_slot_by_key(ItemKey { id, birth }));
                 lineages.slots.extend(slot.map(|slot| (lineage, slot)));
+                // A transaction that creates and moves a task has no arrival that leads back to the board of the create.
+                pending.extend(birth.board().map(|birth_board| (birth_board, birth)));
                 if birth.is_successor_on(board) {
                     pending.push((board, Birth::Unknown));
                 } else if birth == Birth::Unknown {

@@ -177,6 +177,13 @@ impl Client {
         self.send_transaction("/v1/transactions?is_import=true", creates, &[], None)
     }
 
+    /// Whether the node knows `is_import`, by its `GET /openapi.json`.
+    pub fn supports_imports(&self) -> Result<bool> {
+        let description: serde_json::Value = self.get_json("/openapi.json")?;
+        let parameters = description["paths"]["/v1/transactions"]["post"]["parameters"].as_array();
+        Ok(parameters.into_iter().flatten().any(|parameter| parameter["name"] == "is_import"))
+    }
+
     fn send_transaction(
         &self,
         target: &str,

@@ -45,7 +45,9 @@ impl JoinSessions<'_> {
         if references.is_empty() {
             return self.run_session(self.options, JoinStep::default()).await.map(drop);
         }
-        let Some(boards) = self.resolve_references(references).await? else { return Ok(()) };
+        let Some((boards, has_peer_names)) = self.resolve_references(references).await? else {
+            return Ok(());
+        };
         let view = node.view();
         let is_absent = |board: &BoardId| view.get_board_info(*board).state == BoardStatus::Absent;
         let mut added_boards = Vec::from_iter(boards.iter().copied().filter(is_absent));
@@ -64,7 +66,7 @@ impl JoinSessions<'_> {
             )
             .await?;
 
-        if named_boards.is_empty() {
+        if named_boards.is_empty() || has_peer_names {
             return Ok(());
         }
         // The session has brought the present names of `boards`, and those of the boards that were unknown here.
@@ -75,7 +77,11 @@ impl JoinSessions<'_> {
         };
         let doubtful_boards =
             Vec::from_iter(named_boards.into_iter().filter(is_doubtful).map(|(board, _)| *board));
-        if doubtful_boards.is_empty() {
+        // A known board can have taken the name since. All names cost too much on a metered link, unless the joined
+        // board is closed, as after a replacement.
+        let is_closed = |board: &BoardId| node.view().get_board_info(*board).closed;
+        let needs_all_names = is_complete && (!self.options.metered || boards.iter().any(is_closed));
+        if doubtful_boards.is_empty() && !needs_all_names {
             return Ok(());
         }
         let resolve_again = async {
@@ -106,18 +112,19 @@ impl JoinSessions<'_> {
         }
     }
 
-    /// Resolves `references` with the fewest names from the peer. Returns `None` if a session is not complete.
-    async fn resolve_references(&mut self, references: &[String]) -> Result<Option<Vec<BoardId>>> {
+    /// Resolves `references` with the fewest names from the peer. Also returns whether it has used all of them, or
+    /// `None` if a session is not complete.
+    async fn resolve_references(&mut self, references: &[String]) -> Result<Option<(Vec<BoardId>, bool)>> {
         if let Ok(boards) = BoardKeys::from_view(&self.node.view()).resolve_boards(references, &[]) {
-            return Ok(Some(boards));
+            return Ok(Some((boards, false)));
         }
         if !self.download_names(None).await? {
             return Ok(None);
         }
         if let Ok(boards) = BoardKeys::from_view(&self.node.view()).resolve_boards(references, &[]) {
-            return Ok(Some(boards));
+            return Ok(Some((boards, false)));
         }
-        self.read_peer_keys().await?.map(|keys| keys.resolve_boards(references, &[])).transpose()
+        self.read_peer_keys().await?.map(|keys| Ok((keys.resolve_boards(references, &[])?, true))).transpose()
     }
 
     /// The known boards, under the peer's names unless they are active here. Those names are not stored, since they
