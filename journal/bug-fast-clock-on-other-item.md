@@ -10,10 +10,13 @@
 
 A first version read the entries that had become visible since the clock was last not ahead. The audit's campaign `two-archives` showed a write that lost to its causal past: the clock does not observe an omitted entry, on which a later one can depend.
 
-**Left.** The earlier rule applies if the device lacks one of those entries whole, as after a metered catch-up, or if there are more than 4,096 new ones. Such an entry may have written the task, and causal order ranks above the order of clocks. An exact answer needs the ids with future stamps in every step and snapshot, which 0.4.0 does not send.
+That walk fails on a trimmed or omitted entry, as after a metered catch-up. An archive repairs in the same step, so in a cut that it has shown, each task's board has all the task's stamps.
+While a stamp is over 5 minutes ahead, a catch-up or a join therefore ends with such a cut (`RepairedCut`), which tablets and gateways store and pass on. A second walk stops there. The cuts of a tablet's ages do not serve
+for that, since one can end just before the archive's repair, with an equal entry count.
 
-`fast_clock_in_trimmed_catch_up` is the expected failure. Left to try, and not built: an archive's visible cut has no stranded edit, so a tablet that shows such a cut needs to examine only the entries beyond it. The cuts of a tablet's ages do not serve for that, since one can end just before the archive's repair, with an equal entry count. The archive would have to mark the exact ones.
+**Left.** A write takes its entry's stamp if both walks fail: the device lacks a whole entry beyond that cut, as after an interrupted catch-up or one from a 0.4.0 device, or there are more than 4,096. The second
+walk also gives no bound for a task of 0.3.0, or one that another device has moved beyond the cut. An entry that the device lacks may have written such a task, and causal order ranks above the order of clocks.
 
-**Test.** `fast_clock_on_unrelated_item`, and two tests in `tests/meetings/clocks.rs`.
+**Test.** `fast_clock_on_unrelated_item`, `fast_clock_in_trimmed_catch_up`, and three tests in `tests/meetings/clocks.rs`.
 
-**Cost.** While a stamp is ahead, commits read each new entry once, and at most 4,096 at a time. Not measured.
+**Cost.** While a stamp is ahead, commits read each new entry twice, and at most 4,096 at a time, and a response has one more cut. Not measured.

@@ -78,6 +78,8 @@ pub enum Delivery {
     BoardsCurrent,
     /// The boards that a device other than their creator has written on.
     ForeignWrites(crate::state::ForeignWrites),
+    /// An archive has shown exactly this cut.
+    RepairedCut(DotSet),
     /// Board names.
     Names(Vec<(BoardId, String)>),
     /// The host must drop the notices whose signature is invalid before it ingests these.

@@ -18,6 +18,13 @@ use crate::{BoardId, Stamp};
 /// The generations from this one on are those of successors, so no create has one.
 pub(super) const FIRST_SUCCESSOR_GENERATION: u32 = 1 << 31;
 
+impl Birth {
+    /// Whether a create has given a task this birth, and no succession or separation.
+    pub(crate) fn is_from_create(self) -> bool {
+        matches!(self, Self::Task { generation: ..FIRST_SUCCESSOR_GENERATION, .. })
+    }
+}
+
 impl<'a> SlotData<'a> {
     /// The key of the successor of this slot on `board`. Concurrent moves from there choose the same one.
     pub(super) fn get_successor_key(&self, board: BoardId) -> ItemKey<'a> {

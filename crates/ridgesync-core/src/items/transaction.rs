@@ -38,13 +38,13 @@ pub fn build_slices_at(
     build_slices_with_bounds(boards, operations, (stamp, wall_s), &|_| stamp)
 }
 
-/// Like [`build_slices_at`]. For an item id, `get_bound` returns an upper bound on the stamps that the transaction's
-/// causal past has written to it on any board, stored or not.
+/// Like [`build_slices_at`]. For an item's key, `get_bound` returns an upper bound on the stamps that the transaction's
+/// causal past has written to it on any board, and that its slot lacks.
 pub fn build_slices_with_bounds(
     boards: &BoardMap,
     operations: &[Operation],
     (stamp, wall_s): (Stamp, u64),
-    get_bound: &dyn Fn(&[u8]) -> Stamp,
+    get_bound: &dyn Fn(ItemKey<'_>) -> Stamp,
 ) -> Result<Vec<(BoardId, Vec<u8>)>, OperationError> {
     if operations.is_empty() {
         return Err(OperationError::InvalidRequest("ops is empty: expected at least 1 operation".into()));
@@ -88,7 +88,7 @@ struct Transaction<'a> {
     stamp: Stamp,
     wall_s: u64,
     /// See [`build_slices_with_bounds`].
-    get_bound: &'a dyn Fn(&[u8]) -> Stamp,
+    get_bound: &'a dyn Fn(ItemKey<'_>) -> Stamp,
     items: Vec<OpenItem<'a>>,
     /// For each board and id that an operation has named, the index in `items` of the item that is there.
     indices: BTreeMap<(BoardId, &'a str), Option<usize>>,
@@ -303,7 +303,7 @@ impl<'a> Transaction<'a> {
             let has_moved = data.locations.iter().any(|key| key.stamp != data.content.created);
             // The transaction may follow an edit or a move that is still on one of the task's other boards.
             let bound = if has_moved && item.draft.kind() == ItemKind::Task {
-                (self.get_bound)(data.id)
+                (self.get_bound)(data.key())
             } else {
                 Stamp(0)
             };

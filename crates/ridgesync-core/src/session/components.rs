@@ -222,6 +222,7 @@ impl Components {
                 let is_new = inputs.config.is_peer_archive && !dots.is_subset(&inputs.state.pinned_dots);
                 channel.deliveries.extend(is_new.then_some(Delivery::CopiesAssigned(dots)));
             }
+            Message::RepairedCut(cut) => channel.deliveries.push(Delivery::RepairedCut(cut.set)),
             Message::ForeignWrites { cut, added_boards } => {
                 self.foreign_writes.receive_writes(cut.set, &added_boards, channel)
             }

@@ -40,6 +40,7 @@ pub(crate) struct AddedState {
     pub foreign_writes: super::ForeignWrites,
     /// The transactions of this device's clients that a recovery has restored. A commit waits until they are visible.
     pub recovered_transactions: crate::DotSet,
+    pub repaired_cuts: super::repaired_cuts::RepairedCuts,
 }
 
 impl State {

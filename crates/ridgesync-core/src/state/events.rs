@@ -142,6 +142,7 @@ pub(crate) enum Event {
     },
     /// Those of the `Recovered` entries that a client has written.
     TransactionsRecovered(DotSet),
+    RepairedCutLearned(DotSet),
 }
 
 impl State {
@@ -286,6 +287,7 @@ impl State {
                     self.transfer.take().is_some_and(|transfer| !transfer.archived.is_subset(&self.visible));
                 self.lost_transfer_count += u32::from(is_lost);
             }
+            RepairedCutLearned(cut) => self.learn_repaired_cut(cut),
             AgeLearned(age, cut) => self.learn_age(age, cut),
             FutureAgesRemoved { wall_s } => self.ages.retain(|(age, _)| age.time_s <= wall_s),
             DotsLearned(dots) => self.known_dots = self.known_dots.union(&dots),

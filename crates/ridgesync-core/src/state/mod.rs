@@ -15,6 +15,7 @@ mod lag;
 mod neighborhood;
 mod prepared_boards;
 mod recovery;
+mod repaired_cuts;
 mod reports;
 mod required_past;
 mod second_copies;

@@ -43,6 +43,7 @@ impl State {
             .into_iter()
             .chain(self.ages.iter_mut().map(|(_, cut)| cut))
             .chain([&mut self.added.foreign_writes.dots])
+            .chain(&mut self.added.repaired_cuts.0)
             .chain(self.coverage.list_sets_mut())
             .for_each(&mut visit);
         for known in &mut self.known_cuts {

@@ -204,3 +204,30 @@ fn a_write_wins_against_an_omitted_edit_that_it_follows_through_a_later_entry() 
     fleet.meet_all();
     assert_eq!(read_status(&fleet, ('Y', "first")).unwrap(), "follows");
 }
+
+#[test]
+fn the_later_edit_of_a_moved_task_wins_after_a_trimmed_entry_from_a_fast_clock() {
+    let (fast, informed, offline, archive, mate) = (0, 1, 2, 3, 4);
+    for (source, restarts, moves) in [(archive, false, false), (archive, true, true), (mate, true, false)] {
+        let mut fleet = create_fleet(&["XYZ", "YZ", "Y", "*", "YZ"]);
+        move_task(&mut fleet, fast, ('X', "first"), 'Y');
+        fleet.meet_all();
+        run_with_clock_error(&mut fleet, DAY_S, |fleet| fleet.add(fast, "XY"));
+        for (device, peer) in [(fast, archive), (mate, archive), (informed, source)] {
+            fleet.run_meeting(device, peer, false);
+        }
+        if restarts {
+            fleet.restart(informed);
+        }
+        fleet.now.wall_s += 10;
+        let task = (if moves { 'Z' } else { 'Y' }, "first");
+        if moves {
+            move_task(&mut fleet, informed, ('Y', "first"), 'Z');
+        }
+        set_field(&mut fleet, informed, task, "status", "was earlier");
+        fleet.now.wall_s += 10;
+        set_field(&mut fleet, offline, ('Y', "first"), "status", "later");
+        fleet.meet_all();
+        assert_eq!(read_status(&fleet, task).unwrap(), "later", "{source} {restarts} {moves}");
+    }
+}

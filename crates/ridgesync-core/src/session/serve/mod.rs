@@ -29,7 +29,7 @@ use super::frames::encode_bulk_entries;
 use super::hub::Reservation;
 use super::link::ACK_INTERVAL_BYTES;
 use super::names::encode_names;
-use super::wire::{Message, Purpose, Request, Response, Snapshots, Stream};
+use super::wire::{Message, Purpose, Request, Response, Snapshots, Stream, features};
 use super::work::{PendingWork, Work};
 use crate::DotSet;
 
@@ -80,6 +80,8 @@ struct Reply {
     is_queue_full: bool,
     /// The cut that a response on the peer's active boards reaches.
     active_cut: Option<DotSet>,
+    /// The content of a `RepairedCut` before the end of the response.
+    repaired_cut: Option<DotSet>,
     /// Whether the response leaves out repairs on the peer's boards, and whether the previous one did.
     defers_repairs: bool,
     is_owed: bool,
@@ -198,6 +200,9 @@ impl Serve {
                 self.is_peer_current |=
                     reply.active_cut.is_some() && matches!(response, Response::End { has_more: false });
                 channel.is_output_timed |= measure_frame(&response) > 0;
+                if let Some(cut) = reply.repaired_cut.take_if(|_| matches!(response, Response::End { .. })) {
+                    channel.send(Message::RepairedCut(cut.into()));
+                }
                 channel.send(Message::Response(stream, response));
                 next = reply.queue.pop_front_if(|(response, _)| {
                     matches!(response, Response::Step(_) | Response::End { .. })
@@ -345,6 +350,10 @@ impl Reply {
             Request::Names(None) => state.mark_shared(&state.directory),
             _ => {}
         }
+        let select_repaired_cut = |cut: &DotSet, peer: &Peer| {
+            let is_expected = !inputs.config.is_peer_archive && peer.has_feature(features::REPAIRED_CUTS);
+            is_expected.then(|| state.select_repaired_cut(cut, inputs.now.wall_s)).flatten()
+        };
         match request {
             Request::CatchUp(request) => {
                 let Some(planned) = plan_catch_up(
@@ -370,6 +379,8 @@ impl Reply {
                         self.defers_repairs = !peer.owed_repairs.is_empty();
                     }
                     peer.visible = peer.visible.union(&planned.cut);
+                    self.repaired_cut =
+                        select_repaired_cut(&planned.cut, peer).filter(|_| !self.defers_repairs);
                     self.active_cut = Some(planned.cut);
                     remove_cached_piece(inputs, peer, channel);
                 }
@@ -379,6 +390,7 @@ impl Reply {
                 self.queue_responses(planned.opening, SentCounts::default());
             }
             Request::Snapshots(request) => {
+                self.repaired_cut = select_repaired_cut(&state.visible, peer).filter(|_| stream.is_urgent());
                 self.source = Some(Box::new(SnapshotSource::new(inputs, (stream, request), peer)))
             }
             Request::Entries(request) => {

@@ -16,6 +16,9 @@ pub(in crate::session) const COPY_ASSIGNMENTS: u64 = 1 << 4;
 /// The device waits for the rest of a partial `Inventory::directory`.
 pub(in crate::session) const DIRECTORY_PARTS: u64 = 1 << 5;
 
+/// The device stores `Message::RepairedCut`.
+pub(in crate::session) const REPAIRED_CUTS: u64 = 1 << 10;
+
 /// The extensions that this release understands.
 pub(in crate::session) const SUPPORTED: u64 =
-    VERIFIED_SNAPSHOTS | FOREIGN_WRITES | NOTICE_SUMMARY | COPY_ASSIGNMENTS | DIRECTORY_PARTS;
+    VERIFIED_SNAPSHOTS | FOREIGN_WRITES | REPAIRED_CUTS | NOTICE_SUMMARY | COPY_ASSIGNMENTS | DIRECTORY_PARTS;

@@ -23,7 +23,7 @@ pub const PROTOCOL_VERSION: u32 = 5;
 pub(super) const MAX_FRAME_LENGTH: usize = crate::entry::MAX_ENTRY_LENGTH + (1 << 20);
 
 /// The number of variants of [`Message`].
-const MESSAGE_KIND_COUNT: u64 = 31;
+const MESSAGE_KIND_COUNT: u64 = 32;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Message {
@@ -94,6 +94,8 @@ pub(super) enum Message {
         cut: SetRef<DotSet>,
         added_boards: SetRef<BoardSet>,
     },
+    /// A cut that an archive has shown. It precedes the `End` of a response while a stamp is ahead of the sender's clock.
+    RepairedCut(SetRef<DotSet>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -520,6 +522,7 @@ impl Message {
                 visitor.visit_boards(&mut sets.directory);
             }
             Self::Neighbors(sets) => sets.iter_mut().for_each(|boards| visitor.visit_boards(boards)),
+            Self::RepairedCut(cut) => visitor.visit_cut(cut),
             Self::ForeignWrites { cut, added_boards } => {
                 visitor.visit_cut(cut);
                 visitor.visit_boards(added_boards)

@@ -173,6 +173,7 @@ fn list_messages() -> Vec<Message> {
         Message::NamesStored(BoardSet::from_iter([BoardId(7)])),
         Message::TabletRefillRequest(RefillRequest { archive: device, time_s: 9, dots: SetRef::default() }),
         Message::ForeignWrites { cut: refer(1), added_boards: refer(2) },
+        Message::RepairedCut(refer(1)),
     ]
 }
 
