@@ -146,17 +146,19 @@ impl<S: Store> Replica<S> {
         }
         let state = &self.state;
         // A snapshot counts a written-off entry as empty, so it cannot be shown beside boards that still have its effects.
-        let boards = if state.joining.is_empty() || state.shows_written_off() {
-            Vec::new()
-        } else {
-            state.choose_snapshots(&state.joining, &state.visible)
-        };
-        // The steps that have been requested do not cover these boards, so an activation would hold them all back.
-        if boards.is_empty()
-            || self.downloads.is_open(Download::ActiveBoards, now)
+        if state.joining.is_empty() || state.shows_written_off() {
+            return Ok(false);
+        }
+        let boards = state.choose_snapshots(&state.joining, &state.visible);
+        // The steps that have been requested do not cover these boards, so an activation would hold them all back. Without
+        // any, the rest of a response can still bring a snapshot that needs no later cut.
+        let awaited = if boards.is_empty() { Download::Other } else { Download::ActiveBoards };
+        if self.downloads.is_open(awaited, now)
             || self.frontier.find_joinable_cut(state, &self.frontier.reachable.join(&state.visible)).is_some()
         {
             Ok(false)
+        } else if boards.is_empty() {
+            self.learn_snapshot_cut()
         } else {
             self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)
         }

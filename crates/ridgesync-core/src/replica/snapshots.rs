@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use super::Replica;
 use crate::delivery::Download;
-use crate::state::{Event, Origin, Piece, StagingOptions};
+use crate::state::{Event, KnownCut, Origin, Piece, StagingOptions};
 use crate::store::{Store, StoreError};
 use crate::{BoardId, BoardSet, DotSet, Notice, Time};
 
@@ -119,6 +119,30 @@ impl<S: Store> Replica<S> {
         let Some((boards, cut)) = choice else { return Ok(false) };
         self.record(Event::VisibleCutLowered(cut))?;
         self.record(Event::Installed { boards, added: DotSet::new() }).map(|()| true)
+    }
+
+    /// Learns the archived cut of the oldest snapshot of a joining board whose heads are not visible, if the active boards can
+    /// show that cut. A relay that is behind the snapshot's holder sends no step that far. Returns whether it has.
+    pub(super) fn learn_snapshot_cut(&mut self) -> Result<bool, StoreError> {
+        let state = &self.state;
+        let heads = state.find_required_dots().intersection(&state.archived).difference(&state.visible);
+        if heads.is_empty() {
+            return Ok(false);
+        }
+        let covered = if state.active.is_empty() {
+            state.archived.to_dots()
+        } else {
+            state.find_covered(&state.active)
+        };
+        let joinable = state.find_joinable_dots(&state.visible, &covered);
+        let cuts = state.snapshots.list_staged_cuts(&state.joining).map(|cut| cut.meet(&state.archived));
+        let oldest = cuts
+            .filter(|cut| !cut.intersection(&heads).is_empty() && cut.is_subset(&joinable))
+            .min_by_key(|cut| cut.count_dots());
+        match oldest.filter(|cut| !state.known_cuts.iter().any(|known| known.cut == *cut)) {
+            Some(cut) => self.record(Event::CutLearned(KnownCut { cut, summary: None })).map(|()| true),
+            None => Ok(false),
+        }
     }
 
     /// Without an archive, shows from the log each joining board that this device has created. After a restore no device

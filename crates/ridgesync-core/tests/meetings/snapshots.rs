@@ -179,6 +179,25 @@ fn a_partial_snapshot_does_not_prevent_a_join_from_the_log() {
     assert_eq!(fleet.hash_board(replacement, 'X'), fleet.hash_board(destroyed, 'X'));
 }
 
+#[test]
+fn a_new_tablet_joins_through_a_relay_that_is_behind_the_holder() {
+    for (joined, expected_counts) in [("X", [Some(1), None]), ("XY", [None, Some(0)])] {
+        let (mut fleet, [writer, relay, archive]) = (Fleet::new(&["XY", "Y", "*"]), [0, 1, 2]);
+        fleet.add(writer, "XY");
+        fleet.run_meeting(writer, archive, false);
+        let (holder, joiner) = (fleet.add_device("X"), fleet.add_device(joined));
+        fleet.run_meeting(holder, archive, false);
+        for peer in [joiner, holder, joiner] {
+            fleet.run_meeting(relay, peer, true);
+        }
+        assert_eq!(
+            ['X', 'Y'].map(|board| fleet.get_count(joiner, board)),
+            expected_counts,
+            "joined {joined}"
+        );
+    }
+}
+
 /// In each round the courier leaves the archive one transaction before the leader does, and reaches the joiner after it.
 #[test]
 fn catch_ups_do_not_wait_for_a_join_that_they_overtake() {

@@ -86,10 +86,14 @@ impl JoinSessions<'_> {
         }
         let resolve_again = async {
             let has_names = is_complete && self.download_names(None).await?;
-            let Some(keys) = (if has_names { self.read_peer_keys().await? } else { None }) else {
+            let Some(mut peer_keys) = (if has_names { self.read_peer_keys().await? } else { None }) else {
                 return Ok(None);
             };
-            keys.resolve_boards(references, &boards).map(Some)
+            // Unless a snapshot has refuted this device's names, either side can have the later ones.
+            if doubtful_boards.is_empty() {
+                peer_keys.add_keys(keys);
+            }
+            peer_keys.resolve_boards(references, &boards).map(Some)
         };
         let result = resolve_again.await;
         // A live session stays only if this is the last one, and the call succeeds.
@@ -163,6 +167,13 @@ impl BoardKeys {
                 .filter_map(|board| Some((board.id, fold_name(&board.name?))))
                 .collect(),
         )
+    }
+
+    /// A board then matches its name in either set.
+    fn add_keys(&mut self, other: Self) {
+        self.0.extend(other.0);
+        self.0.sort_unstable();
+        self.0.dedup();
     }
 
     /// A reference that matches no board gets the element of `defaults` with its index.
