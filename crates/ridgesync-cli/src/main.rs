@@ -9,6 +9,7 @@ mod fields;
 mod glibc_malloc;
 mod input;
 mod interchange;
+mod json_object;
 mod output;
 
 use std::io::{self, Write};

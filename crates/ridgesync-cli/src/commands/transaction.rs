@@ -14,6 +14,7 @@ use serde_json::json;
 use crate::directory::Directory;
 use crate::fields::{DEFAULT_COUNTER, collect_fields, parse_field};
 use crate::input::read_text;
+use crate::json_object::JsonObject;
 use crate::output::{Output, escape_controls};
 
 /// The options of every command that commits.
@@ -32,8 +33,6 @@ pub struct CommitOptions {
     #[arg(skip)]
     file_preconditions: Vec<JsonObject>,
 }
-
-type JsonObject = serde_json::Map<String, serde_json::Value>;
 
 #[derive(clap::Args)]
 pub struct RequestArguments {
@@ -196,7 +195,7 @@ fn parse_objects<T: DeserializeOwned>(
     objects: Vec<JsonObject>,
     directory: &Directory,
 ) -> Result<Vec<T>> {
-    let parse_object = |mut object: JsonObject| -> Result<T> {
+    let parse_object = |JsonObject(mut object): JsonObject| -> Result<T> {
         for key in ["board", "to"] {
             if let Some(serde_json::Value::String(reference)) = object.get_mut(key) {
                 *reference = directory.resolve_board(reference)?.to_string();
