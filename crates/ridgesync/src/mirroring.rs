@@ -67,32 +67,42 @@ pub(crate) fn complete_mirror(store: &DiskStore, view: &View) -> Result<(), Stor
     // If the mirror is unreadable, every record is appended again.
     let content = read_mirror(&store.directory_lock().path).unwrap_or_default();
     let content = store.borrow_mirror().remove_failed_append(content);
-    store.complete_mirror(&content, &encode_missing_records(&content, store, view)?);
+    let records = encode_missing_records(&content, &view.find_unarchived_own_dots(), store, view)?;
+    store.complete_mirror(&content, &records);
     Ok(())
 }
 
-/// Drops the older records of a long mirror, once an archive has all of this device's entries.
-pub(crate) fn trim_mirror(store: &DiskStore, view: &View) -> Result<(), StoreError> {
-    if store.borrow_mirror().appended_length <= TRIM_LENGTH || view.count_unarchived() > 0 {
+/// Drops the older records of a long mirror, once an archive has all of this device's entries. `archived` has those
+/// that peers have reported as archived, which a full disk can keep out of `view`.
+pub(crate) fn trim_mirror(store: &DiskStore, view: &View, archived: &DotSet) -> Result<(), StoreError> {
+    if store.borrow_mirror().appended_length <= TRIM_LENGTH
+        || view.count_unarchived() > view.find_unarchived_own_dots().intersection(archived).count_dots()
+        || !view.find_unarchived_own_dots().is_subset(archived)
+    {
         return Ok(());
     }
     // Decoding skips the partial record at the start.
     let mut bytes = read_mirror(&store.directory_lock().path)?;
     bytes.drain(..bytes.len().saturating_sub(KEPT_LENGTH));
-    bytes.extend(encode_missing_records(&bytes, store, view)?);
+    bytes.extend(encode_missing_records(&bytes, &DotSet::new(), store, view)?);
     store.replace_mirror(&bytes)
 }
 
-fn encode_missing_records(mirror: &[u8], store: &DiskStore, view: &View) -> Result<Vec<u8>, StoreError> {
+/// The records that `mirror` lacks, with those of the own entries `unarchived`.
+fn encode_missing_records(
+    mirror: &[u8],
+    unarchived: &DotSet,
+    store: &DiskStore,
+    view: &View,
+) -> Result<Vec<u8>, StoreError> {
     let (contents, mut records) = (MirrorContents::decode(mirror), Vec::new());
     for record in view.list_recovery_records(&contents.state) {
         MirrorRecord::State(record).encode(&mut records);
     }
     let mirrored: DotSet = contents.entries.iter().map(|entry| entry.dot).collect();
-    store.scan_dots(
-        &view.find_unarchived_own_dots().difference(&mirrored),
-        &mut |EntryRef { dot, stamp, body }| MirrorRecord::Entry { dot, stamp, body }.encode(&mut records),
-    )?;
+    store.scan_dots(&unarchived.difference(&mirrored), &mut |EntryRef { dot, stamp, body }| {
+        MirrorRecord::Entry { dot, stamp, body }.encode(&mut records)
+    })?;
     // An archived entry returns with the hash of its request id. The sequence number 0 marks a board.
     let is_archived = |dot: Dot| dot.is_valid() && view.archived_cut().contains(dot);
     store.scan_table(Table::Requests, &mut |key, value| {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bad_sectors::read_intact_pages;
 use super::checksum::{read_checksummed, write_checksummed};
+use super::error::is_space_error;
 use crate::files::{is_file_at, open_private_file, replace_file, sync_parent_directory};
 
 const MIRROR_FILE_NAME: &str = "mirror";
@@ -215,10 +216,14 @@ impl Mirror {
         (&self.file).write_all(bytes)
     }
 
-    /// Replaces the content with encoded records that lack nothing.
+    /// Replaces the content with encoded records that lack nothing. Without space for two files it first empties the old
+    /// one, which a start completes from the database.
     pub(super) fn replace(&mut self, records: &[u8]) -> io::Result<()> {
         self.mark_incomplete();
-        let result = replace_file(&self.path, records);
+        let result = replace_file(&self.path, records).or_else(|error| match is_space_error(&error) {
+            true => self.file.set_len(0).and_then(|()| replace_file(&self.path, records)),
+            false => Err(error),
+        });
         *self = Self::open_path(self.path.clone())?;
         result?;
         (self.appended_length, self.digest) = (0, Some(MirrorDigest::default().extend(records)));

@@ -82,6 +82,7 @@ impl EventLoop {
             tracing::warn!("the disk is full; dropping relay data");
         }
         self.store().release_reserve()?;
+        self.trim_mirror();
         if self.config.is_archive {
             return Ok(());
         }

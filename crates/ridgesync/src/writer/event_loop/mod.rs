@@ -12,7 +12,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use ridgesync_core::store::StoreError;
-use ridgesync_core::{BoardId, Change, Delivery, DeviceId, Replica, ReplicaConfig};
+use ridgesync_core::{BoardId, Change, Delivery, DeviceId, DotSet, Replica, ReplicaConfig};
 
 use super::WriterCounts;
 use super::request::{IngestJob, LocalWrite, MaintenanceRequest, Reply, Request, WriteContext};
@@ -62,6 +62,8 @@ pub(super) struct EventLoop {
     /// Where the next maintenance continues to save boards, or `None` once it has passed them all.
     next_saved_board: Option<BoardId>,
     mirror_verifier: Option<MirrorVerifier>,
+    /// The own entries that peers have reported as archived in this run, whether or not the store has recorded that.
+    archived_own_dots: DotSet,
     board_mirror: BoardMirror,
     pending_salvage: PendingSalvage,
     needs_advance: bool,
@@ -104,6 +106,7 @@ impl EventLoop {
             unsaved_peer_names: Vec::new(),
             next_saved_board: Some(BoardId(0)),
             mirror_verifier,
+            archived_own_dots: DotSet::new(),
             pending_salvage: PendingSalvage::default(),
             needs_advance: true,
             advance_deadline_ms: None,
@@ -336,10 +339,7 @@ impl EventLoop {
         self.store().reader().release_memory();
         self.check_database_file()?;
         self.maintain_board_mirror();
-        let view = self.replica().view();
-        if let Err(error) = trim_mirror(self.store(), &view) {
-            tracing::warn!(%error, "cannot trim the mirror");
-        }
+        self.trim_mirror();
         self.complete_mirror()?;
         if let Err(error) = self.resume_salvage() {
             tracing::warn!(%error, "cannot copy the entries of a damaged store");
@@ -356,6 +356,13 @@ impl EventLoop {
     fn complete_mirror(&mut self) -> Result<(), StoreError> {
         let view = self.replica().view();
         complete_mirror(self.store(), &view)
+    }
+
+    fn trim_mirror(&mut self) {
+        let view = self.replica().view();
+        if let Err(error) = trim_mirror(self.store(), &view, &self.archived_own_dots) {
+            tracing::warn!(%error, "cannot trim the mirror");
+        }
     }
 
     /// On a full disk the board mirror does not grow, and leaves the space to local writes.
@@ -387,6 +394,9 @@ impl EventLoop {
         if let Delivery::Damaged(range) = delivery {
             tracing::error!(error = %StoreError::DamagedEntries(range), "dropping them, to fetch them again");
             self.counts.count_damage();
+        }
+        if let Delivery::Archived(cut) = &delivery {
+            self.archived_own_dots = self.archived_own_dots.union(&cut.select_device(self.config.device));
         }
         let now = self.clock.now();
         self.replica().ingest(delivery, now)
