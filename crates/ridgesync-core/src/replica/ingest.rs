@@ -120,6 +120,7 @@ impl<S: Store> Replica<S> {
                     self.drop_gateway_boards()?;
                 }
                 self.publish_refill_request(wall_s)?;
+                self.publish_lost_entries(now)?;
                 self.join_unserved_boards(now)?;
                 self.record(Event::Met { peer, is_archive, wall_s })
             }

@@ -109,6 +109,29 @@ impl<S: Store> Replica<S> {
         self.record(Event::TransactionsRecovered(transactions))
     }
 
+    /// Commits an empty entry that depends on the unarchived entries which this tablet shows and its log has lost, unless a
+    /// stored entry does. It tells an archive that they are missing. They block every join and rebase here until they return or
+    /// are written off.
+    pub(super) fn publish_lost_entries(&mut self, now: Time) -> Result<(), StoreError> {
+        let state = &self.state;
+        let unarchived = state.visible.difference(&state.archived);
+        let lost = unarchived.difference(&state.whole);
+        if lost.is_empty() || state.is_archive || self.is_fork {
+            return Ok(());
+        }
+        let mut followed = Vec::new();
+        self.store.scan_dots(&unarchived.intersection(&state.whole), &mut |entry| {
+            followed.extend(entry.dependencies().chain([entry.dot]).filter(|dot| unarchived.contains(*dot)))
+        })?;
+        if lost.is_subset(&DotSet::from_prefixes(followed)) {
+            return Ok(());
+        }
+        self.drop_gateway_boards()?;
+        self.state.dependencies = self.state.dependencies.union(&DotSet::from_prefixes(lost.last_dots()));
+        let stamp = self.state.counters.clock.issue_stamp(now.wall_s);
+        self.append_entry(stamp, None, &[]).map(drop)
+    }
+
     /// Refuses a client's write while it would not follow every transaction that a recovery has restored.
     pub(super) fn check_own_past(&self) -> Result<(), ReplicaError> {
         let waiting = self.state.added.recovered_transactions.difference(&self.state.visible);

@@ -206,6 +206,28 @@ fn a_tablet_that_loses_its_log_keeps_its_boards_and_regains_custody() {
 }
 
 #[test]
+fn an_archive_learns_of_the_lost_entries_that_a_tablet_shows() {
+    let (mut fleet, [archive, tablet, relay]) = (Fleet::new(&["*", "X", "Y", "X", "X"]), [0, 1, 2]);
+    // The second entry follows the first, and the tablet's dependencies name only the second.
+    let first = fleet.add(3, "X");
+    fleet.run_meeting(4, 3, false);
+    let second = fleet.add(4, "X");
+    fleet.run_meeting(tablet, 4, false);
+    lose_log(&mut fleet, tablet);
+    (0..3).for_each(|_| _ = fleet.run_meeting(tablet, relay, true));
+    assert_eq!(fleet.get_status(tablet).unarchived_count, 1);
+    fleet.run_meeting(relay, archive, true);
+    let missing = Vec::from_iter(fleet.get_status(archive).missing.iter().map(|range| range.first));
+    assert_eq!(missing, [first, second]);
+    missing
+        .iter()
+        .for_each(|&dot| submit_notice(&mut fleet, archive, Notice::WriteOff { range: dot.into() }));
+    fleet.change_replica_set(tablet, "Y", "");
+    (0..2).for_each(|_| _ = fleet.run_meeting(tablet, archive, true));
+    assert_eq!(['X', 'Y'].map(|board| fleet.get_count(tablet, board)), [Some(0); 2]);
+}
+
+#[test]
 fn an_archive_that_loses_its_log_serves_snapshots_in_place_of_it() {
     let (mut fleet, [author, tablet, archive]) = (Fleet::new(&["X", "X", "*"]), [0, 1, 2]);
     fleet.add(author, "X");
