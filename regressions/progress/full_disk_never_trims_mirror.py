@@ -47,5 +47,6 @@ refused_count = sum(commit_photo(index) is None for index in range(10))
 check_condition(
     refused_count == 0,
     f"after the upload {refused_count} of 10 edits got storage_full; the mirror has "
-    f"{os.path.getsize(tablet.directory + '/mirror')} B, and unarchived_count is {tablet.get_status()['unarchived_count']}",
+    f"{os.path.getsize(tablet.directory + '/mirror')} B, and unarchived_count is "
+    f"{tablet.get_status()['unarchived_count']}",
 )

@@ -39,5 +39,6 @@ for day_count in (0, 3, 6, 9):
 shown, expected = ([find_count(node, each, "hose") for each in (board, other_board)] for node in (tablet, archive))
 check_condition(
     shown == expected,
-    f"after 9 days the tablet reads {shown} and the archive {expected}; it lists {archive.get_status()['missing']} as missing",
+    f"after 9 days the tablet reads {shown} and the archive {expected}; "
+    f"it lists {archive.get_status()['missing']} as missing",
 )
