@@ -24,8 +24,7 @@ impl<S: Store> Replica<S> {
     pub fn maintain(&mut self, now: Time) -> Result<(), StoreError> {
         self.run_staged(|replica| {
             let (wall_s, retention_s) = (now.wall_s, replica.config.retention_s);
-            // What is dated by a clock that has been reset would expire with its correction.
-            let expiry_clock_s = wall_s.max(replica.state.get_latest_news_s().unwrap_or(0));
+            let expiry_clock_s = replica.state.get_expiry_clock_s(wall_s, retention_s);
             replica.maintain_refill_requests(expiry_clock_s)?;
             let retention_checkpoints = &replica.state.retention_checkpoints;
             if let Some(index) = retention_checkpoints

@@ -115,6 +115,19 @@ impl State {
         self.get_latest_news_s().is_some_and(|time_s| Age::is_future_time(time_s, wall_s))
     }
 
+    pub(super) fn remove_future_ages(&mut self, wall_s: u64) {
+        self.added.removed_news_s = self.get_latest_news_s().map(|news_s| (news_s, wall_s));
+        self.ages.retain(|(age, _)| age.time_s <= wall_s);
+    }
+
+    /// The time by which history is dated and expires. What a reset clock dates would expire with its correction, so this
+    /// is not before the latest archive time. A removed one counts until the present clock has run for `retention_s`.
+    pub fn get_expiry_clock_s(&self, wall_s: u64, retention_s: u64) -> u64 {
+        let removed =
+            self.added.removed_news_s.filter(|(_, removal_s)| wall_s.abs_diff(*removal_s) < retention_s);
+        removed.map(|(news_s, _)| news_s).into_iter().chain(self.get_latest_news_s()).fold(wall_s, u64::max)
+    }
+
     /// Whether it is news that `cut` has all that an archive had at `age`.
     pub fn accepts_age(&self, age: Age, cut: &DotSet) -> bool {
         let implies_it = |(known_age, known_cut): &(Age, DotSet)| {

@@ -289,7 +289,7 @@ impl State {
             }
             RepairedCutLearned(cut) => self.learn_repaired_cut(cut),
             AgeLearned(age, cut) => self.learn_age(age, cut),
-            FutureAgesRemoved { wall_s } => self.ages.retain(|(age, _)| age.time_s <= wall_s),
+            FutureAgesRemoved { wall_s } => self.remove_future_ages(wall_s),
             DotsLearned(dots) => self.known_dots = self.known_dots.union(&dots),
             RefillRequested(archive, request) => {
                 self.neighborhood.insert_refill_request(archive, request);

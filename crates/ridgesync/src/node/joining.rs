@@ -45,6 +45,12 @@ impl JoinSessions<'_> {
         if references.is_empty() {
             return self.run_session(self.options, JoinStep::default()).await.map(drop);
         }
+        // Only the name of a board that is known and not shown can be outdated after a session.
+        let knows_other_boards = node
+            .view()
+            .list_boards()
+            .iter()
+            .any(|board| board.name.is_some() && board.state != BoardStatus::Active);
         let Some((boards, has_peer_names)) = self.resolve_references(references).await? else {
             return Ok(());
         };
@@ -80,7 +86,8 @@ impl JoinSessions<'_> {
         // A known board can have taken the name since. All names cost too much on a metered link, unless the joined
         // board is closed, as after a replacement.
         let is_closed = |board: &BoardId| node.view().get_board_info(*board).closed;
-        let needs_all_names = is_complete && (!self.options.metered || boards.iter().any(is_closed));
+        let needs_all_names =
+            is_complete && knows_other_boards && (!self.options.metered || boards.iter().any(is_closed));
         if doubtful_boards.is_empty() && !needs_all_names {
             return Ok(());
         }
