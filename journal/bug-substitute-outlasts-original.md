@@ -8,6 +8,6 @@
 
 **Fix.** A version without an original yields to an original of the same second. A change of any slot of the task compares its copy with the log, and each substitute carries the mark.
 
-**Test.** None in the project. Both seeds passed one run each afterwards, but those runs are not deterministic.
+**Test.** `late_edit_replaces_written_off_value`, for an original on a board that the task has left. The rule for one second and the repeated mark have none: both seeds passed one run each afterwards, but those runs are not deterministic.
 
 **Cost.** Not measured.

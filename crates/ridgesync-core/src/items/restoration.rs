@@ -298,6 +298,10 @@ fn collect_versions<'a>(
             versions.entry(version.field.name).or_default().push(version);
         }
     }
+    for substitute in list_substitutes(log.iter().filter(is_own)) {
+        let is_substitute = |field: StampedField<'a>| (field.name, field.stamp, field.value) == substitute;
+        versions.entry(substitute.0).or_default().retain(|version| !is_substitute(version.field));
+    }
     // A value without an original has then replaced a tombstone of release 0.4, and has its stamp.
     let has_final_delete = slot.content.find_final_delete().is_some();
     if slot.may_have_substitute() && slot.birth.generation() < FIRST_SUCCESSOR_GENERATION {
@@ -314,6 +318,25 @@ fn collect_versions<'a>(
         }
     }
     versions
+}
+
+/// The name, the stamp and the value of each substitute in `log`: a repair has written it together with the mark, no client
+/// has written it, and it has never travelled without the mark.
+fn list_substitutes<'a: 'b, 'b>(
+    log: impl Iterator<Item = &'b LoggedOperation<'a>> + Clone,
+) -> BTreeSet<(&'a [u8], Stamp, ValueRef<'a>)> {
+    let has_mark = |logged: &LoggedOperation<'_>| {
+        logged.operation.effect.content().is_some_and(|content| content.get_stamp(SUBSTITUTE_FIELD).is_some())
+    };
+    let to_key = |Version { field, .. }: Version<'a>| (field.name, field.stamp, field.value);
+    let marked = log.clone().filter(|logged| logged.operation.effect.is_maintenance() && has_mark(logged));
+    let mut substitutes: BTreeSet<_> = marked.flat_map(list_versions).map(to_key).collect();
+    for logged in log {
+        for version in list_versions(logged).filter(|version| version.is_original || !has_mark(logged)) {
+            substitutes.remove(&to_key(version));
+        }
+    }
+    substitutes
 }
 
 pub(super) fn list_versions<'a>(logged: &LoggedOperation<'a>) -> impl Iterator<Item = Version<'a>> {

@@ -330,3 +330,33 @@ fn a_tablet_that_waits_for_snapshots_does_not_count_the_reissue_of_a_reissue() {
     assert!(fleet.replicas[TABLET].view().visible_cut().contains(dot));
     assert_eq!(fleet.get_count(TABLET, 'X'), Some(2));
 }
+
+#[test]
+fn an_edit_that_arrives_after_a_write_off_replaces_the_substitute_of_a_later_value() {
+    let (mut fleet, late) = (Fleet::new(&["XY", "X", "*", "XY"]), 3);
+    let [source, destination] = ['X', 'Y'].map(|name| fleet.boards[&name]);
+    let build_set = |fields| json!({"op": "set", "board": source, "item": "task", "fields": fields});
+    fleet.commit(
+        AUTHOR,
+        json!([{"op": "create", "board": source, "item": "task", "fields": {"priority": "low"}}]),
+    );
+    fleet.meet_all();
+    let backup = fleet.replicas[ARCHIVE].store().clone();
+    fleet.now.wall_s += 60;
+    fleet.commit(TABLET, json!([build_set(json!({"note": "steep"}))]));
+    fleet.commit(late, json!([build_set(json!({"priority": "high"}))]));
+    fleet.now.wall_s += 60;
+    let move_task = json!({"op": "move", "board": source, "item": "task", "to": destination});
+    let lost = fleet.commit(AUTHOR, json!([build_set(json!({"priority": "urgent"})), move_task]));
+    // The archive's repair names the stamp of the new `priority` on X, without its value.
+    [AUTHOR, TABLET, TABLET].into_iter().for_each(|device| _ = fleet.run_meeting(device, ARCHIVE, false));
+    fleet.replicas[ARCHIVE] = fleet.open_replica(ARCHIVE, true, backup);
+    fleet.run_meeting(TABLET, ARCHIVE, false);
+    write_off(&mut fleet, ARCHIVE, lost);
+    for (device, priority) in [(TABLET, "low"), (late, "high")] {
+        fleet.run_meeting(device, ARCHIVE, false);
+        let view = fleet.replicas[ARCHIVE].view();
+        let task = view.get_board(destination).unwrap().get_item(destination, "task").unwrap();
+        assert_eq!(json!(task.fields), json!({"note": "steep", "priority": priority}));
+    }
+}
