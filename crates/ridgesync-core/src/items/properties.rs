@@ -51,6 +51,11 @@ impl<'a> BoardUpdate<'a> {
         Some((operation.get_stamp(stamp), Self::from_fields(fields.iter().copied())))
     }
 
+    /// Whether the property `name` lists the items that a closer showed.
+    pub(crate) fn is_fingerprint_field(name: &[u8]) -> bool {
+        name.starts_with(FINGERPRINTS_PREFIX.as_bytes())
+    }
+
     fn from_fields(fields: impl Iterator<Item = Field<'a>>) -> Self {
         fields.fold(Self::default(), |update, field| match (field.name, field.value) {
             (NAME_FIELD, ValueRef::Text(name)) => Self { name: Some(to_str(name)), ..update },
@@ -138,11 +143,6 @@ fn build_slice<'a>(
 }
 
 impl BoardState {
-    /// The slice that writes the property `fields` of this board.
-    pub(crate) fn build_property_slice(&self, fields: &[Field<'_>], stamp: Stamp, wall_s: u64) -> Vec<u8> {
-        build_slice(self, fields.iter().copied(), stamp, wall_s)
-    }
-
     /// The updates whose values the board has, each with its stamp: at most one name, and one closing or reopening.
     pub fn list_updates(&self) -> impl Iterator<Item = (Stamp, BoardUpdate<'_>)> {
         let updates = self.list_properties("").map(|field| {

@@ -51,7 +51,8 @@ impl<S: Store> Replica<S> {
     }
 
     /// Leaves each board that was closed while this tablet stored it, once archives have all of its entries. It waits while a
-    /// reopening may be on its way: in a download, among archived entries, or held back. Returns whether it left any.
+    /// reopening may be on its way: in a download, among archived entries, held back, or in a write-back. Returns whether
+    /// it left any.
     pub(super) fn leave_closed_boards(&mut self, now: Time) -> Result<bool, StoreError> {
         if self.state.is_archive {
             return Ok(false);
@@ -61,6 +62,7 @@ impl<S: Store> Replica<S> {
         let state = &self.state;
         if state.closing_boards.is_empty()
             || state.lacks_archived_entries()
+            || !state.added.overwrites.is_empty()
             || self.downloads.is_open(Download::Other, now)
         {
             return Ok(false);

@@ -1,12 +1,14 @@
 //! The last-writer-wins writes of slices and slots, in an owned form that can be compared and stored.
 
+mod retries;
 mod write_back;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::write_back::build_write_back;
+pub(crate) use self::retries::Retries;
 use crate::items::{
-    Birth, BoardMap, Content, Effect, ItemKey, Location, SliceOperation, Slot, ValueRef, parse_slice,
+    Birth, BoardMap, BoardUpdate, Effect, Field, ItemKey, Location, Register, SliceOperation, Slot,
+    StampedField, ValueRef, parse_slice,
 };
 use crate::serialization::serialize;
 use crate::{BoardId, Stamp};
@@ -14,12 +16,12 @@ use crate::{BoardId, Stamp};
 /// One field of an item, or its location.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct WriteTarget {
-    pub id: Vec<u8>,
+    id: Vec<u8>,
     birth: Birth,
     /// `None` if the birth identifies the item on every board.
-    pub board: Option<BoardId>,
+    board: Option<BoardId>,
     /// `None` for the location.
-    pub field: Option<Vec<u8>>,
+    field: Option<Vec<u8>>,
 }
 
 /// What a write has given a [`WriteTarget`].
@@ -44,13 +46,21 @@ pub(crate) type Write = (WriteTarget, Version);
 pub(crate) struct Overwrite {
     pub target: WriteTarget,
     pub written: Version,
-    pub previous: Version,
+    /// `None` for a new item, and for a value that was on another board.
+    pub previous: Option<Version>,
 }
 
 impl WriteTarget {
     fn new(board: BoardId, key: ItemKey<'_>, field: Option<&[u8]>) -> Self {
         let board = key.birth.board().is_none().then_some(board);
         Self { id: key.id.to_vec(), birth: key.birth, board, field: field.map(<[u8]>::to_vec) }
+    }
+
+    /// What a request names, which lacks the birth. `None` for the fingerprints that the engine adds to a closing.
+    pub fn get_name(&self) -> Option<impl Ord + Serialize> {
+        let is_fingerprint =
+            self.id.is_empty() && self.field.as_deref().is_some_and(BoardUpdate::is_fingerprint_field);
+        (!is_fingerprint).then_some((&self.id, self.board, &self.field))
     }
 
     fn get_key(&self) -> ItemKey<'_> {
@@ -102,47 +112,54 @@ pub(crate) fn list_new_writes<'a>(
 ) -> Vec<Write> {
     let mut writes = Vec::new();
     for (board, slice) in slices {
-        for operation in parse_slice(slice) {
-            let listed = operation.list_writes(board, stamp).into_iter();
-            writes.extend(listed.filter(|(_, version)| version.stamp == operation.get_stamp(stamp)));
-        }
+        writes.extend(parse_slice(slice).flat_map(|operation| operation.list_new_writes(board, stamp)));
     }
     writes.sort_unstable();
     writes.dedup();
     writes
 }
 
-/// The writes of which a slot or a payload on `board` has the values.
-fn list_stored_writes(
-    board: BoardId,
-    key: ItemKey<'_>,
-    content: &Content<'_>,
-    locations: &[Location],
-) -> Vec<Write> {
-    let fields =
-        content.fields.iter().map(|field| (Some(field.name), Version::from_field(field.stamp, field.value)));
-    let versions = fields.chain(locations.iter().map(|location| (None, Version::from_location(*location))));
-    versions.map(|(field, version)| (WriteTarget::new(board, key, field), version)).collect()
-}
+impl<'a> SliceOperation<'a> {
+    /// The writes that it makes, in the slice on `board` of an entry with `entry_stamp`.
+    fn list_new_writes(&self, board: BoardId, entry_stamp: Stamp) -> Vec<Write> {
+        let stamp = self.get_stamp(entry_stamp);
+        let fields = self.list_registers(board, stamp).filter_map(|register| {
+            Some((Some(register.name), Version::from_field(register.stamp, register.value?)))
+        });
+        let locations =
+            self.list_locations(board, stamp).into_iter().map(|key| (None, Version::from_location(key)));
+        let versions = fields.chain(locations).filter(|(_, version)| version.stamp == stamp);
+        versions.map(|(field, version)| (WriteTarget::new(board, self.key(), field), version)).collect()
+    }
 
-impl SliceOperation<'_> {
-    /// The writes that it makes or carries, in the slice on `board` of an entry with `stamp`.
-    fn list_writes(&self, board: BoardId, stamp: Stamp) -> Vec<Write> {
-        let (key, stamp) = (self.key(), self.get_stamp(stamp));
-        let locations = match &self.effect {
-            Effect::Create { .. } | Effect::MoveIn { .. } => &[Location::new(Some(board), stamp)][..],
-            Effect::MoveOut { to, .. } => &[Location::new(Some(*to), stamp)],
-            Effect::Delete { .. } => &[Location::new(None, stamp)],
-            Effect::Repair { locations, .. } => locations,
-            Effect::Update { .. } => &[],
+    /// The stamps that it writes, carries or lists, in the slice on `board` of an entry with `entry_stamp`.
+    fn list_stamps(&self, board: BoardId, entry_stamp: Stamp) -> Vec<(WriteTarget, Stamp)> {
+        let stamp = self.get_stamp(entry_stamp);
+        let fields = self.list_registers(board, stamp).map(|register| (Some(register.name), register.stamp));
+        let stamps = fields.chain(self.list_locations(board, stamp).into_iter().map(|key| (None, key.stamp)));
+        stamps.map(|(field, stamp)| (WriteTarget::new(board, self.key(), field), stamp)).collect()
+    }
+
+    /// Its fields, if it is on `board` and writes `stamp`.
+    fn list_registers(&self, board: BoardId, stamp: Stamp) -> impl Iterator<Item = Register<'a>> {
+        let written = match &self.effect {
+            Effect::Create { fields, .. } | Effect::Update { fields, .. } => &fields[..],
+            _ => &[],
         };
-        let mut writes =
-            list_stored_writes(board, key, self.effect.content().unwrap_or(&Content::default()), locations);
-        if let Effect::Create { fields, .. } | Effect::Update { fields, .. } = &self.effect {
-            writes.extend(fields.iter().map(|field| {
-                (WriteTarget::new(board, key, Some(field.name)), Version::from_field(stamp, field.value))
-            }));
+        let to_register =
+            move |&Field { name, value }| Register::from_field(StampedField::new(name, stamp, value), board);
+        let carried = self.effect.content().into_iter().flat_map(move |content| content.registers(board));
+        written.iter().map(to_register).chain(carried)
+    }
+
+    /// Its location keys, if it is on `board` and writes `stamp`.
+    fn list_locations(&self, board: BoardId, stamp: Stamp) -> Vec<Location> {
+        match &self.effect {
+            Effect::Create { .. } | Effect::MoveIn { .. } => vec![Location::new(Some(board), stamp)],
+            Effect::MoveOut { to, .. } => vec![Location::new(Some(*to), stamp)],
+            Effect::Delete { .. } => vec![Location::new(None, stamp)],
+            Effect::Repair { locations, .. } => locations.to_vec(),
+            Effect::Update { .. } => Vec::new(),
         }
-        writes
     }
 }

@@ -1,77 +1,74 @@
-//! Ordinary operations that give fields and locations an earlier value again.
+//! The slices that undo one entry: they give its fields and locations other values, with the successor of its stamp.
 
-use std::collections::BTreeMap;
+use smallvec::{SmallVec, smallvec};
 
-use super::{WriteTarget, WrittenValue};
-use crate::items::{Birth, BoardMap, Field, Operation, Slot, build_slices_with_bounds};
-use crate::{BoardId, Stamp};
+use super::{Version, WriteTarget, WrittenValue};
+use crate::items::{
+    Birth, BoardMap, Content, Effect, Field, Location, SliceOperation, StampedField, WriteTime,
+    collect_slices, find_wall_s, parse_slice,
+};
+use crate::{BoardId, EntryRef, Stamp};
 
-/// The slices of an entry with `stamp` that give each target its value, or `None` if one cannot be written.
+/// The slices that replace each write of `entry` for which `get_value` returns a value. Returns `None` if an item cannot
+/// return to its board among `boards`.
 ///
-/// The operations are dated `wall_s`, so they do not beat concurrent writes from after that time.
-pub(crate) fn build_write_back(
+/// They keep each item's birth and restamp no other field, so every write that beats `entry` also beats them.
+pub(super) fn build_write_back<'a>(
     boards: &BoardMap,
-    values: &[(WriteTarget, WrittenValue)],
-    stamp: Stamp,
-    wall_s: u64,
+    entry: EntryRef<'a>,
+    get_value: impl Fn(&WriteTarget) -> Option<&'a WrittenValue>,
 ) -> Option<Vec<(BoardId, Vec<u8>)>> {
-    let (mut operations, mut property_fields) = (Vec::new(), BTreeMap::<BoardId, Vec<Field<'_>>>::new());
-    for (target, value) in values {
-        let (board, slot) = target.find_slot(boards)?;
-        match target.field.as_deref().zip(value.parse_field()) {
-            Some((name, value)) if target.id.is_empty() => {
-                property_fields.entry(board).or_default().push(Field { name, value });
+    let (wall_s, mut operations) = (find_wall_s(entry), Vec::new());
+    for (board, slice) in entry.slices() {
+        // The arrival of a move has all its writes.
+        for operation in parse_slice(slice).filter(|other| !matches!(other.effect, Effect::MoveOut { .. })) {
+            let writes: Vec<(WriteTarget, Version)> = operation.list_new_writes(board, entry.stamp);
+            let (mut fields, mut origin) = (SmallVec::new(), None);
+            for (target, _) in &writes {
+                match (target.field.as_deref(), get_value(target)) {
+                    (_, None) => {}
+                    (None, Some(WrittenValue::Location(location))) => origin = Some((*location)?),
+                    (name, Some(value)) => fields.push(Field { name: name?, value: value.parse_field()? }),
+                }
             }
-            _ if slot.is_located() => operations.push(build_operation(board, slot, target, value)?),
-            _ => operations.push(build_recreation(boards, target, value)?),
+            let stamp = Stamp(operation.get_stamp(entry.stamp).0.saturating_add(1));
+            let effects = match origin {
+                None if fields.is_empty() => continue,
+                None => vec![(board, Effect::Update { fields, deltas: SmallVec::new() })],
+                Some(origin) if can_return(boards, &operation, origin) => {
+                    build_return(board, origin, &fields, stamp)
+                }
+                Some(_) => return None,
+            };
+            for (board, effect) in effects {
+                let (time, mut bytes) = (Some(WriteTime { wall_s, stamp }), Vec::new());
+                SliceOperation { stated_count: None, time, effect, ..operation }.write(&mut bytes);
+                operations.push((operation.key(), board, bytes));
+            }
         }
     }
-    // A `set` names the board that its item has before any move.
-    operations.sort_by_key(|operation| !matches!(operation, Operation::Set { .. }));
-    let mut slices = BTreeMap::new();
-    if !operations.is_empty() {
-        slices.extend(build_slices_with_bounds(boards, &operations, (stamp, wall_s), &|_| Stamp(0)).ok()?);
-    }
-    for (board, fields) in property_fields {
-        let update = boards[&board].build_property_slice(&fields, stamp, wall_s);
-        slices.entry(board).or_insert_with(Vec::new).splice(..0, update);
-    }
-    Some(slices.into_iter().collect())
+    operations.sort_unstable();
+    Some(collect_slices(&Vec::from_iter(operations.into_iter().map(|(_, board, bytes)| (board, bytes)))))
 }
 
-fn build_operation(
+/// Whether the item of `operation` has a birth, and no other item has taken its id on `origin`.
+fn can_return(boards: &BoardMap, operation: &SliceOperation<'_>, origin: BoardId) -> bool {
+    let mut namesakes = boards.get(&origin).into_iter().flat_map(|state| state.slots_with_id(operation.item));
+    operation.birth != Birth::Unknown
+        && !namesakes.any(|slot| slot.is_located() && slot.key() != operation.key())
+}
+
+/// The effects that locate an item of `board` on `origin` and write `fields`. The other values follow in an ordinary repair.
+fn build_return<'a>(
     board: BoardId,
-    slot: &Slot,
-    target: &WriteTarget,
-    value: &WrittenValue,
-) -> Option<Operation> {
-    let item = slot.id().to_owned();
-    Some(match *value {
-        WrittenValue::Field(_) => {
-            let field = (String::from_utf8(target.field.clone()?).ok()?, value.parse_field()?.to_value());
-            Operation::Set { board, item, fields: [field].into() }
-        }
-        WrittenValue::Location(Some(to)) => Operation::Move { board, item, to },
-        WrittenValue::Location(None) => Operation::Delete { board, item },
-    })
-}
-
-/// Creates a deleted item again on the board `value`, if its slot there still has every value.
-fn build_recreation(boards: &BoardMap, target: &WriteTarget, value: &WrittenValue) -> Option<Operation> {
-    let WrittenValue::Location(Some(board)) = *value else { return None };
-    let data = boards.get(&board)?.get_slot_by_key(target.get_key())?.parse();
-    // The delete of an item without a birth can be part of a move.
-    if data.birth == Birth::Unknown || data.location()?.board.is_some() || !data.content.absent.is_empty() {
-        return None;
-    }
-    let to_text = |name| String::from_utf8_lossy(name).into_owned();
-    let fields =
-        data.content.fields.iter().filter_map(|field| Some((to_text(field.name), field.value.to_value()?)));
-    let counters = data.counters.iter().map(|counter| (to_text(counter.name), counter.value()));
-    Some(Operation::Create {
-        board,
-        item: to_text(data.id),
-        fields: fields.collect(),
-        counters: counters.collect(),
-    })
+    origin: BoardId,
+    fields: &[Field<'a>],
+    stamp: Stamp,
+) -> Vec<(BoardId, Effect<'a>)> {
+    let add_stamp = |&Field { name, value }| StampedField { name, stamp, arrival: stamp, value };
+    let content = Content { fields: fields.iter().map(add_stamp).collect(), ..Content::default() };
+    let build_effect =
+        |content| Effect::Repair { content, locations: smallvec![Location::new(Some(origin), stamp)] };
+    let departure = (board != origin).then(|| (board, build_effect(content.without_values(origin))));
+    departure.into_iter().chain([(origin, build_effect(content))]).collect()
 }

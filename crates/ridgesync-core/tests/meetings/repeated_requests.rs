@@ -1,6 +1,11 @@
 //! A request that a restored device commits again does not overwrite the edits that followed its first commit.
 
-use ridgesync_core::items::Operation;
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use ridgesync_core::items::{BoardUpdate, Operation};
 use ridgesync_core::store::StoreReader;
 use ridgesync_core::{Delivery, DeviceId, MemoryStore, Replica, ReplicaConfig, View};
 use serde_json::{Value, json};
@@ -47,6 +52,14 @@ fn restore_tablet(fleet: &mut Fleet, backup: &MemoryStore) {
     fleet.replicas[TABLET] = fleet.open_replica(TABLET, false, backup.clone());
 }
 
+/// Restores the tablet, which then shows its later transactions from the mate's snapshots, without their request hashes.
+fn restore_from_snapshots(fleet: &mut Fleet, backup: &MemoryStore) {
+    [MATE, ARCHIVE].into_iter().for_each(|device| fleet.compact(device));
+    restore_tablet(fleet, backup);
+    fleet.run_meeting(TABLET, MATE, true);
+    assert_eq!(fleet.hash_board(TABLET, 'X'), fleet.hash_board(MATE, 'X'));
+}
+
 /// The board and the status of `item` on the archive, once every device shows the same.
 fn find_outcome(fleet: &mut Fleet, item: &str) -> Option<(char, Value)> {
     fleet.meet_all();
@@ -72,10 +85,7 @@ fn a_retry_keeps_an_edit_that_only_a_snapshot_has_brought() {
             commit_request(&mut fleet, device, operations, "request");
             fleet.meet_all();
         }
-        [MATE, ARCHIVE].into_iter().for_each(|device| fleet.compact(device));
-        restore_tablet(&mut fleet, &backup);
-        fleet.run_meeting(TABLET, MATE, true);
-        assert_eq!(fleet.hash_board(TABLET, 'X'), fleet.hash_board(MATE, 'X'));
+        restore_from_snapshots(&mut fleet, &backup);
         commit_request(&mut fleet, TABLET, &request, "request");
         fleet.restart(TABLET);
         assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))), "{kind}");
@@ -119,4 +129,303 @@ fn a_reused_request_id_with_other_values_is_a_new_write() {
         commit_request(&mut fleet, TABLET, &request, "request");
         assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!(status))));
     }
+}
+
+/// Commits each of `history` and spreads it. The tablet's index in `history` is its `request_id`.
+fn commit_history(fleet: &mut Fleet, history: &[(usize, &Value)]) {
+    for (index, (device, operations)) in history.iter().enumerate() {
+        commit_request(fleet, *device, operations, &index.to_string());
+        fleet.meet_all();
+    }
+}
+
+#[test]
+fn a_delete_that_is_retried_before_any_meeting_keeps_the_later_item() {
+    let (mut fleet, backup) = create_fleet();
+    let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("new"))));
+}
+
+#[test]
+fn a_retried_delete_of_a_supply_keeps_its_count_and_a_later_addition() {
+    let (mut fleet, backup) = create_fleet();
+    let request = build_delete(&fleet, 'X', "supply");
+    let edit =
+        json!([{"op": "create", "board": fleet.boards[&'X'], "item": "supply", "counters": {"count": 7}}]);
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_from_snapshots(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &request, "0");
+    fleet.add(MATE, "X");
+    fleet.meet_all();
+    assert_eq!([TABLET, MATE, ARCHIVE].map(|device| fleet.get_count(device, 'X')), [Some(8); 3]);
+}
+
+#[test]
+fn a_retried_rename_and_closing_keeps_the_later_name_and_reopening() {
+    let (mut fleet, backup) = create_fleet();
+    let board = fleet.boards[&'X'];
+    let update_board = |fleet: &mut Fleet, device: usize, name, closed| {
+        fleet.now.wall_s += 10;
+        let update = BoardUpdate { name: Some(name), closed: Some(closed) };
+        fleet.replicas[device].update_board(board, update, Some("update"), fleet.now).unwrap();
+        fleet.flush(device);
+    };
+    update_board(&mut fleet, TABLET, "first", true);
+    fleet.run_meeting(TABLET, MATE, true);
+    update_board(&mut fleet, MATE, "second", false);
+    // The retry lists other fingerprints than the first commit.
+    fleet.commit(MATE, build_set(&fleet, "t", "done"));
+    fleet.run_meeting(MATE, ARCHIVE, true);
+    restore_from_snapshots(&mut fleet, &backup);
+    update_board(&mut fleet, TABLET, "first", true);
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("done"))));
+    for replica in &fleet.replicas {
+        assert_eq!(replica.view().get_board_info(board).name.as_deref(), Some("second"));
+        assert!(!replica.view().get_board(board).unwrap().is_closed());
+    }
+}
+
+#[test]
+fn a_write_back_does_not_revive_a_task_that_was_deleted_before_the_retry() {
+    let (mut fleet, backup) = create_fleet();
+    let (request, edit) = (build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new"));
+    commit_history(&mut fleet, &[(TABLET, &request), (MATE, &edit)]);
+    restore_from_snapshots(&mut fleet, &backup);
+    commit_request(&mut fleet, MATE, &request, "unseen");
+    commit_request(&mut fleet, TABLET, &request, "0");
+    assert_eq!(find_outcome(&mut fleet, "t"), None);
+}
+
+#[test]
+fn a_retried_delete_stays_with_a_retried_create() {
+    let (mut fleet, backup) = create_fleet();
+    let requests = [build_delete(&fleet, 'X', "t"), build_create(&fleet, "t", "new")];
+    commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
+    restore_from_snapshots(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &requests[0], "0");
+    commit_request(&mut fleet, TABLET, &requests[1], "1");
+    let move_request = build_move(&fleet, 'X', 'Y');
+    commit_request(&mut fleet, TABLET, &move_request, "move");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('Y', json!("new"))));
+}
+
+#[test]
+fn a_write_back_does_not_restore_the_value_of_an_unrecorded_retry() {
+    let (mut fleet, backup) = create_fleet();
+    let requests = ["first", "second"].map(|status| build_set(&fleet, "t", status));
+    commit_history(&mut fleet, &[(TABLET, &requests[0]), (TABLET, &requests[1])]);
+    [MATE, ARCHIVE].into_iter().for_each(|device| fleet.compact(device));
+    restore_tablet(&mut fleet, &backup);
+    commit_request(&mut fleet, TABLET, &requests[0], "0");
+    fleet.run_meeting(TABLET, MATE, true);
+    commit_request(&mut fleet, TABLET, &requests[1], "1");
+    assert_eq!(find_outcome(&mut fleet, "t"), Some(('X', json!("second"))));
+}
+
+const TASKS: [&str; 2] = ["a", "b"];
+
+/// An item id, and a field name or [`LOCATION`].
+type Register = (String, String);
+
+const LOCATION: &str = "board";
+
+/// Random transactions and retries, and the outcome that the first commits alone have.
+struct History {
+    fleet: Fleet,
+    random: ChaCha8Rng,
+    /// The tablet's transactions from before its restore. The index is the `request_id`.
+    requests: Vec<Value>,
+    /// A deleted task has the location `null`.
+    expected: BTreeMap<Register, Value>,
+    /// The registers whose latest write is a retry.
+    retried: BTreeSet<Register>,
+}
+
+impl History {
+    /// The board and the fields of each copy of `item` that `device` shows.
+    fn list_copies(&self, device: usize, item: &str) -> Vec<(char, Value)> {
+        let view = self.fleet.replicas[device].view();
+        let find_copy = |(&name, &board)| {
+            let slots = view.get_board(board).ok()?;
+            let has_suffix = |slot: &ridgesync_core::items::Slot| slot.id().contains('~');
+            assert!(!slots.slots().any(has_suffix), "board {name} has two items with one id");
+            Some((name, json!(slots.get_item(board, item)?.fields)))
+        };
+        self.fleet.boards.iter().filter_map(find_copy).collect()
+    }
+
+    /// A transaction on one or both tasks. A move also writes one value to the task's `status` and to a supply.
+    fn draw_transaction(&mut self, device: usize, may_create: bool) -> Value {
+        let (boards, mut operations) = (self.fleet.boards.clone(), Vec::new());
+        let tasks = [&TASKS[..1], &TASKS[1..], &TASKS[..]][self.random.random_range(0..3)];
+        for &item in tasks {
+            let source = self.list_copies(device, item).first().map(|(name, _)| *name);
+            let targets = if device == TABLET { &['X', 'Y'][..] } else { &['X', 'Y', 'X', 'Y', 'Z'] };
+            let target = *targets.choose(&mut self.random).unwrap();
+            let (to, status) = (boards[&target], format!("{target}{}", self.fleet.now.wall_s));
+            let set_supply =
+                json!({"op": "set", "board": boards[&'X'], "item": "supply", "fields": {item: status}});
+            let Some(source) = source else {
+                let create = json!({"op": "create", "board": to, "item": item, "fields": {"status": status}});
+                operations.extend([create, set_supply].into_iter().filter(|_| may_create));
+                continue;
+            };
+            let board = boards[&source];
+            let build_set =
+                |name: &str| json!({"op": "set", "board": board, "item": item, "fields": {name: status}});
+            match self.random.random_range(0..8) {
+                0 => operations.push(json!({"op": "delete", "board": board, "item": item})),
+                1..7 if target != source => operations.extend([
+                    build_set("status"),
+                    json!({"op": "move", "board": board, "item": item, "to": to}),
+                    set_supply,
+                ]),
+                _ => operations.push(build_set("note")),
+            }
+        }
+        operations.into()
+    }
+
+    /// Returns whether `device` has committed `operations` as a new transaction.
+    fn commit(&mut self, device: usize, operations: &Value, request_id: &str, is_retry: bool) -> bool {
+        self.fleet.now.wall_s += 10;
+        let (replica, parsed) =
+            (&mut self.fleet.replicas[device], serde_json::from_value::<Vec<Operation>>(operations.clone()));
+        if replica.find_request(request_id).unwrap().is_some()
+            || replica.commit(&parsed.unwrap(), Some(request_id), self.fleet.now).is_err()
+        {
+            return false;
+        }
+        self.fleet.flush(device);
+        for operation in operations.as_array().unwrap() {
+            let (item, kind) = (operation["item"].as_str().unwrap(), operation["op"].as_str().unwrap());
+            let mut writes = operation["fields"].as_object().cloned().unwrap_or_default();
+            if kind == "create" {
+                writes.extend([(LOCATION.into(), operation["board"].clone()), ("note".into(), Value::Null)]);
+            } else if kind != "set" {
+                writes.insert(LOCATION.into(), operation["to"].clone());
+            }
+            for (name, value) in writes {
+                let register = (item.to_owned(), name);
+                if is_retry {
+                    self.retried.insert(register);
+                } else {
+                    self.retried.remove(&register);
+                    self.expected.insert(register, value);
+                }
+            }
+        }
+        true
+    }
+
+    /// Commits a random transaction, and returns it unless it was refused.
+    fn commit_random(&mut self, device: usize, request_id: &str, may_create: bool) -> Option<Value> {
+        let operations = self.draw_transaction(device, may_create);
+        self.commit(device, &operations, request_id, false).then_some(operations)
+    }
+
+    /// Checks that each task is on at most one board, and that its move and its `status` are from one transaction.
+    fn check_tasks(&self, device: usize) {
+        for item in TASKS {
+            let copies = self.list_copies(device, item);
+            assert!(copies.len() <= 1, "device {device} shows {copies:?}");
+            for (board, fields) in copies {
+                assert!(
+                    fields["status"].as_str().unwrap().starts_with(board),
+                    "device {device} shows {fields} on {board}"
+                );
+            }
+        }
+    }
+
+    /// Checks the archive's items. Unless `is_exact`, a register whose latest write is a retry can have any value.
+    fn check_outcome(&self, is_exact: bool) {
+        let supply = self.list_copies(ARCHIVE, "supply").remove(0).1;
+        for ((item, name), expected) in &self.expected {
+            let copy = self.list_copies(ARCHIVE, item).into_iter().next();
+            let actual = match &copy {
+                None if name == LOCATION => Value::Null,
+                None => continue,
+                Some((board, _)) if name == LOCATION => json!(self.fleet.boards[board]),
+                Some((_, fields)) => fields[name].clone(),
+            };
+            if is_exact || !self.retried.contains(&(item.clone(), name.clone())) {
+                assert_eq!(&actual, expected, "{name} of {item}");
+            }
+            assert!(
+                name != "status" || actual == supply[item],
+                "{item} has {actual}, and the supply {supply}"
+            );
+        }
+    }
+}
+
+/// Returns the count of the retries that have committed.
+fn run_history(seed: u64) -> usize {
+    let (fleet, backup) = create_fleet();
+    let (requests, expected, retried) = Default::default();
+    let mut history = History { fleet, random: ChaCha8Rng::seed_from_u64(seed), requests, expected, retried };
+    (0..4).for_each(|index| _ = history.commit_random(MATE, &index.to_string(), true));
+    for step in 0..10 {
+        history.fleet.meet_all();
+        if history.random.random() {
+            let request = history.commit_random(TABLET, &history.requests.len().to_string(), false);
+            history.requests.extend(request);
+        } else {
+            history.commit_random(MATE, &format!("early {step}"), true);
+        }
+    }
+    history.fleet.meet_all();
+    restore_from_snapshots(&mut history.fleet, &backup);
+    // In the other histories, a retry can also beat an edit that the tablet has not shown.
+    let (is_exact, mut retry_count) = (!seed.is_multiple_of(3), 0);
+    for step in 0..16 {
+        match history.random.random_range(0..12) {
+            0..2 => _ = history.commit_random(TABLET, &format!("late {step}"), false),
+            2..4 => _ = history.commit_random(MATE, &format!("late {step}"), false),
+            4 => history.fleet.restart(TABLET),
+            5 => _ = history.fleet.run_meeting(TABLET, MATE, true),
+            _ if history.requests.is_empty() => {}
+            _ => {
+                let index = history.random.random_range(0..history.requests.len());
+                let request = history.requests[index].clone();
+                // A delete beats a concurrent move, but not the other operations of its transaction.
+                if is_exact || request.as_array().unwrap().iter().any(|operation| operation["op"] == "delete")
+                {
+                    history.fleet.run_meeting(TABLET, MATE, true);
+                }
+                retry_count += usize::from(history.commit(TABLET, &request, &index.to_string(), true));
+            }
+        }
+        [TABLET, MATE].into_iter().for_each(|device| history.check_tasks(device));
+    }
+    if history.random.random_ratio(1, 4) {
+        history.fleet.change_replica_set(TABLET, "", if history.random.random() { "X" } else { "Y" });
+    }
+    for _ in 0..4 {
+        let device = history.random.random_range(TABLET..=ARCHIVE);
+        history.fleet.run_meeting(device, (device + 1) % 3, true);
+        (TABLET..=ARCHIVE).for_each(|device| history.check_tasks(device));
+    }
+    history.fleet.change_replica_set(TABLET, "XY", "");
+    history.fleet.meet_all();
+    find_outcome(&mut history.fleet, "t");
+    history.check_tasks(ARCHIVE);
+    history.check_outcome(is_exact);
+    retry_count
+}
+
+#[test]
+fn random_retries_lose_no_later_edit_duplicate_no_task_and_split_no_transaction() {
+    let run_seed = |seed| std::panic::catch_unwind(|| run_history(seed)).map_err(|_| seed);
+    let results: Vec<_> = (0..300).map(run_seed).collect();
+    assert_eq!(
+        Vec::from_iter(results.iter().filter_map(|result| result.err())),
+        [0u64; 0],
+        "these seeds failed"
+    );
+    assert!(results.into_iter().flatten().sum::<usize>() >= 300, "too few retries have committed");
 }
