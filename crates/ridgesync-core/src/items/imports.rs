@@ -1,6 +1,6 @@
 //! The stamps of imports, which are below those of all ordinary writes, and the rules that treat them differently.
 
-use super::{Slot, SlotData};
+use super::{Counter, Slot, SlotData};
 use crate::Stamp;
 
 /// The stamp of an import at the latest wall time. Second 0 marks a slot without a create, or the substitute for a
@@ -31,15 +31,18 @@ impl Slot {
     }
 }
 
-impl SlotData<'_> {
-    /// Resets the initial counts of an import that has lost to another create. They may include additions to that item.
-    #[inline]
-    pub(super) fn remove_losing_import_counts(&mut self) {
+impl<'a> SlotData<'a> {
+    /// The counters with the values that count. An import's initial value does not if the item is older than the import,
+    /// since it may include the additions to that item.
+    pub fn list_counters(&self) -> impl Iterator<Item = Counter<'a>> {
         let created = self.content.created;
-        for counter in &mut self.counters {
-            if counter.initial_stamp < created && counter.initial_stamp.to_import_time().is_some() {
-                counter.initial = 0;
-            }
-        }
+        self.counters.iter().map(move |&counter| {
+            let is_void = counter.initial_stamp != created
+                && counter
+                    .initial_stamp
+                    .to_import_time()
+                    .is_some_and(|time_s| created.resolve_import_time().seconds() <= time_s);
+            Counter { initial: if is_void { 0 } else { counter.initial }, ..counter }
+        })
     }
 }

@@ -59,7 +59,6 @@ impl<'a> SlotData<'a> {
             }
         };
         self.remove_inactive_markers(board);
-        self.remove_losing_import_counts();
         self.end_shown_compression(board);
         self.update_due_flag(board, is_stated, has_location_changed, has_new_value);
     }
@@ -82,7 +81,6 @@ impl<'a> SlotData<'a> {
         }
         let has_location_changed = self.merge_transferred_locations(board, difference);
         self.remove_inactive_markers(board);
-        self.remove_losing_import_counts();
         self.end_shown_compression(board);
         self.update_due_flag(board, is_base && !is_due, has_location_changed, has_new_value);
     }
