@@ -6,8 +6,8 @@
 
 **Cause.** A session brings the names of unknown and of joined boards, but no rename of another known board.
 
-**Fix.** After the join, further sessions ask for all of the peer's names, and a name that several boards have is refused. With `"metered":true` they do so only if a joined board is closed. So on such a link, one of two open boards with the name can still be joined without an error.
+**Fix.** If a joined board is closed, further sessions ask for all of the peer's names, and a name that several boards have is refused. One of two open boards with the name can still be joined without an error: [to check every join](bug-join-by-name-check-undoes-join.md) refused correct ones.
 
 **Test.** `join_by_name_misses_renamed_namesake`.
 
-**Cost.** Two more sessions and the peer's names for each join by name. Not measured.
+**Cost.** Two more sessions and the peer's names for each such join. Not measured.

@@ -10,8 +10,8 @@
 
 A third tester's tablet joined a closed board whose name a new one had taken. A join by name now always downloads the names of unknown boards, and resolves again if one of them has the name. That also finds a reused name at a peer that stores neither board.
 
-Last, the tablet knew two boards that had swapped a name, and the peer stored neither. Every join by name on an unmetered link now compares the peer's names. Names have no stamps, so either side can have the later ones:
-if the two give the name to different boards and no snapshot decides, it matches several, and nothing is joined. The error lists the ids. On a metered link the comparison is made only if the board arrives renamed or closed, so a join through a relay can still take the old board there.
+Last, the tablet knew two boards that had swapped a name, and the peer stored neither. A join by name whose board the peer cannot send now compares the peer's names. Names have no stamps, so either side can have the later ones:
+if the two give the name to different boards and no snapshot decides, it matches several, and nothing is joined. The error lists the ids.
 
 **Test.** `join_by_new_name`, `join_by_reused_name`, `join_by_new_name_at_older_peer`, `live_join_opens_two_sessions`. Also `join_by_name_takes_closed_namesake`, `join_by_reused_name_through_relay`, `join_by_swapped_name_through_relay` and `join_by_swapped_name_at_outdated_relay`.
 

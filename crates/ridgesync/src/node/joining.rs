@@ -83,26 +83,27 @@ impl JoinSessions<'_> {
         };
         let doubtful_boards =
             Vec::from_iter(named_boards.into_iter().filter(is_doubtful).map(|(board, _)| *board));
-        // A known board can have taken the name since. All names cost too much on a metered link, unless the joined
-        // board is closed, as after a replacement.
-        let is_closed = |board: &BoardId| node.view().get_board_info(*board).closed;
-        let needs_all_names =
-            is_complete && knows_other_boards && (!self.options.metered || boards.iter().any(is_closed));
+        // A known board can have taken the name from one that is closed, or that the peer could not send.
+        let may_be_replaced = |board: &BoardId| {
+            let info = node.view().get_board_info(*board);
+            info.closed || info.state != BoardStatus::Active
+        };
+        let needs_all_names = is_complete && knows_other_boards && boards.iter().any(may_be_replaced);
         if doubtful_boards.is_empty() && !needs_all_names {
             return Ok(());
         }
-        let resolve_again = async {
+        let download_keys = async {
             let has_names = is_complete && self.download_names(None).await?;
-            let Some(mut peer_keys) = (if has_names { self.read_peer_keys().await? } else { None }) else {
-                return Ok(None);
-            };
-            // Unless a snapshot has refuted this device's names, either side can have the later ones.
-            if doubtful_boards.is_empty() {
-                peer_keys.add_keys(keys);
-            }
-            peer_keys.resolve_boards(references, &boards).map(Some)
+            if has_names { self.read_peer_keys().await } else { Ok(None) }
         };
-        let result = resolve_again.await;
+        let mut peer_keys = download_keys.await;
+        // Unless a snapshot has refuted this device's names, they stand if the peer has departed, and either side can have
+        // the later ones.
+        if doubtful_boards.is_empty() {
+            peer_keys = Ok(peer_keys.ok().flatten().map(|peer_keys| peer_keys.merge_keys(keys)));
+        }
+        let result =
+            peer_keys.and_then(|keys| keys.map(|keys| keys.resolve_boards(references, &boards)).transpose());
         // A live session stays only if this is the last one, and the call succeeds.
         if !result.as_ref().is_ok_and(|present| present.as_ref().is_none_or(|present| *present == boards)) {
             cancellation.cancel();
@@ -177,10 +178,11 @@ impl BoardKeys {
     }
 
     /// A board then matches its name in either set.
-    fn add_keys(&mut self, other: Self) {
+    fn merge_keys(mut self, other: Self) -> Self {
         self.0.extend(other.0);
         self.0.sort_unstable();
         self.0.dedup();
+        self
     }
 
     /// A reference that matches no board gets the element of `defaults` with its index.
