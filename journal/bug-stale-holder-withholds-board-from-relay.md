@@ -6,7 +6,7 @@
 
 **Cause.** A stale tablet that had heard of an archive within four days gave relays no snapshots. With its own entries they had counted as the latest, and [kept later ones out of a full relay](relay-budget.md).
 
-**Fix.** It serves them. Senders and relays rank snapshots by their archived entries alone, so a stale holder's is the first to give way.
+**Fix.** It serves them, and only [continues no partial one](bug-stale-mate-restarts-carried-snapshot.md) in that time. Senders and relays rank snapshots by their archived entries alone, so a stale holder's is the first to give way.
 
 **Test.** `stale_holder_withholds_board_from_relay`, `a_stale_tablet_gives_a_relay_its_snapshot_for_a_joiner` and `the_snapshots_of_a_stale_crew_mate_keep_no_later_ones_out_of_a_relay`.
 

@@ -65,11 +65,16 @@ impl SnapshotSource {
         };
         let stored = state.active.union(&state.snapshots.collect_kept_boards());
         let served = if state.is_archive { stored.union(&request.held_boards) } else { stored };
+        // A stale piece would outdate the later snapshot that a relay has in part, whose download would then start again.
+        let continues_active = is_urgent || !state.expects_snapshots();
         let mut boards = Vec::new();
         for board in request.boards.intersection(&served).iter() {
             let is_held = request.held_boards.contains(board);
+            let serves_active = continues_active || !resume_ids.contains_key(&board);
             // An archive that has not heard of a board of which the peer has a state knows it to be empty.
-            let (mut pieces, is_verified) = if state.active.contains(board) || (state.is_archive && is_held) {
+            let (mut pieces, is_verified) = if (serves_active && state.active.contains(board))
+                || (state.is_archive && is_held)
+            {
                 // Until it has new snapshots, a tablet may show the effects of written-off entries.
                 let piece = (!state.shows_written_off()).then(|| state.create_piece(board, own_origin_id));
                 (Vec::from_iter(piece), !state.added.unverified.active.contains(board))
