@@ -133,10 +133,26 @@ fn a_conflict_waits_for_one_download_only() {
 
 #[test]
 fn a_complete_meeting_does_not_wait_for_the_download_from_another_peer() {
-    let (mut fleet, _) = create_stranded_edit();
+    let (mut fleet, [moved, edited]) = create_concurrent_edit();
+    let archive = fleet.add_device("*");
+    // The response has several steps, of which the first has the conflict without its repair.
+    fleet.now.wall_s += 10;
+    (0..100).for_each(|index| fleet.create_large_item(0, 'A', &index.to_string(), 1, 2_000));
+    [0, 1, 1].into_iter().for_each(|author| _ = fleet.run_meeting(author, archive, false));
     report_download(&mut fleet, 0, Download::ActiveBoards);
-    fleet.run_meeting(2, 1, true);
+    fleet.run_meeting(2, archive, false);
+    assert!([moved, edited].iter().all(|dot| fleet.replicas[2].view().visible_cut().contains(*dot)));
     assert_eq!((count_shown_fields(&fleet), fleet.get_status(2).held_back_count), (1, 0));
+}
+
+#[test]
+fn a_step_that_an_entry_from_another_peer_has_released_is_not_taken_back_again() {
+    let (mut fleet, edited) = create_stranded_edit();
+    report_download(&mut fleet, 0, Download::ActiveBoards);
+    fleet.copy_entry(edited, 1, 2);
+    let later = fleet.add(1, "A");
+    fleet.copy_entry(later, 1, 2);
+    assert_eq!((count_shown_fields(&fleet), fleet.get_count(2, 'A')), (1, Some(1)));
 }
 
 #[test]
