@@ -17,8 +17,13 @@ An independent model tester of that fix removed the whole database. A commit cou
 A tablet now continues from its [board mirror](bug-rebuild-discards-intact-boards.md), which has the cut and the dependencies, and is synced before a commit that follows
 received data is acknowledged. The regression case is `commit_after_rebuild_with_lost_past`.
 
-An archive has no board mirror, since it would double the writes of every board of the fleet, and a tablet's can be lost or outdated. So a recovery also records the clients' transactions that it has restored,
-and the device refuses writes with `board_joining` until they are all visible. Repairs do not count, since their past can be the whole fleet's. A restore from a backup refuses nothing.
+An archive has no board mirror, since it would double the writes of every board of the fleet. So a recovery records the clients' transactions that it has restored,
+and an archive refuses writes with `board_joining` until they are all visible. Repairs do not count, since their past can be the whole fleet's. A restore from a backup refuses nothing.
 
-- **Test.** `a_commit_waits_for_the_lost_past_of_a_recovered_transaction`, and the regression case `archive_commit_after_rebuild_with_lost_past`.
-- **Cost.** Such a device accepts no write until a meeting has returned that past, or an operator has written it off.
+- **Test.** `only_an_archive_waits_for_the_lost_past_of_a_recovered_transaction`, and the regression case `archive_commit_after_rebuild_with_lost_past`.
+- **Cost.** Such an archive accepts no write until meetings have returned that past, or an operator has written it off.
+
+## Open: a tablet whose board mirror is lost or outdated
+
+Its next commit does not follow an own transaction whose past is lost. The same refusal was tried on tablets, and [undone](bug-recovered-tablet-refuses-writes.md).
+`commit_after_loss_of_board_mirror` is an expected failure.

@@ -6,9 +6,9 @@
 
 **Cause.** The board mirror does not grow on a full disk.
 
-**What is fixed.** A commit in that state could fail to follow the tablet's earlier ones. It is [now refused](bug-commit-order-after-rebuild.md).
+A commit in that state can also [fail to follow](bug-commit-order-after-rebuild.md) the tablet's earlier ones.
 
-**Why the rest stays.** A second copy needs space, which a full disk lacks. The tablet would have to stop downloading its own boards, or give the copy the reserve that its users' writes need. Either breaks a promise
+**Why it stays.** No code was tried. A second copy needs space, which a full disk lacks. The tablet would have to stop downloading its own boards, or give the copy the reserve that its users' writes need. Either breaks a promise
 after one fault, to keep another after two.
 
 **Test.** `damage_on_full_disk_shows_older_state`, an expected failure.

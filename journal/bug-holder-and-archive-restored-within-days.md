@@ -6,9 +6,9 @@
 
 **Cause.** The restored tablet had forgotten that it was the only holder. Only a direct session tells it again, and the archive replaces an absent holder after 14 days.
 
-**Fix.** Each entry gets two holders. The second is the next relaying peer on a local link, or the next gateway. A tablet on an uplink is asked only once the first holder has not been met for a day,
-since asking at once took one session from under 5 kB to 17 kB. Two disks that are lost before the archive has met a second holder still lose the entry.
+**Fix.** If a relay reports a contact with the only holder a day after the archive last met it, the entries get a second holder. Doing so for every entry [cost too much](bug-second-copies-fill-gateway-windows.md).
+Two disks that are lost before that still lose the entry, and an entry above 4 KiB gets its second holder only on a local link.
 
 **Test.** `an_entry_of_the_archive_outlives_the_archive_and_its_first_holder`, and the regression case `holder_and_archive_restored_within_days`.
 
-**Cost.** The fleet's tablets keep two copies of an archive's entries instead of one, and a session on an uplink can carry up to 4 KiB of them. Not measured.
+**Cost.** The entries of such a holder cross an uplink once more, at up to 4 KiB per session. Not measured.

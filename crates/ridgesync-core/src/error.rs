@@ -14,9 +14,9 @@ pub enum ReplicaError {
     /// The board's data has not arrived.
     #[error("board {0} is joining: its data has not arrived yet")]
     BoardJoining(BoardId),
-    /// A recovery has restored this transaction of the device, but not its causal past, so no commit can follow it.
+    /// A recovery has restored this transaction of an archive, but not its causal past, so no commit can follow it.
     #[error(
-        "this device has lost the causal past of its transaction {0} with its store: it accepts writes again once meetings have returned that past, or it is written off"
+        "this archive has lost the causal past of its transaction {0} with its store: it accepts writes again once meetings have returned the transactions that its status lists as missing, or those are written off"
     )]
     OwnPastMissing(Dot),
     /// An operation names a closed board.

@@ -103,7 +103,7 @@ impl<S: Store> Replica<S> {
         let transactions = own.filter(has_client_write).map(|entry| entry.dot).collect();
         self.store_entries(entries)?;
         let Some(&(latest_stamp, _)) = commit_order.last() else { return Ok(()) };
-        // A later repair must win against these, also if their causal past is lost and it cannot follow them.
+        // A later write must win against these, also if their causal past is lost and it cannot follow them.
         self.state.counters.clock.observe(latest_stamp);
         self.record(Event::Recovered(commit_order.into_iter().map(|(_, dot)| dot).collect()))?;
         self.record(Event::TransactionsRecovered(transactions))
@@ -132,9 +132,14 @@ impl<S: Store> Replica<S> {
         self.append_entry(stamp, None, &[]).map(drop)
     }
 
-    /// Refuses a client's write while it would not follow every transaction that a recovery has restored.
+    /// On an archive, refuses a client's write while it would not follow every transaction that a recovery has restored. A
+    /// tablet accepts it, since it may not meet anyone for days.
     pub(super) fn check_own_past(&self) -> Result<(), ReplicaError> {
         let waiting = self.state.added.recovered_transactions.difference(&self.state.visible);
-        waiting.iter().next().map_or(Ok(()), |dot| Err(ReplicaError::OwnPastMissing(dot)))
+        waiting
+            .iter()
+            .next()
+            .filter(|_| self.state.is_archive)
+            .map_or(Ok(()), |dot| Err(ReplicaError::OwnPastMissing(dot)))
     }
 }

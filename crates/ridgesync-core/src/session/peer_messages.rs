@@ -29,7 +29,11 @@ pub(super) fn receive_inventory(
     channel.deliveries.extend(age.map(|age| Delivery::Age(age, inventory.archived.set.clone())));
     record_stored_entries(inventory.stored.set.clone(), inputs, channel);
     record_upstream_entries(&inventory, inputs, channel);
-    record_first_copies(&inventory.stored, &inventory.archived, inputs, channel);
+    if state.is_archive && inputs.config.is_peer_archive {
+        record_copies(&state.select_own_dots(&inventory.visible), inputs, channel);
+    } else {
+        record_first_copies(&inventory.stored, &inventory.archived, inputs, channel);
+    }
     inventory.directory.iter().for_each(|directory| record_peer_names(directory, inputs, channel));
     // An archive chooses its requests from the inventory alone.
     if peer.inventory.is_some() && (inventory.has_news || state.is_archive) {
@@ -98,11 +102,14 @@ pub(super) fn record_first_copies(
     let state = inputs.state;
     if state.is_archive {
         let unarchived = state.select_own_dots(stored).difference(&state.archived).difference(peer_archived);
-        let dots = state.added.copy_holders.select_assignable(inputs.config.peer, &unarchived);
-        channel
-            .deliveries
-            .extend((!dots.is_empty()).then_some(Delivery::CopyHolder(inputs.config.peer, dots)));
+        record_copies(&unarchived, inputs, channel);
     }
+}
+
+/// Records the peer as a holder of those of this archive's entries `dots` that lack one.
+fn record_copies(dots: &DotSet, inputs: &Inputs<'_>, channel: &mut Channel) {
+    let dots = inputs.state.added.copy_holders.select_assignable(inputs.config.peer, dots);
+    channel.deliveries.extend((!dots.is_empty()).then_some(Delivery::CopyHolder(inputs.config.peer, dots)));
 }
 
 /// Tells the replica which of its unshared boards are among `boards`, whose names the peer has.

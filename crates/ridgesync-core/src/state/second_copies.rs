@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use crate::{DeviceId, DotSet};
 
-/// On an archive, the holders of its own entries. Each entry gets two, since the archive can take days to notice that a
-/// holder has been restored or destroyed.
+/// On an archive, the holders of its own entries. An entry can have two, since the archive cannot notice the restore of a
+/// holder that meets only relays.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CopyHolders {
     /// No dot is in more than two sets.

@@ -104,9 +104,8 @@ fn an_own_entry_whose_past_is_lost_is_not_forwarded_with_a_later_one() {
     let earlier = fleet.add(author, "X");
     let entries = copy_entries(&fleet, author).into_iter().filter(|entry| entry.dot == earlier).collect();
     fleet.replicas[author] = fleet.open_replica(author, false, earlier_store);
-    // A rebuild without space for two stores copies the damaged store's entries after the first commits.
-    let later = fleet.add(author, "X");
     apply_deliveries(&mut fleet.replicas[author], vec![Delivery::Recovered(entries)], fleet.now).unwrap();
+    let later = fleet.add(author, "X");
     fleet.copy_entry(later, author, courier);
     let reply = fleet.add(courier, "X");
     // The courier's two entries make both own ones visible, but follow only the later.
@@ -118,7 +117,7 @@ fn an_own_entry_whose_past_is_lost_is_not_forwarded_with_a_later_one() {
 }
 
 #[test]
-fn a_commit_waits_for_the_lost_past_of_a_recovered_transaction() {
+fn only_an_archive_waits_for_the_lost_past_of_a_recovered_transaction() {
     for replica_set in ["*", "Y"] {
         let (mut fleet, [author, mate]) = (Fleet::new(&["XY", replica_set]), [1, 0]);
         let earlier_store = fleet.replicas[author].store().clone();
@@ -134,8 +133,8 @@ fn a_commit_waits_for_the_lost_past_of_a_recovered_transaction() {
         fleet.restart(author);
         let create = json!([{"op": "create", "board": fleet.boards[&'Y'], "item": "later"}]);
         let operations: Vec<_> = serde_json::from_value(create).unwrap();
-        let error = fleet.replicas[author].commit(&operations, None, fleet.now).unwrap_err();
-        assert_eq!(error.code(), "board_joining");
+        let error = fleet.replicas[author].commit(&operations, None, fleet.now).err();
+        assert_eq!(error.map(|error| error.code()), (replica_set == "*").then_some("board_joining"));
         fleet.meet_all();
         fleet.add(author, "Y");
         assert_eq!(fleet.get_count(author, 'Y'), Some(3));

@@ -104,11 +104,11 @@ fn a_restored_device_regains_the_copies_that_outlive_the_archive() {
 
 #[test]
 fn the_copies_of_a_revoked_device_go_to_the_next_peer() {
-    let mut fleet = Fleet::new(&["*", "A", "", "A", "A"]);
-    let holders = [3, 4];
+    let mut fleet = Fleet::new(&["*", "A", "", "A"]);
+    let lost = 3;
     fleet.add(ARCHIVE, "A");
-    holders.into_iter().for_each(|holder| _ = fleet.run_meeting(holder, ARCHIVE, true));
-    fleet.revoke_devices(ARCHIVE, holders.map(|holder| holder as u32));
+    fleet.run_meeting(lost, ARCHIVE, true);
+    fleet.revoke_devices(ARCHIVE, [lost as u32]);
     let mut network = Network::new(fleet, ARCHIVE);
     run_round_trips(&mut network, [AUTHOR, COURIER]);
     network.fleet.replicas[ARCHIVE] = network.fleet.open_replica(ARCHIVE, true, Default::default());
@@ -119,13 +119,16 @@ fn the_copies_of_a_revoked_device_go_to_the_next_peer() {
 #[test]
 fn an_entry_of_the_archive_outlives_the_archive_and_its_first_holder() {
     // A courier without boards is a gateway.
-    for (courier_boards, elapsed_s) in [("", 0), ("A", 86_400)] {
+    for courier_boards in ["", "A"] {
         let mut fleet = Fleet::new(&["*", "A", courier_boards, "A"]);
         let lost = 3;
         fleet.add(ARCHIVE, "A");
         fleet.run_meeting(lost, ARCHIVE, true);
-        fleet.now.wall_s += elapsed_s;
-        let mut network = Network::new(fleet, ARCHIVE);
+        fleet.now.wall_s += 86_400;
+        let mut network =
+            Network { relay: true, device_name: Some("a tablet"), ..Network::new(fleet, ARCHIVE) };
+        network.connect([lost, COURIER], 1);
+        network.complete_meetings();
         run_round_trips(&mut network, [AUTHOR, COURIER]);
         network.fleet.replicas[ARCHIVE] = network.fleet.open_replica(ARCHIVE, true, Default::default());
         run_round_trips(&mut network, [AUTHOR, COURIER]);

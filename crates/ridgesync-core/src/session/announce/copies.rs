@@ -3,6 +3,7 @@
 use crate::session::channel::{Channel, Inputs, Peer};
 use crate::session::sets::{Encoding, WireSet};
 use crate::session::wire::{Message, features};
+use crate::state::{State, StoredReport};
 use crate::store::StoreError;
 use crate::{Delivery, DotRange, DotSet};
 
@@ -17,8 +18,8 @@ const LOCAL_OFFER_LIMITS: (usize, usize) = (4_096, crate::entry::MAX_ENTRY_LENGT
 /// An archive offers one longer entry to a gateway at most this often.
 const LONG_OFFER_INTERVAL_S: u64 = 3_600;
 
-/// On a tablet's uplink, an entry gets its second holder only once the first has not been met for this long.
-const HOLDER_ABSENCE_S: u64 = 86_400;
+/// An entry is offered to a second holder once a relay has met the first this long after the archive last did.
+const REMOTE_HOLDER_INTERVAL_S: u64 = 86_400;
 
 #[derive(Default)]
 pub struct CopyAssignments {
@@ -45,23 +46,17 @@ impl CopyAssignments {
         let is_told = !config.is_peer_archive && peer.has_feature(features::COPY_ASSIGNMENTS);
         if self.unsent.is_none() {
             let holders = &state.added.copy_holders;
-            let own = state.select_own_dots(&state.archived).intersection(&state.whole);
-            let assignable = holders.select_assignable(config.peer, &own);
-            if config.is_peer_archive {
-                self.offered = assignable.intersection(&peer.visible);
-            } else if is_told && peer.is_relaying() {
-                let is_uplink = channel.link.is_uplink();
-                let create_offer = |candidates: &DotSet| -> Result<DotSet, StoreError> {
-                    let offer = limit_offer(candidates, is_uplink, inputs)?;
-                    let is_long = offer.is_empty() && peer.is_gateway;
-                    Ok(if is_long { take_long_offer(candidates, inputs) } else { offer })
-                };
-                self.offered = create_offer(&holders.select_unassigned(&assignable))?;
+            if is_told && peer.is_relaying() {
+                let own = state.select_own_dots(&state.archived).intersection(&state.whole);
+                let unassigned = holders.select_unassigned(&own);
+                self.offered = limit_offer(&unassigned, channel.link.is_uplink(), inputs)?;
+                if self.offered.is_empty() && peer.is_gateway {
+                    self.offered = take_long_offer(&unassigned, inputs);
+                }
                 if self.offered.is_empty() {
-                    self.offered = create_offer(&match is_uplink && !peer.is_gateway {
-                        true => select_with_absent_holder(&assignable, inputs),
-                        false => assignable,
-                    })?;
+                    let dots =
+                        select_with_remote_holder(&holders.select_assignable(config.peer, &own), state);
+                    self.offered = limit_offer(&dots, !channel.link.is_known_local(), inputs)?;
                 }
                 send_copies(&self.offered, channel);
             }
@@ -84,14 +79,17 @@ fn send_copies(dots: &DotSet, channel: &mut Channel) {
     }
 }
 
-/// The members of `dots` that one holder keeps which this archive has not met for [`HOLDER_ABSENCE_S`].
-fn select_with_absent_holder(dots: &DotSet, Inputs { state, now, .. }: &Inputs<'_>) -> DotSet {
+/// The members of `dots` that one holder keeps which meets only relays. After a restore, nothing would tell it of them again.
+fn select_with_remote_holder(dots: &DotSet, state: &State) -> DotSet {
     let holders = &state.added.copy_holders;
-    let is_absent = |holder: &_| {
-        state.meetings.get(holder).is_none_or(|(met_s, _)| met_s.abs_diff(now.wall_s) >= HOLDER_ABSENCE_S)
+    let is_remote = |holder: &_| {
+        let met_s = state.meetings.get(holder).map_or(0, |(met_s, _)| *met_s);
+        state.reports.get(holder).is_some_and(|StoredReport { report, .. }| {
+            !report.path.is_empty() && report.contact_s.saturating_sub(met_s) >= REMOTE_HOLDER_INTERVAL_S
+        })
     };
-    let absent = holders.list_holders().into_iter().filter(is_absent);
-    absent
+    let remote = holders.list_holders().into_iter().filter(is_remote);
+    remote
         .map(|holder| holders.get_dots(holder).intersection(dots))
         .find(|kept| !kept.is_empty())
         .unwrap_or_default()
